@@ -17,9 +17,6 @@ const WORD_LASTS: Duration = Duration::from_secs(20);
 #[derive(Debug, Default)]
 pub struct Leavers {
     until: BTreeMap<PublicKey, Time>,
-    /// After a merge, this elder does not know who on the other side is leaving. By this time they
-    /// will all have said so again.
-    incomplete_until: Time,
 }
 
 impl Leavers {
@@ -27,10 +24,6 @@ impl Leavers {
     pub fn hear(&mut self, now: Time, member: PublicKey) {
         self.until.retain(|_, until| *until > now);
         self.until.insert(member, now + WORD_LASTS);
-    }
-
-    pub fn handle_merge(&mut self, now: Time) {
-        self.incomplete_until = now + WORD_LASTS;
     }
 
     /// The reason to prepare a merge, if too few stay.
@@ -41,10 +34,12 @@ impl Leavers {
         Some(Observation::MergeAsked(prefix.parent()?.depth())).filter(|_| is_due)
     }
 
-    /// Whether enough stay in both halves.
-    pub fn allow_split(&self, cx: &Context) -> bool {
+    /// Whether enough stay in both halves. After a merge, that is not known until those who are leaving
+    /// have all said so again.
+    pub fn allow_split(&self, cx: &Context, merged_at: Option<Time>) -> bool {
         let mut halves = cx.section.prefix().children().into_iter().flatten();
-        self.incomplete_until <= cx.now && !halves.any(|half| self.drain(cx, half))
+        merged_at.is_none_or(|at| at + WORD_LASTS <= cx.now)
+            && !halves.any(|half| self.drain(cx, half))
     }
 
     /// Whether so many adults under `prefix` are leaving that the rest are too few for a section.

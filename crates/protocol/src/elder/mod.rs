@@ -48,6 +48,8 @@ pub struct Inputs<'a> {
     pub liveness: &'a Liveness,
     pub map: &'a Map,
     pub custody: &'a Custody,
+    /// When the section last merged, which may have been before this elder got its seat.
+    pub merged_at: Option<Time>,
 }
 
 /// What an elder needs its node to do.
@@ -144,9 +146,6 @@ impl Elder {
         self.inactivity.handle_section(section, before);
         if (section.prefix(), section.prepared_merge) != (before.prefix(), before.prepared_merge) {
             self.merge_coordinator.hurry();
-        }
-        if section.prefix().depth() < before.prefix().depth() {
-            self.leavers.handle_merge(cx.now);
         }
         self.pending_changes.handle_section(cx.network, section);
         self.pending_changes.drop_revoked(cx);
@@ -433,7 +432,7 @@ impl Elder {
     /// be filled before they are all in.
     fn next_change(&self, cx: &Context, inputs: &Inputs) -> Option<Change> {
         let (network, section, map) = (cx.network, cx.section, inputs.map);
-        let may_split = self.leavers.allow_split(cx);
+        let may_split = self.leavers.allow_split(cx, inputs.merged_at);
         self.pending_changes.succession(section, &self.inactivity, may_split).or_else(|| {
             if self.fresh && self.pending_changes.awaits_succession() {
                 return None;

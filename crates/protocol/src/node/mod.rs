@@ -81,6 +81,7 @@ pub struct Node {
     forwarder: Forwarder,
     quorum_watch: QuorumWatch,
     next_sibling_look: Time,
+    merged_at: Option<Time>,
     leaving: bool,
     rng: fastrand::Rng,
     /// The standing and the number of forks that the owner was last told of.
@@ -121,6 +122,7 @@ impl Node {
             forwarder: Forwarder::default(),
             quorum_watch: QuorumWatch::new(now),
             next_sibling_look: now + FOLLOW_SIBLING_EVERY,
+            merged_at: None,
             leaving: false,
             rng: nonces.rng(),
             told: (Standing::Starting, 0),

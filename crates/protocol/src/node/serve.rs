@@ -108,9 +108,13 @@ impl Node {
         match note.body {
             NoteBody::Ahead => {}
             NoteBody::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
-            // The leaver may have the last copy of what is missing here. It will ask again.
+            // The leaver may have the last copy of what is missing here. It will ask again, and
+            // meanwhile counts as leaving.
             NoteBody::MemberRequest(MemberRequest { intent: Intent::Leave, .. })
-                if self.archive.is_filling(now) => {}
+                if self.archive.is_filling(now) =>
+            {
+                return self.handle_note(now, from, Note { tip, body: NoteBody::Leaving });
+            }
             NoteBody::Moved(contact) => self.learn(now, vec![contact]),
             _ => {
                 // An elder that has decided says no more, so one that is stuck must be told.

@@ -38,7 +38,12 @@ impl Node {
             }
             let Some(elder) = &mut self.elder else { break };
             let (mut cx, map) = self.chain.cx_and_map(now);
-            let inputs = Inputs { liveness: &self.liveness, map, custody: &self.custody };
+            let inputs = Inputs {
+                liveness: &self.liveness,
+                map,
+                custody: &self.custody,
+                merged_at: self.merged_at,
+            };
             match elder.poll(&mut cx, &inputs) {
                 Some(ElderNeed::Decided(entry)) => {
                     self.take_entry(now, self.chain.key(), &entry, Vec::new())
@@ -139,6 +144,9 @@ impl Node {
         }
         let Some(before) = before else { return };
         self.events.push_back(Event::Accepted(self.chain.section.clone()));
+        if self.chain.section.prefix().depth() < before.prefix().depth() {
+            self.merged_at = Some(now);
+        }
         self.follower.advanced();
         self.chain.recheck(false);
         self.chain.resolver.note_current(now, &self.chain.address);

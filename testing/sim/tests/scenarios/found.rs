@@ -257,3 +257,19 @@ fn elders_that_are_slow_to_fetch_old_entries_do_not_keep_a_leaver_for_minutes() 
     world.leave(leaver);
     await_leave(&mut world, leaver, 60);
 }
+
+/// Seed 1700470183, in which the network split 52 times.
+#[test]
+fn leavers_that_wait_for_their_elders_do_not_make_up_the_numbers_for_a_split() {
+    let mut world = sides(Setup::new(1).sections(4, 8, 7), [9, 9]);
+    world.stock(20, 16);
+    world.drop_messages(|e| e.kind == Kind::Entries);
+    let slow = world.drop_messages(|e| e.kind == Kind::Custody);
+    let leavers = world.plain_adults(&world.sections()[1]).split_off(2);
+    leavers.iter().for_each(|node| world.leave(*node));
+    world.run_until("they merge", secs(60), |w| w.sections().len() == 1);
+    let merged = world.now();
+    world.unfilter(slow);
+    see_off(&mut world, &leavers);
+    assert!(entries(&world, merged, is_split).is_empty());
+}
