@@ -124,6 +124,12 @@ proofs only from those whose lists it had seen. It now asks the others too. Test
 **Elders that were fetching old entries let nobody go for minutes** (seed 700364142). They gave up after twelve failures in a row, but a call to a departed node takes 20 s, and each success
 began the count anew. They now also give up after 40 s. Test: `elders_that_are_slow_to_fetch_old_entries_do_not_keep_a_leaver_for_minutes`.
 
+**A network merged and split 52 times** (seed 1700470183). After a merge, elders wait with a split until the leavers have spoken again. But a handover nearly always follows, and the new
+elders knew nothing of that. Nor did a leaver count as one while its request was held for old entries. Both are mended. Test: `leavers_that_wait_for_their_elders_do_not_make_up_the_numbers_for_a_split`.
+
+**A leaver spent two minutes sending copies to nodes that had left** (`sim names` seed 1701070013 at aa7ed80, a near miss). It went by their answers from before, and each call took 60 s,
+four at a time. It now forgets those who have gone, and a short chunk gets less time. This has no test of its own.
+
 **For some seconds after a merge, a new reader found no chunk of the absorbed side** (seeds 1700046477 and 1700332074). Only the elders had that side's contacts, and a reader asks
 only those whose contacts came with its map. The elders now send them with the entry. Test: `any_member_can_lead_a_reader_to_the_side_that_has_just_been_absorbed`.
 

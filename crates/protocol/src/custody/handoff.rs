@@ -35,7 +35,7 @@ const REST: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(
 /// How often the slow round moves on, and in how many steps it is done: 17 hours. With 70,000 extra
 /// copies that is 200 bytes a second.
 const ROUND: (Duration, u64) = (Duration::from_secs(120), 512);
-/// For a page of addresses, and for a chunk, on a slow and busy link.
+/// For any call, and besides for a full page of addresses or a whole chunk, on a slow and busy link.
 const TIMEOUTS: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(60));
 /// Chunks that are on their way at once.
 const AT_ONCE: usize = 4;
@@ -77,6 +77,10 @@ impl Handoff {
             self.round.0 = cx.now + ROUND.0;
             return self.hurry(cx.now + REST.0);
         };
+        // Each chunk sent to one that has gone would take up a turn for a whole timeout.
+        for answers in self.batch.values_mut() {
+            answers.lacking.retain(|(key, _)| cx.section.knows(key) || !before.knows(key));
+        }
         if before.prefix() != cx.section.prefix() {
             storage.catalog.unconfirm(Prefix::ROOT, |_| u8::MAX);
         }
@@ -207,8 +211,10 @@ impl Handoff {
         chunk: Option<Chunk>,
     ) {
         if let Some((to, chunk)) = self.loading.remove(&address).zip(chunk) {
+            let part = chunk.bytes.len() as f64 / cx.network.params().chunk_bytes() as f64;
             let store = Request::Store { address, chunk: chunk.into(), join: self.join.clone() };
-            self.sending.insert(peers.call(cx, to, store, TIMEOUTS.1), to);
+            let timeout = TIMEOUTS.0 + TIMEOUTS.1.mul_f64(part);
+            self.sending.insert(peers.call(cx, to, store, timeout), to);
         }
     }
 
