@@ -11,8 +11,8 @@ A seed replays a failure only on the commit that had it, as any change to the pr
 **Adults that filled up together counted on each other**, and a small disk stayed a holder of chunks that it had no room for (`s40_writes_go_on…` on real processes, two runs
 of six at adc06a4; the chunks had five copies, on others). Each adult gives up only addresses that enough others cover, but several did so in one entry, or before they had
 seen the last. Elders now grant a shrinking that leaves fewer than the planned copies only if its author had the last entry, and only as a batch's first. When 15 disks fill at once,
-the least coverage over 24 seeds is 5 to 7, and was 2 to 5. Scenario 40 then passed ten runs of ten. One lying elder can still grant any petition, and three small disks that cover the same
-addresses can still leave the last of them short (by reading). Test: `adults_that_fill_up_together_do_not_count_on_each_other`. The figures for how far disks fill are from before this.
+the least coverage over 24 seeds is 5 to 7, and was 2 to 5. Scenario 40 then passed ten runs of ten. That left a race, a lying elder, and three small disks over the same
+addresses, so it is now [a rule of validity](radius.md#shrinking-together-and-below-five). Test: `adults_that_fill_up_together_do_not_count_on_each_other`. The figures for how far disks fill are from before this.
 
 **A name went back after a re-founding and a merge, and four other faults** of notices and purges: [years-review.md](years-review.md#fixed).
 

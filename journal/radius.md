@@ -43,6 +43,30 @@ exactly as a newcomer does. Doubling step by step would have needed an estimate 
 **Real free space counts.** The node's capacity is the lesser of its owner's limit and what the disk has. So a disk that fills up with
 holiday films shrinks the radius before any write fails.
 
+## Shrinking together, and below five
+
+Neighbours fill up together, and each counted on the others. At first elders kept in mind who had seen the last entry. An attack on that found three holes:
+
+| the case | before | now | test |
+|---|---|---|---|
+| 15 adults trim at once, and their first petitions keep arriving. A lying elder could do the same. | The least coverage fell to 5, for a plan of 7. | 7 | `a_late_petition_does_not_count` |
+| Three of the seven disks that cover half of a section are cut to a tenth. | The last to shrink stopped at addresses that four others cover, and stayed far above its capacity. | All get below it. | `small_disks_over_the_same_addresses` |
+| Four neighbours in a full section are cut to a quarter. | The same. | The same. | `nodes_get_below_a_lowered_capacity` |
+
+**The petition says what it counts on.** A *trim* is valid only if the planned number of others cover what it gives up, and an entry has at most one.
+That is a function of the signed state, so elders remember nothing, and a lying one can do nothing.
+
+**A node that cannot keep a holder's copies has no floor.** There was one of five, because what fewer cover fell to the *closest* of the rest, which is
+nearly always a small disk. Now the rest go by distance divided by the square of the radius. What we tried on the way:
+
+| option | |
+|---|---|
+| A floor of five, as a rule of validity | By reasoning: it stops the lying elder, and leaves the other two cases. |
+| No floor for anyone, and the radius only as a weight | By reasoning: the least code, but sparse addresses would always be far from covered, and whoever is near them overfull. |
+| Distance divided by the radius itself | By arithmetic: where the large disks are three radii away, a small one gets three times its share. |
+| No floor once a holder's copies take 85% | A section that only fills up went below five (`s41_a_section_that_fills_up`). At 98% it does not. |
+| Not counting what falls to a node from outside its radius | In 5 of 10 runs of the last two cases, a large disk stayed a holder of more than it could store. Counting it leaves 1. |
+
 ## Wrong guesses
 
 - We first checked coverage at each chunk that was given up. A small disk has only two or three chunks in one step, so addresses between
@@ -56,4 +80,4 @@ holiday films shrinks the radius before any write fails.
 
 - A publisher that has a grant can use the room for repair, by sending its chunks as a node that hands them over would.
 - Four colluding neighbours can make a newcomer, or an adult whose disk is 80% full, shrink by all claiming chunks that do not exist.
-- Two adults that shrink in the same entry each count on the other, so coverage can end below the plan, and even below five.
+- What falls to a node from outside makes it shrink only until its own addresses take half of its disk, and only while four of the next holders have its chunks. So it can stay overfull.

@@ -48,6 +48,15 @@ impl Radius {
         centre.leading() ^ address.leading() <= self.reach()
     }
 
+    /// Where an adult at `centre` with this radius stands in **the order of `chunk`**, the least first.
+    /// Those that cover the chunk go by distance, and the rest follow by distance divided by
+    /// [`weight`]. So what too few cover falls to large disks, and not to a small one that is near.
+    pub(crate) fn order(self, centre: &Address, chunk: &Address) -> impl Ord + Copy + use<> {
+        let (distance, reach) = (centre.leading() ^ chunk.leading(), self.reach());
+        let beyond = (distance > reach).then(|| (u128::from(distance) << 64) / weight(reach));
+        (beyond, centre.distance(chunk))
+    }
+
     /// The part of its section `prefix` that an adult with this radius covers, from 0 to 1.
     pub fn part_of(self, prefix: Prefix) -> f64 {
         (self.reach() as f64 / span(prefix) as f64).min(1.0)
@@ -80,6 +89,12 @@ impl PartialOrd for Radius {
     fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
         Some(self.cmp(other))
     }
+}
+
+/// The square of a radius, from the leading 32 bits of its `reach`. With the radius itself, a small
+/// disk would get several times its own share wherever the larger ones are far from covering.
+pub(crate) fn weight(reach: u64) -> u128 {
+    (u128::from(reach >> 32) + 1).pow(2)
 }
 
 /// The greatest distance within `prefix`.

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::radius::weight;
 use crate::{Address, Params, Prefix, Radius};
 
 /// An adult, as far as the order of chunks depends on it.
@@ -72,11 +73,15 @@ impl Share {
         if !self.prefix.covers(chunk) || !covers && self.is_surrounded {
             return None;
         }
-        let is_ahead = |(other, radius): &&(u64, Radius)| match (other ^ at < own, covers) {
-            (true, false) => true,
-            (false, true) => false,
-            _ => other ^ at <= radius.reach(),
-        };
+        let is_ahead =
+            |(other, radius): &&(u64, Radius)| match (covers, other ^ at <= radius.reach()) {
+                (true, true) => other ^ at < own,
+                (false, false) => {
+                    u128::from(other ^ at) * weight(reach)
+                        < u128::from(own) * weight(radius.reach())
+                }
+                (_, other_covers) => other_covers,
+            };
         let rank = self.others.iter().filter(is_ahead).count();
         (rank < self.copies.into()).then_some(rank)
     }
@@ -138,7 +143,7 @@ mod tests {
     use super::*;
 
     fn rank((owner, radius): Place, among: &[Place], chunk: &Address) -> usize {
-        let key = |a: &Address, r: Radius| (!r.covers(a, chunk), a.distance(chunk));
+        let key = |a: &Address, r: Radius| r.order(a, chunk);
         among.iter().filter(|(a, r)| key(a, *r) < key(&owner, radius)).count()
     }
 

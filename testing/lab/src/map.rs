@@ -96,13 +96,17 @@ impl Section {
         self.elders.len().saturating_sub(1) / 3
     }
 
-    /// The adults whose radius covers `chunk` in XOR order from it, and then the rest.
+    /// The adults whose radius covers `chunk` in XOR order from it, and then the rest, by distance
+    /// divided by the square of the radius.
     pub fn closest(&self, chunk: &Address) -> Vec<Address> {
         let mut adults = Vec::from_iter(self.adults.iter().copied());
         adults.sort_by_cached_key(|adult| {
             let distance = adult.distance(chunk);
-            let is_beyond = |radius: &String| HEXLOWER.encode(&distance[..8]) > *radius;
-            (self.radii.get(adult).is_some_and(is_beyond), distance)
+            let hex =
+                |radius: &String| u128::from_str_radix(radius, 16).expect("a radius is in hex");
+            let leading = u128::from(u64::from_be_bytes(distance.as_chunks().0[0]));
+            let exceeded = self.radii.get(adult).map(hex).filter(|radius| leading > *radius);
+            (exceeded.map(|radius| (leading << 64) / ((radius >> 32) + 1).pow(2)), distance)
         });
         adults
     }

@@ -117,6 +117,7 @@ impl Tally {
                 Intent::Serve(_) if decision.before.is_adult(&member_request.address) => {
                     "member: resized"
                 }
+                Intent::Trim(_) => "member: resized",
                 Intent::Serve(_) => "member: promoted",
                 Intent::Leave => "member: let go",
             });

@@ -78,6 +78,9 @@ fn list(network: &Network, batch: &Batch, name: impl Fn(&Address) -> String) -> 
             Intent::Serve(radius) => {
                 format!("{} serves with {radius:?}", name(&member_request.address))
             }
+            Intent::Trim(radius) => {
+                format!("{} trims to {radius:?}", name(&member_request.address))
+            }
             Intent::Leave => format!("let go {}", name(&member_request.address)),
         });
     let bans = batch.bans.iter().map(|ban| format!("ban key {:?}", ban.voter()));

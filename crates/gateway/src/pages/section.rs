@@ -157,7 +157,7 @@ fn tell_batch(network: &Network, batch: &Batch) -> Markup {
     let joins = batch.joins.iter().map(|join| ("Admitted", join.invitation.address(network)));
     let intents = batch.member_requests.iter().map(|member_request| match member_request.intent {
         Intent::Serve(Radius::UNLIMITED) => ("Promoted", member_request.address),
-        Intent::Serve(_) => ("Set the radius of", member_request.address),
+        Intent::Serve(_) | Intent::Trim(_) => ("Set the radius of", member_request.address),
         Intent::Leave => ("Let go", member_request.address),
     });
     let observations = batch.observations.iter().filter_map(|observation| match *observation {

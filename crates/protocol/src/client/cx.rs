@@ -179,7 +179,7 @@ impl Cx<'_> {
     /// they would stand in its order. A newcomer may have a copy, as one that returns has its disk.
     pub fn members_in_order<'a>(&self, section: &'a Section) -> (usize, Vec<&'a Member>) {
         let (chunk, mut members) = (&self.op.address, Vec::from_iter(&section.members));
-        members.sort_by_cached_key(|(at, m)| (!m.radius.covers(at, chunk), at.distance(chunk)));
+        members.sort_by_cached_key(|(at, m)| m.radius.order(at, chunk));
         let (mut keepers, mut others) = (Vec::new(), Vec::new());
         for (_, member) in members {
             let has_place = keepers.len() < self.shared.network.params().copies();

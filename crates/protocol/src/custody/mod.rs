@@ -1,9 +1,9 @@
 //! What a node fetches, keeps, hands over and deletes.
 //!
 //! A generation puts all adults in one *order* for each chunk: those whose [radius](crate::Radius)
-//! covers it, closest first, and then the rest. The first five are its *holders*, the next its
-//! *spares*, and both are its *keepers*. A node's *share* is the set of addresses of which it is a
-//! keeper, and its *neighbours* are the adults whose shares overlap its own.
+//! covers it, closest first, and then the rest, by distance and radius. The first five are its *holders*,
+//! the next its *spares*, and both are its *keepers*. A node's *share* is the set of addresses of which it
+//! is a keeper, and its *neighbours* are the adults whose shares overlap its own.
 //!
 //! | a node | | in |
 //! |---|---|---|
@@ -53,11 +53,11 @@ use storage::{Purpose, Question, RequestKind, Storage, Work};
 use crate::chunk::Chunk;
 use crate::crypto::Nonces;
 use crate::disk::{DiskResult, Done};
-use crate::history::{Generation, Join, Section};
+use crate::history::{Generation, Intent, Join, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::wire::custody::{PAGE, Request, Response, Stats};
 use crate::wire::{self, Refusal};
-use crate::{Address, PublicKey, Radius, Time};
+use crate::{Address, PublicKey, Time};
 
 /// Nobody waits for the answer to a complaint. It is repeated for as long as it matters.
 const COMPLAINT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -421,8 +421,8 @@ impl Custody {
     }
 
     /// The radius that the node should ask for: to be promoted with, or in place of its own.
-    pub fn wanted_radius(&self) -> Option<Radius> {
-        self.repair.as_ref()?.wanted_radius()
+    pub fn intent(&self) -> Option<Intent> {
+        self.repair.as_ref()?.intent()
     }
 
     /// The node's owner wants it to leave.

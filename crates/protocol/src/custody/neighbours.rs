@@ -233,7 +233,7 @@ impl Neighbours {
         let full: Vec<_> = self.iter().filter(|(_, neighbour)| counts(neighbour)).collect();
         let own = (self.own, self.radius.max(self.aim));
         move |chunk, known| {
-            let order = |(at, radius): Place| (!radius.covers(&at, chunk), at.distance(chunk));
+            let order = |(at, radius): Place| radius.order(&at, chunk);
             let usable = |(address, full): &&(&Address, &Neighbour)| {
                 (!full.heard || known.claims & full.flag != 0)
                     && order((**address, full.radius)) < order(own)

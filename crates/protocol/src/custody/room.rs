@@ -28,7 +28,8 @@ pub enum Watermark {
     EvictTo = 92,
     /// It begins above this. What is left takes in a storm's repair until the proofs have come.
     EvictAbove = 95,
-    /// Spares leave the last of the disk to a holder's copies.
+    /// Spares leave the last of the disk to a holder's copies. If those take more, the radius shrinks
+    /// whoever covers the rest.
     HoldersOnly = 98,
 }
 

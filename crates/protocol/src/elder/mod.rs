@@ -263,7 +263,7 @@ impl Elder {
             }
             // A note has no answer. What is turned down here is late or a lie, and an honest
             // sender repeats itself for as long as it matters.
-            body => self.dirty |= self.take_up(cx, from, (note.tip, body), liveness).is_ok(),
+            body => self.dirty |= self.take_up(cx, from, body, liveness).is_ok(),
         }
     }
 
@@ -271,7 +271,7 @@ impl Elder {
         &mut self,
         cx: &mut Context,
         from: PublicKey,
-        (tip, body): (Tip, NoteBody),
+        body: NoteBody,
         liveness: &mut Liveness,
     ) -> Result<(), Invalid> {
         let (network, section) = (cx.network, cx.section);
@@ -290,12 +290,7 @@ impl Elder {
             NoteBody::MemberRequest(member_request)
                 if self.throttles.allow(cx.now, section, &member_request) =>
             {
-                self.pending_changes.add_member_request(
-                    network,
-                    section,
-                    member_request,
-                    tip == section.tip(),
-                )
+                self.pending_changes.add_member_request(network, section, member_request)
             }
             NoteBody::Equivocation(evidence) => {
                 self.pending_changes.add_ban(network, section, *evidence)

@@ -10,9 +10,8 @@ use crate::history::{
 };
 use crate::io::Context;
 use crate::names::{MAX_NAMES, Name, StampedVersion, most_names};
-use crate::radius::Coverage;
 use crate::wire::Refusal;
-use crate::{Address, Contact, Network, Prefix, PublicKey, Radius, Signature};
+use crate::{Address, Contact, Network, PublicKey, Signature};
 
 /// Applicants beyond this are told to come back, which bounds memory in a rush.
 const MAX_JOINS: usize = 4 * Batch::MAX_CHANGES;
@@ -35,8 +34,6 @@ struct Evidence {
     slot: Slot,
     reports: BTreeMap<SeatIndex, Report>,
     ready: BTreeMap<Address, Signature>,
-    /// The members who have made their requests in view of this slot's radii.
-    informed: BTreeSet<Address>,
     /// The elders of both children, if a split is due.
     split: Option<[Vec<Seat>; 2]>,
     /// The preferred elders, if a handover is due.
@@ -49,7 +46,6 @@ impl Evidence {
             slot: section.slot(),
             reports: BTreeMap::new(),
             ready: BTreeMap::new(),
-            informed: BTreeSet::new(),
             split: section.due_split(network.params()).map(|[zero, one]| [zero.1, one.1]),
             handover: section.due_handover(network.params()),
         }
@@ -102,7 +98,9 @@ impl PendingChanges {
     /// Keeps the requests that still apply, and drops the evidence of the last slot.
     pub fn handle_section(&mut self, network: &Network, section: &Section) {
         self.joins.retain(|_, (join, _)| section.joiner(network, join).is_ok());
-        self.member_requests.retain(|_, member_request| section.requester(member_request).is_ok());
+        self.member_requests.retain(|_, member_request| {
+            section.requester(network.params(), member_request).is_ok()
+        });
         self.bans.retain(|_, evidence| section.equivocator(evidence).is_ok());
         self.versions.retain(|_, v| section.check_version(network, &v.version).is_ok());
         self.evidence = Evidence::new(network, section);
@@ -143,20 +141,18 @@ impl PendingChanges {
         self.joins.get(address).map(|(_, contact)| contact)
     }
 
-    /// Takes a request, which `is_informed` if its sender had the section's last entry.
     pub fn add_member_request(
         &mut self,
         network: &Network,
         section: &Section,
         member_request: MemberRequest,
-        is_informed: bool,
     ) -> Result<(), Invalid> {
         let known = self.member_requests.get(&member_request.address) == Some(&member_request);
-        if !known && !member_request.verify(network, &section.requester(&member_request)?.key) {
+        if !known
+            && !member_request
+                .verify(network, &section.requester(network.params(), &member_request)?.key)
+        {
             return Err(Invalid::Forged);
-        }
-        if is_informed {
-            self.evidence.informed.insert(member_request.address);
         }
         self.member_requests.insert(member_request.address, member_request);
         Ok(())
@@ -330,13 +326,12 @@ impl PendingChanges {
             .partition(|address| section.is_adult(address));
         let revoked_newcomers = revoked_newcomers.into_iter().filter(|address| room.name(*address));
         batch.observations.extend(revoked_newcomers.map(Observation::Revoked));
-        let mut radii = Radii::new(network, section);
-        let granted = |&&MemberRequest { address, intent, .. }: &&MemberRequest| match intent {
-            Intent::Leave => room.take(address, 1),
-            Intent::Serve(radius) => {
-                let is_informed = self.evidence.informed.contains(&address);
-                radii.grant(address, radius, is_informed) && room.name(address)
-            }
+        // That of the member who has gone longest without a change, so that none can shut others out.
+        let trim = self.member_requests.values().filter(|p| p.is_trim()).min_by_key(|p| p.since);
+        let granted = |member_request: &&MemberRequest| match member_request.intent {
+            Intent::Leave => room.take(member_request.address, 1),
+            Intent::Serve(_) => room.name(member_request.address),
+            Intent::Trim(_) => trim == Some(member_request) && room.name(member_request.address),
         };
         batch.member_requests = self.member_requests.values().filter(granted).copied().collect();
         // Demotions come after removals and departures, as the least number of adults that must
@@ -373,39 +368,6 @@ impl PendingChanges {
         batch.proofs =
             credentials.flat_map(|(c, _)| section.notices.proofs(c, cx.notices)).collect();
         (batch.changes() > 0).then_some(Change::Batch(batch))
-    }
-}
-
-/// The adults' radii, less what a batch that is being filled takes from them.
-///
-/// An adult gives up only addresses that enough others cover. But neighbours fill up together, and each
-/// would count on the other. So a shrinking that leaves fewer than the planned copies is granted only
-/// on the very radii that its author saw. Members repeat their requests after each entry.
-struct Radii {
-    prefix: Prefix,
-    planned: usize,
-    adults: BTreeMap<Address, Radius>,
-    has_shrunk: bool,
-}
-
-impl Radii {
-    fn new(network: &Network, section: &Section) -> Self {
-        let planned = section.planned_copies(network.params());
-        let adults = section.places().collect();
-        Self { prefix: section.prefix(), planned, adults, has_shrunk: false }
-    }
-
-    fn grant(&mut self, address: Address, to: Radius, is_informed: bool) -> bool {
-        let Some(&from) = self.adults.get(&address).filter(|from| to < **from) else { return true };
-        let others = self.adults.iter().map(|(a, r)| (*a, *r)).filter(|(a, _)| *a != address);
-        let left = Coverage::new(others).least_given_up(self.prefix, address, from, to);
-        let is_safe =
-            is_informed && !self.has_shrunk || left.is_none_or(|left| left >= self.planned);
-        if is_safe {
-            self.adults.insert(address, to);
-            self.has_shrunk = true;
-        }
-        is_safe
     }
 }
 

@@ -156,6 +156,9 @@ pub enum Intent {
     Serve(Radius),
     /// It is going.
     Leave,
+    /// To shrink to this radius, but only if as many other adults as the section plans copies cover
+    /// all that it gives up. Neighbours fill up together, and must not each count on the other.
+    Trim(Radius),
 }
 
 /// A member's signed request to the elders: to be promoted, to change its radius, or to leave.
@@ -193,6 +196,11 @@ impl MemberRequest {
             intent,
             signature: network.sign(key, &Requesting(address, since, intent)),
         }
+    }
+
+    /// Whether it is a [`Wish::Trim`], of which a batch may have only one.
+    pub fn is_trim(&self) -> bool {
+        matches!(self.wish, Wish::Trim(_))
     }
 
     /// Whether `key` signed it.

@@ -10,6 +10,7 @@ use super::{
 };
 use crate::names::{Version, most_names};
 use crate::network::HOLDERS;
+use crate::radius::Coverage;
 use crate::{Address, Network, Params, Prefix, PublicKey, Radius, Signature};
 
 /// Why a change cannot follow a state.
@@ -125,7 +126,7 @@ impl Section {
                 ensure(batch.bans.iter().all(|ban| ban.verify(network)), Invalid::Forged)?;
                 ensure(batch.versions.iter().all(|v| v.verify(network)), Invalid::Forged)?;
                 for member_request in &batch.member_requests {
-                    let member = self.requester(member_request)?;
+                    let member = self.requester(params, member_request)?;
                     ensure(member_request.verify(network, &member.key), Invalid::Forged)?;
                 }
                 self.check_proofs(network, batch)?;
@@ -272,12 +273,27 @@ impl State {
     }
 
     /// The member whom `member_request` is from, if it can be granted. Checks no signature.
-    pub fn requester(&self, member_request: &MemberRequest) -> Result<&Member, Invalid> {
+    pub fn requester(
+        &self,
+        params: &Params,
+        member_request: &MemberRequest,
+    ) -> Result<&Member, Invalid> {
         let member = self.members.get(&member_request.address).ok_or(Invalid::NoSuchMember)?;
         ensure(member.since == member_request.since, Invalid::Stale)?;
-        if let Intent::Serve(radius) = member_request.intent {
+        if let Intent::Serve(radius) | Intent::Trim(radius) = member_request.intent {
             let is_change = member.role == Role::Newcomer || radius != member.radius;
             ensure(is_change && radius >= Radius::least(self.prefix()), Invalid::BadRadius)?;
+        }
+        if let Intent::Trim(to) = member_request.intent {
+            ensure(member.role == Role::Adult && to < member.radius, Invalid::BadRadius)?;
+            let others =
+                Coverage::new(self.places().filter(|(at, _)| *at != member_request.address));
+            let left =
+                others.least_given_up(self.prefix(), member_request.address, member.radius, to);
+            ensure(
+                left.is_none_or(|left| left >= self.planned_copies(params)),
+                Invalid::TooFewAdults,
+            )?;
         }
         Ok(member)
     }
@@ -338,10 +354,15 @@ impl State {
             let member = Member::new(join.key, Role::Newcomer, since, join.zone);
             self.members.insert(address, Member { epoch: join.invitation.issuer.epoch, ..member });
         }
+        // Two could each count on the other.
+        ensure(
+            batch.member_requests.iter().filter(|p| p.is_trim()).count() <= 1,
+            Invalid::BadBatch,
+        )?;
         for member_request in &batch.member_requests {
-            parent.requester(member_request)?;
+            parent.requester(network.params(), member_request)?;
             match member_request.intent {
-                Intent::Serve(radius) => {
+                Intent::Serve(radius) | Intent::Trim(radius) => {
                     self.set_role(once(member_request.address)?, Role::Adult, radius)
                 }
                 Intent::Leave => self.depart(once(member_request.address)?),

@@ -193,9 +193,9 @@ impl State {
     }
 
     /// The first `count` adults in **the order of `chunk`**: those whose radius covers it, closest
-    /// first, and then the rest, closest first.
+    /// first, and then the rest, by their distance divided by the square of their radius.
     pub fn closest(&self, chunk: &Address, count: usize) -> Vec<(Address, PublicKey)> {
-        let order = |a: &Address, m: &Member| (!m.radius.covers(a, chunk), a.distance(chunk));
+        let order = |a: &Address, m: &Member| m.radius.order(a, chunk);
         let mut adults: Vec<_> = self.adults().map(|(a, m)| (order(a, m), a, &m.key)).collect();
         if count < adults.len() {
             adults.select_nth_unstable_by_key(count, |(order, ..)| *order);

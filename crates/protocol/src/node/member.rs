@@ -46,7 +46,7 @@ impl Membership {
     pub fn set_intent(&mut self, now: Time, leaving: bool, custody: &Custody) {
         let intent = match leaving {
             true => custody.may_leave().then_some(Intent::Leave),
-            false => custody.wanted_radius().map(Intent::Serve),
+            false => custody.intent(),
         };
         let wanted = (intent, leaving && intent.is_none());
         if (self.intent, self.handing_over) != wanted {

@@ -319,7 +319,7 @@ fn count(facts: &Facts, entry: &Entry, parent: &Section, verdict: &mut Verdict) 
         verdict.count("members: admitted", batch.joins.len());
         let resizes = batch.member_requests.iter().filter(|member_request| {
             let is_adult = parent.members.get(&member_request.address).is_some_and(|m| m.is_adult);
-            is_adult && matches!(member_request.intent, Intent::Serve(_))
+            is_adult && matches!(member_request.intent, Intent::Serve(_) | Intent::Trim(_))
         });
         verdict.count("members: changed their radius", resizes.count());
         verdict.count("members: banned", batch.bans.len());

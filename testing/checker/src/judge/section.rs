@@ -93,12 +93,15 @@ impl Section {
     }
 
     /// The adults in the order of `chunk`: those whose radius covers it, closest first, and then the
-    /// rest. The first five are its holders.
+    /// rest, by distance divided by the square of the radius. The first five are its holders.
     pub fn order(&self, chunk: &Address) -> Vec<Address> {
         let mut adults = Vec::from_iter(self.members.iter().filter(|(_, member)| member.is_adult));
         adults.sort_by_cached_key(|(adult, member)| {
             let distance = std::array::from_fn::<_, 32, _>(|i| adult.0[i] ^ chunk.0[i]);
-            (distance[..8] > member.radius.to_be_bytes()[..], distance)
+            let leading = u64::from_be_bytes(distance.as_chunks().0[0]);
+            let weighted =
+                (u128::from(leading) << 64) / u128::from((member.radius >> 32) + 1).pow(2);
+            ((leading > member.radius).then_some(weighted), distance)
         });
         adults.into_iter().map(|(address, _)| *address).collect()
     }
@@ -155,7 +158,7 @@ impl Section {
         }
         for member_request in &batch.member_requests {
             match member_request.intent {
-                Intent::Serve(radius) => {
+                Intent::Serve(radius) | Intent::Trim(radius) => {
                     self.change(member_request.address, true, greatest_distance(steps(radius)))
                 }
                 Intent::Leave => drop(self.members.remove(&member_request.address)),
@@ -259,7 +262,8 @@ impl Section {
                 return Some(format!("the request of {}", member_request.address));
             }
             let most = (u32::from(self.prefix.depth()) + LEAST_HALVINGS) * STEPS_TO_HALF;
-            if matches!(member_request.intent, Intent::Serve(radius) if steps(radius) > most) {
+            if matches!(member_request.intent, Intent::Serve(radius) | Intent::Trim(radius) if steps(radius) > most)
+            {
                 return Some(format!("so small a radius for {}", member_request.address));
             }
         }

@@ -23,8 +23,16 @@ pub fn holders(section: &Section, chunk: &Address) -> Vec<(Address, PublicKey)> 
 pub fn order(section: &Section, chunk: &Address) -> Vec<(Address, PublicKey)> {
     let mut adults = Vec::from_iter(section.adults());
     adults.sort_by_cached_key(|(address, _)| address.distance(chunk));
-    adults.sort_by_key(|(address, adult)| !adult.radius.covers(address, chunk));
+    let leading = |address: &Address| u64::from_be_bytes(address.0.as_chunks().0[0]);
+    adults.sort_by_key(|(at, adult)| {
+        weighted_distance(leading(at) ^ leading(chunk), adult.radius.reach())
+    });
     adults.into_iter().map(|(address, adult)| (*address, adult.key)).collect()
+}
+
+/// The distance divided by the square of the radius, in fixed point, unless the radius covers it.
+pub fn weighted_distance(distance: u64, reach: u64) -> Option<u128> {
+    (distance > reach).then(|| (u128::from(distance) << 64) / u128::from((reach >> 32) + 1).pow(2))
 }
 
 /// Who proposes in `round` of the entry after `section`. The first turn moves on with each

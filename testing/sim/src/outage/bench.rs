@@ -14,13 +14,15 @@ use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::crypto::Nonces;
 use sectionstore_protocol::custody::{Custody, Limits};
 use sectionstore_protocol::disk::{DiskOp, Identity};
-use sectionstore_protocol::history::{Generation, Member, Role, Section, State};
+use sectionstore_protocol::history::{
+    Generation, Intent, Member, MemberRequest, Role, Section, State,
+};
 use sectionstore_protocol::io::{
     CallError, CallId, CallResult, Context, NetOp, Origin, Outbox, RequestId,
 };
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::{Priority, Request, Response, custody};
-use sectionstore_protocol::{Address, Grant, Hash, Params, PublicKey, Radius, Time, Zone};
+use sectionstore_protocol::{Address, Grant, Hash, Params, PublicKey, Time, Zone};
 
 use super::census::Census;
 use crate::link::{Link, TransferId};
@@ -82,7 +84,7 @@ enum Event {
     Carried(usize),
     Remove(usize),
     /// With the generation of the member's last change, as in a request.
-    Grant(usize, Generation, Radius),
+    Grant(usize, Generation, Intent),
 }
 
 #[derive(Clone)]
@@ -315,17 +317,24 @@ impl Bench {
                     let address = self.nodes[node].address;
                     self.decide(|state| _ = state.members.remove(&address));
                 }
-                Event::Grant(node, since, radius) => self.grant(node, since, radius),
+                Event::Grant(node, since, intent) => self.grant(node, since, intent),
             }
         }
         self.now = until;
     }
 
-    fn grant(&mut self, at: usize, since: Generation, radius: Radius) {
-        let Node { address, process: Some(process), .. } = &mut self.nodes[at] else { return };
-        let (address, member) = (*address, self.section.members[address]);
-        if member.since == since {
-            (process.is_requesting, process.wakeful_until) = (false, self.now + WAKEFUL);
+    fn grant(&mut self, at: usize, since: Generation, intent: Intent) {
+        let Node { address, process: Some(process), disk, .. } = &mut self.nodes[at] else {
+            return;
+        };
+        let (Intent::Serve(radius) | Intent::Trim(radius)) = intent else { return };
+        let (address, member, network) =
+            (*address, self.section.members[address], &self.cast.network);
+        let member_request =
+            MemberRequest::new(network, &disk.identity.key, address, since, intent);
+        process.is_requesting &= member.since != since;
+        if self.section.requester(network.params(), &member_request).is_ok() {
+            process.wakeful_until = self.now + WAKEFUL;
             self.decide(|state| {
                 let (role, since) = (Role::Adult, state.generation);
                 state.members.insert(address, Member { role, radius, since, ..member });
@@ -371,9 +380,9 @@ impl Bench {
         while let Some((id, op)) = cx.out.poll_disk() {
             custody.handle_disk(cx, id, disk.execute(op));
         }
-        if let Some(radius) = custody.wanted_radius().filter(|_| !process.is_requesting) {
+        if let Some(intent) = custody.intent().filter(|_| !process.is_requesting) {
             process.is_requesting = true;
-            let grant = Event::Grant(at, section.members[&address].since, radius);
+            let grant = Event::Grant(at, section.members[&address].since, intent);
             self.queue.push(*now + AGREEMENT, grant);
         }
         while let Some(op) = self.nodes[at].out.poll_net() {

@@ -5,6 +5,7 @@ use sectionstore_protocol::history::{Role, Section};
 use sectionstore_protocol::network::HOLDERS;
 
 use crate::Disk;
+use crate::check::promised::weighted_distance;
 
 /// A set of members, with one bit for each place in [`Census::nodes`].
 pub type Members = u128;
@@ -38,7 +39,7 @@ impl Census {
             // Neighbouring chunks have nearly the same order, which makes this quick.
             order.sort_by_key(|member| {
                 let (at, reach) = places[usize::from(*member)];
-                (at ^ chunk > reach, at ^ chunk)
+                (weighted_distance(at ^ chunk, reach), at ^ chunk)
             });
             (0, order.clone())
         });

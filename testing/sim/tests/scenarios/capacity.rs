@@ -1,13 +1,14 @@
 //! Disks of unequal size, and the radius that each adult takes for its own.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::wire::{Reply, Request, custody};
 use sectionstore_protocol::{Address, Prefix, Radius};
 use sectionstore_sim::liar::{Liar, Lies, Pretender};
-use sectionstore_sim::{HostId, Setup, World, secs};
+use sectionstore_sim::{Envelope, HostId, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -86,6 +87,74 @@ fn adults_that_fill_up_together_do_not_count_on_each_other() {
     assert!(section.places().any(|(_, radius)| radius < Radius::UNLIMITED));
     assert!(section.least_coverage(section.prefix()) >= 5);
     world.await_repair();
+}
+
+/// Stricter than [`World::await_repair`], which lets another stand in for a holder that is full.
+#[track_caller]
+fn await_every_holder(world: &mut World, chunks: &[Address]) {
+    let is_held = |w: &World, chunk| w.holders(chunk).iter().all(|node| w.disk(*node).has(chunk));
+    let all_held = |w: &World| chunks.iter().all(|chunk| is_held(w, chunk));
+    world.run_until("every holder has its chunks", World::REPAIR_TIME, all_held);
+}
+
+#[track_caller]
+fn assert_within_capacity(world: &World) {
+    for node in world.nodes() {
+        let stats = world.node(node).unwrap().custody();
+        assert!(
+            stats.capacity.is_none_or(|capacity| stats.bytes <= capacity),
+            "{node:?}: {stats:?}"
+        );
+    }
+}
+
+#[test]
+fn a_late_petition_does_not_count_on_those_that_have_shrunk_since() {
+    let mut world = one_section(41, 7, 15);
+    world.stock(600, LEN);
+    let petitions = world.record(Envelope::is_petition);
+    for node in world.nodes() {
+        world.set_capacity(node, world.disk(node).used_bytes() * 100 / 86);
+    }
+    let (mut first, sitting) = (BTreeMap::new(), elders(&world));
+    // Each adult's first petition keeps arriving, marked as current too.
+    for _ in 0..600 {
+        world.run_for(millis(20));
+        petitions.take().into_iter().for_each(|e| _ = first.entry(e.from).or_insert(e));
+        replay(&mut world, &Vec::from_iter(first.values().cloned()), &sitting);
+    }
+    let section = root(&world);
+    assert!(section.places().any(|(_, radius)| radius < Radius::UNLIMITED));
+    assert!(section.least_coverage(section.prefix()) >= 7);
+}
+
+#[test]
+fn small_disks_over_the_same_addresses_hold_only_what_they_have_room_for() {
+    let mut world = sides(Setup::new(52).one_section(7), [7, 14]);
+    let chunks = world.stock(800, LEN);
+    // One side gives up the other's addresses, as seven adults there cover them.
+    for node in nodes_under(&world, prefix("1")) {
+        world.set_capacity(node, world.disk(node).used_bytes() * 100 / 86);
+    }
+    world.run_for(secs(60));
+    for node in nodes_under(&world, prefix("0")).split_off(4) {
+        world.set_capacity(node, world.disk(node).used_bytes() / 10);
+    }
+    world.run_for(secs(120));
+    assert_within_capacity(&world);
+    await_every_holder(&mut world, &chunks);
+}
+
+#[test]
+fn nodes_get_below_a_lowered_capacity_in_a_full_section() {
+    let mut world = one_section(53, 7, 20);
+    let disks = set_disks(&mut world, |_| 200);
+    let saved = fill_up(&mut world, &disks);
+    let (lowered, limit) = (nearest(&world, &saved[0], 4), disks[0].1 / 4);
+    lowered.iter().for_each(|node| world.set_capacity(*node, limit));
+    let are_below = |w: &World| lowered.iter().all(|node| w.disk(*node).used_bytes() <= limit);
+    world.run_until("they are below their limits", secs(180), are_below);
+    await_every_holder(&mut world, &saved);
 }
 
 #[test]

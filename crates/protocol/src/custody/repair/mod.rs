@@ -41,10 +41,11 @@ use super::neighbours::{MAX_SUSPICIONS, Neighbours};
 use super::storage::{Job, Purpose, Storage, Work};
 use crate::crypto::Nonces;
 use crate::disk::DiskResult;
+use crate::history::Intent;
 use crate::io::{CallId, CallResult, Context, earliest};
 use crate::network::RECEIPTS;
 use crate::wire::custody::Suspicion;
-use crate::{Address, Prefix, PublicKey, Radius, Time};
+use crate::{Address, Prefix, PublicKey, Time};
 
 /// A plan looks at every missing chunk, so news is gathered for this long; and for the second
 /// time while reconciliations are running, so that copies are counted before the fewest are chosen.
@@ -133,10 +134,11 @@ impl Repair {
     }
 
     /// The radius to ask the elders for: as a newcomer, or in place of the one that it has.
-    pub fn wanted_radius(&self) -> Option<Radius> {
+    pub fn intent(&self) -> Option<Intent> {
         let (aim, radius) = (self.neighbours.aim(), self.neighbours.radius());
         let gains = !self.neighbours.is_adult() || aim > radius;
-        (if gains { self.has_share() } else { aim < radius }).then_some(aim)
+        let intent = if gains || self.resizer.is_forced { Intent::Serve } else { Intent::Trim };
+        (if gains { self.has_share() } else { aim < radius }).then_some(intent(aim))
     }
 
     /// Whether the node has all that it would keep and can get. One that has no room for the rest may
@@ -459,7 +461,7 @@ impl Repair {
             self.reconciliations.request(cx.now, address);
         }
         // A radius that should shrink and does not may be waiting for the next holders' word.
-        if storage.room().is_shrinking() && self.wanted_radius().is_none() {
+        if storage.room().is_shrinking() && self.intent().is_none() {
             self.ask_around(cx.now, None);
         }
         let Self { anti_entropy, challenges, neighbours, nonces, .. } = self;

@@ -1,10 +1,11 @@
 //! **The rule for the radius.** A node takes the largest radius within which its share fits its disk.
 //!
-//! - It shrinks once the copies that the section plans for take more than [`Watermark::ShrinkAbove`] of its
-//!   capacity. It gives up only addresses that enough other adults cover, so a section that fills
-//!   up keeps its radii, and then refuses publishers. What falls to a node outside its radius is not
-//!   counted, or the radii of a full section would all go to nothing.
-//! - If even a holder's copies do not fit, it gives up whatever five others cover.
+//! - It *trims* its radius once the copies that the section plans for take more than
+//!   [`Watermark::ShrinkAbove`] of its capacity. It gives up only addresses that enough other adults
+//!   cover, and the history sees to that. So a section that fills up keeps its radii, and then refuses
+//!   publishers.
+//! - If even a holder's copies do not fit, it is *forced* to shrink, whoever covers the rest. What too
+//!   few then cover falls to large disks.
 //! - A newcomer starts from an unlimited radius, and cuts it down in the same way as it learns what
 //!   there is. So does an adult that has much room to spare, at most once a day. Both ask for the
 //!   radius only when they have what they would keep in it.
@@ -28,6 +29,8 @@ const GROW_EVERY: Duration = Duration::from_secs(24 * 3600);
 pub struct Resizer {
     /// When the radius may next grow.
     pub grow_at: Time,
+    /// Whether it aims at a smaller radius because a holder's copies do not fit.
+    pub is_forced: bool,
     /// The last measurement, and all that it depended on. A share names its owner's radius.
     measured: Option<((u64, usize, Share, Share), Load)>,
 }
@@ -51,8 +54,9 @@ impl Resizer {
             if section.is_tight(params) { Watermark::TightGrowBelow } else { Watermark::GrowBelow }
         };
         if is_pressed || aim > signed {
-            let counts = [planned, HOLDERS].into_iter();
-            aim = counts.fold(aim, |aim, count| fit(cx, storage, neighbours, aim, count));
+            let trimmed = fit(cx, storage, neighbours, aim, Reason::Trim);
+            aim = fit(cx, storage, neighbours, trimmed, Reason::Forced);
+            self.is_forced = aim < trimmed;
             aim = if has_room { aim.max(signed) } else { aim };
         } else if neighbours.is_adult()
             && signed < Radius::UNLIMITED
@@ -99,44 +103,60 @@ fn is_real(known: &Known) -> bool {
     known.held || known.claims.count_ones() as usize >= RECEIPTS
 }
 
-/// The largest radius up to `radius` in which the chunks fit for which the node is among the first
-/// `count`, or the nearest to that which it may take.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    Trim,
+    Forced,
+}
+
+/// The largest radius up to `radius` in which the node's copies fit, or the nearest that it may take.
 fn fit(
     cx: &Context,
     storage: &Storage,
     neighbours: &Neighbours,
     mut radius: Radius,
-    count: usize,
+    reason: Reason,
 ) -> Radius {
-    let (own, prefix) = (cx.address, cx.section.prefix());
+    let (own, prefix, room) = (cx.address, cx.section.prefix(), storage.room());
+    let (count, above) = match reason {
+        Reason::Trim => (cx.section.planned_copies(cx.network.params()), Watermark::ShrinkAbove),
+        Reason::Forced => (HOLDERS, Watermark::HoldersOnly),
+    };
     let share = Share::new((own, radius), prefix, cx.section.places(), count);
-    let mut chunks = Vec::from_iter(storage.catalog.under(share.prefix(), None));
-    chunks.retain(|(a, known)| is_real(known) && radius.covers(&own, a) && share.covers(a));
-    let mut bytes: u64 = chunks.iter().map(|(_, known)| footprint(known.len)).sum();
-    if bytes <= storage.room().at(Watermark::ShrinkAbove) {
+    let all = storage.catalog.under(share.prefix(), None);
+    let all = all.filter(|(chunk, known)| is_real(known) && share.covers(chunk));
+    let (mut chunks, outside): (Vec<_>, Vec<_>) = all.partition(|(a, _)| radius.covers(&own, a));
+    let size =
+        |chunks: &[(&Address, &Known)]| chunks.iter().map(|it| footprint(it.1.len)).sum::<u64>();
+    // A smaller radius gets less of what falls to it from outside. But where all are short of room they
+    // only pass that round, so it stops at half of its disk, or all radii would go to nothing.
+    let (mut bytes, outside) =
+        (size(&chunks), if reason == Reason::Forced { size(&outside) } else { 0 });
+    let target =
+        room.at(Watermark::ShrinkTo).saturating_sub(outside).max(room.at(Watermark::GrowBelow));
+    if bytes + outside <= room.at(above) {
         return radius;
     }
     chunks.sort_unstable_by_key(|(chunk, _)| own.distance(chunk));
     // One that is full and cannot shrink covers more than it can store. If it counted, each shrinking
-    // would leave it more, and publishers would get the room that is kept for repair. But a
-    // node must get below its capacity, so for a holder's copies any five will do.
-    let is_full = |adult: &Address| neighbours.get(adult).is_some_and(|n| n.full);
-    let counts = |adult: &Address| *adult != own && !(count > HOLDERS && is_full(adult));
+    // would leave it more, and publishers would get the room that is kept for repair.
+    let counts = |adult: &Address| *adult != own && neighbours.get(adult).is_none_or(|n| !n.full);
     let others = Coverage::new(cx.section.places().filter(|(adult, _)| counts(adult)));
     let mut next = radius;
-    while bytes > storage.room().at(Watermark::ShrinkTo) && next > Radius::least(prefix) {
+    while bytes > target && next > Radius::least(prefix) {
         let from = next;
         next = from.smaller();
         let beyond = chunks.split_off(chunks.partition_point(|(a, _)| next.covers(&own, a)));
         let may_give_up = || {
-            others.least_given_up(prefix, own, from, next).is_none_or(|left| left >= count)
+            let left = || others.least_given_up(prefix, own, from, next);
+            (reason == Reason::Forced || left().is_none_or(|left| left >= count))
                 && beyond.iter().all(|chunk| has_successors(cx, neighbours, *chunk))
         };
         // A newcomer, or an adult that is growing, gives up nothing that it has.
         if neighbours.is_adult() && next < neighbours.radius() && !may_give_up() {
             break;
         } else if !beyond.is_empty() {
-            bytes -= beyond.iter().map(|(_, known)| footprint(known.len)).sum::<u64>();
+            bytes -= size(&beyond);
             radius = next;
         }
     }

@@ -217,6 +217,26 @@ fn a_radius_is_refused_if_too_small_unchanged_altered_or_replayed() {
 }
 
 #[test]
+fn a_trim_is_refused_if_it_leaves_too_few_or_is_not_alone_in_its_batch() {
+    let (cast, mut section) = grown(SMALL, 9);
+    let (planned, least) = (section.planned_copies(&SMALL), Radius::least(section.prefix()));
+    let trim = |section: &Section, n| cast.petition(section, cast.address(n), Wish::Trim(least));
+    let petitions = vec![trim(&section, 0), trim(&section, 1)];
+    let both = Change::Batch(Batch { petitions, ..Batch::default() });
+    assert_eq!(judge(&cast, &section, both), Err(Invalid::BadBatch));
+
+    let last = trim(&section, 8);
+    for n in 0..9 - planned as u32 {
+        assert!(judge(&cast, &section, grant(last)).is_ok());
+        section = next(&cast, &section, grant(trim(&section, n)));
+    }
+    assert_eq!(judge(&cast, &section, grant(last)), Err(Invalid::TooFewAdults));
+    assert!(judge(&cast, &section, wish(&cast, &section, 8, Wish::Serve(least))).is_ok());
+    let growth = wish(&cast, &section, 0, Wish::Trim(Radius::UNLIMITED));
+    assert_eq!(judge(&cast, &section, growth), Err(Invalid::BadRadius));
+}
+
+#[test]
 fn a_join_is_refused_if_too_old_from_the_future_or_from_before_a_departure() {
     let (cast, mut section) = grown(SMALL, 8);
     for _ in 0..State::JOIN_WINDOW {

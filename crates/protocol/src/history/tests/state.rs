@@ -39,6 +39,19 @@ fn an_adult_whose_radius_does_not_cover_a_chunk_comes_after_all_whose_does() {
 }
 
 #[test]
+fn of_those_that_do_not_cover_a_chunk_a_large_radius_comes_before_a_small_one_that_is_closer() {
+    let (cast, section) = grown(SMALL, 9);
+    let chunk = cast.address(0);
+    let mut order = section.closest(&chunk, 9);
+    let [(near, _), .., (far, _)] = order[1..] else { unreachable!() };
+    let mut radii = std::iter::successors(Some(Radius::UNLIMITED), |radius| Some(radius.smaller()));
+    let wish = Wish::Serve(radii.find(|radius| !radius.covers(&far, &chunk)).unwrap());
+    let section = next(&cast, &section, grant(cast.petition(&section, far, wish)));
+    order[1..].rotate_left(1);
+    assert_eq!(shrunk(&cast, &section, [near].into_iter()).closest(&chunk, 9), order);
+}
+
+#[test]
 fn a_section_is_tight_unless_more_adults_cover_each_address_than_it_plans_copies() {
     let params = Params { spares: 2, merge_at: 7, split_at: 99, ..SMALL };
     for (adults, planned) in [(9, 5), (12, 6), (20, 7)] {
