@@ -33,3 +33,15 @@ If the others have no room, the node never goes. Its owner can still stop it, wh
 
 The first three tests in `scenarios/leaving.rs` failed before. Later, any four that stay turned out not to be enough: they must be
 the next holders. See "Full keepers" in [not-found.md](not-found.md). Nor was that enough: see "Leavers are vacancies" there.
+
+## Held up
+
+- **Two full holders kept a leaver for good** in a section with no adult to spare, where "full" is no fault. Spares now stand in for the full, and a leaver no longer complains of them.
+  We first let it pass over any number. But when 14 full adults then restarted with room, no reader looked beyond them (`its_keepers_leave_while_the_next_are_full`).
+- **A closed leaver that was held up stayed a holder that took no chunk,** which misses promise 5. It opens again if it still owes chunks after 50 s.
+  To let it fetch while closed would be shorter, but another leaver could then count on a copy that it never hands over.
+- **A prover that went first voided all four proofs** of each chunk, and so did an attempt that got only three. Only the missing ones are asked for now.
+  Sixteen neighbours of 30 nodes with 300 chunks, asking two seconds apart with 5% of all messages lost, took 170 to 245 s after the last without this, and 117 to 174 with it (five seeds).
+  With no loss they take 1 s, so what is left is timeouts. The real transport resends a lost packet, and we added no rule for those.
+
+Tests: `two_full_holders_do_not_keep`, `a_leaver_that_is_held_up`, `a_leaver_needs_only_one_more_proof`.

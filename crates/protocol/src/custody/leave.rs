@@ -1,8 +1,9 @@
 //! **The rule for leaving.** A node asks to be let go once four of the *next holders* have proved
 //! each chunk of which it is a keeper, and [`handoff`](super::handoff) has seen to its extra copies.
 //! The next holders are the first five adults that stay, not counting any that have been caught
-//! lying. If one of those who have proved a chunk goes first, that chunk is proved again. There is
-//! no time limit: the node's owner can always just stop it.
+//! lying. A spare takes the place of one that is full and lacks the chunk. If one of those who have
+//! proved a chunk goes first, another must prove it. There is no time limit: the node's owner can
+//! always just stop it.
 //!
 //! It says that it is leaving, so that its neighbours stand in for it, and from then on gives no
 //! member a proof. So of two that leave, the later cannot count on the earlier, and nobody deletes
@@ -10,7 +11,7 @@
 //! merge, and there it is enough that all who stay have the chunk.
 //!
 //! It takes writes until the chunks that it began with are safe. Then it *closes*: it takes no
-//! more, and sees to those that have come since.
+//! more, and sees to those that have come since. If that drags on, it opens again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,15 +31,18 @@ use crate::{Address, Prefix, PublicKey, Time};
 const ASK_EVERY: Duration = Duration::from_secs(5);
 /// How long their answers are waited for.
 const ANSWERS_WITHIN: Duration = Duration::from_secs(1);
+/// A closed leaver is a holder that gets no copy, and two of them block writes. So one that still
+/// owes chunks after this long opens again, within a writer's patience and the time to repair.
+const CLOSED_FOR: Duration = Duration::from_secs(50);
 
 /// A leaver's chunks, on their way to the next holders.
 #[derive(Clone, Debug, Default)]
 pub struct Leave {
-    is_closed: bool,
+    closed_at: Option<Time>,
     /// The chunks that were not safe at the last look. None until it has looked at this generation.
     owed: Option<BTreeSet<Address>>,
-    /// Who has proved each chunk that is safe.
-    safe: BTreeMap<Address, Vec<PublicKey>>,
+    /// For each chunk, the adults that have proved it, and how many must.
+    proved: BTreeMap<Address, (Vec<PublicKey>, usize)>,
     /// Those that are owed and worth an attempt now.
     todo: Vec<Address>,
     proofs: CopyProofs,
@@ -49,22 +53,24 @@ pub struct Leave {
 impl Leave {
     pub fn handle_section(&mut self, cx: &Context) {
         let adults = BTreeSet::from_iter(cx.section.adults().map(|(_, adult)| adult.key));
-        let before = self.safe.len();
-        self.safe.retain(|_, provers| provers.iter().all(|key| adults.contains(key)));
+        let mut is_unsafe = self.owed() != Some(0);
+        for (provers, _) in self.proved.values_mut() {
+            is_unsafe |= provers.extract_if(.., |key| !adults.contains(key)).count() > 0;
+        }
         // Its share may have grown, too. That does not take back a request that is on its way.
-        if self.safe.len() < before || self.owed() != Some(0) {
+        if is_unsafe {
             self.owed = None;
         }
     }
 
     /// Whether the node must take no more chunks.
     pub fn is_closed(&self) -> bool {
-        self.is_closed
+        self.closed_at.is_some()
     }
 
     /// How many chunks it is waiting for, if it knows.
     pub fn owed(&self) -> Option<u64> {
-        self.owed.as_ref().map(|owed| owed.len() as u64).filter(|n| self.is_closed || *n > 0)
+        self.owed.as_ref().map(|owed| owed.len() as u64).filter(|n| self.is_closed() || *n > 0)
     }
 
     /// Whether it is time for another round of reconciliations.
@@ -72,6 +78,7 @@ impl Leave {
         let due = self.owed() != Some(0) && self.ask_at <= now;
         if due {
             (self.ask_at, self.attempt_at) = (now + ASK_EVERY, Some(now + ANSWERS_WITHIN));
+            self.closed_at.take_if(|at| now - *at >= CLOSED_FOR);
         }
         due
     }
@@ -85,13 +92,13 @@ impl Leave {
         (peers, nonces): (&mut Provers, &mut Nonces),
     ) -> Option<Time> {
         let storing = || storage.jobs().any(|job| matches!(job.work, Work::Store(_)));
-        if self.owed.as_ref().is_some_and(BTreeSet::is_empty) && !self.is_closed {
-            (self.is_closed, self.owed) = (true, None);
+        if self.owed.as_ref().is_some_and(BTreeSet::is_empty) && !self.is_closed() {
+            (self.closed_at, self.owed) = (Some(cx.now), None);
         }
-        if self.owed.is_none() && !(self.is_closed && storing()) {
+        if self.owed.is_none() && !(self.is_closed() && storing()) {
             let owed = self.unsafe_chunks(&storage.catalog, neighbours);
             self.todo = Vec::from_iter(owed.iter().copied());
-            self.is_closed |= owed.is_empty();
+            self.closed_at = self.closed_at.or(owed.is_empty().then_some(cx.now));
             self.owed = Some(owed).filter(|owed| !owed.is_empty() || !storing());
         } else if self.attempt_at.take_if(|at| *at <= cx.now).is_some() && self.todo.is_empty() {
             let still = self.unsafe_chunks(&storage.catalog, neighbours);
@@ -101,39 +108,29 @@ impl Leave {
         while self.proofs.has_room()
             && let Some(chunk) = self.todo.pop()
         {
-            let is_due =
-                !self.safe.contains_key(&chunk) && !self.proofs.open().contains_key(&chunk);
-            let known = storage.catalog.copy(&chunk).filter(|_| is_due);
-            if let Some(attempt) = known.and_then(|known| attempt(cx, neighbours, (&chunk, known)))
+            let is_due = !self.is_safe(&chunk) && !self.proofs.open().contains_key(&chunk);
+            let provers = self.proved.get(&chunk).map(|it| it.0.clone()).unwrap_or_default();
+            if let Some(known) = storage.catalog.copy(&chunk).filter(|_| is_due)
+                && let Some(attempt) = attempt(cx, neighbours, (&chunk, known), provers)
+                && let Some(ended) = self.proofs.pursue(cx, (peers, nonces), attempt)
             {
-                self.proofs.pursue(cx, (peers, nonces), attempt);
+                self.record(cx, ended);
             }
         }
         (self.owed() != Some(0)).then(|| self.attempt_at.unwrap_or(self.ask_at))
+    }
+
+    fn is_safe(&self, chunk: &Address) -> bool {
+        self.proved.get(chunk).is_some_and(|(provers, needed)| provers.len() >= *needed)
     }
 
     fn unsafe_chunks(&self, catalog: &Catalog, neighbours: &Neighbours) -> BTreeSet<Address> {
         let unconfirmed = is_unconfirmed(Some(neighbours.assigned_share()));
         let is_owed = |copy @ (chunk, known): &(&Address, &Known)| {
             let is_kept = known.held && neighbours.is_keeper(chunk);
-            is_kept && !self.safe.contains_key(chunk) || unconfirmed(copy)
+            is_kept && !self.is_safe(chunk) || unconfirmed(copy)
         };
         catalog.under(Prefix::ROOT, None).filter(is_owed).map(|(chunk, _)| *chunk).collect()
-    }
-
-    /// A chunk that is owed, and for which `adult` is a holder that has no room.
-    pub fn held_up_by(
-        &self,
-        cx: &Context,
-        (catalog, neighbours): (&Catalog, &Neighbours),
-        adult: &Address,
-    ) -> Option<Address> {
-        let flag = neighbours.get(adult).filter(|n| n.copies_count() && n.full)?.flag;
-        let assigned_share = neighbours.assigned_share_of(cx, *adult);
-        let lacks = |chunk| catalog.get(chunk).is_some_and(|known| known.claims & flag == 0);
-        let mut owed = self.owed.iter().flatten().filter(|chunk| neighbours.is_keeper(chunk));
-        owed.find(|chunk| lacks(chunk) && assigned_share.rank(chunk).is_some_and(|at| at < HOLDERS))
-            .copied()
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
@@ -146,11 +143,17 @@ impl Leave {
         asking: (&mut Provers, &mut Nonces),
         reply: (CallId, CallResult),
     ) {
-        let is_adult = |key| cx.section.member_with(key).is_some_and(|m| cx.section.is_adult(m.0));
-        let Some(attempt) = self.proofs.handle_reply(cx, asking, reply) else { return };
-        if attempt.has_succeeded() && attempt.provers.iter().all(is_adult) {
-            self.owed.iter_mut().for_each(|owed| _ = owed.remove(&attempt.chunk));
-            self.safe.insert(attempt.chunk, attempt.provers);
+        if let Some(ended) = self.proofs.handle_reply(cx, asking, reply) {
+            self.record(cx, ended);
+        }
+    }
+
+    /// Keeps the proofs of an attempt, even if they are too few: the next asks only for the rest.
+    fn record(&mut self, cx: &Context, Attempt { chunk, mut provers, needed, .. }: Attempt) {
+        provers.retain(|key| cx.section.member_with(key).is_some_and(|m| cx.section.is_adult(m.0)));
+        self.proved.insert(chunk, (provers, needed));
+        if self.is_safe(&chunk) {
+            self.owed.iter_mut().for_each(|owed| _ = owed.remove(&chunk));
         }
     }
 }
@@ -160,6 +163,7 @@ fn attempt(
     cx: &Context,
     neighbours: &Neighbours,
     (&chunk, known): (&Address, &Known),
+    provers: Vec<PublicKey>,
 ) -> Option<Attempt> {
     neighbours.is_keeper(&chunk).then_some(())?;
     let is =
@@ -174,10 +178,21 @@ fn attempt(
     let claims = |(adult, _): &(Address, PublicKey)| {
         neighbours.get(adult).is_none_or(|n| n.answers() && known.claims & n.flag != 0)
     };
+    // No farther than the spares, where a reader looks even if the full have got room meanwhile.
+    let keepers = cx.network.params().copies().min(staying.len());
+    staying[..keepers].sort_by_key(|it| is(&it.0, |n| n.full) && !claims(it));
     let next_holders = HOLDERS.min(staying.len());
     staying[..next_holders].sort_by_key(|adult| !claims(adult));
     staying[..next_holders].get(needed - 1).filter(|adult| claims(adult))?;
-    let candidates = staying.into_iter().map(|(_, key)| key).collect();
-    let (len, tip, provers) = (known.len, cx.section.tip(), Vec::new());
-    Some(Attempt { chunk, len, tip, candidates, tries: HOLDERS, needed, provers })
+    let candidates = staying.into_iter().map(|(_, key)| key).filter(|key| !provers.contains(key));
+    let (candidates, tries) = (candidates.collect(), HOLDERS.saturating_sub(provers.len()));
+    Some(Attempt {
+        chunk,
+        len: known.len,
+        tip: cx.section.tip(),
+        candidates,
+        tries,
+        needed,
+        provers,
+    })
 }

@@ -46,7 +46,7 @@ use inventory::HaveQueries;
 use leave::Leave;
 use peers::Provers;
 use refusers::Refusers;
-use repair::{Repair, RepairEvent};
+use repair::{Refused, Repair};
 use serve::Server;
 use storage::{Purpose, Question, RequestKind, Storage, Work};
 
@@ -283,18 +283,10 @@ impl Custody {
             self.handoff.handle_reply(cx, peers, id, result);
         } else if let Some(leave) = self.leave.as_mut().filter(|leave| leave.awaits(id)) {
             leave.handle_reply(cx, (peers, nonces), (id, result));
-        } else if let Some(repair) = &mut self.repair {
-            let refusal = match repair.handle_reply(cx, storage, id, result) {
-                Some(RepairEvent::Refuses { holder, chunk }) => Some((holder, chunk)),
-                Some(RepairEvent::Reconciled(holder)) => self.leave.as_ref().and_then(|leave| {
-                    Some((
-                        holder,
-                        leave.held_up_by(cx, (&storage.catalog, &repair.neighbours), &holder)?,
-                    ))
-                }),
-                None => None,
-            };
-            refusal.into_iter().for_each(|(holder, chunk)| self.complain(cx, holder, chunk));
+        } else if let Some(repair) = &mut self.repair
+            && let Some(Refused { holder, chunk }) = repair.handle_reply(cx, storage, id, result)
+        {
+            self.complain(cx, holder, chunk);
         }
         self.drive(cx);
     }

@@ -165,3 +165,73 @@ fn more_adjacent_leavers_than_a_node_can_keep_in_view_all_finish() {
     leavers.iter().for_each(|node| world.leave(*node));
     await_leaves(&mut world, leavers, &chunks);
 }
+
+#[test]
+fn two_full_holders_do_not_keep_a_leaver_in_a_section_that_has_no_adult_to_spare() {
+    let mut world = one_section(47, 4, 14);
+    let chunks = world.stock(400, 16);
+    let (client, chunk) = (world.add_client(), world.new_chunk(16));
+    let is_tight = |w: &World| root(w).is_tight(&w.setup.params);
+    for node in world.nodes() {
+        world.set_capacity(node, world.disk(node).used_bytes() * 100 / 86);
+    }
+    world.run_for(secs(60));
+    assert!(is_tight(&world));
+    // Not enough more for any radius to grow.
+    for node in world.nodes() {
+        world.set_capacity(node, world.node(node).unwrap().custody().capacity.unwrap() * 11 / 10);
+    }
+    let (address, near) = (chunk.0, nearest(&world, &chunk.0, 6));
+    near[4..].iter().for_each(|node| world.fill_disk(*node, Some(0)));
+    world.write(client, chunk).unwrap();
+    world.run_for(secs(60));
+    world.leave(near[0]);
+    await_leaves(&mut world, vec![near[0]], &[&chunks[..], &[address]].concat());
+}
+
+#[test]
+fn a_leaver_that_is_held_up_at_the_last_moment_takes_chunks_again() {
+    let mut world = one_section(48, 7, 20);
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    world.stock(100, 1024);
+    let leaver = *world.holders(&chunk.0).iter().find(|node| !world.is_elder(**node)).unwrap();
+    let petitions = world.drop_messages(move |e| e.from == leaver && e.is_petition());
+    world.leave(leaver);
+    world.run_until("it may go", secs(30), |w| w.node(leaver).unwrap().owed().is_none());
+    // One who has proved its chunks goes first, and the next proofs do not come.
+    let slow = world.drop_messages(move |e| e.to == leaver && is_proof(e));
+    let prover = nearest(&world, &world.address(leaver), 2)[1];
+    remove(&mut world, &[prover]);
+    world.run_for(secs(1));
+    world.unfilter(petitions);
+    let address = chunk.0;
+    world.write(client, chunk).unwrap();
+    world.await_repair();
+    assert!(world.is_adult(leaver));
+    world.unfilter(slow);
+    await_leaves(&mut world, vec![leaver], &[address]);
+}
+
+#[test]
+fn a_leaver_needs_only_one_more_proof_of_a_chunk_when_a_prover_goes_first() {
+    let mut world = one_section(49, 4, 12);
+    world.stock(200, 16);
+    let [leaver, prover] = adults(&world)[..2] else { unreachable!() };
+    let may_go = |w: &World| w.node(leaver).unwrap().owed().is_none();
+    world.drop_messages(move |e| e.from == leaver && e.is_petition());
+    let first = world.record(move |e| (e.from, e.to) == (prover, leaver) && is_proof(e));
+    world.leave(leaver);
+    world.run_until("it may go", secs(30), may_go);
+    let (voided, before) = (first.count(), world.disk(leaver).files().count());
+    let again = world.record(move |e| e.to == leaver && is_proof(e));
+    world.leave(prover);
+    world.run_until("the prover has gone", secs(60), |w| !w.is_member(prover));
+    world.run_for(secs(1));
+    world.run_until("it may go again", secs(30), may_go);
+    let gained = world.disk(leaver).files().count() - before;
+    assert!(
+        voided > 20 && again.count() < 2 * voided + 4 * gained,
+        "{} for {voided}",
+        again.count()
+    );
+}

@@ -64,12 +64,10 @@ const REJOIN_GRACE: Duration = Duration::from_secs(20);
 /// to the second in all.
 const SPARE_DELAY: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(20));
 
-/// What the owner of a [`Repair`] may have to act on.
-pub enum RepairEvent {
-    /// This holder will not store this chunk.
-    Refuses { holder: Address, chunk: Address },
-    /// This neighbour has told what it has.
-    Reconciled(Address),
+/// This holder will not store this chunk.
+pub struct Refused {
+    pub holder: Address,
+    pub chunk: Address,
 }
 
 #[derive(Clone)]
@@ -333,7 +331,7 @@ impl Repair {
         storage: &mut Storage,
         id: CallId,
         result: CallResult,
-    ) -> Option<RepairEvent> {
+    ) -> Option<Refused> {
         let callee = self.callee(id)?;
         match result {
             Ok(_) => self.probes.answered(&mut self.neighbours, callee),
@@ -359,9 +357,7 @@ impl Repair {
                         (callee, chunk),
                     );
                 }
-                Checked::Refuses(chunk) => {
-                    return Some(RepairEvent::Refuses { holder: callee, chunk });
-                }
+                Checked::Refuses(chunk) => return Some(Refused { holder: callee, chunk }),
             }
         } else if self.reconciliations.callee(id).is_some() {
             let progress = self.reconciliations.handle_reply(
@@ -379,8 +375,6 @@ impl Repair {
                 self.ask_around(cx.now, Some(callee));
             }
             self.set_dirty(cx.now);
-            return matches!(progress, ReplyEffect::Ended { .. })
-                .then_some(RepairEvent::Reconciled(callee));
         } else {
             self.challenges.handle_reply(
                 cx,
