@@ -8,6 +8,9 @@ A seed replays a failure only on the commit that had it, as any change to the pr
 
 ## In the protocol
 
+**A full node that restarted forgot that it was full** until a chunk next failed to fit, so readers did not look beyond it and got a 503. It now starts as full if it has no room for another chunk as
+long as its longest. Test: `a_chunk_beyond_full_nodes_is_read`.
+
 **Adults that filled up together counted on each other**, and a small disk stayed a holder of chunks that it had no room for (`s40_writes_go_on…` on real processes, two runs
 of six at adc06a4; the chunks had five copies, on others). Each adult gives up only addresses that enough others cover, but several did so in one entry, or before they had
 seen the last. Elders now grant a shrinking that leaves fewer than the planned copies only if its author had the last entry, and only as a batch's first. When 15 disks fill at once,

@@ -324,6 +324,20 @@ fn a_chunk_comes_back_if_its_keepers_die_in_turn_while_the_next_are_full() {
 }
 
 #[test]
+fn a_chunk_beyond_full_nodes_is_read_as_soon_as_they_have_restarted() {
+    let mut world = one_section(43, 13, 60);
+    let (chunk, full) = outlive_keepers(&mut world, 14);
+    let client = world.add_client();
+    // Nor are they reminded by a chunk that does not fit.
+    world.drop_messages(|e| matches!(e.kind, Kind::Custody | Kind::Write));
+    for node in full {
+        world.restart(node);
+        world.run_for(secs(5));
+        assert!(world.read(client, chunk).is_ok(), "{node:?} has hidden it");
+    }
+}
+
+#[test]
 fn a_missing_chunk_costs_at_most_20_calls_after_its_keepers_have_died_in_turn_beside_one_that_is_full()
  {
     let mut world = one_section(43, 13, 60);
