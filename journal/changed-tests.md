@@ -558,3 +558,7 @@ Both rules were a few minutes old, and both records were judged again without a 
   The lab now goes on until the three minutes are over, records the last census that ended within them, and counts at a higher priority. The judge and its limit are unchanged.
 - **The signal to leave could hit a process that had not yet set its handler.** The lab now waits until the node has written its status.
 - **`homes`** has a fault every 6 s and not every 2.5, as almost no write was acknowledged in its storms. So it is held to show handovers, and no longer merges.
+
+## Two tests of an old disk share their set-up
+
+`stale_map.rs` is now part of `old_disk.rs`. Both tests keep their names, steps, assertions and limits.

@@ -31,7 +31,6 @@ mod settings;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 mod shell;
 mod slow_readers;
-mod stale_map;
 mod transfer;
 mod writes;
 mod years;

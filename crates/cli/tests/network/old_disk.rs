@@ -1,4 +1,4 @@
-//! What an elder says between coming back with an old disk and catching up.
+//! What an elder says between coming back with an old disk and catching up, and what commands make of it.
 //!
 //! A storm seldom asks a node in that moment, as it is short. Here all others are paused, so it lasts.
 
@@ -9,24 +9,21 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use sectionstore_client::Client;
-use sectionstore_lab::wait_for;
+use sectionstore_lab::{Network, Node, Section, wait_for};
 use sectionstore_protocol::wire::{Call, Request, Response};
 use sectionstore_protocol::{Address, Hash};
+use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
+use crate::shell::Shell;
 use crate::start;
 
 /// Well beyond the 3 s for which a starting node waits for its neighbours.
 const ALONE: Duration = Duration::from_secs(15);
 
-#[test]
-fn an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up() -> Result<()> {
-    let (network, runtime) = (start("--nodes 7 --elders 7"), Runtime::new()?);
-    network.settle()?;
+/// Restarts an elder of seven from a backup, and pauses all others. Gives those, and the latest section.
+fn leave_one_with_an_old_disk(network: &Network) -> Result<(Node, Vec<Node>, Section)> {
     let dev = network.dev()?;
-    let client = runtime.block_on(Client::connect(&dev.ticket.parse()?, None))?;
-    let old = runtime.block_on(client.locate(Address([0; 32])))?;
-
     // All seven are elders, and one join can unseat only one of them.
     let backup = |index: usize| network.dir().join(format!("backup-{index}"));
     for node in &dev.nodes[..2] {
@@ -38,7 +35,6 @@ fn an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up() -> Result
     }
     network.add(1)?;
     let new = network.settle()?.sections.remove(0);
-    assert!(new.generation > old.generation);
     let elder = dev.nodes[..2].iter().find(|node| new.elders.contains(&node.address)).unwrap();
 
     network.kill(elder)?;
@@ -47,6 +43,19 @@ fn an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up() -> Result
     fs::remove_dir_all(&elder.dir)?;
     fs::rename(backup(elder.index), &elder.dir)?;
     network.restart(std::slice::from_ref(elder))?;
+    Ok((elder.clone(), others, new))
+}
+
+#[test]
+fn an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up() -> Result<()> {
+    let (network, runtime) = (start("--nodes 7 --elders 7"), Runtime::new()?);
+    network.settle()?;
+    let dev = network.dev()?;
+    let client = runtime.block_on(Client::connect(&dev.ticket.parse()?, None))?;
+    let old = runtime.block_on(client.locate(Address([0; 32])))?;
+
+    let (elder, others, new) = leave_one_with_an_old_disk(&network)?;
+    assert!(new.generation > old.generation);
 
     let key = old.members[&elder.address.to_string().parse()?].key;
     let ask = |request| {
@@ -71,4 +80,36 @@ fn an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up() -> Result
     assert!(first >= new.generation);
     network.settle()?;
     network.audit(&["--histories-only"]).map(drop)
+}
+
+#[test]
+fn a_map_from_an_old_disk_is_never_shown_as_current() -> Result<()> {
+    let network = start("--nodes 7 --elders 7");
+    let shell = Shell::of(&network);
+    network.settle()?;
+    let (_, others, new) = leave_one_with_an_old_disk(&network)?;
+
+    let status = wait_for("the elder to answer", || shell.json("status"))?;
+    let shown = &status["sections"][0];
+    assert!(shown["generation"].as_u64().unwrap() < new.generation, "{status}");
+    assert_eq!((&shown["confirmed"], &status["unconfirmed"]), (&json!(false), &json!([""])));
+    assert!(shell.run("status")?.contains("UNCONFIRMED"));
+    for line in ["status --fresh-ticket --json", "audit --histories-only --json"] {
+        let output = shell.command(line).output()?;
+        assert_eq!(serde_json::from_slice::<Value>(&output.stdout)?["unconfirmed"], json!([""]));
+        assert!(String::from_utf8(output.stderr)?.contains("may be out of date"), "{line}");
+    }
+    let key = network.dir().join("steward/service-key");
+    shell.refuses(&format!("checkpoint --once --key {}", key.display()), "may be out of date");
+
+    // The saved map is the old one, and so is that of the node that gave it.
+    others.iter().try_for_each(|node| network.resume(node))?;
+    let status = wait_for("a confirmed map", || {
+        let status = shell.json("status")?;
+        ensure!(status["sections"][0]["confirmed"] == true, "{status}");
+        Ok(status)
+    })?;
+    assert!(status["sections"][0]["generation"].as_u64().unwrap() >= new.generation, "{status}");
+    assert_eq!(status["unconfirmed"], json!([]));
+    Ok(())
 }
