@@ -562,3 +562,8 @@ Both rules were a few minutes old, and both records were judged again without a 
 ## Two tests of an old disk share their set-up
 
 `stale_map.rs` is now part of `old_disk.rs`. Both tests keep their names, steps, assertions and limits.
+
+## A test that passed by luck: not yet checked
+
+`random_faults_break_no_promise_and_reach_the_rare_paths` demands that some run ranks an elder last, which one seed in twenty does. After a change to leaving none did, with no promise broken.
+Its 32 runs and its assertions are as before. In a 33rd, the faults begin only once a silent elder has been ranked last.
