@@ -49,11 +49,11 @@ Neighbours fill up together, and each counted on the others. At first elders kep
 
 | the case | before | now | test |
 |---|---|---|---|
-| 15 adults trim at once, and their first petitions keep arriving. A lying elder could do the same. | The least coverage fell to 5, for a plan of 7. | 7 | `a_late_petition_does_not_count` |
+| 15 adults trim at once, and their first requests keep arriving. A lying elder could do the same. | The least coverage fell to 5, for a plan of 7. | 7 | `a_late_request_does_not_count` |
 | Three of the seven disks that cover half of a section are cut to a tenth. | The last to shrink stopped at addresses that four others cover, and stayed far above its capacity. | All get below it. | `small_disks_over_the_same_addresses` |
 | Four neighbours in a full section are cut to a quarter. | The same. | The same. | `nodes_get_below_a_lowered_capacity` |
 
-**The petition says what it counts on.** A *trim* is valid only if the planned number of others cover what it gives up, and an entry has at most one.
+**The request says what it counts on.** A *trim* is valid only if the planned number of others cover what it gives up, and an entry has at most one.
 That is a function of the signed state, so elders remember nothing, and a lying one can do nothing.
 
 **A node that cannot keep a holder's copies has no floor.** There was one of five, because what fewer cover fell to the *closest* of the rest, which is

@@ -198,9 +198,9 @@ impl MemberRequest {
         }
     }
 
-    /// Whether it is a [`Wish::Trim`], of which a batch may have only one.
+    /// Whether it is an [`Intent::Trim`], of which a batch may have only one.
     pub fn is_trim(&self) -> bool {
-        matches!(self.wish, Wish::Trim(_))
+        matches!(self.intent, Intent::Trim(_))
     }
 
     /// Whether `key` signed it.

@@ -109,18 +109,18 @@ fn assert_within_capacity(world: &World) {
 }
 
 #[test]
-fn a_late_petition_does_not_count_on_those_that_have_shrunk_since() {
+fn a_late_request_does_not_count_on_those_that_have_shrunk_since() {
     let mut world = one_section(41, 7, 15);
     world.stock(600, LEN);
-    let petitions = world.record(Envelope::is_petition);
+    let member_requests = world.record(Envelope::is_member_request);
     for node in world.nodes() {
         world.set_capacity(node, world.disk(node).used_bytes() * 100 / 86);
     }
     let (mut first, sitting) = (BTreeMap::new(), elders(&world));
-    // Each adult's first petition keeps arriving, marked as current too.
+    // Each adult's first request keeps arriving, marked as current too.
     for _ in 0..600 {
         world.run_for(millis(20));
-        petitions.take().into_iter().for_each(|e| _ = first.entry(e.from).or_insert(e));
+        member_requests.take().into_iter().for_each(|e| _ = first.entry(e.from).or_insert(e));
         replay(&mut world, &Vec::from_iter(first.values().cloned()), &sitting);
     }
     let section = root(&world);

@@ -195,7 +195,7 @@ fn a_leaver_that_is_held_up_at_the_last_moment_takes_chunks_again() {
     let (client, chunk) = (world.add_client(), world.new_chunk(1024));
     world.stock(100, 1024);
     let leaver = *world.holders(&chunk.0).iter().find(|node| !world.is_elder(**node)).unwrap();
-    let petitions = world.drop_messages(move |e| e.from == leaver && e.is_petition());
+    let member_requests = world.drop_messages(move |e| e.from == leaver && e.is_member_request());
     world.leave(leaver);
     world.run_until("it may go", secs(30), |w| w.node(leaver).unwrap().owed().is_none());
     // One who has proved its chunks goes first, and the next proofs do not come.
@@ -203,7 +203,7 @@ fn a_leaver_that_is_held_up_at_the_last_moment_takes_chunks_again() {
     let prover = nearest(&world, &world.address(leaver), 2)[1];
     remove(&mut world, &[prover]);
     world.run_for(secs(1));
-    world.unfilter(petitions);
+    world.unfilter(member_requests);
     let address = chunk.0;
     world.write(client, chunk).unwrap();
     world.await_repair();
@@ -218,7 +218,7 @@ fn a_leaver_needs_only_one_more_proof_of_a_chunk_when_a_prover_goes_first() {
     world.stock(200, 16);
     let [leaver, prover] = adults(&world)[..2] else { unreachable!() };
     let may_go = |w: &World| w.node(leaver).unwrap().owed().is_none();
-    world.drop_messages(move |e| e.from == leaver && e.is_petition());
+    world.drop_messages(move |e| e.from == leaver && e.is_member_request());
     let first = world.record(move |e| (e.from, e.to) == (prover, leaver) && is_proof(e));
     world.leave(leaver);
     world.run_until("it may go", secs(30), may_go);

@@ -220,9 +220,10 @@ fn a_radius_is_refused_if_too_small_unchanged_altered_or_replayed() {
 fn a_trim_is_refused_if_it_leaves_too_few_or_is_not_alone_in_its_batch() {
     let (cast, mut section) = grown(SMALL, 9);
     let (planned, least) = (section.planned_copies(&SMALL), Radius::least(section.prefix()));
-    let trim = |section: &Section, n| cast.petition(section, cast.address(n), Wish::Trim(least));
-    let petitions = vec![trim(&section, 0), trim(&section, 1)];
-    let both = Change::Batch(Batch { petitions, ..Batch::default() });
+    let trim =
+        |section: &Section, n| cast.member_request(section, cast.address(n), Intent::Trim(least));
+    let member_requests = vec![trim(&section, 0), trim(&section, 1)];
+    let both = Change::Batch(Batch { member_requests, ..Batch::default() });
     assert_eq!(judge(&cast, &section, both), Err(Invalid::BadBatch));
 
     let last = trim(&section, 8);
@@ -231,8 +232,8 @@ fn a_trim_is_refused_if_it_leaves_too_few_or_is_not_alone_in_its_batch() {
         section = next(&cast, &section, grant(trim(&section, n)));
     }
     assert_eq!(judge(&cast, &section, grant(last)), Err(Invalid::TooFewAdults));
-    assert!(judge(&cast, &section, wish(&cast, &section, 8, Wish::Serve(least))).is_ok());
-    let growth = wish(&cast, &section, 0, Wish::Trim(Radius::UNLIMITED));
+    assert!(judge(&cast, &section, intent(&cast, &section, 8, Intent::Serve(least))).is_ok());
+    let growth = intent(&cast, &section, 0, Intent::Trim(Radius::UNLIMITED));
     assert_eq!(judge(&cast, &section, growth), Err(Invalid::BadRadius));
 }
 

@@ -45,8 +45,8 @@ fn of_those_that_do_not_cover_a_chunk_a_large_radius_comes_before_a_small_one_th
     let mut order = section.closest(&chunk, 9);
     let [(near, _), .., (far, _)] = order[1..] else { unreachable!() };
     let mut radii = std::iter::successors(Some(Radius::UNLIMITED), |radius| Some(radius.smaller()));
-    let wish = Wish::Serve(radii.find(|radius| !radius.covers(&far, &chunk)).unwrap());
-    let section = next(&cast, &section, grant(cast.petition(&section, far, wish)));
+    let intent = Intent::Serve(radii.find(|radius| !radius.covers(&far, &chunk)).unwrap());
+    let section = next(&cast, &section, grant(cast.member_request(&section, far, intent)));
     order[1..].rotate_left(1);
     assert_eq!(shrunk(&cast, &section, [near].into_iter()).closest(&chunk, 9), order);
 }
