@@ -8,6 +8,9 @@ A seed replays a failure only on the commit that had it, as any change to the pr
 
 ## In the protocol
 
+**Holders lacked chunks while spares took their room,** in a full section that had lost its quorum at night (`testing/check OUT 19000 full` at d038f33, a miss of promise 5). A node kept its spares
+while it waited for a smaller radius, which never came. That exception is gone. Test: `spares_make_room_while_no_quorum`.
+
 **A full node that restarted forgot that it was full** until a chunk next failed to fit, so readers did not look beyond it and got a 503. It now starts as full if it has no room for another chunk as
 long as its longest. Test: `a_chunk_beyond_full_nodes_is_read`.
 

@@ -135,7 +135,7 @@ impl Evictor {
 }
 
 /// The copies that may go. Spares are among them only if they would not be fetched again at once, or
-/// a holder's copy needs their room; and not if a smaller radius is about to make room.
+/// a holder's copy needs their room. It does not wait for a smaller radius, which takes a quorum.
 fn farthest_last(
     cx: &Context,
     storage: &Storage,
@@ -146,8 +146,7 @@ fn farthest_last(
     let everything = Share::new(own, cx.section.prefix(), cx.section.places(), usize::MAX);
     let room = storage.room();
     let spares_go =
-        (room.load.wanted > room.at(Watermark::EvictTo) || room.free() == 0 || storage.is_stuck())
-            && place.is_none_or(|place| place.aim() >= place.radius());
+        room.load.wanted > room.at(Watermark::EvictTo) || room.free() == 0 || storage.is_stuck();
     let kept = if spares_go { HOLDERS } else { usize::MAX };
     let wants = place.map(Neighbours::wants);
     let held = storage.catalog.under(Prefix::ROOT, None).filter(|(_, known)| known.held);

@@ -8,7 +8,7 @@ use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::wire::{Reply, Request, custody};
 use sectionstore_protocol::{Address, Prefix, Radius};
 use sectionstore_sim::liar::{Liar, Lies, Pretender};
-use sectionstore_sim::{Envelope, HostId, Setup, World, millis, secs};
+use sectionstore_sim::{Envelope, HostId, Kind, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -155,6 +155,18 @@ fn nodes_get_below_a_lowered_capacity_in_a_full_section() {
     let are_below = |w: &World| lowered.iter().all(|node| w.disk(*node).used_bytes() <= limit);
     world.run_until("they are below their limits", secs(180), are_below);
     await_every_holder(&mut world, &saved);
+}
+
+#[test]
+fn spares_make_room_while_no_quorum_grants_a_smaller_radius() {
+    let mut world = one_section(54, 7, 20);
+    world.stock(1000, LEN);
+    world.drop_messages(|e| e.kind == Kind::Consensus);
+    let node = *adults(&world).iter().max_by_key(|node| world.disk(**node).used_bytes()).unwrap();
+    let limit = world.disk(node).used_bytes() * 9 / 10;
+    world.set_capacity(node, limit);
+    world.run_until("it is below its limit", secs(60), |w| w.disk(node).used_bytes() <= limit);
+    assert_eq!((radius(&world, node), world.missing_copy()), (Radius::UNLIMITED, None));
 }
 
 #[test]
