@@ -53,7 +53,7 @@ Neighbours fill up together, and each counted on the others. At first elders kep
 | Three of the seven disks that cover half of a section are cut to a tenth. | The last to shrink stopped at addresses that four others cover, and stayed far above its capacity. | All get below it. | `small_disks_over_the_same_addresses` |
 | Four neighbours in a full section are cut to a quarter. | The same. | The same. | `nodes_get_below_a_lowered_capacity` |
 
-**The request says what it counts on.** A *trim* is valid only if the planned number of others cover what it gives up, and an entry has at most one.
+**The request says what it counts on.** A *trim* is valid only if the planned number of others cover what it gives up, after the entry's earlier trims.
 That is a function of the signed state, so elders remember nothing, and a lying one can do nothing.
 
 **A node that cannot keep a holder's copies has no floor.** There was one of five, because what fewer cover fell to the *closest* of the rest, which is
@@ -62,6 +62,7 @@ nearly always a small disk. Now the rest go by distance divided by the square of
 | option | |
 |---|---|
 | A floor of five, as a rule of validity | By reasoning: it stops the lying elder, and leaves the other two cases. |
+| One trim in each entry | 150 adults that filled up together needed an entry each, and each entry has them all plan afresh. |
 | No floor for anyone, and the radius only as a weight | By reasoning: the least code, but sparse addresses would always be far from covered, and whoever is near them overfull. |
 | Distance divided by the radius itself | By arithmetic: where the large disks are three radii away, a small one gets three times its share. |
 | No floor once a holder's copies take 85% | A section that only fills up went below five (`s41_a_section_that_fills_up`). At 98% it does not. |

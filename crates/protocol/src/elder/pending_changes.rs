@@ -6,7 +6,7 @@ use super::inactivity::Inactivity;
 use super::revocations::{due_notices, is_live};
 use crate::history::{
     Batch, Change, Equivocation, Intent, Invalid, Join, MemberRequest, Observation, Ready, Report,
-    Seat, SeatIndex, Section, Slot, are_quorum,
+    Seat, SeatIndex, Section, Slot, State, are_quorum,
 };
 use crate::io::Context;
 use crate::names::{MAX_NAMES, Name, StampedVersion, most_names};
@@ -98,9 +98,7 @@ impl PendingChanges {
     /// Keeps the requests that still apply, and drops the evidence of the last slot.
     pub fn handle_section(&mut self, network: &Network, section: &Section) {
         self.joins.retain(|_, (join, _)| section.joiner(network, join).is_ok());
-        self.member_requests.retain(|_, member_request| {
-            section.requester(network.params(), member_request).is_ok()
-        });
+        self.member_requests.retain(|_, member_request| section.requester(member_request).is_ok());
         self.bans.retain(|_, evidence| section.equivocator(evidence).is_ok());
         self.versions.retain(|_, v| section.check_version(network, &v.version).is_ok());
         self.evidence = Evidence::new(network, section);
@@ -148,10 +146,7 @@ impl PendingChanges {
         member_request: MemberRequest,
     ) -> Result<(), Invalid> {
         let known = self.member_requests.get(&member_request.address) == Some(&member_request);
-        if !known
-            && !member_request
-                .verify(network, &section.requester(network.params(), &member_request)?.key)
-        {
+        if !known && !member_request.verify(network, &section.requester(&member_request)?.key) {
             return Err(Invalid::Forged);
         }
         self.member_requests.insert(member_request.address, member_request);
@@ -326,12 +321,13 @@ impl PendingChanges {
             .partition(|address| section.is_adult(address));
         let revoked_newcomers = revoked_newcomers.into_iter().filter(|address| room.name(*address));
         batch.observations.extend(revoked_newcomers.map(Observation::Revoked));
-        // That of the member who has gone longest without a change, so that none can shut others out.
-        let trim = self.member_requests.values().filter(|p| p.is_trim()).min_by_key(|p| p.since);
+        let mut trimmed = State::clone(section);
         let granted = |member_request: &&MemberRequest| match member_request.intent {
             Intent::Leave => room.take(member_request.address, 1),
-            Intent::Serve(_) => room.name(member_request.address),
-            Intent::Trim(_) => trim == Some(member_request) && room.name(member_request.address),
+            Intent::Serve(_) | Intent::Trim(_) => {
+                trimmed.trim(network.params(), member_request).is_ok()
+                    && room.name(member_request.address)
+            }
         };
         batch.member_requests = self.member_requests.values().filter(granted).copied().collect();
         // Demotions come after removals and departures, as the least number of adults that must

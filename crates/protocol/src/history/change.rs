@@ -198,11 +198,6 @@ impl MemberRequest {
         }
     }
 
-    /// Whether it is an [`Intent::Trim`], of which a batch may have only one.
-    pub fn is_trim(&self) -> bool {
-        matches!(self.intent, Intent::Trim(_))
-    }
-
     /// Whether `key` signed it.
     #[track_caller]
     pub fn verify(&self, network: &Network, key: &PublicKey) -> bool {

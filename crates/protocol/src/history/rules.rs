@@ -126,7 +126,7 @@ impl Section {
                 ensure(batch.bans.iter().all(|ban| ban.verify(network)), Invalid::Forged)?;
                 ensure(batch.versions.iter().all(|v| v.verify(network)), Invalid::Forged)?;
                 for member_request in &batch.member_requests {
-                    let member = self.requester(params, member_request)?;
+                    let member = self.requester(member_request)?;
                     ensure(member_request.verify(network, &member.key), Invalid::Forged)?;
                 }
                 self.check_proofs(network, batch)?;
@@ -273,29 +273,29 @@ impl State {
     }
 
     /// The member whom `member_request` is from, if it can be granted. Checks no signature.
-    pub fn requester(
-        &self,
-        params: &Params,
-        member_request: &MemberRequest,
-    ) -> Result<&Member, Invalid> {
+    pub fn requester(&self, member_request: &MemberRequest) -> Result<&Member, Invalid> {
         let member = self.members.get(&member_request.address).ok_or(Invalid::NoSuchMember)?;
         ensure(member.since == member_request.since, Invalid::Stale)?;
         if let Intent::Serve(radius) | Intent::Trim(radius) = member_request.intent {
             let is_change = member.role == Role::Newcomer || radius != member.radius;
             ensure(is_change && radius >= Radius::least(self.prefix()), Invalid::BadRadius)?;
         }
-        if let Intent::Trim(to) = member_request.intent {
-            ensure(member.role == Role::Adult && to < member.radius, Invalid::BadRadius)?;
-            let others =
-                Coverage::new(self.places().filter(|(at, _)| *at != member_request.address));
-            let left =
-                others.least_given_up(self.prefix(), member_request.address, member.radius, to);
-            ensure(
-                left.is_none_or(|left| left >= self.planned_copies(params)),
-                Invalid::TooFewAdults,
-            )?;
-        }
         Ok(member)
+    }
+
+    /// Applies `request` if it is a trim, provided that enough others cover what it gives up. A batch's
+    /// trims are applied in turn to one copy of its parent, so that no two count on each other.
+    pub fn trim(&mut self, params: &Params, request: &MemberRequest) -> Result<(), Invalid> {
+        let MemberRequest { address, intent: Intent::Trim(to), .. } = *request else {
+            return Ok(());
+        };
+        let member = self.requester(request)?;
+        ensure(member.role == Role::Adult && to < member.radius, Invalid::BadRadius)?;
+        let others = Coverage::new(self.places().filter(|(other, _)| *other != address));
+        let left = others.least_given_up(self.prefix(), address, member.radius, to);
+        ensure(left.is_none_or(|left| left >= self.planned_copies(params)), Invalid::TooFewAdults)?;
+        self.set_role(address, Role::Adult, to);
+        Ok(())
     }
 
     /// Whether `version` can become its name's newest. Checks no signature.
@@ -354,13 +354,10 @@ impl State {
             let member = Member::new(join.key, Role::Newcomer, since, join.zone);
             self.members.insert(address, Member { epoch: join.invitation.issuer.epoch, ..member });
         }
-        // Two could each count on the other.
-        ensure(
-            batch.member_requests.iter().filter(|p| p.is_trim()).count() <= 1,
-            Invalid::BadBatch,
-        )?;
+        let mut trimmed = parent.clone();
         for member_request in &batch.member_requests {
-            parent.requester(network.params(), member_request)?;
+            parent.requester(member_request)?;
+            trimmed.trim(network.params(), member_request)?;
             match member_request.intent {
                 Intent::Serve(radius) | Intent::Trim(radius) => {
                     self.set_role(once(member_request.address)?, Role::Adult, radius)

@@ -333,7 +333,9 @@ impl Bench {
         let member_request =
             MemberRequest::new(network, &disk.identity.key, address, since, intent);
         process.is_requesting &= member.since != since;
-        if self.section.requester(network.params(), &member_request).is_ok() {
+        if member.since == since
+            && State::clone(&self.section).trim(network.params(), &member_request).is_ok()
+        {
             process.wakeful_until = self.now + WAKEFUL;
             self.decide(|state| {
                 let (role, since) = (Role::Adult, state.generation);

@@ -164,6 +164,9 @@ fn spares_make_room_while_no_quorum_grants_a_smaller_radius() {
     world.drop_messages(|e| e.kind == Kind::Consensus);
     let node = *adults(&world).iter().max_by_key(|node| world.disk(**node).used_bytes()).unwrap();
     let limit = world.disk(node).used_bytes() * 9 / 10;
+    // First only so little that it asks for a smaller radius.
+    world.set_capacity(node, world.disk(node).used_bytes() * 10 / 9);
+    world.run_for(secs(5));
     world.set_capacity(node, limit);
     world.run_until("it is below its limit", secs(60), |w| w.disk(node).used_bytes() <= limit);
     assert_eq!((radius(&world, node), world.missing_copy()), (Radius::UNLIMITED, None));

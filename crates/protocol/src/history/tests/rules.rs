@@ -217,14 +217,17 @@ fn a_radius_is_refused_if_too_small_unchanged_altered_or_replayed() {
 }
 
 #[test]
-fn a_trim_is_refused_if_it_leaves_too_few_or_is_not_alone_in_its_batch() {
+fn a_trim_is_refused_if_it_leaves_too_few_with_those_before_it() {
     let (cast, mut section) = grown(SMALL, 9);
     let (planned, least) = (section.planned_copies(&SMALL), Radius::least(section.prefix()));
     let trim =
         |section: &Section, n| cast.member_request(section, cast.address(n), Intent::Trim(least));
-    let member_requests = vec![trim(&section, 0), trim(&section, 1)];
-    let both = Change::Batch(Batch { member_requests, ..Batch::default() });
-    assert_eq!(judge(&cast, &section, both), Err(Invalid::BadBatch));
+    let together = |count: usize| {
+        let member_requests = (0..count as u32).map(|n| trim(&section, n)).collect();
+        judge(&cast, &section, Change::Batch(Batch { member_requests, ..Batch::default() }))
+    };
+    assert!(together(9 - planned).is_ok());
+    assert_eq!(together(10 - planned), Err(Invalid::TooFewAdults));
 
     let last = trim(&section, 8);
     for n in 0..9 - planned as u32 {
