@@ -71,10 +71,12 @@ impl Radius {
     /// are not one range, but one for each bit that is set in the first distance beyond its reach.
     fn ranges(self, centre: Address) -> impl Iterator<Item = RangeInclusive<u128>> {
         let (centre, beyond) = (u128::from(centre.leading()), u128::from(self.reach()) + 1);
-        (0..=64).filter(move |bit| beyond >> bit & 1 == 1).map(move |bit| {
-            let first = ((centre ^ beyond) >> bit ^ 1) << bit;
-            first..=first + (1 << bit) - 1
-        })
+        (beyond.trailing_zeros()..=beyond.ilog2()).filter(move |bit| beyond >> bit & 1 == 1).map(
+            move |bit| {
+                let first = ((centre ^ beyond) >> bit ^ 1) << bit;
+                first..=first + (1 << bit) - 1
+            },
+        )
     }
 }
 
@@ -103,11 +105,21 @@ fn span(prefix: Prefix) -> u64 {
 }
 
 /// How many adults cover each address.
-pub(crate) struct Coverage(Vec<RangeInclusive<u128>>);
+pub(crate) struct Coverage {
+    /// The first point of each range that some adult covers, sorted.
+    starts: Vec<u128>,
+    /// The first point after each, sorted.
+    ends: Vec<u128>,
+}
 
 impl Coverage {
     pub fn new(adults: impl Iterator<Item = (Address, Radius)>) -> Self {
-        Self(adults.flat_map(|(address, radius)| radius.ranges(address)).collect())
+        let ranges = adults.flat_map(|(address, radius)| radius.ranges(address));
+        let (mut starts, mut ends): (Vec<_>, Vec<_>) =
+            ranges.map(|it| (*it.start(), it.end() + 1)).unzip();
+        starts.sort_unstable();
+        ends.sort_unstable();
+        Self { starts, ends }
     }
 
     /// That of the address under `prefix` that the fewest cover.
@@ -135,8 +147,9 @@ impl Coverage {
     /// The coverage falls only where a range has ended. So its least value in an area is at one of
     /// those points, or at one of the `edges` where the area begins.
     fn least(&self, edges: &[u128], area: impl Fn(u128) -> bool) -> Option<usize> {
-        let points = self.0.iter().map(|range| range.end() + 1).chain(edges.iter().copied());
-        let coverage = |point| self.0.iter().filter(|range| range.contains(&point)).count();
+        let points = self.ends.iter().chain(edges).copied();
+        let passed = |sorted: &[u128], point| sorted.partition_point(|at| *at <= point);
+        let coverage = |point| passed(&self.starts, point) - passed(&self.ends, point);
         points.filter(|point| area(*point)).map(coverage).min()
     }
 }
