@@ -5,13 +5,15 @@
 //! proved a chunk goes first, another must prove it. There is no time limit: the node's owner can
 //! always just stop it.
 //!
-//! It says that it is leaving, so that its neighbours stand in for it, and from then on gives no
-//! member a proof. So of two that leave, the later cannot count on the earlier, and nobody deletes
-//! a copy on a leaver's word. If too few stay, the elders merge the section. Only the root cannot
-//! merge, and there it is enough that all who stay have the chunk.
+//! The node announces that it is leaving, so that its neighbours fetch its chunks, and from then on
+//! it proves no copy to a member. So of two nodes that leave, the later cannot count on the
+//! earlier, and nobody deletes a copy because a leaving node has one. If too few adults stay, the
+//! elders merge the section. The root section cannot merge, so there it is enough that all who stay
+//! have the chunk.
 //!
-//! It takes writes until the chunks that it began with are safe. Then it *closes*: it takes no
-//! more, and sees to those that have come since. If that drags on, it opens again.
+//! It goes on taking writes until the chunks that it began with are safe. Then it closes: it
+//! refuses further ones, and hands over those that have come meanwhile. If that drags on, it takes
+//! writes again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -57,7 +59,8 @@ impl Leave {
         for (provers, _) in self.proved.values_mut() {
             is_unsafe |= provers.extract_if(.., |key| !adults.contains(key)).count() > 0;
         }
-        // Its share may have grown, too. That does not take back a request that is on its way.
+        // Looks again at what is owed, as a prover may have gone or the share may have grown. But
+        // if nothing was owed and all provers are still there, the request to leave stands.
         if is_unsafe {
             self.owed = None;
         }

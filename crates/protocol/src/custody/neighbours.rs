@@ -264,7 +264,8 @@ impl Neighbours {
         let orphans = catalog.orphans();
         self.dismiss(catalog, replaced);
         self.unseen_leavers.retain(|a, at| cx.section.is_adult(a) && cx.now - *at < LEAVE_LASTS);
-        // Others may have got a chunk from its last known source.
+        // If the last known source of a missing chunk has gone, the others must be asked again: one
+        // of them may have fetched it meanwhile.
         let has_moved = catalog.orphans() > orphans;
         let has_forgotten = catalog.shed(self.flags(Neighbour::copies_count));
         let grown = self.measure(cx, with_newcomers) || has_moved || has_forgotten;

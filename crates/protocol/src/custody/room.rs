@@ -26,10 +26,11 @@ pub enum Watermark {
     /// Deleting stops here. Spares are fetched only up to `Refuse`, so this never deletes copies
     /// that would be fetched again.
     EvictTo = 92,
-    /// It begins above this. What is left takes in a storm's repair until the proofs have come.
+    /// Deleting begins above this. The rest of the disk takes a burst of repair while the proofs
+    /// for deleting are on their way.
     EvictAbove = 95,
-    /// Spares leave the last of the disk to a holder's copies. If those take more, the radius shrinks
-    /// whoever covers the rest.
+    /// Spares leave the last of the disk to a holder's copies. If those alone take more, the radius
+    /// shrinks even if too few other adults cover what it gives up.
     HoldersOnly = 98,
 }
 

@@ -367,7 +367,7 @@ impl PendingChanges {
     }
 }
 
-/// What is left in a batch that is being filled.
+/// How many more changes fit into a batch that is being filled, and how many adults it leaves.
 struct BatchBudget<'a> {
     section: &'a Section,
     named: BTreeSet<Address>,

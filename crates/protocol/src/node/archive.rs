@@ -93,7 +93,7 @@ impl Archive {
         }
     }
 
-    /// Whether entries are missing that there is still hope of.
+    /// Whether entries are missing, and the node has not yet given up on them.
     pub fn is_filling(&self, now: Time) -> bool {
         !self.gaps.is_empty() && self.failures < FAILURES_TO_GIVE_UP && now < self.hope_until
     }

@@ -108,8 +108,8 @@ impl Node {
         match note.body {
             NoteBody::Ahead => {}
             NoteBody::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
-            // The leaver may have the last copy of what is missing here. It will ask again, and
-            // meanwhile counts as leaving.
+            // The node that asks to leave may have the last copy of entries that this one lacks. It
+            // will ask again, and meanwhile counts as leaving.
             NoteBody::MemberRequest(MemberRequest { intent: Intent::Leave, .. })
                 if self.archive.is_filling(now) =>
             {

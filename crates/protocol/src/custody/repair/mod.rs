@@ -47,8 +47,9 @@ use crate::network::RECEIPTS;
 use crate::wire::custody::Suspicion;
 use crate::{Address, Prefix, PublicKey, Time};
 
-/// A plan looks at every missing chunk, so news is gathered for this long; and for the second
-/// time while reconciliations are running, so that copies are counted before the fewest are chosen.
+/// How long news is gathered before the next plan, which has to look at every missing chunk. The
+/// second value applies while reconciliations are running, so that all copies have been counted
+/// before the chunks with the fewest are picked.
 const PLAN_AFTER: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// A refresh may reconcile with every neighbour. Each recent false alarm puts this much time between two.
 const REFRESH_REST: Duration = Duration::from_secs(4);
@@ -153,7 +154,7 @@ impl Repair {
             && self.fetcher.has_all()
             && !(self.demoted && self.shortfall().lacks_room)
             && close.clone().any(|(_, neighbour)| neighbour.heard)
-            // So many could be all who know of a chunk.
+            // Four neighbours could be all who have some chunk, so fewer than that may be unheard.
             && close.clone().filter(|(_, neighbour)| !neighbour.heard).count() < RECEIPTS
             && close.clone().all(|(address, neighbour)| neighbour.heard || !awaited(address))
     }

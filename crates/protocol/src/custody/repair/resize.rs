@@ -138,8 +138,9 @@ fn fit(
         return radius;
     }
     chunks.sort_unstable_by_key(|(chunk, _)| own.distance(chunk));
-    // One that is full and cannot shrink covers more than it can store. If it counted, each shrinking
-    // would leave it more, and publishers would get the room that is kept for repair.
+    // An adult that is full and cannot shrink covers more than it can store, so it does not count
+    // as cover. If it did, each of our shrinkings would pass it more chunks, and publishers would
+    // get the room that is kept for repair.
     let counts = |adult: &Address| *adult != own && neighbours.get(adult).is_none_or(|n| !n.full);
     let others = Coverage::new(cx.section.places().filter(|(adult, _)| counts(adult)));
     let mut next = radius;

@@ -295,8 +295,9 @@ impl Voter {
         None
     }
 
-    /// A log that has an elder's last vote has all before it. If we are behind, that came early, and
-    /// has not been checked yet.
+    /// The latest vote that we hold of `elder`. One is enough, as a log that has it also has all
+    /// earlier ones. If we are an entry behind, it is among the early messages, which have not been
+    /// verified yet.
     fn latest_votes_of(&mut self, network: &Network, elder: PublicKey) -> Vec<Message> {
         let cast = self.height.ballots().iter().filter(|signed| signed.voter == elder);
         let last = cast.max_by_key(|signed| (signed.vote.round, signed.vote.kind));
