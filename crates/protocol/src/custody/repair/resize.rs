@@ -55,7 +55,10 @@ impl Resizer {
         };
         if is_pressed || aim > signed {
             let trimmed = fit(cx, storage, neighbours, aim, Reason::Trim);
-            aim = fit(cx, storage, neighbours, trimmed, Reason::Forced);
+            // What it is forced to give up takes the room of others' spares. Without those it would
+            // only force them in turn, entry after entry.
+            let forced = || fit(cx, storage, neighbours, trimmed, Reason::Forced);
+            aim = if params.spares > 0 { forced() } else { trimmed };
             self.is_forced = aim < trimmed;
             aim = if has_room { aim.max(signed) } else { aim };
         } else if neighbours.is_adult()
