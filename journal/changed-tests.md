@@ -567,3 +567,9 @@ Both rules were a few minutes old, and both records were judged again without a 
 
 `random_faults_break_no_promise_and_reach_the_rare_paths` demands that some run ranks an elder last, which one seed in twenty does. After a change to leaving none did, with no promise broken.
 Its 32 runs and its assertions are as before. In a 33rd, the faults begin only once a silent elder has been ranked last.
+
+## `s47_one_command_restarts…` raced with `dev`'s ticket
+
+Its comment said that the ticket names the founder. But `dev`'s ticket names 16 running nodes, and is renewed every 250 ms. The test kills all but two nodes, and
+could read the old ticket. In the run that failed, the survivors came 24th and 27th of 30 in its order, and the command rightly said that no node answers. The test now
+waits until the ticket names the survivors. No assertion, limit or fault has changed.

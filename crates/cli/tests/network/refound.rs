@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use sectionstore_lab::{Content, Network, Node, wait_for, wait_for_repair, wait_until};
+use sectionstore_protocol::Ticket;
 
 use crate::shell::Shell;
 use crate::start;
@@ -76,7 +77,6 @@ fn s47_one_command_restarts_two_sections_and_every_chunk_that_is_left_is_repaire
     let (shell, gateway) = (Shell::of(&network), network.gateway()?);
     let mut saved = gateway.save_all(&Content::series(1, 60, 1000))?;
     let (map, founder) = (network.settle()?, network.nodes()?[0].address);
-    // The ticket names the founder.
     let thinned = map.section(&founder).unwrap();
     let lost = map.sections.iter().find(|section| *section != thinned).unwrap();
     let plain = thinned.adults.iter().filter(|a| !thinned.elders.contains(a) && **a != founder);
@@ -84,6 +84,9 @@ fn s47_one_command_restarts_two_sections_and_every_chunk_that_is_left_is_repaire
     for dead in thinned.adults.iter().chain(&lost.adults).filter(|adult| !kept.contains(adult)) {
         network.kill(&network.node(dead)?)?;
     }
+    // Until `dev` has seen the deaths, its ticket names 16 nodes, and perhaps no survivor.
+    let named = || Ok(network.dev()?.ticket.parse::<Ticket>()?.peers.len() == kept.len());
+    wait_until("the ticket to name the survivors", named)?;
     let census = network.census()?;
     saved.retain(|record| !census.copies(&record.content.address()).is_empty());
     assert!(!saved.is_empty());
