@@ -18,7 +18,10 @@ fn the_first_command_starts_a_network_with_a_collection_and_the_second_is_what_c
     // Built beforehand, as nothing else that a test waits for takes so long on a small machine.
     let cargo = |line: &str| {
         let mut command = shell.bash(line);
-        command.envs(std::env::vars_os()).current_dir(ROOT);
+        // Some build scripts run again if they see what cargo has set for this test.
+        let is_ours =
+            |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+        command.envs(std::env::vars().filter(|(name, _)| !is_ours(name))).current_dir(ROOT);
         command
     };
     crate::shell::printed(cargo("cargo build --release --bin sectionstore"))?;
