@@ -44,6 +44,8 @@
 mod config;
 mod contacts;
 mod fault;
+#[cfg(test)]
+mod formats;
 mod frame;
 mod meter;
 mod pacer;

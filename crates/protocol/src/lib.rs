@@ -19,6 +19,8 @@ pub mod crypto;
 pub mod custody;
 pub mod disk;
 mod elder;
+#[cfg(test)]
+mod formats;
 pub mod history;
 pub mod io;
 mod liveness;

@@ -16,6 +16,7 @@ mod dev;
 #[cfg(target_os = "linux")]
 mod disks;
 mod flood;
+mod formats;
 mod gateway;
 mod history;
 mod keeping;

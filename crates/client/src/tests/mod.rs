@@ -4,6 +4,7 @@ mod cover;
 mod edits;
 mod files;
 mod folders;
+mod formats;
 mod hostile;
 mod waits;
 

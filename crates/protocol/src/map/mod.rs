@@ -11,3 +11,5 @@ pub use crate::address::tiles;
 pub use anchor::Anchor;
 pub use forks::Fork;
 pub use trust::{Correction, Map, Rejected};
+#[cfg(test)]
+pub(crate) use trust::{TermEnd, TermEndCause};

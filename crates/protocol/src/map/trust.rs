@@ -39,7 +39,7 @@ pub struct Correction {
 
 /// How a term that was trusted ended.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct TermEnd {
+pub(crate) struct TermEnd {
     /// When the term that ended it had begun. A conflicting step may lie anywhere after that.
     pub since: Generation,
     pub generation: Generation,
@@ -49,7 +49,7 @@ pub(super) struct TermEnd {
 
 /// What ended a term. Unless that was its own step, its last entries may never have been seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum TermEndCause {
+pub(crate) enum TermEndCause {
     OwnStep,
     CommitMerge,
     Refounding,

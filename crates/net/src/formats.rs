@@ -1,0 +1,48 @@
+//! How messages lie on their streams, against the bytes in `testing/fixtures`.
+
+use sectionstore_fixtures::{Fixtures, variants};
+use sectionstore_protocol::release::FIRST_PROTOCOL;
+use sectionstore_protocol::wire::{Priority, Reply, Response};
+
+use crate::frame::{self, Frame, FrameHeader};
+use crate::parity::{Decoder, Encoder};
+
+const MAX_BYTES: usize = 1 << 20;
+
+fn reply(len: usize) -> Reply {
+    let bytes = (0..len).map(|at| (at % 251) as u8).collect();
+    Reply { tip: Default::default(), response: Response::Whole(bytes) }
+}
+
+#[test]
+fn frames_of_every_priority_have_their_committed_bytes() {
+    use Priority::*;
+    let write =
+        |priority: &Priority| Frame::new(FIRST_PROTOCOL, *priority, reply(3)).parts.concat();
+    let read = |bytes: &[u8]| {
+        let (header, rest) = bytes.split_at(FrameHeader::BYTES);
+        let header = FrameHeader::decode(header, MAX_BYTES).ok()?;
+        let (message, payload) = rest.split_at(header.message_len);
+        let read = frame::assemble(FIRST_PROTOCOL, message, payload.to_vec().into());
+        (read == Ok(reply(3))).then_some(header.priority)
+    };
+    let mut fixtures = Fixtures::default();
+    fixtures.check("frames", &[Agreement, Reader, Urgent, Spare, Scrub], write, read);
+    fixtures.assert_complete(&[variants::<Priority>()]);
+}
+
+#[test]
+fn a_long_reply_has_its_committed_parity() {
+    let write = |reply: &Reply| {
+        let frame = Frame::new(FIRST_PROTOCOL, Priority::Reader, reply.clone());
+        let encoder = Encoder::new(&frame, 0.5);
+        [encoder.data.concat(), encoder.parity().into()].concat()
+    };
+    // Its start is lost, so the second header and the parity are needed.
+    let read = |stream: &[u8]| {
+        let mut decoder = Decoder::new(MAX_BYTES);
+        decoder.insert(1000, &stream[1000..]).ok()?;
+        decoder.finish(FIRST_PROTOCOL).ok()
+    };
+    Fixtures::default().check("parity", &[reply(7500)], write, read);
+}
