@@ -573,3 +573,8 @@ Its 32 runs and its assertions are as before. In a 33rd, the faults begin only o
 Its comment said that the ticket names the founder. But `dev`'s ticket names 16 running nodes, and is renewed every 250 ms. The test kills all but two nodes, and
 could read the old ticket. In the run that failed, the survivors came 24th and 27th of 30 in its order, and the command rightly said that no node answers. The test now
 waits until the ticket names the survivors. No assertion, limit or fault has changed.
+
+## Tests that `cargo test` leaves to `.ci/run`
+
+The slowest tests are marked `#[ignore = "slow: .ci/run runs it"]`, and their bodies are untouched. The runs of the checker have moved into the binary `network`. More
+networks run at once than before, two for each core at most. See [test-time.md](test-time.md).

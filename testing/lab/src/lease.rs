@@ -11,8 +11,8 @@ use tempfile::TempDir;
 
 use crate::lock;
 
-/// Starting a few dozen nodes keeps this many cores busy.
-const CORES_PER_NETWORK: usize = 4;
+/// A test's network mostly waits: on average it keeps a third of a core busy.
+const NETWORKS_PER_CORE: usize = 2;
 static RUNNING: Mutex<usize> = Mutex::new(0);
 static ENDED: Condvar = Condvar::new();
 
@@ -37,7 +37,7 @@ impl Lease {
             .process_group(0)
             .spawn()?;
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let limit = (cores / CORES_PER_NETWORK).max(1);
+        let limit = cores * NETWORKS_PER_CORE;
         let running = ENDED.wait_while(lock(&RUNNING), |running| *running >= limit);
         *running.unwrap_or_else(PoisonError::into_inner) += 1;
         Ok(Self { folder, janitor })

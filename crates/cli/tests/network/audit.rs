@@ -10,6 +10,7 @@ use crate::start;
 use crate::transfer::{destroy, random};
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn audit_replays_every_section_and_counts_the_copies_that_are_on_disk() -> Result<()> {
     let network = start("--nodes 32 --elders 4 --split-at 7 --chunk-kib 4");
     let shell = Shell::of(&network);

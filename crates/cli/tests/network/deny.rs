@@ -12,6 +12,7 @@ use crate::start;
 use crate::transfer::random;
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn nothing_denied_is_served_and_nothing_spared_refused_while_the_list_changes_and_nodes_stop()
 -> Result<()> {
     let network = start("--nodes 7 --elders 4 --chunk-kib 4");

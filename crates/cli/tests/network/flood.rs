@@ -18,6 +18,7 @@ use crate::shell::Shell;
 use crate::start;
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn a_flood_removes_no_node_stops_no_read_and_takes_bounded_memory() {
     let flood = Flood { dev: "--nodes 7 --elders 4".into(), seconds: 25, strangers: 4, slow: 200 };
     let figures = flood.measure(&start(&flood.dev)).unwrap();

@@ -37,6 +37,7 @@ fn grow(network: &Network, sections: usize) -> Result<()> {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s03_a_split_happens_amid_handovers_and_a_death_every_second() {
     // Thirteen nodes cannot split. Each second, one dies and three join.
     let network = start("--nodes 13 --elders 7 --split-at 9 --merge-at 7");
@@ -73,6 +74,7 @@ fn s10_elders_that_die_one_by_one_are_each_replaced() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn the_default_section_has_19_elders_and_outlives_six_of_them_dying_at_once() -> Result<()> {
     let network = start("--nodes 25 --spares 4");
     let (load, elders) = (load(&network), network.settle()?.elders());
@@ -104,6 +106,7 @@ fn s12_a_section_that_dies_all_at_once_comes_back_with_every_saved_chunk() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s14_a_small_section_merges_with_a_sibling_that_has_split() {
     let network = start("--nodes 20 --elders 4 --split-at 6 --merge-at 6 --spares 1");
     grow(&network, 3).unwrap();

@@ -25,6 +25,7 @@ fn fetched(network: &Network, nodes: &BTreeSet<Address>) -> Result<u64> {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s39_half_of_the_nodes_are_off_each_night_and_the_second_night_costs_next_to_nothing()
 -> Result<()> {
     const LEN: u64 = 16 * 1024;
@@ -91,6 +92,7 @@ fn insist(gateway: &Gateway, batch: &[Content]) -> Option<Vec<Record>> {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s40_writes_go_on_past_the_small_disks_and_no_disk_passes_its_limit() -> Result<()> {
     const LARGE: u64 = 100_000_000;
     const SMALL: u64 = LARGE / 10;

@@ -1,6 +1,6 @@
 //! The binary, used as people use it, on networks of real processes.
 //!
-//! All of these are one test binary so that they can take turns on a small machine.
+//! All of these are one test binary so that they run side by side, as most of them mostly wait.
 
 #![allow(clippy::unwrap_used)]
 
@@ -10,6 +10,7 @@ mod allowance;
 mod audit;
 mod bad_input;
 mod by_hand;
+mod checker;
 mod deny;
 mod dev;
 // Only Linux gives loopback more than one address.

@@ -130,6 +130,7 @@ fn without_a_quorum_a_name_leads_only_to_the_last_version_by_its_number() -> Res
 
 /// Each publisher adds a file of its own, and tries to replace one that both want, until after the split.
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s49_two_publishers_move_one_name_while_its_section_splits() -> Result<()> {
     let network = start("--nodes 9 --elders 4 --split-at 7 --merge-at 7");
     let shell = Shell::of(&network);

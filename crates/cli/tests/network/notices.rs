@@ -32,6 +32,7 @@ fn status_of(dir: &std::path::Path) -> Result<Value> {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s45_a_ticket_an_invite_and_a_sleeper_get_in_when_all_that_they_knew_has_gone() -> Result<()> {
     let (shell, address) = (Shell::new(), format!("127.0.0.1:{}", free_port()));
     let ticket = shell.run(&format!("steward init --address {address} --elders 4 --spares 0"))?;

@@ -37,6 +37,7 @@ fn refound_refuses_a_section_that_has_a_quorum_or_has_only_just_lost_it() -> Res
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn refound_keeps_every_chunk_and_old_elders_who_return_yield() -> Result<()> {
     let network = start("--nodes 8 --elders 4 --refound-after 10");
     let (shell, gateway) = (Shell::of(&network), network.gateway()?);
@@ -69,6 +70,7 @@ fn refound_keeps_every_chunk_and_old_elders_who_return_yield() -> Result<()> {
 
 /// One section keeps a fifth of its adults, and another none.
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s47_one_command_restarts_two_sections_and_every_chunk_that_is_left_is_repaired() -> Result<()> {
     let network = start("--nodes 24 --elders 4 --split-at 10 --merge-at 7 --refound-after 10");
     while network.settle()?.sections.len() < 2 {

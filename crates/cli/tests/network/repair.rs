@@ -45,6 +45,7 @@ fn thirty_victims(map: &Map, chunks: &BTreeSet<Address>) -> BTreeSet<Address> {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s26_thirty_loaded_nodes_drop_and_repair_evicts_nobody() {
     let network = start("--nodes 80 --elders 13 --split-at 80 --spares 0 --upload-limit 65536");
     let (saved, chunks) = network.fill(1000, 16 * 1024, HOLDERS).unwrap();
@@ -77,6 +78,7 @@ fn s26_thirty_loaded_nodes_drop_and_repair_evicts_nobody() {
 /// Only chunks that wait for the same links have an order. Deaths leave some neighbourhoods with
 /// all the last copies and others idle, so here copies are taken evenly from five nodes' disks.
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s26_chunks_with_two_copies_go_before_those_with_four() {
     let network = start("--nodes 5 --elders 4 --merge-at 5 --spares 0 --upload-limit 65536");
     let (_, chunks) = network.fill(400, 16 * 1024, HOLDERS).unwrap();
@@ -169,6 +171,7 @@ fn s30_three_holders_die_right_after_an_acknowledgment_by_four() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s33_a_section_without_quorum_stays_readable_and_copies_again() {
     let network = start("--nodes 14 --elders 4 --merge-at 5 --spares 0");
     let (saved, chunks) = network.fill(100, 1000, HOLDERS).unwrap();

@@ -7,6 +7,7 @@ use crate::start;
 /// They read at a tenth of the speed that `lab slow-readers` measures, which takes the same memory
 /// and leaves a small machine enough time.
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn five_thousand_slow_readers_get_nobody_refused_and_fit_in_the_buffers() {
     let slow = SlowReaders {
         dev: "--nodes 7 --elders 4 --cache-mib 0".into(),

@@ -86,6 +86,7 @@ fn a_folder_that_is_put_again_sends_only_its_new_files() -> Result<()> {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn a_large_folder_that_is_put_again_mends_what_is_lost() -> Result<()> {
     let network = start("--nodes 7 --elders 4");
     let (shell, scans) = (Shell::of(&network), Content::series(2, 1000, 100));
@@ -106,6 +107,7 @@ fn a_large_folder_that_is_put_again_mends_what_is_lost() -> Result<()> {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn a_large_folder_that_is_put_again_is_saved_although_nobody_has_noticed_the_loss() -> Result<()> {
     let network = start("--nodes 7 --elders 4");
     let (shell, scans) = (Shell::of(&network), Content::series(3, 1000, 100));
@@ -133,6 +135,7 @@ fn a_large_folder_that_is_put_again_is_saved_although_nobody_has_noticed_the_los
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn a_put_and_a_get_that_were_killed_resume() -> Result<()> {
     const CHUNK: usize = 64 * 1024;
     // The limits make each transfer take seconds, so that it can be caught half way.

@@ -63,6 +63,7 @@ fn a_put_says_what_it_waits_for_and_gives_up_only_when_its_patience_ends() -> Re
 
 /// Every node must take in 24 MiB, which takes it twice as long as any one write may last.
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn many_puts_at_once_on_slow_nodes_all_finish() -> Result<()> {
     let network = start("--nodes 5 --elders 4 --download-limit 200KB");
     let (shell, scans) = (Shell::of(&network), Content::series(8, 12, 2 << 20));

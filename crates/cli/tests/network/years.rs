@@ -20,6 +20,7 @@ fn age(network: &Network, entries: u64) -> Result<()> {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn an_audit_resumes_reports_a_gap_and_keeps_what_nodes_drop() -> Result<()> {
     let network = start("--nodes 5 --elders 4 --keep-entries 16");
     let shell = Shell::of(&network);

@@ -96,6 +96,7 @@ async fn a_port_in_use_is_a_clear_error() {
 }
 
 #[tokio::test]
+#[ignore = "slow: .ci/run runs it"]
 async fn an_unused_connection_is_closed_and_dialled_again_when_needed() {
     let (mut caller, peer) = (Party::node(0).await, Party::node(1).await.serve());
     caller.ping(&peer).await;

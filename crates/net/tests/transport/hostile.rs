@@ -65,6 +65,7 @@ fn bad_frames() -> Vec<Vec<u8>> {
 }
 
 #[tokio::test]
+#[ignore = "slow: .ci/run runs it"]
 async fn another_wire_version_fails_the_handshake() {
     let (rogue, node) = (rogue(0).await, Party::node(1).await.serve());
     assert!(dial(&rogue, &node, PROTOCOL + 1).await.is_none());
@@ -151,6 +152,7 @@ async fn a_malformed_or_oversized_reply_is_an_error() {
 }
 
 #[tokio::test]
+#[ignore = "slow: .ci/run runs it"]
 async fn strangers_who_hold_all_their_room_crowd_out_neither_member_nor_stranger() {
     let (mut node, mut member) = (Party::node(0).await, Party::node(1).await);
     node.transport.set_members([member.peer.key].into());

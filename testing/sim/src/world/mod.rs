@@ -299,7 +299,7 @@ impl Drop for World {
             let replay = match thread.name().unwrap_or_default() {
                 command if command.contains(' ') => format!("{command} --trace"),
                 test => format!(
-                    "SIM_SEED={seed} SIM_TRACE=story cargo test -p sectionstore-sim {test} -- --nocapture"
+                    "SIM_SEED={seed} SIM_TRACE=story cargo test -p sectionstore-sim {test} -- --include-ignored --nocapture"
                 ),
             };
             eprintln!("failed at {:.3} s; replay with: {replay}", self.now.0.as_secs_f64());

@@ -43,6 +43,7 @@ fn radius(world: &World, node: HostId) -> Radius {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s40_with_a_third_of_the_disks_at_a_tenth_writes_go_on_until_the_section_is_nearly_full() {
     let mut world = one_section(40, 7, 30);
     let disks = set_disks(&mut world, |at| if at % 3 == 0 { 50 } else { 500 });
@@ -173,6 +174,7 @@ fn spares_make_room_while_no_quorum_grants_a_smaller_radius() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s41_a_section_that_fills_up_keeps_its_radii_and_has_room_to_repair() {
     let mut world = one_section(41, 13, 30);
     let disks = set_disks(&mut world, |_| 200);

@@ -211,6 +211,7 @@ fn concurrent_writes_share_their_confirmations() {
 
 /// The slower of the two clients needs longer for a round trip than the section for an entry.
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn writes_are_confirmed_while_the_section_decides_entry_after_entry() {
     for extra_delay in [0, 200] {
         let (mut world, client, _) = stocked(8);

@@ -158,6 +158,7 @@ fn leavers_do_not_rely_on_copies_that_are_being_deleted_on_their_own_proofs() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn more_adjacent_leavers_than_a_node_can_keep_in_view_all_finish() {
     let mut world = sides(Setup::new(46).one_section(4), [125, 8]);
     let chunks = world.stock(300, 16);

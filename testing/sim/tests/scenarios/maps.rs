@@ -198,6 +198,7 @@ fn s20_a_thousand_stale_writers_get_small_corrections_and_no_echo() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn one_contact_reaches_every_section_after_every_first_node_has_gone() {
     let mut world = many_sections(1);
     let first = world.nodes();
@@ -239,6 +240,7 @@ fn a_section_finds_its_sibling_again_after_all_that_it_knew_there_have_gone_at_o
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn routes_come_back_after_a_long_partition() {
     let mut world = many_sections(2);
     let side = world.members(&world.sections()[3]);

@@ -96,6 +96,7 @@ fn s49_two_publishers_move_one_name_while_its_section_splits() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn races_under_random_faults_and_liars_lose_no_version() {
     let batch = Batch { arguments: "names".into(), jobs: None, patience: secs(1800) };
     let tally = batch.run(0..12, |seed| chaos::run_with_names(seed, Detail::Nothing));

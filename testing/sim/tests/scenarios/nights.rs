@@ -20,6 +20,7 @@ fn night(world: &mut World, sleepers: &mut [HostId]) -> u64 {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s39_from_the_second_night_next_to_nothing_is_fetched() {
     let mut world = one_section(39, 13, 40);
     let chunks = world.stock(1000, 64);

@@ -47,6 +47,7 @@ fn neighbourhood(world: &World, count: usize) -> Vec<HostId> {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s26_a_storm_loses_nothing_evicts_nobody_and_moves_little_more_than_is_missing() {
     for (spares, together) in [(2, 0), (2, 3), (0, 0)] {
         let tally = Storm { spares, together, ..STORM }.run(26, Detail::Nothing);
@@ -108,6 +109,7 @@ fn s26_last_copies_go_first_and_few_chunks_are_in_flight() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s26_after_thirty_crowded_deaths_few_fifth_copies_take_a_link_from_last_ones() {
     let (mut last, mut early) = (0, 0);
     for seed in 26..30 {
@@ -384,6 +386,7 @@ fn holders_that_leave_together_hand_their_chunks_over_first() {
 
 /// A table of 128 neighbours once filled up with far adults, and left the near ones out.
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn in_a_section_of_150_every_adult_fetches_from_its_real_neighbours() {
     let mut setup = Setup::new(11).one_section(4);
     setup.params.spares = 0;

@@ -291,6 +291,7 @@ fn forge_a_version() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn every_signature_check_refuses_something() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let mut idle = checks(&root, Path::new("crates/protocol/src"));

@@ -131,6 +131,7 @@ fn crowd(
 
 /// The simulator itself checks that no healthy node is removed.
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn crowded_machines_calm_down_after_a_fifth_of_the_nodes_has_been_cut_off() {
     let mut world = World::grown(Setup { zones: 5, ..Setup::new(1).sections(13, 20, 14) }, 200);
     world.stock(2000, 64);

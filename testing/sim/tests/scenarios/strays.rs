@@ -98,6 +98,7 @@ fn a_split_does_not_wait_for_proofs() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn s44_more_than_a_page_of_chunks_crosses_from_the_other_half() {
     let (mut world, away) = lopsided(2);
     let old = world.nodes();

@@ -18,6 +18,7 @@ fn sweep(seeds: impl IntoIterator<Item = u32, IntoIter: Send>) -> Tally {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn random_faults_break_no_promise_and_reach_the_rare_paths() {
     let mut tally = sweep(0..24);
     // Few seeds pick an elder who is never ready, or one who must be ranked last for its silence,
@@ -46,6 +47,7 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn no_forgery_is_accepted_while_sections_split_and_merge() {
     let once_failed = [27, 40, 41, 115, 1700108010, 1700170102, 1700426074];
     let batch = Batch { arguments: "forgery".into(), jobs: None, patience: secs(1800) };
@@ -58,12 +60,14 @@ fn no_forgery_is_accepted_while_sections_split_and_merge() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn no_forgery_is_accepted_with_real_signatures_either() {
     assert!(chaos::run_with_forgers_and(&Ed25519, 0, Detail::Nothing).get("fault: Forge") > 0);
 }
 
 /// journal/bugs.md says what each of them found.
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn seeds_that_once_failed() {
     sweep([
         22, 99, 119, 141, 163, 248, 278, 281, 285, 327, 329, 555, 576, 844, 968, 1046, 1094, 1257,
@@ -76,6 +80,7 @@ fn seeds_that_once_failed() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn every_chunk_returns_after_whole_neighbourhoods_have_come_and_gone() {
     let batch = Batch { arguments: "exodus".into(), jobs: None, patience: secs(1800) };
     for run in [exodus::run, exodus::run_without_contact] {
@@ -104,6 +109,7 @@ fn race_a_split_and_a_handover(world: &mut World) {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn a_growing_network_under_churn_breaks_no_promise() {
     let (nodes, minutes, joins, storm, reads) = (240, 1, 4, 3, 20);
     let (elders, split_at, merge_at, within_f) = (13, 20, 16, true);

@@ -161,6 +161,7 @@ fn purged_chunks_go_and_hold_nobody_up_although_some_nodes_hear_of_it_late() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn takedowns_under_random_faults_and_liars_delete_what_is_purged_and_nothing_else() {
     let batch = Batch { arguments: "takedowns".into(), jobs: None, patience: secs(1800) };
     let tally = batch.run(0..8, |seed| chaos::run_with_takedowns(seed, Detail::Nothing));

@@ -1,9 +1,6 @@
 //! Short runs of the checker on real processes. The first one's record is doctored in one way for each
 //! check, to show that each can fail. And three short plans for a fleet.
 
-#![allow(clippy::unwrap_used)]
-
-#[path = "checker/names.rs"]
 mod names;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -187,6 +184,7 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
 ];
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn a_run_under_faults_keeps_the_promises_and_no_doctored_record_does() {
     let mut out = tempfile::tempdir().unwrap();
     out.disable_cleanup(true);
@@ -214,6 +212,7 @@ fn a_run_under_faults_keeps_the_promises_and_no_doctored_record_does() {
 
 /// Only here do nodes shrink their radii and delete copies, so that the judge's order is not XOR's.
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn a_run_on_unequal_disks_keeps_the_promises() {
     let mut out = tempfile::tempdir().unwrap();
     out.disable_cleanup(true);
@@ -238,6 +237,7 @@ fn a_run_on_unequal_disks_keeps_the_promises() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn a_small_fleet_keeps_the_promises_and_is_measured() {
     let mut out = play(
         "--gateways 2 --reads 10 --keep-quorums \
@@ -266,6 +266,7 @@ fn a_small_fleet_keeps_the_promises_and_is_measured() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn a_fleet_is_judged_without_a_lost_host_and_no_less_strictly() {
     let mut out = play(
         "--hosts 2 --reads 5 \
@@ -300,6 +301,7 @@ fn a_fleet_is_judged_without_a_lost_host_and_no_less_strictly() {
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn a_planted_fleet_of_homes_keeps_the_promises_and_its_repair_is_timed() {
     let mut out = play(
         "--hosts 18 --reads 2 --rate 4 --phases grow=16:2,plant=8:25,idle:15,\
