@@ -17,6 +17,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [forgery.md](forgery.md) | A liar that forges every signed field, and a checker that does not ask the protocol what is genuine. |
 | [mutants.md](mutants.md) | A test for every check, and the small bugs that still get past the unit tests. |
 | [changed-tests.md](changed-tests.md) | Each fault test that was changed, with a reviewer's verdict. |
+| [test-time.md](test-time.md) | Building less, running tests side by side, and which are left to `.ci/run`. |
 | [hostile-input.md](hostile-input.md) | Fuzzing, floods, and what a stranger may cost. |
 | [load.md](load.md) | A load generator that hides nothing. |
 | [fleets.md](fleets.md) | Running thousands of real processes without a conductor. |
