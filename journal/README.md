@@ -45,6 +45,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [volunteers.md](volunteers.md) | A stranger follows the volunteers' guide: what tripped them, and what changed. |
 | [failure-detection.md](failure-detection.md) | Finding the dead without feeding on load. |
 | [starved.md](starved.md) | What happens when nodes share too little processor time. |
+| [churn-cost.md](churn-cost.md) | The packets that connections cost, and patience with members that answer late. |
 | [maps.md](maps.md) | Finding any section, and proving it. |
 | [tables.md](tables.md) | One table of speeds, and one routing table. |
 | [confirmation.md](confirmation.md) | Knowing without clocks that a generation is current. |
