@@ -578,3 +578,8 @@ waits until the ticket names the survivors. No assertion, limit or fault has cha
 
 The slowest tests are marked `#[ignore = "slow: .ci/run runs it"]`, and their bodies are untouched. The runs of the checker have moved into the binary `network`. More
 networks run at once than before, two for each core at most. See [test-time.md](test-time.md).
+
+## A new test that could not fail
+
+`two_full_holders_do_not_keep_a_leaver_in_a_section…` passed on the code before its fix too, as the two holders made room by deleting a spare. They now get no proofs, and the test checks that
+they lack the chunk. On the old code it then fails on six seeds of six, and on the new on none.

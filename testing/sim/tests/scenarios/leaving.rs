@@ -177,15 +177,22 @@ fn two_full_holders_do_not_keep_a_leaver_in_a_section_that_has_no_adult_to_spare
         world.set_capacity(node, world.disk(node).used_bytes() * 100 / 86);
     }
     world.run_for(secs(60));
-    assert!(is_tight(&world));
-    // Not enough more for any radius to grow.
+    // A little more, so that no radius changes again.
     for node in world.nodes() {
-        world.set_capacity(node, world.node(node).unwrap().custody().capacity.unwrap() * 11 / 10);
+        let needed = world.node(node).unwrap().custody().needed;
+        world.set_capacity(node, needed * 100 / 76);
     }
+    world.run_for(secs(60));
     let (address, near) = (chunk.0, nearest(&world, &chunk.0, 6));
-    near[4..].iter().for_each(|node| world.fill_disk(*node, Some(0)));
+    for &node in &near[4..] {
+        world.fill_disk(node, Some(0));
+        // Nor can it make room by deleting.
+        world.drop_messages(move |e| e.to == node && is_proof(e));
+    }
     world.write(client, chunk).unwrap();
     world.run_for(secs(60));
+    assert!(is_tight(&world) && nearest(&world, &address, 6) == near);
+    assert!(near[4..].iter().all(|node| !world.disk(*node).has(&address)));
     world.leave(near[0]);
     await_leaves(&mut world, vec![near[0]], &[&chunks[..], &[address]].concat());
 }
