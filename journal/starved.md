@@ -39,7 +39,7 @@ keeper without it. Scenarios 32 and 33 failed with no spares.
 ## A fifth of the nodes is cut off
 
 **The problem.** Among 12,300 processes such a cut filled the hosts for two minutes, and 150 healthy nodes were removed
-([scale.md](../docs/scale.md)). An adult's dials went from 0.1 to 1.7 a second.
+([fleets.md](fleets.md#why-not-25000-then)). An adult's dials went from 0.1 to 1.7 a second.
 
 We gave each zone of the simulator one machine, where a handshake takes each end 7 ms and a message 0.3 ms, and counted which
 message opened each connection. The queue never drops anything and timers are never late, so this is harsher than a real machine.

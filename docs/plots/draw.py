@@ -99,6 +99,17 @@ def fleet_run(name, title):
 
 
 @plot
+def full_size():
+    figure = fleet_run("full-size", "25,000 processes with the default parameters")
+    reads = figure.axes[1]
+    steps = [row for row in json_lines("full-size.jsonl") if not row["name"]]
+    minutes = [(step["from_s"] + 5) / 60 for step in steps]
+    reads.plot(minutes, [step["first_p99"] for step in steps], color=ORANGE, label="p99 of first reads", zorder=1)
+    reads.legend(loc="upper left")
+    return figure
+
+
+@plot
 def one_machine():
     return fleet_run("one-machine", "Small sections on one machine")
 
