@@ -583,3 +583,7 @@ networks run at once than before, two for each core at most. See [test-time.md](
 
 `two_full_holders_do_not_keep_a_leaver_in_a_section…` passed on the code before its fix too, as the two holders made room by deleting a spare. They now get no proofs, and the test checks that
 they lack the chunk. On the old code it then fails on six seeds of six, and on the new on none.
+
+## `losing_the_journal_loses_the_key_but_not_the_chunks` expects a new error
+
+It expected `NoInvite`, which an empty folder gives too. It now expects `LostJournal`, which names the cause. Nothing else in it has changed. No reviewer has checked this yet.

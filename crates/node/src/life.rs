@@ -183,7 +183,10 @@ impl Life<'_> {
                     // Until the next look, the node would take it for broken still.
                     Ok(_) => {}
                     Err(
-                        why @ (StoreError::Io(..) | StoreError::Full(_) | StoreError::NoInvite(_)),
+                        why @ (StoreError::Io(..)
+                        | StoreError::Full(_)
+                        | StoreError::NoInvite(_)
+                        | StoreError::LostJournal(_)),
                     ) => {
                         say(format!("the node waits for its disk: {why}"));
                     }

@@ -25,6 +25,12 @@ pub enum StoreError {
     Obsolete(PathBuf),
     #[error("{0} holds no node yet: give it an invite, with --invite, or plug in its disk")]
     NoInvite(PathBuf),
+    #[error(
+        "{0} has lost journal.redb, which held the node's key: give it your invite again, with \
+         --invite, and it keeps its chunks. Do not restore that file from a backup, or the node may \
+         be banned"
+    )]
+    LostJournal(PathBuf),
     #[error("{0} was set up with a different invite: leave out --invite, or choose another folder")]
     OtherInvite(PathBuf),
     #[error(

@@ -74,7 +74,10 @@ impl Store {
         }
         let folder = Folder::lock(dir)?;
         if !folder.has_node()? {
-            let (invite, network) = invite.zip(network).ok_or(StoreError::NoInvite(dir.into()))?;
+            let (invite, network) = invite.zip(network).ok_or_else(|| match folder.format {
+                Some(_) => StoreError::LostJournal(dir.into()),
+                None => StoreError::NoInvite(dir.into()),
+            })?;
             let key = folder.reserved_key()?.unwrap_or_else(fresh_key);
             if invite.node.is_some_and(|node| node != key.public()) {
                 return Err(StoreError::OtherNodeKey(dir.into()));
@@ -116,6 +119,12 @@ impl Store {
     /// Whether `dir` holds a node. It may be running.
     pub fn is_set_up(dir: &Path) -> bool {
         dir.join(JOURNAL).exists()
+    }
+
+    /// Whether `dir` was a node's folder, and now lacks the file with its key. [`Self::open`] then
+    /// needs the invite again.
+    pub fn has_lost_journal(dir: &Path) -> bool {
+        matches!(Format::read(dir), Ok(Some(_))) && !Self::is_set_up(dir)
     }
 
     /// The port that the node listened on last.

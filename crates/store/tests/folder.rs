@@ -69,7 +69,7 @@ fn losing_the_journal_loses_the_key_but_not_the_chunks() {
     let old = store.identity.clone();
     drop(store);
     fs::remove_file(dir.path().join("journal.redb")).unwrap();
-    assert!(matches!(Store::open(dir.path(), None), Err(StoreError::NoInvite(_))));
+    assert!(matches!(Store::open(dir.path(), None), Err(StoreError::LostJournal(_))));
     let foreign = Cast::new(Params { spares: 1, ..Params::default() }).invite(1, None);
     assert!(matches!(Store::open(dir.path(), Some(&foreign)), Err(StoreError::OtherNetwork(_))));
     let store = Store::open(dir.path(), Some(&old.invite)).unwrap();

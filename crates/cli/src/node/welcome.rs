@@ -97,14 +97,21 @@ pub fn let_them_read() {
 
 fn set_up() -> Result<PathBuf> {
     note(WHAT_IT_MEANS);
-    if let Some(dir) = home::chosen() {
+    let usual = home::default_dir();
+    if Store::has_lost_journal(&usual) {
+        note(format_args!(
+            "Your node's folder, {}, has lost the file journal.redb, which held its key. Do not \
+             restore that file from a backup, or the node may be banned. Take the same folder and \
+             give your invite again, and it keeps its records.\n",
+            usual.display()
+        ));
+    } else if let Some(dir) = home::chosen() {
         note(format_args!(
             "Your node was in {}, and is not there now. If its disk is unplugged, stop here, plug \
              it in and start again.\n",
             dir.display()
         ));
     }
-    let usual = home::default_dir();
     let dir = ask("In which folder shall the records be kept?", &usual.to_string_lossy(), folder)?;
     if !Store::is_set_up(&dir) {
         let invite = ask_for_invite()?;

@@ -109,6 +109,18 @@ fn a_folder_in_use_from_another_network_or_of_a_newer_format_is_left_alone() -> 
 }
 
 #[test]
+fn a_folder_that_has_lost_its_journal_is_not_taken_for_an_unplugged_disk() -> Result<()> {
+    let (shell, _) = steward()?;
+    fs::create_dir(shell.path("mount-point"))?;
+    shell.refuses("node --dir mount-point", "plug in its disk");
+    fs::remove_file(shell.path("founder/journal.redb"))?;
+    shell.refuses("node --dir founder", "has lost journal.redb");
+    let as_advised = format!("node --dir founder --invite {}", shell.run("steward invite")?);
+    shell.spawn(&as_advised, "log").says("nobody answers")?;
+    Ok(())
+}
+
+#[test]
 fn a_network_that_is_down_is_an_error_and_no_empty_map() -> Result<()> {
     let (shell, ticket) = steward()?;
     shell.refuses(&format!("status --json --ticket {ticket}"), "ticket");

@@ -185,3 +185,25 @@ fn the_questions_withstand_the_slips_that_people_make() -> Result<()> {
     assert_eq!(fs::read_to_string(capacity)?, "1000000000\n");
     Ok(())
 }
+
+#[test]
+fn the_questions_tell_a_lost_journal_from_a_lost_folder() -> Result<()> {
+    let shell = volunteer()?;
+    shell.run(&format!("steward init --address 127.0.0.1:{}", crate::shell::free_port()))?;
+    let invite = shell.run("steward invite")?;
+    // The answers end before the last question, so no node starts.
+    let join = || shell.script(&format!("({}) || true", typing(&shell, &["", &invite, "1GB", ""])));
+    let dir = shell.path(".local/share/sectionstore/node");
+    join()?;
+    fs::write(dir.join("chunks/kept"), "")?;
+
+    fs::remove_file(dir.join("journal.redb"))?;
+    let said = join()?;
+    assert!(said.contains("lost the file journal.redb") && !said.contains("unplugged"), "{said}");
+    assert!(dir.join("journal.redb").exists() && dir.join("chunks/kept").exists(), "{said}");
+
+    fs::remove_dir_all(&dir)?;
+    let said = join()?;
+    assert!(said.contains("unplugged") && !said.contains("journal.redb"), "{said}");
+    Ok(())
+}
