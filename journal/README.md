@@ -43,6 +43,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [upgrades.md](upgrades.md) | Two protocols at once, converting folders, and when new rules start. |
 | [builds.md](builds.md) | Release files for Linux, ARM and Windows, and starting with the machine. |
 | [volunteers.md](volunteers.md) | A stranger follows the volunteers' guide: what tripped them, and what changed. |
+| [newcomer.md](newcomer.md) | A new engineer explains the system from its documents, and makes one change. |
 | [failure-detection.md](failure-detection.md) | Finding the dead without feeding on load. |
 | [starved.md](starved.md) | What happens when nodes share too little processor time. |
 | [churn-cost.md](churn-cost.md) | The packets that connections cost, and patience with members that answer late. |

@@ -35,7 +35,6 @@ uninstalled by one more start. That was one run, and the clash over `status.json
 ## Left as it is
 
 - Someone who has joined with an invite that is in use must delete the folder to give another. The guide says so.
-- `--capacity 200` as a flag or a setting is still 200 bytes.
 - `sectionstore pause` and `sectionstore status`, without `node`, get errors that do not point to `node`.
 - With `journal.redb` deleted under a running node, the log says that the folder "is gone". The next start now names the cause.
 - With `chunks/` deleted, the page still said "All is well" four seconds later. The handling of disk faults was being written at the time, and was not part of the trial.

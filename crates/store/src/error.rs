@@ -7,6 +7,9 @@ use sectionstore_os::HOW_TO_MAKE_PRIVATE;
 use sectionstore_protocol::network::BadParams;
 
 /// Why a folder cannot be opened or its journal written. Each says what to do about it.
+///
+/// A running node that must open its folder again waits on some of these, and stops on the rest.
+/// A new one may belong in that list, which is in `life.rs` of the `node` crate.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum StoreError {
