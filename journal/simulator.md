@@ -204,4 +204,15 @@ own, so the seeds are not consecutive: all lie less than 480,000 above the first
 | `sim forgery` | both | 2,840 | 0 | 7 | 0 |
 
 That is one in 1,900. [bugs.md](bugs.md#in-the-sweep-before-030) has the causes. The commonest were slow or stuck leavers (24 seeds), and a liar that passed its challenges by chance (13).
-No seed failed for want of a stable contact, or because an elder was alone in a height.
+No seed failed for want of a stable contact, or because an elder was alone in a height. We traced 21 of the 47 message by message, and put the rest to a cause by their last state.
+
+**After the fixes** there was time for far fewer seeds, and none failed. That many could not have shown one failure in 5,000, so the near misses say more. They count both runs of a seed.
+
+| commit | first seeds | `sweep` | `names` | sweep seeds that waited over 1 minute for repair | over 2 | over 2 for calm |
+|---|---|---|---|---|---|---|
+| d038f33, as above | | 73,030 | 5,970 | 5.1% | 0.39% | 4.2% |
+| aa7ed80 | 701040000, 1701000000 | 600 | 270 | 3.7% | 1 seed | 3.3% |
+| 850ed2c, where a leaver also keeps the proofs that it has got | 702040000, 1702000000 | 2,110 | 880 | 1.0% | none | 0.8% |
+| feaf36e | 703040000, 1703000000 | 800 | 340 | 0.9% | none | 0.8% |
+
+Seeds have 32 bits. Those from 900000000 and from 1900000000 have not been run, and are kept for the release.
