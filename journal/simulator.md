@@ -204,7 +204,7 @@ own, so the seeds are not consecutive: all lie less than 480,000 above the first
 | `sim forgery` | both | 2,840 | 0 | 7 | 0 |
 
 That is one in 1,900. [bugs.md](bugs.md#in-the-sweep-before-030) has the causes. The commonest were slow or stuck leavers (24 seeds), and a liar that passed its challenges by chance (13).
-No seed failed for want of a stable contact, or because an elder was alone in a height. We traced 21 of the 47 message by message, and put the rest to a cause by their last state.
+No seed failed for want of a stable contact, or because an elder was alone in a height. We read the messages of 24 of the 47, and put the rest to a cause by their last state.
 
 **After the fixes** there was time for far fewer seeds, and none failed. That many could not have shown one failure in 5,000, so the near misses say more. They count both runs of a seed.
 
