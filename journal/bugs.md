@@ -8,6 +8,9 @@ A seed replays a failure only on the commit that had it, as any change to the pr
 
 ## In the protocol
 
+**A member that said it was full could have a neighbour's calls pile up.** Each time it named itself as a liar, the neighbour asked for eight more samples, which it never answered: 720 were open after 9 s.
+At most eight are now. Test: `a_full_member_that_keeps_naming_itself`.
+
 **Holders lacked chunks while spares took their room,** in a full section that had lost its quorum at night (`testing/check OUT 19000 full` at d038f33, a miss of promise 5). A node kept its spares
 while it waited for a smaller radius, which never came. That exception is gone. Test: `spares_make_room_while_no_quorum`.
 

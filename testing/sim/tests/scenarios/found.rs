@@ -1,7 +1,7 @@
 //! What the sweep has found, built by hand: a seed repeats a failure only on the code that had it.
 
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{NoteBody, Reply, Request, custody};
+use sectionstore_protocol::wire::{NoteBody, Reply, Request, Response, custody};
 use sectionstore_protocol::{Prefix, PublicKey};
 use sectionstore_sim::liar::{Corrupter, Liar, Lies, Refuser};
 use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Message, Setup, World, secs};
@@ -272,4 +272,47 @@ fn leavers_that_wait_for_their_elders_do_not_make_up_the_numbers_for_a_split() {
     world.unfilter(slow);
     see_off(&mut world, &leavers);
     assert!(entries(&world, merged, is_split).is_empty());
+}
+
+#[derive(Debug)]
+struct SaysFull;
+
+impl Liar for SaysFull {
+    fn reply(&mut self, _: &mut Lies, _: &Request, mut reply: Reply) -> Option<Reply> {
+        match &mut reply.response {
+            Response::Custody(custody::Response::Digests { full, .. }) => *full = true,
+            Response::Custody(custody::Response::List { chunks, .. }) => chunks.clear(),
+            _ => {}
+        }
+        Some(reply)
+    }
+}
+
+/// Suspicions about a member that is full take no turn, so only its own answers limit their rate.
+#[test]
+fn a_full_member_that_keeps_naming_itself_does_not_pile_up_samples() {
+    let mut world = one_section(1, 4, 7);
+    let (client, [liar, victim]) = (world.add_client(), [0, 1].map(|at| adults(&world)[at]));
+    let is_compare =
+        |e: &Envelope| matches!(e.message.custody(), Some(custody::Request::Compare { .. }));
+    let compares = world.record(move |e| e.from == liar && is_compare(e));
+    world.corrupt(liar, SaysFull);
+    let chunk = world.save(client, 1)[0];
+    world.run_for(secs(300));
+    let mut compare = compares.take()[0].message.custody().unwrap().clone();
+    let custody::Request::Compare { suspicions, .. } = &mut compare else { unreachable!() };
+    *suspicions = vec![custody::Suspicion { member: world.address(liar), chunk: Some(chunk) }];
+
+    let is_sample = move |e: &Envelope| {
+        (e.from, e.to) == (victim, liar)
+            && matches!(e.message.request(), Some(Request::Read { .. }))
+    };
+    let samples = world.record(is_sample);
+    world.drop_messages(is_sample);
+    // All within the time for which a sample is awaited.
+    for _ in 0..90 {
+        world.inject_call(liar, victim, compare.clone().into());
+        world.run_for(secs(1) / 10);
+    }
+    assert!((8..=16).contains(&samples.count()), "{} samples are open", samples.count());
 }

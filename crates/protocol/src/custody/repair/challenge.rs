@@ -48,7 +48,7 @@ struct Challenge {
     stage: ChallengeStage,
 }
 
-/// At most one for each neighbour, apart from its extra samples.
+/// At most one for each neighbour, and [`EXTRA_SAMPLES`] beside it.
 #[derive(Clone, Debug, Default)]
 pub struct Challenges(BTreeMap<CallId, Challenge>);
 
@@ -114,7 +114,9 @@ impl Challenges {
         (neighbour, chunk): (Address, Address),
     ) {
         let len = catalog.copy(&chunk).map_or(0, |known| known.len);
-        for _ in 0..EXTRA_SAMPLES {
+        // Looks at one that is full take no turns, so it could have samples pile up unanswered.
+        let open = self.0.values().filter(|it| it.neighbour == neighbour).count();
+        for _ in open..EXTRA_SAMPLES {
             let stage = ChallengeStage::Extra(sample(nonces, len));
             self.ask(cx, neighbours, Challenge { neighbour, chunk, stage });
         }
