@@ -30,7 +30,8 @@ struct Scene<'a> {
     lasting: Vec<&'a Fault>,
     /// The nodes of lost hosts that the census lacks.
     unseen: BTreeSet<Address>,
-    /// The nodes whose capacity a lasting fault has filled with copies that they may not delete.
+    /// The nodes whose capacity a lasting fault has filled with copies that they may not delete. That
+    /// excuses them only in a section that has no quorum to grant a smaller radius.
     crammed: BTreeSet<Address>,
 }
 
@@ -156,7 +157,7 @@ impl Scene<'_> {
             let is_gone = self.census.disks.get(node).is_none_or(|disk| disk.key != key);
             let may_lack = self.facts.liars.contains(node)
                 || self.is_full(node)
-                || self.crammed.contains(node);
+                || is_excused && self.crammed.contains(node);
             let fails =
                 self.facts.withholders.contains(node) || self.facts.unreliable.contains(node);
             let cannot = fails || may_lack && !has(node);

@@ -41,7 +41,8 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
 /// The library's reads of single chunks know no notices, so they show what the nodes do: when all
 /// refuse, the chunk is unavailable. A gateway must say why.
 pub fn is_rightly_unavailable(facts: &Facts, read: &Read) -> bool {
-    !read.by_gateway && orders(facts, read) == [true, false]
+    let is_unavailable = matches!(&read.answer, Answer::Error(error) if error == "unavailable");
+    is_unavailable && !read.by_gateway && orders(facts, read) == [true, false]
 }
 
 /// Whether the steward had begun to withdraw the chunk when `read` ended, and to give it back.

@@ -38,6 +38,10 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
     (Check::Survival, "on no running node", |events| {
         census(events).disks.values_mut().for_each(|disk| disk.sound.clear());
     }),
+    (Check::Survival, "no map", |events| {
+        let read = order(events, Order::Withdraw);
+        (read.by_gateway, read.due, read.answer) = (false, true, Answer::Error("no map".into()));
+    }),
     (Check::Survival, "unavailable", |events| {
         let read = last_read(events);
         (read.due, read.answer) = (true, Answer::Error("unavailable".into()));
