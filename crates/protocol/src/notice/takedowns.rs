@@ -105,4 +105,26 @@ mod tests {
         notices.add_pieces(&pieces);
         assert_eq!(refused(&notices), [true, false]);
     }
+
+    /// `docs/known-issues.md` names this gap. The steward's next list leaves out what has been purged.
+    #[test]
+    fn a_purged_chunk_is_not_refused_between_a_later_withdrawal_and_the_purges_list() {
+        let (cast, chunk) = (Cast::new(Params::default()), Address([1; 32]));
+        let (network, steward) = (&cast.network, &cast.steward().secret);
+        let (mut notices, mut takedowns) = (Notices::default(), Takedowns::default());
+        let mut state = |notices: &Notices| {
+            takedowns.follow(notices);
+            takedowns.of(&chunk)
+        };
+        let (withdrawn, pieces) = List::new([chunk.0]);
+        notices.amend_steward(network, steward, |notice| notice.withdrawn = withdrawn).unwrap();
+        notices.add_pieces(&pieces);
+        let (purged, pieces) = List::new([chunk.0, [2; 32]]);
+        notices.amend_root(network, cast.root(), |root| root.purged = purged).unwrap();
+        assert_eq!(state(&notices), Some(Takedown::Withdrawn));
+        notices.amend_steward(network, steward, |n| n.withdrawn = List::default()).unwrap();
+        assert_eq!(state(&notices), None);
+        notices.add_pieces(&pieces);
+        assert_eq!(state(&notices), Some(Takedown::Purged));
+    }
 }
