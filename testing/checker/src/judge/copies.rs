@@ -110,17 +110,22 @@ pub fn copies(facts: &Facts, census: &Census) -> HashMap<Address, usize> {
     copies
 }
 
-/// Whether the census before `write` shows that its holders cannot give four receipts.
+/// Whether the census before `write` shows that its holders cannot give four receipts. Small disks are
+/// always nearly full of extra copies, so the section's disks must be so together too.
 pub fn lacks_room(facts: &Facts, chains: &Chains, write: &Written) -> bool {
     let (chunk, time) = (content::address(write.seed), write.span.start);
     let census = facts.censuses.values().rfind(|census| census.span.start < time);
-    let is_full = |holder: &Address| {
-        let disk = census.and_then(|census| census.disks.get(holder));
-        disk.is_some_and(|d| d.capacity.is_some_and(|most| d.used >= most / 100 * FULL_PERCENT))
+    let are_full = |nodes: &[Address]| {
+        let disks = nodes.iter().filter_map(|node| census?.disks.get(node));
+        let capacity: Option<u64> = disks.clone().map(|disk| disk.capacity).sum();
+        let used: u64 = disks.map(|disk| disk.used).sum();
+        capacity.is_some_and(|most| most > 0 && used >= most / 100 * FULL_PERCENT)
     };
     let mut sections = chains.at(time).into_iter().filter(|section| section.prefix.covers(&chunk));
     sections.any(|section| {
-        section.order(&chunk).into_iter().take(HOLDERS).filter(is_full).count() > HOLDERS - RECEIPTS
+        let adults = section.order(&chunk);
+        let full_holders = adults.chunks(1).take(HOLDERS).filter(|holder| are_full(holder));
+        full_holders.count() > HOLDERS - RECEIPTS && are_full(&adults)
     })
 }
 
