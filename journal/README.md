@@ -18,6 +18,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [mutants.md](mutants.md) | A test for every check, and the small bugs that still get past the unit tests. |
 | [changed-tests.md](changed-tests.md) | Each fault test that was changed, with a reviewer's verdict. |
 | [test-time.md](test-time.md) | Building less, running tests side by side, and which are left to `.ci/run`. |
+| [release-review.md](release-review.md) | An attack on the last changes before 0.3.0. |
 | [hostile-input.md](hostile-input.md) | Fuzzing, floods, and what a stranger may cost. |
 | [load.md](load.md) | A load generator that hides nothing. |
 | [fleets.md](fleets.md) | Running thousands of real processes without a conductor. |

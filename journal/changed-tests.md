@@ -534,14 +534,14 @@ The test now picks an invite that loses, with the same assertions and limit. A s
 ## Withdrawals, a capacity and rubbish
 
 `the_last_whole_list_counts…` ended by demanding that nothing is withdrawn between the replacement of the steward's key and the new key's list. That was the bug which `upkeep.py` found. It now demands that the old
-list holds until then, and that only the new one does afterwards. The simulator's check of an entry's notices reads four more empty lists at their end. Nobody else has checked these two yet.
+list holds until then, and that only the new one does afterwards. The simulator's check of an entry's notices reads four more empty lists at their end.
 
 `a_flag_wins_over_a_variable…` writes its capacity of 1,000 bytes as `1kB`, since a small number without a unit is now refused. It demands the same.
 
 `two_sources_that_send_rubbish…` recorded a weakness, and is now `eight_sources…`: it demands that one, two and seven such sources leave readers something. A hundred take 50 hours, and not 49, to make a node step aside.
 
 `the_thief_of_the_stewards_key_can_destroy…` shows that an attack works. Its thief gave up on a disk of 60 chunks after 60 writes, and needed 57 or 58 for most. So it failed on three of four other seeds, and on its own
-once messages had grown by some bytes. He now goes on until the copy has gone, for up to 240. The seed and the demand that no honest copy is left are the same. Nobody else has checked this yet.
+once messages had grown by some bytes. He now goes on until the copy has gone, for up to 240. The seed and the demand that no honest copy is left are the same.
 
 ## The judge asked for the impossible in two new runs
 
@@ -563,7 +563,7 @@ Both rules were a few minutes old, and both records were judged again without a 
 
 `stale_map.rs` is now part of `old_disk.rs`. Both tests keep their names, steps, assertions and limits.
 
-## A test that passed by luck: not yet checked
+## A test that passed by luck
 
 `random_faults_break_no_promise_and_reach_the_rare_paths` demands that some run ranks an elder last, which one seed in twenty does. After a change to leaving none did, with no promise broken.
 Its 32 runs and its assertions are as before. In a 33rd, the faults begin only once a silent elder has been ranked last.
@@ -587,3 +587,35 @@ they lack the chunk. On the old code it then fails on six seeds of six, and on t
 ## `losing_the_journal_loses_the_key_but_not_the_chunks` expects a new error
 
 It expected `NoInvite`, which an empty folder gives too. It now expects `LostJournal`, which names the cause. Nothing else in it has changed. No reviewer has checked this yet.
+
+## The review before 0.3.0
+
+A reviewer who wrote none of these read every commit from 05ba736 to 4911497 that alters or removes a line of a test, a checker or a harness. For the renames and
+the move to `testing/`, the numbers, comparisons and assertions were counted before and after, and none had changed.
+
+**Loosened, and made strict again**
+
+| commit | change | verdict |
+|---|---|---|
+| 3ed74f3, ceb63cb | `homes` got fewer faults, and no longer had to show a merge. `homes-at-night` got fewer too, which was not listed. | `homes` had failed, also for lack of a merge, so this changed a failing test's workload and demand. Both are as they were, and the calmer run is added as `calmer-homes`. **`homes` has never passed.** |
+| d3b80e3 (not listed before) | A write may be refused after the faults if two of its holders are 80% full. | A full section must refuse. But small disks are always that full, of extra copies, so this loosened the runs on unequal disks too. The section as a whole must now be as full. In the one record of `full` its disks averaged 87 to 91%. |
+| 6ea9db0 | The judge asks no copy of a crammed disk. | The old rule did ask for the impossible. But any lasting fault, in any section, gave the excuse. Now the node's own section must lack a quorum. Its 90% is an estimate, as a census has no lengths. |
+| 6ea9db0 | The library's read of a withdrawn chunk may fail. | The old rule was wrong. But any error passed, and not only "unavailable". Now only that does, and a doctored record has another. |
+| aa7ed80 (5cca777 and 0e2f92e are the same) | A 33rd random run waits for a ranking before its faults. | The old demand was luck. But the new run meets it by itself, so nothing demanded a ranking under faults. The 300 seeds of `.ci/run` now must have one. |
+
+**Accepted**
+
+| commit | verdict |
+|---|---|
+| 0a2ed0d | A limit was raised after a failure, from 60 writes to 240. But the test shows that an attack works, no document bounds the thief's writes, and more of them are harder on the system. Seed and assertion are the same. |
+| 93e098b | The old test demanded the result of a coin. The new one has the same steps for both results, so it is stricter. |
+| ceb63cb, the calm and the leavers | Faults of the lab. The judge still refuses a census that ends after three minutes. The runs that it cut short count as neither passed nor failed by the system, and must be made again. |
+| 1036040 | The old assertion demanded the bug. The new one demands more, and the check of an entry's notices demands that the new fields are empty. |
+| 4bb3cb5 | Both of its figures record a weakness, both have moved in the defender's favour, and both are still exact. |
+| 1c5743e | A race in the set-up. The added wait is before the command under test. |
+| 4faefda, 89da188 | No body has changed, `.ci/run` runs every ignored test, and no plant names one without saying so. The slow readers now run alone, which spares them other tests' load, but their own is the same. The libraries' debug assertions are now off. |
+| ba0ebc9, ce2da3a | Every step and assertion is there. |
+| f59ebbe, 25093a0 (not listed before) | The three independent copies of a chunk's order follow the new rule, and none calls the protocol's. The test of trims follows its rule, and is exact on both sides of the limit. |
+| d3b80e3's other changes | The judge now lets pass an ordered re-founding and the loss of a purged chunk. No earlier run had either, and each comes with a new check. |
+| f64e02e, f959275 | Both are stricter: one now checks its own premise, and the other demands an error that names the cause. |
+| e76cad9, fbc4c2c, aa7ed80's other changes | They follow an interface, or only add. |
