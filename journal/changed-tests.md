@@ -619,3 +619,9 @@ the move to `testing/`, the numbers, comparisons and assertions were counted bef
 | d3b80e3's other changes | The judge now lets pass an ordered re-founding and the loss of a purged chunk. No earlier run had either, and each comes with a new check. |
 | f64e02e, f959275 | Both are stricter: one now checks its own premise, and the other demands an error that names the cause. |
 | e76cad9, fbc4c2c, aa7ed80's other changes | They follow an interface, or only add. |
+
+## The memory of an audit
+
+`the_memory_of_an_audit_does_not_grow…` failed once in `.ci/run` at `6b07de1`: 32 MiB for 200,000 files, against 17 for one. In twelve further runs that printed their
+figures, both took 32 to 34 MiB. So the 17 was wrong: the test looks at a process every 10 ms, and the short audit had grown and ended between two looks.
+It now takes the median of five short audits. The limit of 10 MiB and the large audits are unchanged.

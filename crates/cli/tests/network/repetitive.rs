@@ -41,7 +41,10 @@ fn the_memory_of_an_audit_does_not_grow_with_the_paths_under_a_link() -> Result<
     let network = start("--nodes 5 --elders 1");
     let shell = Shell::of(&network);
     let [one, many] = [save(&shell, &[1])?, save(&shell, &[10, 10, 10, 10, 20])?];
-    let base = peak_mib(&shell, &format!("audit {one}"))?;
+    // This audit is so short that it can grow and end between two looks, so the median of five counts.
+    let bases = (0..5).map(|_| peak_mib(&shell, &format!("audit {one}")));
+    let mut bases = bases.collect::<Result<Vec<_>>>()?;
+    let base = *bases.select_nth_unstable(2).1;
     for (flags, says) in
         [("", "200000 of 200000 files sound"), ("--json", "0009/0009/0009/0009/0019")]
     {
