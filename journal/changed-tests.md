@@ -586,7 +586,7 @@ they lack the chunk. On the old code it then fails on six seeds of six, and on t
 
 ## `losing_the_journal_loses_the_key_but_not_the_chunks` expects a new error
 
-It expected `NoInvite`, which an empty folder gives too. It now expects `LostJournal`, which names the cause. Nothing else in it has changed. No reviewer has checked this yet.
+It expected `NoInvite`, which an empty folder gives too. It now expects `LostJournal`, which names the cause. Nothing else in it has changed. Both reviews below accept it.
 
 ## The review before 0.3.0
 
@@ -625,3 +625,17 @@ the move to `testing/`, the numbers, comparisons and assertions were counted bef
 `the_memory_of_an_audit_does_not_grow…` failed once in `.ci/run` at `6b07de1`: 32 MiB for 200,000 files, against 17 for one. In twelve further runs that printed their
 figures, both took 32 to 34 MiB. So the 17 was wrong: the test looks at a process every 10 ms, and the short audit had grown and ended between two looks.
 It now takes the median of five short audits. The limit of 10 MiB and the large audits are unchanged.
+
+## The review of the last changes
+
+A reviewer who wrote none of these read them, and ran nothing. None is looser than what it replaced, and no limit, timing, workload or seed was changed to get a pass.
+
+- **The audit's memory (a946805).** The old baseline was wrong: a look at the kernel's high-water mark can be too low, but never too high. So the median of five is still no more than a short audit
+  really took. Five always run, and the large audits still get one try each, against the same 10 MiB. That the 17 MiB was a missed peak is inferred from the twelve runs, and was not reproduced.
+- **The lost journal (f959275).** The old test was right for the old error, and follows a deliberate change. It demands one exact error as before, and a folder that never held a node must still give `NoInvite`.
+- **f123631 only tightens.** `homes` and `homes-at-night` have their first options and demands again, and `calmer-homes` comes last, so no run's seed moves. Both excuses of the judge gain a condition.
+  A crammed disk is excused in a sealed section too, and not only in one without a quorum. The sweep's new demand can fail `.ci/run`; at 6b07de1 its count was 12.
+- **138548c only tightens.** It keeps the two full holders and adds the full section. But it still counts extra copies as used room, so it would excuse a wrong refusal in a section whose disks
+  are together 80% full of those. Neither this condition nor the one on crammed disks gained a doctored record.
+
+No other entry was marked as unreviewed.
