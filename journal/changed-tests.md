@@ -550,7 +550,7 @@ Both rules were a few minutes old, and both records were judged again without a 
 - **`notices`** wanted "taken down" from the library's read of one chunk. No document promises that: `get` and the gateway add it, and the library says "unavailable" when all nodes refuse.
   That answer is now right for a chunk that is withdrawn, and for no other. Bytes are still a violation, and so is any error from a gateway, or after an undo.
 - **`full`** wanted more copies on some holders than their capacity takes, after a section that was full had lost 26 of its 60 nodes and its quorum. [Promise 5](../docs/promises.md) then means the first five that can serve.
-  A node now counts as unable only while a fault beyond a night lasts, and only if it would be full without every copy that it may delete. That left 108 of 426 complaints, which were [the system's](checker.md).
+  A node now counts as unable only while a fault beyond a night lasts, and only if it would be full without every copy that it may delete. That left 108 of 426 complaints, which were [the system's](checker.md#the-first-run-of-the-whole-check).
 
 ## The lab gave up early, and killed two leavers
 
