@@ -639,3 +639,10 @@ A reviewer who wrote none of these read them, and ran nothing. None is looser th
   are together 80% full of those. Neither this condition nor the one on crammed disks gained a doctored record.
 
 No other entry was marked as unreviewed.
+
+## The last round
+
+Tests and judges that were changed while the bugs of 9196d54 were fixed.
+
+| test | change, and why | verdict |
+|---|---|---|
