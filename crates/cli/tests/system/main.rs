@@ -9,6 +9,7 @@ mod browser;
 mod guide;
 mod internet;
 mod joining;
+mod known_bugs;
 mod mirrors;
 mod nat;
 mod own_page;
