@@ -134,12 +134,13 @@ fn without_a_quorum_a_name_leads_only_to_the_last_version_by_its_number() -> Res
 fn s49_two_publishers_move_one_name_while_its_section_splits() -> Result<()> {
     let network = start("--nodes 9 --elders 4 --split-at 7 --merge-at 7");
     let shell = Shell::of(&network);
-    let is_over = AtomicBool::new(false);
+    let (is_over, has_raced) = (AtomicBool::new(false), AtomicBool::new(false));
     let publish = |who: &str| {
         let (mut announced, mut told, mut rounds_after) = (BTreeMap::new(), 0, 0);
         for round in 0.. {
             rounds_after += usize::from(is_over.load(Relaxed));
-            if rounds_after > 3 {
+            // The split can come within seconds, and the two can take turns for that long by chance.
+            if rounds_after > if has_raced.load(Relaxed) { 3 } else { 100 } {
                 break;
             }
             for path in [format!("own/{who}{round}"), "shared".to_owned()] {
@@ -148,6 +149,7 @@ fn s49_two_publishers_move_one_name_while_its_section_splits() -> Result<()> {
                 let output = shell.bash(&line).output()?;
                 let said = String::from_utf8(output.stderr)?;
                 told += said.matches("Another publisher was first").count();
+                has_raced.fetch_or(told > 0, Relaxed);
                 if output.status.success() {
                     let result: serde_json::Value = serde_json::from_slice(&output.stdout)?;
                     announced.insert(

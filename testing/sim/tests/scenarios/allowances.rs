@@ -1,5 +1,7 @@
 //! Nodes whose owners limit their month's traffic.
 
+use std::cmp::Reverse;
+
 use sectionstore_protocol::allowance::{Allowance, Level};
 use sectionstore_protocol::wire::custody::{self, Need};
 use sectionstore_protocol::wire::{Forwarded, Refusal, Request, Response};
@@ -42,12 +44,37 @@ impl Readers {
     }
 }
 
+/// The two nodes that share the most chunks with the `low` ones, which must then help to repair them.
+/// Each chunk keeps a running keeper that is not low, or no read of it could succeed. None if they
+/// share so few that other sources might do all of the repair.
+fn victims(world: &World, low: &[HostId], chunks: &[Address]) -> Option<Vec<HostId>> {
+    let kept = chunks.iter().map(|chunk| world.keepers(chunk));
+    let kept = Vec::from_iter(kept.filter(|keepers| keepers.iter().any(|it| low.contains(it))));
+    let mut others = world.nodes();
+    others.retain(|node| !low.contains(node));
+    others.sort_by_key(|node| Reverse(kept.iter().filter(|it| it.contains(node)).count()));
+    let mut victims = Vec::new();
+    for node in others {
+        let serves = |it: &HostId| *it != node && !low.contains(it) && !victims.contains(it);
+        if victims.len() < 2 && kept.iter().all(|keepers| keepers.iter().any(serves)) {
+            victims.push(node);
+        }
+    }
+    let shared = kept.iter().filter(|keepers| victims.iter().any(|it| keepers.contains(it)));
+    (shared.count() >= 20).then_some(victims)
+}
+
 /// Six of sixty nodes, which `choose` picks, have nothing left for readers while others die, and then
 /// too little for their part.
 fn a_tenth_runs_low(seed: u32, choose: fn(&mut World, &Address) -> Vec<HostId>) {
     let mut world = World::grown(heavy(Setup::new(seed).sections(7, 22, 9)), 60);
-    let chunks = world.stock(400, CHUNK);
-    let low = choose(&mut world, &chunks[0]);
+    let mut chunks = world.stock(400, CHUNK);
+    let case = (0..chunks.len()).find_map(|record| {
+        chunks.swap(0, record);
+        let low = choose(&mut world, &chunks[0]);
+        victims(&world, &low, &chunks).map(|victims| (low, victims))
+    });
+    let (low, victims) = case.expect("some record's keepers share chunks with others");
     low.iter().for_each(|node| world.set_allowance(*node, LIMIT, percent(80)));
     let clients = (100..104).map(|zone| world.add_client_in(zone)).collect();
     let mut readers = Readers { clients, chunks, reads: Vec::new() };
@@ -56,10 +83,7 @@ fn a_tenth_runs_low(seed: u32, choose: fn(&mut World, &Address) -> Vec<HostId>) 
     let from = low.clone();
     let copies = world.record(move |e| from.contains(&e.from) && e.message.chunk_bytes() == CHUNK);
 
-    // The neighbours that die are those whose chunks the low nodes must repair.
-    let mut others = closest(&world, &readers.chunks[0], 16).split_off(7);
-    others.retain(|node| !low.contains(node));
-    others[..2].iter().for_each(|node| world.kill(*node));
+    victims.iter().for_each(|node| world.kill(*node));
     let (stopped, mut seconds) = (world.now(), 0..60);
     while !world.is_repaired_since(stopped) || seconds.next().is_some() {
         readers.second(&mut world);

@@ -263,7 +263,7 @@ fn a_write_says_what_stops_it() {
     let (client, chunk) = (young.add_client(), young.new_chunk(10));
     assert_eq!(young.write(client, chunk).err(), Some(WriteError::TooFewAdults));
 
-    let (mut world, client, _) = stocked(10);
+    let (mut world, client, first) = stocked(10);
     let (address, chunk) = world.new_chunk(10);
     let unstamped = Chunk { stamp: world.new_chunk(10).1.stamp, ..chunk.clone() };
     let refused = world.write(client, (address, unstamped)).err();
@@ -275,7 +275,17 @@ fn a_write_says_what_stops_it() {
     assert_eq!(world.write(client, (address, chunk)).err(), Some(WriteError::NoQuorum));
     world.unfilter(no_quorum);
 
-    let chunk = world.new_chunk(10);
+    // A holder that has a spare copy of an earlier chunk would rightly delete it, and take this one.
+    let can_make_room = |world: &World, node: &HostId| {
+        let is_spare = |it| world.disk(*node).has(it) && !world.holders(it).contains(node);
+        [first, address].iter().any(is_spare)
+    };
+    let chunk = loop {
+        let chunk = world.new_chunk(10);
+        if !world.holders(&chunk.0)[..2].iter().any(|holder| can_make_room(&world, holder)) {
+            break chunk;
+        }
+    };
     world.holders(&chunk.0)[..2].iter().for_each(|holder| world.fill_disk(*holder, Some(0)));
     assert_eq!(world.write(client, chunk).err(), Some(WriteError::Full));
 
