@@ -85,6 +85,16 @@ impl Meter {
         });
     }
 
+    /// See [`Allowance::excuse_dialled`].
+    pub(crate) fn excuse_dialled(&self, bytes: u64) -> bool {
+        let mut is_excused = false;
+        self.0.send_if_modified(|books| {
+            is_excused = books.allowance.excuse_dialled(bytes);
+            false
+        });
+        is_excused
+    }
+
     /// Whether a stranger may be sent so many `bytes` of a chunk.
     pub(crate) fn give(&self, source: Source, bytes: u64) -> bool {
         let mut is_given = false;

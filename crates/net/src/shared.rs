@@ -95,9 +95,13 @@ impl Shared {
 
     /// Counts what `conn` has moved since the last time, and closes it if its source has had too much.
     pub fn meter_conn(&self, conn: &Conn) {
-        let stranger = (!self.peers.is_member(&conn.origin.key)).then(|| conn.origin.source());
-        self.config.meter.count(stranger, conn.take_wire_bytes());
-        if stranger.is_some_and(|source| self.config.meter.shuts_out(source)) {
+        let (meter, bytes) = (&self.config.meter, conn.take_wire_bytes());
+        let is_own_business = self.peers.is_member(&conn.origin.key)
+            || conn.is_for_custody()
+            || conn.connection.side().is_client() && meter.excuse_dialled(bytes);
+        let stranger = (!is_own_business).then(|| conn.origin.source());
+        meter.count(stranger, bytes);
+        if stranger.is_some_and(|source| meter.shuts_out(source)) {
             conn.close("your address has had its share of this hour");
         }
     }

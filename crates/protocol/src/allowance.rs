@@ -33,6 +33,10 @@ const STEP_ASIDE_AT: u64 = 92;
 /// However low the node is, a source may move this part of the allowance in an hour, to ask the
 /// way or to hear "busy". One that does so all month takes a sixteenth.
 const LEAST_FOR_A_SOURCE: u64 = 16 * 31 * 24;
+/// What may move in an hour on connections that the node has dialled, before it counts against their
+/// sources. An admission takes under a tenth of it. It is less than an idle node costs in that time,
+/// so a stranger gains little by having the node dial it.
+const DIALLED_BYTES: u64 = 4_000_000;
 /// Further sources in one hour count as one.
 const MAX_SOURCES: usize = 4096;
 
@@ -67,6 +71,8 @@ struct Hour {
     used_before: u64,
     /// The sum of the accounts' `promised`.
     promised: u64,
+    /// Of [`DIALLED_BYTES`].
+    dialled: u64,
     accounts: BTreeMap<Source, Account>,
 }
 
@@ -125,6 +131,17 @@ impl Allowance {
             (account.moved, account.promised) = (account.moved + bytes, account.promised - kept);
             self.hour.promised -= kept;
         }
+    }
+
+    /// Whether so many `bytes`, which have moved to or from a stranger that the node has itself
+    /// dialled, are its own business. If so, they are to be counted like a member's.
+    ///
+    /// A node that starts knows no members, and must ask strangers the way. If their answers counted
+    /// against them, a small allowance would shut out the very nodes that it wants to join. But any
+    /// stranger can have a node dial it, by claiming a later generation, so there is a limit.
+    pub fn excuse_dialled(&mut self, bytes: u64) -> bool {
+        self.hour.dialled = self.hour.dialled.saturating_add(bytes);
+        self.hour.dialled <= DIALLED_BYTES
     }
 
     /// Whether a stranger may be sent so many `bytes` of a chunk. If so, they are set aside for it.
@@ -273,33 +290,55 @@ mod tests {
         }
     }
 
-    /// Bytes that come in count, whoever sends them. `SECURITY.md` names this limit.
-    #[test]
-    fn eight_sources_that_send_rubbish_leave_readers_nothing_and_many_use_up_the_month() {
-        let flood = |allowance: &mut Allowance, sources: u32| {
-            for source in (0..sources).map(source) {
-                while !allowance.shuts_out(source) {
-                    allowance.count(Some(source), CHUNK);
-                }
+    /// Each source sends rubbish until the node will no longer talk to it.
+    fn flood(allowance: &mut Allowance, sources: u32) {
+        for source in (0..sources).map(source) {
+            while !allowance.shuts_out(source) {
+                allowance.count(Some(source), CHUNK / 16);
             }
-        };
+        }
+    }
+
+    #[test]
+    fn a_few_sources_of_rubbish_leave_readers_some_and_do_not_use_up_the_month() {
         let fresh = || Allowance::new(Some(500 * GB), 0, HOURS);
-        let left_by = |sources| {
+        for (sources, chunks) in [(1, 122), (2, 61), (7, 1)] {
             let mut allowance = fresh();
             flood(&mut allowance, sources);
-            drain(&mut allowance, source(99)) / CHUNK
-        };
-        assert_eq!([1, 2, 7, 8].map(left_by), [122, 61, 1, 0]);
+            assert!(drain(&mut allowance, source(99)) >= chunks * CHUNK, "{sources} sources");
+        }
+        let mut allowance = fresh();
+        for left in (1..=HOURS).rev() {
+            allowance.set_hours_left(left);
+            flood(&mut allowance, 2);
+        }
+        assert!(allowance.level() <= Level::Low);
+    }
 
-        let hours_to_step_aside = |sources| {
-            let mut allowance = fresh();
-            (0..HOURS).find(|hour| {
-                allowance.set_hours_left(HOURS - hour);
+    /// Open: journal/bug-rubbish-uses-up-an-allowance.md.
+    #[test]
+    #[should_panic(expected = "8 sources hide the node's records")]
+    fn a_few_dozen_sources_of_rubbish_leave_a_reader_a_chunk() {
+        for sources in [8, 32] {
+            let mut allowance = Allowance::new(Some(500 * GB), 0, HOURS);
+            flood(&mut allowance, sources);
+            let is_given = allowance.give(source(9999), CHUNK);
+            assert!(is_given, "{sources} sources hide the node's records");
+        }
+    }
+
+    /// Open, as above. `docs/volunteers.md` says: "So readers alone never make it rest."
+    #[test]
+    #[should_panic(expected = "8 sources make it step aside")]
+    fn strangers_alone_never_make_a_node_step_aside() {
+        for sources in [8, 100] {
+            let mut allowance = Allowance::new(Some(500 * GB), 0, HOURS);
+            for left in (1..=HOURS).rev() {
+                allowance.set_hours_left(left);
                 flood(&mut allowance, sources);
-                allowance.level() >= Level::SteppingAside
-            })
-        };
-        assert_eq!([2, 8, 100].map(hours_to_step_aside), [None, Some(584), Some(50)]);
+                assert!(allowance.level() <= Level::Low, "{sources} sources make it step aside");
+            }
+        }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use jiff::tz::TimeZone;
 use sectionstore_lab::{Network, Node, wait_for, wait_until};
 use sectionstore_net::{Config, Incoming, Transport};
 use sectionstore_node::{Month, Rest, Status};
-use sectionstore_protocol::allowance::{Allowance, Level};
+use sectionstore_protocol::allowance::{Allowance, LEAST_BYTES, Level};
 use sectionstore_protocol::io::{CallId, NetOp};
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::custody::{self, Need};
@@ -105,6 +105,28 @@ fn an_allowance_is_never_passed_though_the_node_crashes_and_its_share_is_larger(
     assert_eq!((Status::read(dir.path())?.traffic.month.used, fetched()?), (used, had));
     shell.run(&format!("node limit monthly-traffic unlimited --dir {}", dir.path().display()))?;
     wait_until("its promotion", || Ok(is_adult(&Status::read(dir.path())?)))
+}
+
+/// A small allowance leaves a stranger next to nothing early in a month. This one leaves it as little
+/// on any date, as the readers' part has been used.
+#[test]
+fn joiner_shuts_out_its_section() -> Result<()> {
+    let network = start("--nodes 5 --elders 4");
+    let steward = network.dir().join("steward");
+    let invite = network.run(&["steward", "invite", "--dir", steward.to_str().unwrap()])?;
+    let shell = crate::shell::Shell::new();
+    shell.write("invite", invite);
+    hours_left();
+    let used = Allowance::new(Some(LEAST_BYTES), 0, 1).usable() / 100 * 75;
+    fs::create_dir(shell.path("node"))?;
+    let months = serde_json::json!({ Month::now(): Month { used, served: 0 } });
+    shell.write("node/traffic.json", months.to_string());
+    let line = format!("node --dir node --invite invite --monthly-traffic {LEAST_BYTES}");
+    let _node = shell.spawn(&line, "log");
+    wait_until("its admission", || {
+        let standing = Status::read(&shell.path("node"))?.standing;
+        Ok(matches!(standing, Standing::Newcomer | Standing::Adult | Standing::Elder))
+    })
 }
 
 #[test]

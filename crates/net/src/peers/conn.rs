@@ -52,6 +52,7 @@ pub struct Conn {
     /// Its endpoint's.
     retired: CancellationToken,
     wide: AtomicBool,
+    for_custody: AtomicBool,
     failed_calls: AtomicUsize,
     /// The bytes and the packets that the meter has been told of.
     metered: [AtomicU64; 2],
@@ -100,6 +101,7 @@ impl Conn {
             tail: Tail::default(),
             retired,
             wide,
+            for_custody: false.into(),
             failed_calls: 0.into(),
             metered: Default::default(),
             rank,
@@ -112,6 +114,16 @@ impl Conn {
         if !self.wide.swap(true, Relaxed) {
             self.connection.set_receive_window(NODE_WINDOW.into());
         }
+    }
+
+    /// The node fetches or hands over chunks on it. It does that only with the adults of a verified
+    /// section, so the peer is no stranger to its allowance, even if that section is another.
+    pub fn use_for_custody(&self) {
+        self.for_custody.store(true, Relaxed);
+    }
+
+    pub fn is_for_custody(&self) -> bool {
+        self.for_custody.load(Relaxed)
     }
 
     pub fn count_failed_call(&self) {

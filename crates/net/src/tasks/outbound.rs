@@ -102,6 +102,9 @@ async fn converse(
     call: Call,
     watch: Option<&CallWatch>,
 ) -> Result<Reply, Fault> {
+    if matches!(call.request, Request::Custody(_)) {
+        conn.use_for_custody();
+    }
     let frame = &Frame::new(conn.protocol, call.request.priority(), call);
     let (to, from) = conn.connection.open_bi().await.map_err(|_| Fault::Lost)?;
     let (priority, us) = (frame.header.priority, Initiator::Member(shared.key));

@@ -3,8 +3,10 @@
 use std::time::{Duration, Instant};
 
 use sectionstore_net::Config;
+use sectionstore_protocol::Peer;
+use sectionstore_protocol::allowance::{Allowance, LEAST_BYTES};
 use sectionstore_protocol::io::NetOp;
-use sectionstore_protocol::wire::Request;
+use sectionstore_protocol::wire::{Request, custody};
 
 use crate::party::*;
 
@@ -77,4 +79,46 @@ async fn a_cancelled_transfer_stops_and_frees_the_link() {
     };
     callee.serve_during(cancelled).await;
     assert!(callee.transport.stats().messages_sent.reader < 300_000);
+}
+
+/// A node whose allowance has nothing left for strangers.
+async fn low_node(limit: u64) -> Party {
+    let config = config(0);
+    let used = Allowance::new(Some(limit), 0, 1).usable() / 100 * 75;
+    let allowance = Allowance::new(Some(limit), used, 31 * 24);
+    config.meter.update(|books| (books.allowance, books.credit) = (allowance, u64::MAX));
+    Party::new(config).await
+}
+
+/// How many of sixteen such calls `node` makes before it closes a connection.
+async fn calls_until_closed(node: &mut Party, to: &Peer, request: Request) -> usize {
+    for made in 0..16 {
+        let result = node.call(to, request.clone()).await;
+        node.transport.read_meter();
+        if result.is_err() || node.transport.stats().dials > 1 {
+            return made;
+        }
+    }
+    16
+}
+
+#[tokio::test]
+async fn a_low_allowance_does_not_shut_out_those_whom_the_node_asks_the_way() {
+    let (mut node, other) = (low_node(LEAST_BYTES).await, Party::node(1).await.serve());
+    assert_eq!(calls_until_closed(&mut node, &other, read(50_000)).await, 16);
+}
+
+/// Any stranger can have a node dial it, by claiming a later generation and naming its own nodes.
+#[tokio::test]
+async fn but_being_dialled_does_not_let_a_stranger_use_the_allowance_up() {
+    let (mut node, other) = (low_node(LEAST_BYTES).await, Party::node(1).await.serve());
+    assert!(calls_until_closed(&mut node, &other, read(MIB)).await <= 5);
+}
+
+#[tokio::test]
+async fn a_low_allowance_does_not_hold_back_a_hand_over_to_another_section() {
+    let (mut node, other) = (low_node(10 * LEAST_BYTES).await, Party::node(1).await.serve());
+    let Request::Write { address, chunk: Some(chunk), .. } = write(MIB) else { unreachable!() };
+    let store = custody::Request::Store { address, chunk: chunk.into(), join: None };
+    assert_eq!(calls_until_closed(&mut node, &other, store.into()).await, 16);
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use sectionstore_protocol::allowance::{Allowance, Level, read_bytes};
 use sectionstore_protocol::io::Source;
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Refusal, Reply, Response};
+use sectionstore_protocol::wire::{Refusal, Reply, Request, Response};
 
 use super::{Event, World};
 use crate::host::{HostId, Input};
-use crate::secs;
+use crate::{Envelope, secs};
 
 /// As often as the real driver does.
 const LOOK_EVERY: Duration = secs(2);
@@ -58,19 +58,27 @@ impl World {
     }
 
     /// Counts a message at both ends. Says false if either will not talk to the other.
-    pub(super) fn count_traffic(&mut self, from: HostId, to: HostId, bytes: u64) -> bool {
-        let ends = [(from, to), (to, from)];
-        for (host, peer) in ends {
-            if let Some((allowance, Some(source))) = self.meter(host, peer)
-                && allowance.shuts_out(source)
-            {
+    ///
+    /// There are no connections here, so whoever began an exchange is taken to have dialled.
+    pub(super) fn count_traffic(&mut self, envelope: &Envelope, bytes: u64) -> bool {
+        let Envelope { from, to, ref message, .. } = *envelope;
+        let (dialler, dialled) = if message.response().is_some() { (to, from) } else { (from, to) };
+        let is_for_custody = matches!(message.request(), Some(Request::Custody(_)))
+            || matches!(message.response(), Some(Response::Custody(_)));
+        let mut charges = Vec::new();
+        for (host, peer) in [(dialler, dialled), (dialled, dialler)] {
+            let Some((allowance, stranger)) = self.meter(host, peer) else { continue };
+            let stranger = stranger.filter(|_| {
+                !(host == dialler && (is_for_custody || allowance.excuse_dialled(bytes)))
+            });
+            if stranger.is_some_and(|source| allowance.shuts_out(source)) {
                 return false;
             }
+            charges.push((host, stranger));
         }
-        for (host, peer) in ends {
-            if let Some((allowance, stranger)) = self.meter(host, peer) {
-                allowance.count(stranger, bytes);
-            }
+        for (host, stranger) in charges {
+            let allowance = self.host_mut(host).volunteer_mut().allowance.as_mut();
+            allowance.expect("it was just asked").count(stranger, bytes);
         }
         true
     }

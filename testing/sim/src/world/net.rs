@@ -229,7 +229,7 @@ impl World {
         {
             return;
         }
-        if !self.count_traffic(from, to, weight) {
+        if !self.count_traffic(&envelope, weight) {
             return;
         }
         self.trace.mix([from.0.into(), to.0.into(), kind as u64, bytes]);
