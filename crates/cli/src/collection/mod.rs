@@ -5,16 +5,14 @@ pub mod show;
 mod summary;
 
 use anyhow::{Result, bail, ensure};
-use sectionstore_client::{ChunkSource, Client, Link, Name, Reference, Root};
+use sectionstore_client::{Client, Name, Publisher, Reference, Root};
 use sectionstore_protocol::Address;
 use serde_json::json;
 
 pub use self::change::{CollectionChange, Publishing};
 use crate::access::Access;
 use crate::console::Console;
-
-/// So many of a link's chunks are read before it goes into a collection.
-const SAMPLED_CHUNKS: usize = 16;
+use crate::transfer::show_progress;
 
 /// A place in a collection's newest version, which is the only one that can be changed.
 #[derive(Clone)]
@@ -101,21 +99,14 @@ impl Copy {
     pub async fn run(self, console: Console) -> Result<()> {
         let Self { from, to, publishing } = self;
         let name = to.name.clone();
-        let copy = async |client: &Client, _: &_| {
+        let copy = async |client: &Client, publisher: &Publisher| {
             let link = client.resolve(&from).await?.link;
-            ensure_saved(client, &link).await?;
+            publisher.put_link(&client.reader(), &link, show_progress("checking")).await?;
             let own_name = from.path.rsplit('/').next().filter(|name| !name.is_empty());
             Ok(CollectionChange::Put { link, to, own_name: own_name.map(str::to_owned) })
         };
         publishing.run(console, &name, copy).await
     }
-}
-
-/// A link is given out only once all of it is saved, so a few chunks tell a mistaken one.
-async fn ensure_saved(client: &Client, link: &Link) -> Result<()> {
-    let chunks = client.reader().explore(link, SAMPLED_CHUNKS).await?;
-    let reads = chunks.into_iter().map(|chunk| client.read(chunk, Some(0..1), 1));
-    Ok(futures_util::future::try_join_all(reads).await.map(drop)?)
 }
 
 #[derive(clap::Args)]

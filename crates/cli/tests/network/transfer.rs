@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -131,6 +132,49 @@ fn a_large_folder_that_is_put_again_is_saved_although_nobody_has_noticed_the_los
     assert!(lost.iter().all(|chunk| census.copies(chunk).len() >= 4));
     let mended = cut.iter().filter(|file| fs::metadata(file).is_ok_and(|m| m.len() == whole));
     assert!(mended.count() >= 4);
+    Ok(())
+}
+
+/// Flips a byte in every copy of `bytes`, which are one chunk, and gives a count of its sound copies.
+pub fn rot(network: &Network, bytes: &[u8]) -> Result<impl Fn() -> usize + use<>> {
+    let (chunk, nodes, bytes) = (Address::of(bytes), network.nodes()?, bytes.to_vec());
+    network.await_copies(&[chunk].into(), nodes.len())?;
+    let files = nodes.iter().map(|node| node.dir.join("chunks").join(chunk.to_string()));
+    let (files, at) = (Vec::from_iter(files), bytes.len() / 2);
+    for file in &files {
+        fs::File::options().write(true).open(file)?.write_all_at(&[!bytes[at]], at as u64)?;
+    }
+    let is_sound = move |file: &&_| fs::read(file).is_ok_and(|found| found.starts_with(&bytes));
+    Ok(move || files.iter().filter(&is_sound).count())
+}
+
+#[test]
+fn second_put_trusts_rotten_copies() -> Result<()> {
+    let network = start("--nodes 7 --elders 4");
+    let shell = Shell::of(&network);
+    // Only a folder of so many entries was spared its receipts.
+    shell.script("mkdir scans; cd scans; touch $(seq 1000)")?;
+    shell.write("scans/record", random(200));
+    let link = shell.run("put scans")?;
+    let sound_copies = rot(&network, &random(200))?;
+    assert_eq!(shell.run("put scans")?, link);
+    assert!(sound_copies() >= 4, "put has left {} sound copies", sound_copies());
+    Ok(())
+}
+
+#[test]
+fn cp_publishes_no_link_with_a_chunk_that_is_on_no_node() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --chunk-kib 1");
+    let (shell, bytes) = (Shell::of(&network), random(100 * 1024));
+    shell.write("scan", &bytes);
+    let (link, lost) = (shell.run("put scan")?, [Address::of(&bytes[70 * 1024..71 * 1024])].into());
+    network.await_copies(&lost, 7)?;
+    destroy(&network, &lost)?;
+    let copy = format!("cp {link} sample/scan");
+    let refusal = shell.run(&copy).expect_err("a version with a lost chunk is published");
+    assert!(refusal.to_string().contains("no node has chunk"), "{refusal}");
+    shell.run("put scan")?;
+    assert_eq!(shell.json(&copy)?["version"], 2);
     Ok(())
 }
 

@@ -91,15 +91,21 @@ async fn links_of_folders_keep_their_format() {
 }
 
 #[tokio::test]
-async fn skipped_chunks_are_not_written_and_the_link_is_the_same() {
-    let (first, second, dir) = (Memory::new(KIB), Memory::new(KIB), tempdir().unwrap());
-    fs::write(dir.path().join("old"), "old").unwrap();
-    fs::write(dir.path().join("new"), "new").unwrap();
-    let link = first.publisher().put(dir.path(), |_| {}).await.unwrap();
-    let publisher = second.publisher().skipping([Address::of_chunk(b"old")].into());
-    assert_eq!(publisher.put(dir.path(), |_| {}).await.unwrap(), link);
-    first.state().chunks.remove(&Address::of_chunk(b"old"));
-    assert!(first.state().chunks == second.state().chunks);
+async fn a_link_is_put_again_only_if_each_of_its_chunks_is_acknowledged() {
+    let (memory, dir) = (Memory::new(KIB), tempdir().unwrap());
+    (0..40).for_each(|n| fs::write(dir.path().join(n.to_string()), random(150 * n)).unwrap());
+    let link = memory.publisher().put(dir.path(), |_| {}).await.unwrap();
+    let (reader, elsewhere) = (memory.reader(), Memory::new(KIB));
+    elsewhere.publisher().put_link(&reader, &link, |_| {}).await.unwrap();
+    let chunks = memory.state().chunks.clone();
+    assert!(elsewhere.state().chunks == chunks);
+    for chunk in chunks.into_keys() {
+        for (failing, other) in [(&memory, &elsewhere), (&elsewhere, &memory)] {
+            failing.state().unavailable = [chunk].into();
+            other.state().unavailable.clear();
+            assert!(elsewhere.publisher().put_link(&reader, &link, |_| {}).await.is_err());
+        }
+    }
 }
 
 fn scan(number: u64) -> FolderEntry {

@@ -1,0 +1,20 @@
+# "Saved" was said of chunks that had no sound copy
+
+**L6. Fixed.** A second `put` of a large folder, and `cp`, gave out a link or a version without receipts for its chunks.
+
+**How it showed.** A reviewer changed one byte in every copy of a chunk, and put the folder again, as `audit` advises. `put` printed the link and
+"sent 0 B", and `get` failed. `cp LINK` published a version although a chunk of the link was on no node.
+
+**Cause.** For a folder of 1,000 entries or more, `put` skipped the chunks of its last link that four holders claimed. A claim was an unsigned
+look at a file's length. `cp` read one byte of each of 16 chunks.
+
+**Fix.** Both shortcuts are gone. `put` gets receipts for every chunk, and a holder checks its whole copy before it signs. `cp` reads every chunk
+as a reader would, and writes it like any other (`Publisher::put_link`). So it also mends what is short of copies, and refuses a tree that no reader could read.
+
+`mv`, `rm` and `restore` get receipts only for the pages that they make. All else in their version was acknowledged for an earlier one of the same name.
+
+**Tests.** `second_put_trusts_rotten_copies`, `cp_publishes_no_link_with_a_chunk_that_is_on_no_node`, and
+`a_link_is_put_again_only_if_each_of_its_chunks_is_acknowledged`.
+
+**Cost.** A second `put` makes each holder read each copy. [The earlier measurement](ingest.md) of the two ways was 52 s against 4.4 s, and it was not repeated.
+`cp` downloads all that it copies, and fails on a record that has been taken down. No format has changed.
