@@ -1,16 +1,18 @@
 //! Making a change to a collection its next version.
 //!
-//! A publisher that loses a race is told. It tries again on top of the winner's version, unless that
-//! has touched the same paths: then somebody has to look.
+//! A change is meant for the version that was the newest when the command began. If others have
+//! published since, it goes on top of their versions, unless those have touched the same paths: then
+//! somebody has to look.
 
 use std::io::{BufRead, IsTerminal};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::{
-    Client, CollectionVersion, Edit, Error, Grant, Link, Name, Publisher, Reference, Root,
+    Client, CollectionVersion, Edit, Error, Grant, Link, Name, Publisher, Reader, Reference, Root,
 };
+use sectionstore_protocol::names::Head;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -67,7 +69,7 @@ impl Publishing {
     }
 
     /// Publishes the change that `prepare` gives, and prints the new version's link. `prepare` may take
-    /// hours, so the newest version is looked up only after it.
+    /// hours, so the name is looked up both before and after it.
     pub async fn run(
         &self,
         console: Console,
@@ -81,8 +83,10 @@ impl Publishing {
         );
         let publish = async |client: &Client| {
             let publisher = self.publisher(client, grant.clone()).await?;
+            // This need not be confirmed: one that is out of date can only raise a false alarm.
+            let base = client.standing(name).await?.head;
             let change = prepare(client, &publisher).await?;
-            let done = self.publish(client, (&grant, &publisher), name, &change).await?;
+            let done = self.publish(client, (&grant, &publisher), (name, base), &change).await?;
             Ok((done, client.stats().await?.written_bytes))
         };
         let ((version, summary), sent) = self.access.run(publish).await?;
@@ -103,45 +107,46 @@ impl Publishing {
         Ok(())
     }
 
-    /// Gives the newest version, and what it has changed if it is new.
+    /// Gives the newest version, and what it has changed if it is new. The change is meant for `base`.
     async fn publish(
         &self,
         client: &Client,
         writer: (&Grant, &Publisher),
-        name: &Name,
+        (name, base): (&Name, Option<Head>),
         change: &CollectionChange,
     ) -> Result<(CollectionVersion, Option<Summary>)> {
-        // What the change's paths had when the user was shown its summary.
-        let mut shown: Option<(Steps, Summary)> = None;
+        let (reader, mut shown) = (client.reader(), None);
         loop {
             let newest = self.newest(client, name).await?;
             let is_new = matches!(change, CollectionChange::Put { .. });
             ensure!(is_new || newest.is_some(), Error::NoSuchName(name.clone()));
-            let mut edit =
-                Edit::new(&client.reader(), newest.as_ref().map(CollectionVersion::link));
-            let (old, mut found) = (edit.link().clone(), Steps::new());
-            for (path, link) in change.steps(&edit).await? {
-                found.push((path.clone(), edit.get(&path).await?));
-                edit.set(&path, link).await?;
-            }
+            let mut edit = Edit::new(&reader, newest.as_ref().map(CollectionVersion::link));
+            let old = edit.link().clone();
+            let found = change.apply(&mut edit).await?;
             if let Some(newest) = newest.as_ref().filter(|_| *edit.link() == old) {
                 return Ok((newest.clone(), None));
             }
-            let summary = match shown {
-                None => self.confirm(&edit, &old, change).await?,
-                Some((expected, summary)) if expected == found => summary,
-                Some(_) => bail!(
+            if newest.as_ref().map(CollectionVersion::head) != base {
+                let expected = change.found_in(&reader, base).await.with_context(|| {
+                    format!("not published: another publisher has changed {name} meanwhile")
+                })?;
+                ensure!(
+                    expected == found,
                     "not published: another publisher has changed the same part of {name} meanwhile; \
                      see `{} diff {name}`, and run this again if it is still right",
                     program()
-                ),
+                );
+            }
+            let summary = match shown {
+                None => self.confirm(&edit, &old, change).await?,
+                Some(summary) => summary,
             };
             match client.publish(writer, newest.as_ref(), &edit).await {
                 Err(Error::Overtaken { number, .. }) => {
                     note(format_args!(
                         "Another publisher was first with {name}@{number}. Going on from there."
                     ));
-                    shown = Some((found, summary));
+                    shown = Some(summary);
                 }
                 published => return Ok((published?, Some(summary))),
             }
@@ -199,6 +204,25 @@ impl Publishing {
 }
 
 impl CollectionChange {
+    /// Makes the change, and gives its paths with what each had before.
+    async fn apply(&self, edit: &mut Edit) -> Result<Steps> {
+        let mut found = Steps::new();
+        for (path, link) in self.steps(edit).await? {
+            found.push((path.clone(), edit.get(&path).await?));
+            edit.set(&path, link).await?;
+        }
+        Ok(found)
+    }
+
+    /// What the change would have found at its paths in the version `base`.
+    async fn found_in(&self, reader: &Reader, base: Option<Head>) -> Result<Steps> {
+        let base = match base {
+            Some(head) => Some(reader.version(head.record).await?),
+            None => None,
+        };
+        self.apply(&mut Edit::new(reader, base.as_ref().map(CollectionVersion::link))).await
+    }
+
     async fn steps(&self, edit: &Edit) -> Result<Steps> {
         Ok(match self {
             Self::Put { link: link @ Link::File(_), to, own_name } => {

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Write;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
-use sectionstore_lab::{Network, wait_until};
+use sectionstore_lab::{Address, Network, wait_until};
 
 use crate::shell::Shell;
 use crate::start;
@@ -201,6 +203,29 @@ fn s49_two_publishers_move_one_name_while_its_section_splits() -> Result<()> {
         assert!(name.is_none_or(|name| own.split_whitespace().any(|word| word == name)), "{path}");
     }
     shell.run("get sample -o copy").map(drop)
+}
+
+/// One publisher is still sending while another publishes. A pipe makes that order certain.
+#[test]
+fn overlapping_puts_lose_files() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --chunk-kib 1");
+    let shell = Shell::of(&network);
+    let overlap = |byte: u8, slow: &str, quick: &str| {
+        let mut put = shell.command(&format!("put - --into sample/{slow}"));
+        let mut put =
+            put.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+        put.stdin.as_mut().unwrap().write_all(&[byte; 1024])?;
+        network.await_copies(&[Address::of(&[byte; 1024])].into(), 4)?;
+        shell.script(&format!("echo quick | sectionstore put - --into sample/{quick}"))?;
+        let output = put.wait_with_output()?;
+        assert_eq!(shell.run(&format!("get sample/{quick} -o -"))?, "quick");
+        anyhow::Ok((output.status.success(), String::from_utf8(output.stderr)?))
+    };
+    let (is_done, said) = overlap(b'a', "1912/page", "1912/page")?;
+    assert!(!is_done && said.contains("changed the same part"), "{said}");
+    let (is_done, said) = overlap(b'c', "1914/one", "1914/two")?;
+    assert!(is_done && shell.run("get sample/1914/one -o -")? == "c".repeat(1024), "{said}");
+    Ok(())
 }
 
 /// Signatures are deterministic, so with the time in whole seconds both signed the same record, and both won.
