@@ -122,3 +122,20 @@ async fn a_low_allowance_does_not_hold_back_a_hand_over_to_another_section() {
     let store = custody::Request::Store { address, chunk: chunk.into(), join: None };
     assert_eq!(calls_until_closed(&mut node, &other, store.into()).await, 16);
 }
+
+/// Open: journal/bug-starved-machines-and-owners-limits.md. The answers alone would take ten minutes.
+#[tokio::test]
+#[should_panic(expected = "a member's probes have passed the limit")]
+async fn a_members_probes_do_not_pass_an_upload_limit() {
+    const SLOW: u64 = 100;
+    let mut member = Party::node(0).await;
+    let mut limited = Party::new(Config { upload: Some(SLOW), ..config(1) }).await;
+    limited.transport.set_members([member.peer.key].into());
+    let (limited, start) = (limited.serve(), Instant::now());
+    for answered in 1..=6000 {
+        member.ping(&limited).await;
+        // No answer is shorter than ten bytes, and a limit allows a burst.
+        let allowed = SLOW * start.elapsed().as_secs() + 20_000;
+        assert!(answered * 10 <= allowed, "a member's probes have passed the limit");
+    }
+}

@@ -42,6 +42,20 @@ fn s45_a_ticket_an_invite_and_a_sleeper_get_in_when_all_that_they_knew_has_gone(
     }
 }
 
+/// Open: journal/bug-stalls-and-stranded-nodes.md.
+#[test]
+#[should_panic(expected = "the sleeper is stranded")]
+fn a_sleeper_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone() {
+    let mut world = one_section(45, 4, 12);
+    let sleeper = adults(&world)[0];
+    world.run_for(secs(10));
+    sleep(&mut world, &[sleeper]);
+    replace_everyone(&mut world);
+    world.restart(sleeper);
+    world.run_for(secs(600));
+    assert!(world.is_adult(sleeper), "the sleeper is stranded");
+}
+
 /// They are most of the section as they knew it, and they answer each other.
 #[test]
 fn nodes_that_come_back_together_do_not_keep_each_other_in_the_past() {

@@ -143,3 +143,27 @@ fn crowded_machines_calm_down_after_a_fifth_of_the_nodes_has_been_cut_off() {
     println!("the longest waits, during the cut, after it and a minute later: {waits:?}");
     assert!(waits[2] < secs(1) && world.nodes().into_iter().all(|node| world.is_adult(node)));
 }
+
+/// Open: journal/bug-starved-machines-and-owners-limits.md. The simulator itself finds the removal.
+#[test]
+#[should_panic(expected = "was found Unreachable")]
+fn no_healthy_node_is_removed_from_a_machine_that_is_far_too_crowded() {
+    let mut world = World::grown(Setup { zones: 5, ..Setup::new(1).one_section(13) }, 60);
+    world.run_for(secs(60));
+    let crowded = BTreeSet::from_iter(adults(&world).into_iter().take(15));
+    // As in `crowd`, but for these alone, with a thousandth of a core each.
+    let (start, clock) = (world.now(), Rc::new(Cell::new(world.now())));
+    let (now, mut idle_at, mut connections) = (clock.clone(), start, BTreeSet::new());
+    world.filter(move |envelope| {
+        if !crowded.contains(&envelope.from) && !crowded.contains(&envelope.to) {
+            return Fate::Delay(Duration::ZERO);
+        }
+        let micros = if connections.insert(pair(envelope)) { 7000 } else { 300 };
+        idle_at = idle_at.max(now.get()) + Duration::from_micros(micros) * 1000 / 15;
+        Fate::Delay(idle_at - now.get())
+    });
+    while world.now() - start < secs(180) {
+        world.run_for(millis(10));
+        clock.set(world.now());
+    }
+}

@@ -1,0 +1,19 @@
+# Stalls on starved machines, stranded nodes, and an abort inside noq
+
+**H12. Open.** Three failures that earlier runs have met, of which only the second can be shown at will.
+
+Still open: without a stable contact, a node that comes back after all that it knew have left never gets in again; sections on starved machines have stalled for minutes, which is not traced and has no test yet. Expected to fail: `a_sleeper_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone`.
+
+## Stranded nodes
+
+Such a node knows only addresses at which nobody answers, and may have a chunk's only copies. That befell one seed in 300 of `sim exodus` ([notice.md](notice.md#stranded-nodes)). A stable contact or a fresh
+ticket cures it. The node can do nothing by itself. A fix would have members call on former members at their last address from time to time, and would still miss one that has moved. It has not been tried.
+
+## Stalls
+
+Growth on a full machine stalled for minutes, four times ([churn-cost.md](churn-cost.md#what-failed-and-what-is-left)). A section of 99 decided nothing for two minutes ([fleets.md](fleets.md)). In the run `homes`, one decided nothing for 64 and 80 s
+after the last fault, while its nodes took live relays for dead ([checker.md](checker.md)). Every elder was alive each time. Nobody has reproduced any of them, so there is no test.
+
+## The abort
+
+Three nodes panicked inside noq 1.6 under a setting that has since been taken out ([packets.md](packets.md)). It has not been seen again. The cause was only read, and no test provokes it.
