@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::catalog::Known;
-use super::neighbours::Neighbours;
+use super::neighbours::{Neighbour, Neighbours};
 use super::peers::Provers;
 use super::proofs::{Attempt, CopyProofs, MOST_ASKED};
 use super::room::Watermark;
@@ -96,8 +96,13 @@ impl Evictor {
             if let Some(&len) = len.or(storage.set_aside().get(&chunk))
                 && self.failures < MAX_FAILURES
                 && !self.is_deleting(&chunk)
-                && let Some((tip, mut candidates)) = peers.ahead(cx, &chunk, MOST_ASKED)
+                && let Some((tip, mut candidates)) = peers.ahead(cx, &chunk, usize::MAX)
             {
+                // Without a quorum the dead stay in the order, and the copies are far behind them.
+                let claims = storage.catalog.get(&chunk).map_or(0, |known| known.claims);
+                let seen = |key: &_| place.and_then(|place| place.with_key(key)).map(|(_, n)| n);
+                candidates.retain(|key| seen(key).is_none_or(Neighbour::answers));
+                candidates.sort_by_key(|key| seen(key).is_none_or(|n| claims & n.flag == 0));
                 candidates.retain(|key| !peers.is_avoided(cx.now, key));
                 let tries = if candidates.len() < HOLDERS { 0 } else { MOST_ASKED };
                 let (needed, provers) = (HOLDERS, Vec::new());

@@ -19,8 +19,9 @@ const MAX_CLOSE: usize = 112;
 /// How long an adult counts as leaving after it has been dropped from the table. It may have been
 /// restarted since, which cancels its leaving.
 const LEAVE_LASTS: Duration = Duration::from_secs(600);
-/// The most suspicions in one message.
-pub const MAX_SUSPICIONS: usize = 16;
+/// The most suspicions in one message: one for each place in the table, and the sender. With fewer,
+/// the dead of a section without a quorum would take them all, and nobody would hear who is full.
+pub const MAX_SUSPICIONS: usize = Flags::BITS as usize + 1;
 
 /// An adult whose chunks and health this node tracks.
 #[derive(Clone, Debug)]
@@ -179,7 +180,7 @@ impl Neighbours {
         let unusable = self.iter().filter(|(_, neighbour)| !neighbour.takes_copies());
         let own = self.leaving.then_some(Suspicion { member: self.own, chunk: None });
         let others = unusable.map(|(address, n)| Suspicion { member: *address, chunk: n.unproved });
-        own.into_iter().chain(others).take(MAX_SUSPICIONS).collect()
+        own.into_iter().chain(others).collect()
     }
 
     pub fn is_adult(&self) -> bool {

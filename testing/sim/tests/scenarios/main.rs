@@ -16,6 +16,7 @@ mod displaced;
 mod floods;
 mod forgeries;
 mod found;
+mod full;
 mod handovers;
 mod leaving;
 mod maps;

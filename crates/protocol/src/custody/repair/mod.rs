@@ -456,7 +456,11 @@ impl Repair {
             self.reconciliations.request(cx.now, address);
         }
         // A radius that should shrink and does not may be waiting for the next holders' word.
-        if storage.room().is_shrinking() && self.intent().is_none() {
+        let waits_to_shrink = storage.room().is_shrinking() && self.intent().is_none();
+        // Near a full disk, who must stand in and what may be deleted depend on who else is full,
+        // and on what each of those has. One neighbour in a round would take many minutes to tell.
+        let is_near_full = storage.is_full() || self.neighbours.within_reach().any(|(_, n)| n.full);
+        if waits_to_shrink || is_near_full {
             self.ask_around(cx.now, None);
         }
         let Self { anti_entropy, challenges, neighbours, nonces, .. } = self;
