@@ -8,8 +8,7 @@
 //! The node announces that it is leaving, so that its neighbours fetch its chunks, and from then on
 //! it proves no copy to a member. So of two nodes that leave, the later cannot count on the
 //! earlier, and nobody deletes a copy because a leaving node has one. If too few adults stay, the
-//! elders merge the section. The root section cannot merge, so there it is enough that all who stay
-//! have the chunk.
+//! elders merge the section. The root section cannot merge, so there it waits for more to join.
 //!
 //! It goes on taking writes until the chunks that it began with are safe. Then it closes: it
 //! refuses further ones, and hands over those that have come meanwhile. If that drags on, it takes
@@ -43,8 +42,8 @@ pub struct Leave {
     closed_at: Option<Time>,
     /// The chunks that were not safe at the last look. None until it has looked at this generation.
     owed: Option<BTreeSet<Address>>,
-    /// For each chunk, the adults that have proved it, and how many must.
-    proved: BTreeMap<Address, (Vec<PublicKey>, usize)>,
+    /// For each chunk, the adults that have proved it.
+    proved: BTreeMap<Address, Vec<PublicKey>>,
     /// Those that are owed and worth an attempt now.
     todo: Vec<Address>,
     proofs: CopyProofs,
@@ -56,7 +55,7 @@ impl Leave {
     pub fn handle_section(&mut self, cx: &Context) {
         let adults = BTreeSet::from_iter(cx.section.adults().map(|(_, adult)| adult.key));
         let mut is_unsafe = self.owed() != Some(0);
-        for (provers, _) in self.proved.values_mut() {
+        for provers in self.proved.values_mut() {
             is_unsafe |= provers.extract_if(.., |key| !adults.contains(key)).count() > 0;
         }
         // Looks again at what is owed, as a prover may have gone or the share may have grown. But
@@ -112,7 +111,7 @@ impl Leave {
             && let Some(chunk) = self.todo.pop()
         {
             let is_due = !self.is_safe(&chunk) && !self.proofs.open().contains_key(&chunk);
-            let provers = self.proved.get(&chunk).map(|it| it.0.clone()).unwrap_or_default();
+            let provers = self.proved.get(&chunk).cloned().unwrap_or_default();
             if let Some(known) = storage.catalog.copy(&chunk).filter(|_| is_due)
                 && let Some(attempt) = attempt(cx, neighbours, (&chunk, known), provers)
                 && let Some(ended) = self.proofs.pursue(cx, (peers, nonces), attempt)
@@ -124,7 +123,7 @@ impl Leave {
     }
 
     fn is_safe(&self, chunk: &Address) -> bool {
-        self.proved.get(chunk).is_some_and(|(provers, needed)| provers.len() >= *needed)
+        self.proved.get(chunk).is_some_and(|provers| provers.len() >= RECEIPTS)
     }
 
     fn unsafe_chunks(&self, catalog: &Catalog, neighbours: &Neighbours) -> BTreeSet<Address> {
@@ -152,9 +151,9 @@ impl Leave {
     }
 
     /// Keeps the proofs of an attempt, even if they are too few: the next asks only for the rest.
-    fn record(&mut self, cx: &Context, Attempt { chunk, mut provers, needed, .. }: Attempt) {
+    fn record(&mut self, cx: &Context, Attempt { chunk, mut provers, .. }: Attempt) {
         provers.retain(|key| cx.section.member_with(key).is_some_and(|m| cx.section.is_adult(m.0)));
-        self.proved.insert(chunk, (provers, needed));
+        self.proved.insert(chunk, provers);
         if self.is_safe(&chunk) {
             self.owed.iter_mut().for_each(|owed| _ = owed.remove(&chunk));
         }
@@ -173,8 +172,6 @@ fn attempt(
         |adult: &Address, test: fn(&Neighbour) -> bool| neighbours.get(adult).is_some_and(test);
     let mut staying = cx.section.closest(&chunk, usize::MAX);
     staying.retain(|(adult, _)| *adult != cx.address && !neighbours.is_leaver(adult));
-    let is_root = cx.section.prefix() == Prefix::ROOT;
-    let needed = if is_root { staying.len().clamp(1, RECEIPTS) } else { RECEIPTS };
     staying.retain(|(adult, _)| !is(adult, |n| n.fails_challenges));
     staying.truncate(MOST_ASKED);
     // The reconciliations have shown who is worth asking, unless the neighbours are too many to keep in view.
@@ -186,7 +183,7 @@ fn attempt(
     staying[..keepers].sort_by_key(|it| is(&it.0, |n| n.full) && !claims(it));
     let next_holders = HOLDERS.min(staying.len());
     staying[..next_holders].sort_by_key(|adult| !claims(adult));
-    staying[..next_holders].get(needed - 1).filter(|adult| claims(adult))?;
+    staying[..next_holders].get(RECEIPTS - 1).filter(|adult| claims(adult))?;
     let candidates = staying.into_iter().map(|(_, key)| key).filter(|key| !provers.contains(key));
     let (candidates, tries) = (candidates.collect(), HOLDERS.saturating_sub(provers.len()));
     Some(Attempt {
@@ -195,7 +192,7 @@ fn attempt(
         tip: cx.section.tip(),
         candidates,
         tries,
-        needed,
+        needed: RECEIPTS,
         provers,
     })
 }

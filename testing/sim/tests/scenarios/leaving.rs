@@ -243,3 +243,26 @@ fn a_leaver_needs_only_one_more_proof_of_a_chunk_when_a_prover_goes_first() {
         again.count()
     );
 }
+
+/// A leaver "goes once four of the next five holders have proved each chunk of its share". If fewer
+/// stay it must wait, or the failure of a single node loses a saved chunk.
+#[test]
+fn leavers_do_not_go_while_fewer_than_four_would_keep_their_chunks() {
+    let mut world = World::grown(Setup::new(1).one_section(4), 8);
+    let client = world.add_client();
+    let chunk = world.save(client, 1)[0];
+    let mut leavers = world.nodes();
+    let last = leavers.remove(0);
+    leavers.iter().for_each(|node| world.leave(*node));
+    for _ in 0..120 {
+        world.run_for(secs(1));
+        // Each is stopped only once it says that it has left.
+        world.stop_departed(&mut leavers);
+    }
+    let copies = world.keepers(&chunk).len();
+    world.kill(last);
+    assert!(
+        !world.keepers(&chunk).is_empty(),
+        "the leavers left {copies} copy behind, and one failure has lost a saved chunk"
+    );
+}

@@ -260,18 +260,19 @@ fn a_leaver_stays_if_those_who_had_its_chunks_fail_before_the_elders_hear_its_re
 }
 
 #[test]
-fn a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails() {
+fn a_chunk_comes_back_if_the_only_adults_that_were_to_stay_fail() {
     let mut world = one_section(58, 4, 4);
     let (seated, chunk) = (world.nodes(), world.new_chunk(1024));
     let keepers = surround(&mut world, &chunk.0, 9);
-    let successor = add_ranked(&mut world, Prefix::ROOT, false);
+    let far = Prefix::of(&chunk.0.flip(0), 1);
+    let successors = Vec::from_iter((0..5).map(|_| add_ranked(&mut world, far, false)));
     make_one_more_entry(&mut world, &chunk.0);
     let chunk = save(&mut world, chunk);
     // The others leave too, but are stuck with chunks of their own.
     let client = world.add_client();
     world.save(client, 40);
     let mut passed = world.nodes();
-    passed.retain(|node| *node != successor && !keepers.contains(node));
+    passed.retain(|node| !successors.contains(node) && !keepers.contains(node));
     let stuck = passed.clone();
     let copies = world.drop_messages(move |e| {
         stuck.contains(&e.from) && matches!(e.message.custody(), Some(Fetch { .. } | Prove { .. }))
@@ -281,7 +282,7 @@ fn a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails() {
     see_off(&mut world, &keepers);
     assert!(seated.iter().all(|node| world.is_adult(*node) && !world.disk(*node).has(&chunk)));
     assert_readable(&mut world, chunk);
-    fail_in_turn(&mut world, &[successor], 0);
+    fail_in_turn(&mut world, &successors, 0);
     restart(&mut world, &passed);
-    revive(&mut world, &[successor], copies, chunk);
+    revive(&mut world, &successors, copies, chunk);
 }
