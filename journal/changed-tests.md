@@ -652,3 +652,6 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `with_any_tenth_of_all_nodes_run_low…`, `nor_if_that_tenth…` | The two nodes that die were chosen by their distance from one chunk. On 6 and 1 of 20 seeds they shared too little with the low nodes, and on 3 one was a chunk's only keeper that was not low. They are now those that share the most, short of that. Both pass seeds 101 to 130. | not yet reviewed |
 | `s49_two_publishers…` | It once ended before the two had raced. They now go on until they have, for 100 more rounds at most. Every round is judged as before. | not yet reviewed |
 | `skipped_chunks_are_not_written_and_the_link_is_the_same` | Removed with `Publisher::skipping`, which was the bug (L6). `a_link_is_put_again_only_if_each_of_its_chunks_is_acknowledged` stands in its place. | not yet reviewed |
+| The simulator's judge: `check/copies.rs`, `world/settle.rs`, `load.rs` | Stricter, as it was blind to leavers and excused every full disk ([J1](bug-blind-sweep.md)). Its unit tests were rewritten with it. | not yet reviewed |
+| The simulator's judge of removals, `world/watch.rs` | A valid draft is judged when it is first proposed, also if a liar proposes it. It raised a false alarm ([J4](bug-removal-judged-late.md)). | not yet reviewed |
+| `a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails`, now `…only_adults_that_were_to_stay_fail` | Its set-up was the bug [L7](bug-last-stayers.md): leavers that go with one copy left. Five stay now, and all five fail. What it demands is the same. | not yet reviewed |

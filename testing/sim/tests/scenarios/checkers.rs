@@ -4,7 +4,7 @@ use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{SignedVote, Vote, VoteKind};
 use sectionstore_protocol::wire::{Note, NoteBody, Receipt, Reply, Request, Response};
 use sectionstore_protocol::{Address, PublicKey};
-use sectionstore_sim::liar::{Equivocator, Liar, Lies, Willing};
+use sectionstore_sim::liar::{Equivocator, Liar, Lies, Pretender, Willing};
 use sectionstore_sim::{Direction, HostId, Kind, Message, World, secs};
 
 use crate::words::*;
@@ -97,4 +97,23 @@ fn the_removal_of_a_healthy_node_is_caught() {
     let victim = adults(&world)[0];
     world.drop_messages(move |e| e.to == victim && e.kind == Kind::Ping);
     world.run_for(secs(60));
+}
+
+/// The removal is right when it is proposed, and the elders who have locked on it must finish it.
+#[test]
+fn a_removal_is_judged_as_of_its_first_proposal_even_if_a_liar_made_that() {
+    let mut world = one_section(8, 4, 12);
+    elders(&world).into_iter().for_each(|elder| world.corrupt(elder, Pretender));
+    let victim = adults(&world)[0];
+    let undecided =
+        world.drop_messages(|e| votes(e).iter().any(|it| it.vote.kind == VoteKind::Precommit));
+    let proposals = world.record(|e| proposed(e).is_some());
+    world.kill(victim);
+    world.run_until("its removal is proposed", secs(60), |_| proposals.count() > 0);
+    world.run_for(secs(1));
+    world.restart(victim);
+    world.run_for(secs(40));
+    let since = world.now();
+    world.unfilter(undecided);
+    world.run_until("it is removed", secs(60), |w| !entries(w, since, is_removal).is_empty());
 }
