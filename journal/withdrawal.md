@@ -28,7 +28,8 @@ archive, to hide a record that is seldom there. Its `/readyz` fails meanwhile, a
 **The steward reads as a member does.** A second withdrawal may lie above or beside the first, and must know what is under its manifests. The other ways were to keep those
 manifests in the steward's folder, where a purge would leave them behind, or to lift a withdrawal for a moment. Showing the key to nodes adds one comparison, and gives its thief nothing that he could not take by undoing the withdrawal.
 
-**All withdrawals are worked out together.** Two bags spare each other's `bagit.txt` until both are withdrawn, and it must come back with either. But a chunk that a later
+**All withdrawals are worked out together.** Two bags spare each other's `bagit.txt` until both are withdrawn, and it must come back with either. Only the later one has it, as
+[none may grow unseen](bug-withdrawal-grows-unseen.md). But a chunk that a later
 version lists elsewhere stays withdrawn, or any publisher could end a withdrawal with `mv`. A purge leaves such a chunk alone.
 
 **A withdrawal is refused while a collection cannot be read,** as it would hide shared files. `--force` overrides that, or any publisher could block all takedowns with one missing manifest.

@@ -38,6 +38,12 @@ pub enum Error {
         seen.map(|number| format!(", or ask for {name}@{number}, the last that was seen")).unwrap_or_default()
     )]
     Unconfirmed { name: Name, seen: Option<u64> },
+    #[error(
+        "unconfirmed: too few elders answer to say which names section /{0} has; try again later"
+    )]
+    UnconfirmedSection(Prefix),
+    #[error("it has more manifests, or more that are missing or repeated, than a takedown reads")]
+    TooVast,
     #[error("not published: another publisher has made {name}@{number} meanwhile")]
     Overtaken { name: Name, number: u64 },
     #[error("the version is not published, as {0}")]

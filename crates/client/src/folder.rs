@@ -86,6 +86,11 @@ impl Run {
         self.first.as_deref().unwrap_or_default()
     }
 
+    /// The memory that its two names take.
+    pub fn name_bytes(&self) -> usize {
+        self.first.iter().chain(&self.next).map(String::len).sum()
+    }
+
     /// Whether `name` can only be in this run.
     pub fn covers(&self, name: &str) -> bool {
         self.first.as_deref().is_none_or(|first| first <= name) && self.goes_beyond(name)

@@ -11,6 +11,7 @@ mod audit;
 mod bad_input;
 mod by_hand;
 mod checker;
+mod crafted;
 mod deny;
 mod dev;
 // Only Linux gives loopback more than one address.
@@ -26,6 +27,7 @@ mod notices;
 mod old_disk;
 #[cfg(target_os = "linux")]
 mod page;
+mod purges;
 mod refound;
 mod repair;
 mod repetitive;

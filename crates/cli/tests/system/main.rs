@@ -6,6 +6,8 @@
 
 mod alerts;
 mod browser;
+#[path = "../network/crafted.rs"]
+mod crafted;
 mod guide;
 mod internet;
 mod joining;

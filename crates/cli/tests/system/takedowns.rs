@@ -185,3 +185,28 @@ fn what_another_copy_of_the_stewards_folder_has_withdrawn_is_not_purged() -> Res
     shell.run("steward withdraw --undo 2 --yes")?;
     wait_until("the record", || Ok(shell.run(&format!("get {cited} -o back")).is_ok()))
 }
+
+/// The command waits for "yes" as long as the steward likes.
+#[test]
+fn purge_races_a_version() -> Result<()> {
+    let Archive { network, shell, .. } = &Archive::new()?;
+    shell.script("mkdir draft; head -c 9000 /dev/urandom > draft/scan")?;
+    let saved = shell.run("put draft")?;
+    shell.script("echo bad > draft/bad")?;
+    let draft = shell.run("put draft")?;
+    shell.run(&format!("steward withdraw {draft} --yes"))?;
+    let types_yes = "timeout 600 sh -c 'until [ -e go ]; do sleep 0.1; done; echo yes'";
+    let purge = format!("{types_yes} | script -qec 'sectionstore steward purge 1' /dev/null");
+    let purge = shell.start(shell.bash(&format!("{purge} || true; echo; echo ended")), "log");
+    purge.says("Type yes")?;
+    // As by a `put --into` that had sent these chunks before they were withdrawn.
+    let grant = shell.run("steward grant --name drafts")?;
+    crate::crafted::publish(network, &grant, "drafts", &saved.parse()?)?;
+    shell.write("go", "");
+    purge.says("ended")?;
+    assert_eq!(purge.count("has been published meanwhile"), 1);
+    shell.run("steward withdraw --undo 1 --yes")?;
+    wait_until("the scan", || {
+        Ok(shell.script("sectionstore get drafts/scan -o - | cmp - draft/scan").is_ok())
+    })
+}

@@ -70,11 +70,18 @@ impl HashJoin {
     /// Gives `each` every line and chunk under it once, and whether a collection reaches that chunk.
     pub fn finish(self, mut each: impl FnMut(usize, Address, bool)) -> io::Result<()> {
         for Partition { mut records, blocks } in self.partitions {
+            let mut distinct = BLOCK_RECORDS;
             for offset in blocks {
                 let mut block = vec![[0; size_of::<JoinRow>()]; BLOCK_RECORDS];
                 let file = self.file.as_ref().expect("a block has been written");
                 file.read_exact_at(block.as_flattened_mut(), offset)?;
                 records.append(&mut block);
+                // A crafted file may name one chunk any number of times.
+                if records.len() > 4 * distinct {
+                    records.sort_unstable();
+                    records.dedup();
+                    distinct = distinct.max(records.len());
+                }
             }
             records.sort_unstable();
             records.dedup();

@@ -2,14 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use sectionstore_protocol::Address;
+use sectionstore_protocol::testing::Cast;
+use sectionstore_protocol::{Address, Params};
 
 use super::hostile::{page, store};
 use super::*;
 use crate::cover::{Cover, TakedownLine, compute};
 use crate::link::Size;
 use crate::manifest::Manifest;
-use crate::{FolderEntry, FolderLink};
+use crate::takedown::cover_names;
+use crate::{CollectionVersion, Flaw, FolderEntry, FolderLink, Sparing};
 
 async fn cover(memory: &Arc<Memory>, lines: &[(Link, String)], collections: &[Link]) -> Cover {
     let mut lines =
@@ -118,4 +120,100 @@ async fn a_flawed_entry_hides_nothing_from_a_line() {
         cover(&memory, &[(Link::Folder(page(&memory, &entries)), String::new())], &[]).await;
     assert!(found.lines[0].covered.contains(&Address::of_chunk(b"secret")));
     assert!(found.lines[0].unread.is_none());
+}
+
+/// What a line covers if `collection` spares, and how many reads that takes.
+async fn with_reads(memory: &Arc<Memory>, line: (Link, &str), collection: Link) -> (Cover, usize) {
+    let before = memory.state().reads;
+    let found = cover(memory, &[(line.0, line.1.to_owned())], &[collection]).await;
+    (found, memory.state().reads - before)
+}
+
+/// A file of 29 GB in five chunks lies at the path of a line, in a later version.
+#[tokio::test]
+async fn withdraw_never_ends() {
+    let memory = Memory::new(KIB);
+    let (mut bytes, mut top) = (KIB as u64, store(&memory, vec![0; KIB].into()));
+    for _ in 0..5 {
+        bytes *= 31;
+        top = store(&memory, Manifest::File { bytes, children: vec![top; 31] }.encode());
+    }
+    let files = [save(&memory, b"illegal").await, FileLink { bytes, top: vec![top] }];
+    let [old, new] = files.map(|file| Link::Folder(page(&memory, &[("it", &Link::File(file))])));
+    let (found, reads) = with_reads(&memory, (old, "it"), new).await;
+    assert!(reads < 10, "{reads} reads");
+    assert!(found.unread.is_none() && found.lines[0].covered == [Address::of_chunk(b"illegal")]);
+}
+
+/// What lies beyond a bound is unread, and so no purge takes the file at the bottom.
+#[tokio::test]
+async fn deep_collection_exhausts_takedowns() {
+    let memory = Memory::new(KIB);
+    let file = Link::File(save(&memory, b"deep").await);
+    let nest = |depth| {
+        (0..depth)
+            .fold(file.clone(), |link, _| Link::Folder(page(&memory, &[(&"x".repeat(255), &link)])))
+    };
+    let (found, _) = with_reads(&memory, (file.clone(), ""), nest(128)).await;
+    assert!(found.unread.is_none());
+    let (found, reads) = with_reads(&memory, (file.clone(), ""), nest(2000)).await;
+    assert!(reads < 140, "{reads} reads");
+    assert!(matches!(found.unread, Some(Error::Flawed(_, Flaw::TooDeep))));
+}
+
+/// Each entry claims another size for one page, or names a page that is nowhere.
+#[tokio::test]
+async fn a_walk_of_a_folder_that_is_mostly_in_vain_ends_early_and_says_so() {
+    for is_missing in [false, true] {
+        let memory = Memory::new(32 * KIB);
+        let empty = page(&memory, &[]).page;
+        let junk = memory.save_folder((1..200_000u64).map(|bytes| {
+            let page = if is_missing { Address::of_chunk(&bytes.to_le_bytes()) } else { empty };
+            let link = Link::Folder(FolderLink { size: Size { bytes, entries: 0 }, page });
+            FolderEntry { name: bytes.to_string(), link }
+        }));
+        let file = Link::File(save(&memory, b"illegal").await);
+        let (found, reads) = with_reads(&memory, (file.clone(), ""), junk.clone()).await;
+        assert!(found.unread.is_some() && reads < 10_000, "{reads} reads");
+        let (found, reads) = with_reads(&memory, (junk, ""), file).await;
+        assert!(found.lines[0].unread.is_some() && reads < 10_000, "{reads} reads");
+    }
+}
+
+/// The first version alone has the scan.
+#[tokio::test]
+async fn a_purge_reads_what_versions_share_once_and_names_those_that_it_cannot_read() {
+    let memory = Memory::new(KIB);
+    let scan = Link::File(save(&memory, &random(40 * KIB)).await);
+    let (old, other) = (page(&memory, &[("scan", &scan)]), page(&memory, &[]));
+    let mut newest = memory.save_version("maps", None, &Link::Folder(old));
+    for _ in 2..=300 {
+        newest = memory.save_version("maps", Some(&newest), &Link::Folder(other));
+    }
+    let line =
+        TakedownLine::of_chunks(Vec::from_iter(memory.reader().chunks(&scan).await.unwrap()));
+    let mut sparing = Sparing { earlier_versions: true, ..Sparing::default() };
+    let look = async |newest: &CollectionVersion, sparing: &Sparing| {
+        let heads = [(newest.name().clone(), newest.head())].into();
+        let lines = std::slice::from_ref(&line);
+        let cover = cover_names(&memory.reader(), lines, sparing, &heads).await.unwrap().0;
+        let unread = BTreeSet::from_iter(cover.unread_in.iter().map(|root| root.to_string()));
+        (cover.lines[0].covered.len(), Vec::from_iter(unread).join(" "))
+    };
+    let before = memory.state().reads;
+    assert_eq!(look(&newest, &sparing).await, (0, String::new()));
+    assert!(memory.state().reads - before < 310);
+
+    // Only version 300 leads to 299. A later release may read the manifest of 301, and the link of 302.
+    memory.state().unavailable.insert(newest.address());
+    let later = FolderLink { page: store(&memory, vec![2, 0].into()), ..other };
+    newest = memory.save_version("maps", Some(&newest), &Link::Folder(later));
+    let cast = Cast::new(Params::default());
+    let record = cast.version("maps", Some(&newest.record), "an unknown link").version;
+    store(&memory, record.encode());
+    let newest = CollectionVersion::new(record);
+    let unread = "maps@297 maps@298 maps@299 maps@300 maps@301 maps@302".to_owned();
+    assert_eq!(look(&newest, &sparing).await, (0, unread));
+    sparing.given_up.insert("maps".parse().unwrap());
+    assert_eq!(look(&newest, &sparing).await, (0, String::new()));
 }

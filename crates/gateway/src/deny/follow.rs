@@ -241,7 +241,7 @@ async fn resolve(line: &mut TakedownLine, reader: &Reader, listed: &HashMap<Loca
 
 /// Logs what a line covers and spares. Says whether that is what its author can have meant.
 fn report(name: &str, outcome: &LineOutcome) -> bool {
-    let LineOutcome { covered, spared, spared_by, has_namesake, unread } = outcome;
+    let LineOutcome { covered, spared, spared_by, has_namesake, unread, .. } = outcome;
     let example = spared_by.as_ref().map(|path| format!(", as at {:?}", format!("/{path}")));
     let effect = format!(
         "{name} covers {} chunks, and spares {spared} that the collection reaches by other paths{}",

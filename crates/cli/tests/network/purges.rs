@@ -1,0 +1,341 @@
+//! What a withdrawal and a purge must leave alone, whatever publishers do to steer them.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use anyhow::{Context, Result};
+use sectionstore_client::Link;
+use sectionstore_lab::{Network, Node, wait_for, wait_until};
+use sectionstore_protocol::{Address, Grant, Ticket, codec};
+
+use crate::shell::Shell;
+use crate::{crafted, start};
+
+struct Archive {
+    network: Network,
+    shell: Shell,
+}
+
+impl Archive {
+    /// With a file `NAME.grant` for each of `names`.
+    fn new(names: &[&str]) -> Result<Self> {
+        Self::of(start("--nodes 5 --elders 4 --gateways 0 --chunk-kib 4"), names)
+    }
+
+    fn of(network: Network, names: &[&str]) -> Result<Self> {
+        let shell = Shell::of(&network);
+        std::os::unix::fs::symlink(network.dir().join("steward"), shell.path("steward"))?;
+        for name in names {
+            shell.write(
+                &format!("{name}.grant"),
+                shell.run(&format!("steward grant --name {name}"))?,
+            );
+        }
+        Ok(Self { network, shell })
+    }
+
+    /// Makes a file of random bytes, and the folders on the way.
+    fn scan(&self, path: &str, bytes: usize) -> Result<()> {
+        let make = format!("mkdir -p $(dirname {path}); head -c {bytes} /dev/urandom > {path}");
+        self.shell.script(&make).map(drop)
+    }
+
+    /// Puts a folder at the same path of `name`, and gives the new version's link.
+    fn add(&self, name: &str, folder: &str) -> Result<String> {
+        self.shell.run(&format!("put {folder} --into {name}/{folder} --grant {name}.grant"))
+    }
+
+    fn steward(&self, line: &str) -> Result<String> {
+        self.shell.run(&format!("steward {line} --yes"))
+    }
+
+    /// The chunks that a withdrawal has `which`: withdrawn or purged.
+    fn chunks(&self, number: u64, which: &str) -> Result<BTreeSet<String>> {
+        let listed = self.shell.json("steward withdraw --list")?;
+        let all = listed["withdrawals"].as_array().context("no list")?;
+        let it = all.iter().find(|it| it["number"] == number).context("no such withdrawal")?;
+        Ok(serde_json::from_value(it[which].clone())?)
+    }
+
+    /// Purges a withdrawal, waits until the copies are gone, and gives back what is left of it.
+    fn purge(&self, number: u64, flags: &str) -> Result<BTreeSet<String>> {
+        self.steward(&format!("purge {number} {flags}"))?;
+        let purged = self.chunks(number, "purged")?;
+        wait_until("no copy", || {
+            Ok(!self.network.census()?.chunks().iter().any(|c| purged.contains(&c.to_string())))
+        })?;
+        self.steward(&format!("withdraw --undo {number}"))?;
+        Ok(purged)
+    }
+
+    /// Waits until `what` can be read, and has the bytes of `file`.
+    fn has(&self, what: &str, file: &str) -> Result<()> {
+        let get = format!("sectionstore get {what} -o - | cmp - {file}");
+        wait_for(what, || self.shell.script(&get)).map(drop)
+    }
+
+    fn address(&self, file: &str) -> Result<String> {
+        Ok(Address::of_chunk(&fs::read(self.shell.path(file))?).to_string())
+    }
+}
+
+fn copy(node: &Node, chunk: &str) -> std::path::PathBuf {
+    node.dir.join("chunks").join(chunk)
+}
+
+/// A folder whose one entry is a folder that was never saved.
+fn unreadable_folder(archive: &Archive) -> Result<Link> {
+    let memory = sectionstore_client::testing::Memory::new(4096);
+    let link = memory.save_repetitive(&[1, 3]);
+    archive.shell.write("page", &memory.state().chunks[&link.top()[0]]);
+    archive.shell.run("put page")?;
+    Ok(link)
+}
+
+/// No command here names `archive`, or a link of anything in it.
+#[test]
+fn purge_takes_another_name() -> Result<()> {
+    let archive = Archive::new(&["archive", "drafts", "oops"])?;
+    for year in ["1911", "1912", "1913"] {
+        archive.scan(&format!("{year}/page"), 20_000)?;
+        archive.add("archive", year)?;
+    }
+    archive.shell.run("cp archive/1912 drafts/1912 --grant drafts.grant")?;
+    archive.shell.run("cp archive/1913 oops --grant oops.grant")?;
+    archive.scan("strangers/illegal", 3000)?;
+    archive.shell.script("cp -r 1911 strangers/")?;
+    let strangers = format!("{}/1911", archive.shell.run("put strangers")?);
+    let ways = [("drafts/1912", "1912"), ("oops", "1913"), (&strangers, "1911")];
+    for (number, (what, year)) in (1..).zip(ways) {
+        let said = archive.steward(&format!("withdraw {what}"))?;
+        assert!(said.contains("covers 0 chunks, and spares 7"), "{said}");
+        assert_eq!(archive.purge(number, "")?, BTreeSet::new());
+        archive.has(&format!("archive/{year}/page"), &format!("{year}/page"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn purge_takes_earlier_versions() -> Result<()> {
+    let archive = Archive::new(&["archive", "letters"])?;
+    archive.scan("1912/page", 20_000)?;
+    archive.scan("1913/page", 20_000)?;
+    let top = archive.add("archive", "1912")?.parse::<Link>()?.top()[0].to_string();
+    archive.add("archive", "1913")?;
+    // A small file in a stranger's junk has the bytes of the first version's top manifest.
+    let node = archive.network.nodes()?.remove(0);
+    let stored = wait_for("a copy", || Ok(fs::read(copy(&node, &top))?))?;
+    let is_top = |bytes: &&[u8]| Address::of_chunk(bytes).to_string() == top;
+    archive.scan("junk/illegal", 3000)?;
+    archive
+        .shell
+        .write("junk/thumbs", (0..stored.len()).map(|n| &stored[..n]).find(is_top).unwrap());
+    archive.steward(&format!("withdraw {}", archive.shell.run("put junk")?))?;
+    let purged = archive.purge(1, "")?;
+    assert!(!purged.contains(&top) && purged.contains(&archive.address("junk/illegal")?));
+    archive.has("archive@1/1912/page", "1912/page")?;
+
+    // The guide's steps for the staff's own grant, if that is stolen.
+    for folder in ["box-1", "box-2", "loot"] {
+        archive.scan(&format!("{folder}/scan"), 3000)?;
+        archive.add("letters", folder)?;
+    }
+    archive.shell.write("new", archive.shell.run("steward grant --name letters")?);
+    archive.steward("revoke letters.grant")?;
+    archive.shell.run("restore letters@2 --grant new --yes")?;
+    archive.steward("withdraw --written-by letters.grant")?;
+    let said = archive.steward("purge 2")?;
+    assert!(said.contains("as at \"letters@"), "{said}");
+    let loot = archive.address("loot/scan")?;
+    assert!(!archive.chunks(2, "purged")?.contains(&loot));
+    // What the thief's version has goes once that is named.
+    archive.steward("withdraw letters@3")?;
+    archive.steward("purge 2 3")?;
+    assert!(archive.chunks(2, "purged")?.contains(&loot));
+    archive.steward("withdraw --undo 2")?;
+    archive.has("letters@1/box-1/scan", "box-1/scan")
+}
+
+#[test]
+fn withdrawal_grows_unseen() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    for file in ["box-18/scan", "box-19/scan", "junk/bad", "junk2/bad", "unrelated", "cited", "one"]
+    {
+        archive.scan(file, 3000)?;
+    }
+    archive.shell.script("cp box-18/scan junk/copy; cp cited junk2/copy")?;
+    archive.add("letters", "box-18")?;
+    archive.add("letters", "box-19")?;
+    let put = |what| archive.shell.run(&format!("put {what}"));
+    archive.steward(&format!("withdraw {}", put("junk")?))?;
+    let approved = archive.chunks(1, "withdrawn")?;
+    archive.shell.run("rm letters/box-18 --grant letters.grant --yes")?;
+    archive.steward(&format!("withdraw {}", put("unrelated")?))?;
+    archive.steward("withdraw --again")?;
+    assert_eq!(archive.chunks(1, "withdrawn")?, approved);
+    assert_eq!(archive.purge(1, "")?, approved);
+    archive.has("letters@1/box-18/scan", "box-18/scan")?;
+
+    // Undoing a withdrawal drops its --spare.
+    let cited = put("cited")?;
+    archive.steward(&format!("withdraw {} --spare {cited}", put("one")?))?;
+    archive.steward(&format!("withdraw {}", put("junk2")?))?;
+    archive.steward("withdraw --undo 3")?;
+    assert!(!archive.purge(4, "")?.contains(&archive.address("cited")?));
+    archive.has(&cited, "cited")
+}
+
+/// The first withdrawal may be undone, and must then give back all that it has.
+#[test]
+fn a_purge_spares_what_lies_under_a_withdrawal_that_is_not_chosen() -> Result<()> {
+    let archive = Archive::new(&["letters", "junk"])?;
+    archive.scan("box/scan", 3000)?;
+    archive.shell.script("cp -r box loot; echo more > loot/more")?;
+    archive.add("letters", "box")?;
+    archive.add("junk", "loot")?;
+    archive.steward("withdraw letters/box")?;
+    archive.steward("withdraw junk/loot")?;
+    assert!(archive.chunks(2, "withdrawn")?.contains(&archive.address("box/scan")?));
+    assert!(!archive.purge(2, "")?.contains(&archive.address("box/scan")?));
+    archive.steward("withdraw --undo 1")?;
+    archive.has("letters/box/scan", "box/scan")
+}
+
+/// One copy goes missing, and the thief writes it again before repair does. The other holders are off.
+#[test]
+fn written_by_one_answer() -> Result<()> {
+    let network = start("--nodes 7 --elders 1 --gateways 0 --chunk-kib 4");
+    let (archive, mut copies) = (Archive::of(network, &[])?, Vec::new());
+    let Archive { network, shell } = &archive;
+    shell.write("stolen", shell.run("steward grant")?);
+    let (map, nodes) = (network.settle()?, network.nodes()?);
+    // Without its one elder, the section cannot replace the silent holders.
+    let holders = loop {
+        archive.scan("letter", 3000)?;
+        let holders = map.holders(&archive.address("letter")?.parse()?);
+        if holders[1..].iter().any(|holder| map.elders().contains(holder)) {
+            break holders.iter().map(|holder| network.node(holder)).collect::<Result<Vec<_>>>()?;
+        }
+    };
+    let chunk = archive.address("letter")?;
+    // The thief's copy is made first, so that there is no race to win.
+    for grant in ["--grant stolen", ""] {
+        shell.run(&format!("put letter {grant}"))?;
+        network.await_copies(&[chunk.parse()?].into(), nodes.len())?;
+        copies.push(fs::read(copy(&holders[0], &chunk))?);
+        if copies.len() == 1 {
+            network.nodes()?.iter().try_for_each(|node| network.kill(node))?;
+            nodes.iter().try_for_each(|node| fs::remove_file(copy(node, &chunk)))?;
+            network.restart(&nodes)?;
+            network.settle()?;
+        }
+    }
+    assert_ne!(copies[0], copies[1]);
+    fs::write(copy(&holders[0], &chunk), &copies[0])?;
+    holders[1..].iter().try_for_each(|holder| network.kill(&network.node(&holder.address)?))?;
+    let said =
+        shell.script("sectionstore steward withdraw --written-by stolen --force --yes 2>&1")?;
+    assert!(said.contains("covers 0 chunks") && said.contains("leaves out"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn purge_bans_empty_folders() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    archive.shell.script("mkdir -p bad/empty box/not-yet-scanned; echo 19 > box/index")?;
+    for file in ["bad/scan", "box/blank"] {
+        archive.scan(file, 4096)?;
+        let white = "head -c 4096 /dev/zero | tr '\\0' '\\377'";
+        archive.shell.script(&format!("({white}; head -c 6000 /dev/zero) >> {file}"))?;
+    }
+    archive.steward(&format!("withdraw {}", archive.shell.run("put bad")?))?;
+    assert_eq!(archive.purge(1, "")?.len(), 2, "only the folder's page and the random bytes");
+    archive.add("letters", "box")?;
+    archive.has("letters/box/blank", "box/blank")
+}
+
+/// Every edit that makes a folder also saves the page of an empty one, which no version uses.
+#[test]
+fn empty_folder_taken_down() -> Result<()> {
+    let archive = Archive::new(&["letters", "maps"])?;
+    let Archive { network, shell } = &archive;
+    // `dev` has made a name already, so that page would otherwise bear its stamp.
+    let memory = sectionstore_client::testing::Memory::new(4096);
+    let (empty, nodes) = (memory.save_folder([]).top()[0].to_string(), network.nodes()?);
+    nodes.iter().try_for_each(|node| network.kill(node))?;
+    nodes.iter().for_each(|node| drop(fs::remove_file(copy(node, &empty))));
+    network.restart(&nodes)?;
+    network.settle()?;
+    shell.script("mkdir -p box-1 junk/empty new/to-do; echo a | tee box-1/a > new/c")?;
+    archive.add("letters", "box-1")?;
+    shell.run("put junk --grant letters.grant")?;
+    archive.steward("withdraw --written-by letters.grant")?;
+    assert!(!archive.chunks(1, "withdrawn")?.contains(&empty));
+    archive.steward("purge 1")?;
+    archive.add("maps", "new")?;
+    shell.run("rm letters/box-1/a --grant letters.grant --yes").map(drop)
+}
+
+/// A publisher signs his next version, and lists its record among his junk, whether or not he saves it.
+/// One elder can have it decided at any time, and all earlier versions are then found through it.
+#[test]
+fn what_could_be_a_versions_record_is_never_purged() -> Result<()> {
+    let archive = Archive::new(&["maps"])?;
+    let Archive { network, shell } = &archive;
+    let id = sectionstore_protocol::Network::new(network.dev()?.ticket.parse::<Ticket>()?.genesis)?;
+    let grant: Grant = fs::read_to_string(shell.path("maps.grant"))?.parse()?;
+    let record = |time| grant.version(&id, None, "link".into(), time).unwrap().version.encode();
+    archive.scan("junk/illegal", 3000)?;
+    shell.write("junk/saved", record(1));
+    archive.steward(&format!("withdraw {}", shell.run("put junk")?))?;
+    assert!(!archive.chunks(1, "withdrawn")?.contains(&archive.address("junk/saved")?));
+    assert_eq!(archive.purge(1, "")?.len(), 2);
+
+    // This link claims that it is a whole chunk of a file.
+    let unsaved = Address::of_chunk(&record(2));
+    let link = codec::to_word("link", &(0u8, 4096u64, vec![unsaved]));
+    archive.steward(&format!("withdraw {link}"))?;
+    shell.refuses("steward purge 2 --yes", "what cannot be read is not purged");
+    assert_eq!(archive.chunks(2, "purged")?, BTreeSet::new());
+    Ok(())
+}
+
+#[test]
+fn a_purge_waits_for_a_version_that_cannot_be_read_until_the_steward_gives_it_up() -> Result<()> {
+    let archive = Archive::new(&["mine"])?;
+    let grant = fs::read_to_string(archive.shell.path("mine.grant"))?;
+    crafted::publish(&archive.network, &grant, "mine", &unreadable_folder(&archive)?)?;
+    archive.scan("box/scan", 3000)?;
+    archive.shell.run("put box --into mine --grant mine.grant --yes")?;
+    archive.scan("illegal", 3000)?;
+    archive.steward(&format!("withdraw {}", archive.shell.run("put illegal")?))?;
+    archive.shell.refuses("steward purge 1 --yes", "add --give-up mine@1 (");
+    archive.shell.refuses("steward purge 1 --yes --give-up mine@2", "add --give-up mine@1 (");
+    assert_eq!(archive.purge(1, "--give-up mine@1")?, [archive.address("illegal")?].into());
+
+    // A version whose manifests have been purged holds up no later purge.
+    archive.steward("withdraw mine@2")?;
+    archive.purge(2, "--give-up mine")?;
+    archive.scan("illegal", 3000)?;
+    archive.steward(&format!("withdraw {}", archive.shell.run("put illegal")?))?;
+    assert_eq!(archive.purge(3, "--give-up mine@1")?.len(), 1);
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_purge_is_refused_without_a_quorum_and_after_a_re_founding() -> Result<()> {
+    let archive = Archive::of(start("--nodes 8 --elders 4 --gateways 0 --refound-after 10"), &[])?;
+    let Archive { network, shell } = &archive;
+    archive.scan("illegal", 3000)?;
+    archive.steward(&format!("withdraw {}", shell.run("put illegal")?))?;
+    for elder in network.settle()?.elders().into_iter().take(2) {
+        network.kill(&network.node(&elder)?)?;
+    }
+    shell.refuses("steward purge 1 --yes", "too few elders answer");
+    wait_until("a re-founding", || Ok(archive.steward("refound /").is_ok()))?;
+    network.settle()?;
+    shell.refuses("steward purge 1 --yes", "add --after-refounding");
+    assert_eq!(archive.purge(1, "--after-refounding")?.len(), 1);
+    Ok(())
+}

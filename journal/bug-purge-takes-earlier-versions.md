@@ -1,0 +1,23 @@
+# A purge destroyed earlier versions, and one that came while it waited
+
+**L3. Fixed.** A purge spared only the newest versions, as they stood before it asked for "yes".
+
+**How it showed.** In an outside review, a small file among a stranger's junk had the bytes of the top manifest of `archive@1`, and purging the junk destroyed every citation of that version.
+The guide's own steps for a stolen grant did the same. A `restore` while the command waited left the newest version without its chunks.
+
+**Cause.** `Client::cover` walked each name's newest version, once.
+
+**Fix.** This also closes K1, and the second half of K24.
+
+- For a purge every version spares, and the command prints a path that does. So moving good records under a bad folder steers nothing either.
+- After "yes" it reads the versions that have come meanwhile, and deletes nothing if one needs a chunk. It repeats that until no name has moved, or a look has taken under 3 s.
+- A manifest or link in a later release's format counts as unread, and so does a section without a quorum even if it shows no name. After a re-founding it takes `--after-refounding`.
+- A publisher must not block purges with a version that nobody can read. A purged manifest is not unread, the error names the versions that are, and `--give-up` takes a version or a whole name.
+
+**Tests.** `purge_takes_earlier_versions`, `purge_races_a_version`, `a_purge_waits_for_a_version_that_cannot_be_read_until_the_steward_gives_it_up`,
+`a_purge_is_refused_without_a_quorum_and_after_a_re_founding`, `a_purge_reads_what_versions_share_once_and_names_those_that_it_cannot_read`.
+
+**Cost.** A purge reads the manifests of all versions, those that they share once. To purge what a thief's version has, the steward must withdraw that version too.
+
+**What no look can see,** by reading. A version may be decided after the last look. `restore` reaches only what earlier versions have spared, and `put` and `cp` refuse withdrawn chunks. That leaves
+a `put` that saved a chunk before it was withdrawn, and publishes after the last look. Only the publisher can notice that, by checking the lists again before it announces.
