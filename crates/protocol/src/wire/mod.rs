@@ -285,7 +285,7 @@ pub enum Refusal {
     TooSoon,
     #[error("the node has passed the request on, and got no sound answer")]
     NoAnswer,
-    #[error("the chunk has been purged")]
+    #[error("the chunk has been taken down")]
     Purged,
 }
 

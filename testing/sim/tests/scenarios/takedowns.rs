@@ -1,13 +1,16 @@
 //! Chunks that the steward withdraws, and that the root purges.
 
 use sectionstore_protocol::chunk::Chunk;
-use sectionstore_protocol::history::{Change, Observation};
+use sectionstore_protocol::consensus::Message as Consensus;
+use sectionstore_protocol::history::{self, Change, Observation};
 use sectionstore_protocol::notice::{List, RoleKey};
 use sectionstore_protocol::testing::key;
 use sectionstore_protocol::wire::custody::{self, Need};
-use sectionstore_protocol::wire::{Request, Response};
+use sectionstore_protocol::wire::{Note, NoteBody, Request, Response};
 use sectionstore_protocol::{Address, Grant, Hash, Notices};
-use sectionstore_sim::{Batch, Detail, HostId, Setup, World, chaos, secs};
+use sectionstore_sim::{Batch, Detail, HostId, Message, Setup, World, chaos, secs};
+
+use crate::words::{elders, one_section, root};
 
 fn withdrawing(world: &World, mut notices: Notices, chunks: &[Address]) -> Notices {
     let (list, pieces) = List::new(chunks.iter().map(|chunk| chunk.0));
@@ -208,4 +211,37 @@ fn a_version_whose_record_is_purged_is_not_taken() {
     let publish = world.begin_publish(client, stamped);
     world.finish(publish);
     assert!(world.sections()[0].names.is_empty());
+}
+
+/// The same with a withdrawal, which would close the name to readers until the steward has mended it.
+#[test]
+fn a_version_whose_record_is_withdrawn_is_not_taken() {
+    let mut world = World::grown(Setup::new(51).one_section(4), 8);
+    let (client, stamped) = (world.add_client(), world.cast().version("maps", None, "link"));
+    world.announce(&withdrawing(&world, Notices::default(), &[stamped.chunk().0]));
+    let publish = world.begin_publish(client, stamped);
+    world.finish(publish);
+    assert!(world.sections()[0].names.is_empty());
+}
+
+/// Honest elders refuse a request for that version, but vote for it when another elder proposes it.
+/// The steward's command cannot know the record for what it is, if it has not been saved.
+#[test]
+#[should_panic(expected = "no reader gets past the name's head")]
+fn one_elder_cannot_have_a_version_decided_whose_record_is_withdrawn() {
+    let mut world = one_section(51, 7, 12);
+    let (client, stamped) = (world.add_client(), world.cast().version("maps", None, "link"));
+    let (record, chunk) = stamped.chunk();
+    world.chunk_of(chunk.bytes);
+    world.announce(&withdrawing(&world, Notices::default(), &[record]));
+    world.run_for(secs(60));
+
+    let (section, sitting) = (root(&world), elders(&world));
+    let batch = history::Batch { versions: vec![stamped], ..Default::default() };
+    let Ok(draft) = section.draft(world.network(), Change::Batch(batch).into()) else { return };
+    let note = Note { tip: section.tip(), body: NoteBody::Consensus(Consensus::Work(draft)) };
+    sitting[1..].iter().for_each(|to| world.inject(sitting[0], *to, Message::Note(note.clone())));
+    world.run_for(secs(180));
+    let is_closed = !root(&world).names.is_empty() && world.read(client, record).is_err();
+    assert!(!is_closed, "no reader gets past the name's head");
 }
