@@ -203,6 +203,7 @@ fn a_purge_spares_what_lies_under_a_withdrawal_that_is_not_chosen() -> Result<()
 
 /// One copy goes missing, and the thief writes it again before repair does. The other holders are off.
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn written_by_one_answer() -> Result<()> {
     let network = start("--nodes 7 --elders 1 --gateways 0 --chunk-kib 4");
     let (archive, mut copies) = (Archive::of(network, &[])?, Vec::new());
