@@ -1,6 +1,6 @@
 //! The chunks that a node has or has heard of, and which neighbours claim them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use crate::chunk::footprint;
@@ -11,6 +11,8 @@ use crate::{Address, Hash, Prefix};
 /// Bounds what liars can make a node remember, to about 20 MB. It is 128 GiB of full chunks,
 /// and a larger share is fetched in instalments.
 const MAX_MISSING: usize = 1 << 17;
+/// What each neighbour may bring even when those places are taken.
+const RESERVE: usize = 1024;
 /// A prefix is compared in 2^4 parts, so that one chunk in 30,000 is found in three steps.
 const PART_BITS: u8 = 4;
 
@@ -38,7 +40,10 @@ pub struct Catalog {
     /// A purged chunk is never in the catalog, and so is never listed, wanted or owed.
     pub takedowns: Takedowns,
     chunks: BTreeMap<Address, Known>,
-    missing: BTreeSet<Address>,
+    /// Each with the bit of the neighbour that brought it here, if one has that is still in view.
+    missing: BTreeMap<Address, Option<u32>>,
+    /// How many of the missing chunks each has brought.
+    brought: BTreeMap<u32, usize>,
     bytes: u64,
     revision: u64,
 }
@@ -87,7 +92,7 @@ impl Catalog {
 
     /// The chunks that are known and not held.
     pub fn missing(&self) -> impl Iterator<Item = (&Address, &Known)> {
-        self.missing.iter().map(|address| (address, &self.chunks[address]))
+        self.missing.keys().map(|address| (address, &self.chunks[address]))
     }
 
     /// How many of those nobody claims.
@@ -102,7 +107,7 @@ impl Catalog {
         self.bytes =
             self.bytes + footprint(len) - if known.held { footprint(known.len) } else { 0 };
         *known = Known { len, held: true, confirmed: 0, claims: known.claims };
-        self.missing.remove(&address);
+        self.free_place(&address);
     }
 
     /// The copy is damaged, or about to be deleted. Gives its length, if it was held.
@@ -111,7 +116,7 @@ impl Catalog {
         let known = self.chunks.get_mut(&address).filter(|known| known.held)?;
         known.held = false;
         self.bytes -= footprint(known.len);
-        self.missing.insert(address);
+        self.missing.insert(address, None);
         Some(known.len)
     }
 
@@ -127,13 +132,42 @@ impl Catalog {
             }
         } else if self.takedowns.is_purged(&address) {
             // The neighbour has not heard of the purge yet.
-        } else if self.missing.len() < MAX_MISSING {
+        } else if self.take_place(by.trailing_zeros(), address) {
             self.chunks.insert(address, Known { len, held: false, confirmed: 0, claims: by });
-            self.missing.insert(address);
         } else {
             return false;
         }
         true
+    }
+
+    /// A neighbour may have as many places as are still free. So one that invents chunks gets half
+    /// of them at most, and three leave an eighth. However many lie, the rest have their reserves.
+    fn take_place(&mut self, neighbour: u32, address: Address) -> bool {
+        let brought = self.brought.entry(neighbour).or_default();
+        let has_room = *brought < MAX_MISSING.saturating_sub(self.missing.len()).max(RESERVE);
+        if has_room {
+            *brought += 1;
+            self.missing.insert(address, Some(neighbour));
+        }
+        has_room
+    }
+
+    fn free_place(&mut self, address: &Address) {
+        if let Some(Some(neighbour)) = self.missing.remove(address) {
+            *self.brought.get_mut(&neighbour).expect("it has brought this one") -= 1;
+        }
+    }
+
+    /// The neighbours `gone` are out of view, and their flags are free for others. If it is crowded,
+    /// it forgets what they have brought, as that would count against nobody. Says if it has.
+    pub fn dismiss(&mut self, gone: Flags) -> bool {
+        self.disclaim_all(gone, Prefix::ROOT);
+        let mut theirs = Vec::new();
+        for (address, by) in &mut self.missing {
+            theirs.extend(by.take_if(|by| gone >> *by & 1 == 1).map(|_| *address));
+        }
+        self.brought.retain(|by, _| gone >> by & 1 == 0);
+        self.is_crowded() && self.forget(|address, _| theirs.binary_search(address).is_ok())
     }
 
     pub fn disclaim(&mut self, by: Flags, address: &Address) {
@@ -178,16 +212,14 @@ impl Catalog {
 
     /// Forgets the missing chunks that are `unwanted`, and says if there were any.
     pub fn forget(&mut self, unwanted: impl Fn(&Address, &Known) -> bool) -> bool {
-        let before = self.missing.len();
-        self.missing.retain(|address| {
-            let goes = unwanted(address, &self.chunks[address]);
-            if goes {
-                self.chunks.remove(address);
-                self.revision += 1;
-            }
-            !goes
-        });
-        self.missing.len() < before
+        let goes = self.missing().filter(|(address, known)| unwanted(address, known));
+        let goes = Vec::from_iter(goes.map(|(address, _)| *address));
+        for address in &goes {
+            self.free_place(address);
+            self.chunks.remove(address);
+            self.revision += 1;
+        }
+        !goes.is_empty()
     }
 
     /// A page of the held chunks that are `wanted`.
@@ -219,4 +251,36 @@ pub fn parts(prefix: Prefix) -> Vec<Prefix> {
     (0..PART_BITS).fold(vec![prefix], |parts, _| {
         parts.into_iter().filter_map(Prefix::children).flatten().collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Has neighbour `number` claim new chunks until one is refused, and gives those that were taken.
+    fn flood(catalog: &mut Catalog, number: u8) -> Vec<Address> {
+        let made_up = (catalog.revision()..).map(|count| {
+            let mut address = [number; 32];
+            address[24..].copy_from_slice(&count.to_be_bytes());
+            Address(address)
+        });
+        made_up.take_while(|address| catalog.claim(1 << number, (*address, 1))).collect()
+    }
+
+    #[test]
+    fn no_number_of_neighbours_takes_all_the_places_for_missing_chunks() {
+        let mut catalog = Catalog::default();
+        let taken = Vec::from_iter((0..20).map(|number| flood(&mut catalog, number)));
+        let counts = Vec::from_iter(taken.iter().map(Vec::len));
+        assert_eq!(counts[..3], [MAX_MISSING / 2, MAX_MISSING / 4, MAX_MISSING / 8]);
+        assert_eq!(counts[19], RESERVE);
+
+        // A place is free again once its chunk has come, and not once its claim is taken back.
+        catalog.disclaim_all(1 << 19, Prefix::ROOT);
+        assert_eq!(flood(&mut catalog, 19), []);
+        catalog.hold(taken[19][0], 1);
+        assert_eq!(flood(&mut catalog, 19).len(), 1);
+        // The next to have a flag does not pay for the last.
+        assert!(catalog.dismiss(1) && flood(&mut catalog, 0).len() > MAX_MISSING / 8);
+    }
 }

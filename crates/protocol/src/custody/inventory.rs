@@ -17,6 +17,8 @@ use crate::wire::{self, Refusal};
 const MAX_OPEN: usize = 64;
 /// How many of those one source may have.
 const MAX_OPEN_FOR_A_SOURCE: usize = 16;
+/// What each member may have beyond those bounds, as handing over and leaving wait for the answers.
+const OPEN_FOR_A_MEMBER: usize = 2;
 
 #[derive(Clone, Debug, Default)]
 pub struct HaveQueries {
@@ -26,7 +28,9 @@ pub struct HaveQueries {
 impl HaveQueries {
     pub fn ask(&mut self, cx: &mut Context, id: RequestId, from: Origin, chunks: Vec<Address>) {
         let theirs = self.open.values().filter(|(_, asker, _)| asker.source() == from.source());
-        if self.open.len() >= MAX_OPEN || theirs.count() >= MAX_OPEN_FOR_A_SOURCE {
+        let is_full = self.open.len() >= MAX_OPEN || theirs.count() >= MAX_OPEN_FOR_A_SOURCE;
+        let own = self.open.values().filter(|(_, asker, _)| asker.key == from.key);
+        if is_full && !(cx.section.knows(&from.key) && own.count() < OPEN_FOR_A_MEMBER) {
             return cx.out.reply(id, wire::Response::Refused(Refusal::Busy));
         }
         self.open.insert(cx.out.disk(DiskOp::Stat(chunks.clone())), (id, from, chunks));

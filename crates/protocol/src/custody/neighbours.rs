@@ -356,7 +356,7 @@ impl Neighbours {
         let gone = self.table.extract_if(.., |address, neighbour| goes(address, neighbour));
         let flags = gone.fold(0, |flags, (_, neighbour)| flags | neighbour.flag);
         if flags != 0 {
-            catalog.disclaim_all(flags, Prefix::ROOT);
+            self.dirty |= catalog.dismiss(flags);
         }
     }
 }

@@ -83,3 +83,12 @@ fn a_stranger_gets_little_passed_on_and_leaves_room_for_others() {
     assert_served(&mut world, [node, stranger, other], &write(to_holder, None));
     assert_eq!(passed_on.count(), 1, "a holder gets one write at a time");
 }
+
+#[test]
+fn strangers_cannot_keep_a_member_from_asking_who_has_a_chunk() {
+    let (mut world, address, stranger) = stocked(Limits::default());
+    let (nodes, has) = (world.nodes(), custody::Request::Has { chunks: vec![address] }.into());
+    world.slow_disk(nodes[1], Some(secs(2)));
+    // All clients are one source, and so is the first node.
+    assert_served(&mut world, [nodes[1], stranger, nodes[0]], &has);
+}

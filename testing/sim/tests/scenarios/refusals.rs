@@ -7,7 +7,7 @@ use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::{Change, Observation, State};
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response, custody};
-use sectionstore_protocol::{Address, Hash, PublicKey, Radius, Time};
+use sectionstore_protocol::{Address, Hash, Prefix, PublicKey, Radius, Time};
 use sectionstore_sim::liar::{Corrupter, Liar, Lies, Pretender, Refuser, Trickler};
 use sectionstore_sim::{Envelope, HostId, Kind, Message, Setup, World, millis, secs};
 
@@ -326,4 +326,70 @@ fn s32_a_liar_cannot_drown_the_suspicions_about_itself_in_false_ones() {
         world.write(client, chunk).unwrap();
         assert!(world.await_repair() < secs(60), "seed {seed}");
     }
+}
+
+/// Stores and serves real chunks. But it is too busy to reconcile, or to send a chunk that it has
+/// made up, so that nothing takes its claims back.
+#[derive(Debug)]
+struct Inventor;
+
+impl Liar for Inventor {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        let is_busy = match message.custody()? {
+            custody::Request::Compare { .. } | custody::Request::ListShare { .. } => true,
+            custody::Request::Fetch { address, .. } => address.0[8..24] == [0; 16],
+            _ => false,
+        };
+        is_busy.then(|| Reply { tip: cx.tip(), response: Response::Refused(Refusal::Busy) })
+    }
+}
+
+/// Offers `victim` a page of made-up addresses that are next to its own.
+fn offer_inventions(world: &mut World, liar: HostId, victim: HostId, page: usize) {
+    let made_up = |number: usize| {
+        let mut address = [0; 32];
+        address[..8].copy_from_slice(&world.address(victim).0[..8]);
+        address[24..].copy_from_slice(&(number as u64).to_be_bytes());
+        (Address(address), 1)
+    };
+    let chunks = (page * custody::PAGE..(page + 1) * custody::PAGE).map(made_up).collect();
+    world.inject_call(liar, victim, Request::from(custody::Request::Offer { chunks }));
+}
+
+#[test]
+fn one_neighbour_that_invents_chunks_does_not_stop_repair() {
+    let mut setup = Setup::new(71).one_section(4);
+    setup.params.spares = 4;
+    let mut world = World::grown(setup, 12);
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let order = nearest(&world, &chunk.0, 12);
+    world.corrupt(order[11], Inventor);
+    // 131,072 addresses are 4 MB for each victim. These are the four spares and the next.
+    for page in 0..64 {
+        order[5..10].iter().for_each(|node| offer_inventions(&mut world, order[11], *node, page));
+        world.run_for(secs(1) / 4);
+    }
+
+    // The write is saved, and one of its holders fails. The liar need do no more.
+    world.write(client, chunk).unwrap();
+    world.kill(*order[..5].iter().min_by_key(|node| world.is_elder(**node)).unwrap());
+    world.await_repair();
+}
+
+/// By delivering a real chunk once a minute, it could keep that up for ever.
+#[test]
+fn one_neighbour_that_withholds_what_it_offers_does_not_keep_spares_waiting() {
+    let mut world = one_section(32, 4, 12);
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let order = nearest(&world, &chunk.0, 12);
+    let (address, spare, liar) = (chunk.0, order[5], order[6]);
+    // Of these the spare is a holder, so they are the more pressing.
+    let near = Prefix::of(&world.address(spare), 8);
+    let phantoms = Vec::from_iter((0..8).map(|_| chunk_under(&mut world, near).0));
+    let chunks = phantoms.iter().map(|phantom| (*phantom, 1024)).collect();
+    world.corrupt(liar, Withholds(phantoms));
+    world.inject_call(liar, spare, custody::Request::Offer { chunks }.into());
+    world.run_for(secs(1));
+    world.write(client, chunk).unwrap();
+    world.run_until("the spare has it", secs(5), |w| w.disk(spare).has(&address));
 }

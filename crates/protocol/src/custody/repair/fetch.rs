@@ -246,7 +246,9 @@ impl Fetcher {
     /// The most pressing group that has a source with time to spare, and the least busy such source.
     fn next<'a>(&self, neighbours: &'a Neighbours) -> Option<(Group, Address, &'a Neighbour)> {
         // Spares may wait long on a busy link, so they never take a place that a holder's copy needs.
-        let pressed = self.queue.keys().any(|group| !group.spare && group.copies > 0);
+        // But they do not wait for a single source: it has places enough, and it may be lying.
+        let pressing = self.queue.keys().filter(|group| !group.spare && group.copies > 0);
+        let pressed = pressing.fold(0, |all, group| all | group.sources).count_ones() > 1;
         let groups = self.queue.keys().filter(|group| !(group.spare && pressed));
         let in_flight = self.transfers.len() + self.storing.len();
         let affordable = |group: &&Group| match (self.pauses, group.spare) {

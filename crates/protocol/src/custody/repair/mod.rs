@@ -45,7 +45,7 @@ use crate::history::Intent;
 use crate::io::{CallId, CallResult, Context, earliest};
 use crate::network::RECEIPTS;
 use crate::wire::custody::Suspicion;
-use crate::{Address, Prefix, PublicKey, Time};
+use crate::{Address, PublicKey, Time};
 
 /// How long news is gathered before the next plan, which has to look at every missing chunk. The
 /// second value applies while reconciliations are running, so that all copies have been counted
@@ -103,7 +103,7 @@ impl Repair {
     /// `rate` is the lower of the node's transfer limits.
     pub fn new(cx: &Context, storage: &mut Storage, rate: Option<u64>, mut nonces: Nonces) -> Self {
         // The flags of an earlier membership mean nothing now.
-        storage.catalog.disclaim_all(!0, Prefix::ROOT);
+        storage.catalog.dismiss(!0);
         let returned = storage.catalog.usage().0 > 0;
         Self {
             neighbours: Neighbours::new(cx),

@@ -1,0 +1,26 @@
+# One member stopped all repair at its neighbours
+
+**S5. Fixed.** With 4 MB of invented offers, one member filled a neighbour's table of missing chunks, which then heard of no real one.
+
+**How it showed.** An outside review had one liar send 64 offers of made-up addresses to the spares of a chunk. 180 s after a holder had failed, the chunk was still missing.
+
+**Cause.** The 131,072 places went to whoever came first. They were freed only once the liar failed a challenge, which it evaded.
+
+**Fix.** Each missing chunk counts against the neighbour that brought it, even if that takes its claim back. A neighbour may have as many places as are still free (a *dynamic threshold*, as in
+a switch's shared buffer), and 1,024 in any case. So one liar gets half, and three leave an eighth. A first trial had only the 1,024, which one liar could have made everybody's limit.
+
+**The other bounded tables and queues of custody:**
+
+| what | could one party hold it? |
+|---|---|
+| the fetcher's turns | Yes. Spares waited while any holder's copy was queued, and one liar could keep that so by delivering a real chunk once a minute. They no longer wait for a single source. |
+| open questions of `Has` | Yes: four sources, or one that shares a member's address, shut that member out. Each member now has two places of its own. |
+| the upload limit's backlog | Yes: [false urgency](bug-false-urgency.md). |
+| the table of neighbours | By reading, yes: false suspicions could take the 16 places that were left for true ones. See [many neighbours](bug-many-neighbours.md). |
+| the elders' inquiries | A member has two of the eight. But a verdict shielded a holder: see [two refusers](bug-two-refusers.md). |
+| work for the disk, transfers, challenges, checks of suspicions | No. Each member already had a share or a turn. |
+
+**Tests.** `one_neighbour_that_invents_chunks_does_not_stop_repair`, `no_number_of_neighbours_takes_all_the_places_for_missing_chunks`,
+`one_neighbour_that_withholds_what_it_offers_does_not_keep_spares_waiting` and `strangers_cannot_keep_a_member_from_asking_who_has_a_chunk`.
+
+**Cost.** From one neighbour alone a node learns of 65,536 chunks at a time, and not 131,072. The table can pass its bound by 1,024 for each neighbour. No format has changed.
