@@ -85,8 +85,8 @@ pub enum DiskOp {
     /// Gives [`Done::Entries`]: the entry `last`, its parent and so on, until one is missing or
     /// they pass `max_bytes`. It sees every earlier append.
     ReadEntries { last: Hash, max_bytes: usize },
-    /// Stores a verified chunk, in place of any other copy, even one that has been set aside.
-    /// Gives [`Done::Durable`].
+    /// Stores a verified chunk, in place of any other copy, even one that has been set aside. If
+    /// that one's bytes read well, it needs no room. Gives [`Done::Durable`].
     Put { address: Address, chunk: Chunk },
     /// Reads a chunk and checks it against its address. Gives [`Done::Chunk`].
     Get(Address),

@@ -1,7 +1,8 @@
 //! The chunks in a node's folder.
 
+use std::cell::Cell;
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -71,6 +72,37 @@ impl Chunks {
 
     /// Stores a chunk that has been verified, in place of any other copy of it.
     pub fn put(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
+        match self.write_afresh(address, chunk) {
+            Err(DiskError::Full) => self.take_back(address, chunk).or(Err(DiskError::Full)),
+            written => written,
+        }
+    }
+
+    /// Puts a copy that has been set aside back in its place, if its bytes read well. That needs no
+    /// room for a second file. Only a tail that is wrong is written, so a crash harms no byte.
+    fn take_back(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
+        let (path, aside) = (self.path(address), self.aside(address));
+        let tail = chunk_file::tail(address, chunk);
+        let is_sound = Cell::new(false);
+        self.read(&aside, address, |found| {
+            is_sound.set(found == tail);
+            Ok(chunk.stamp)
+        })?;
+        let mend = || {
+            let mut file = File::options().write(true).open(&aside)?;
+            if !is_sound.get() {
+                file.seek(SeekFrom::Start(chunk.bytes.len() as u64))?;
+                file.write_all(&tail)?;
+            }
+            file.sync_data()?;
+            drop(file);
+            files::rename(&aside, &path)?;
+            files::sync_parent(&path)
+        };
+        mend().map_err(fail(&aside))
+    }
+
+    fn write_afresh(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
         let path = self.path(address);
         if self.free()? < chunk.bytes.len().max(1) as u64 {
             return Err(DiskError::Full);

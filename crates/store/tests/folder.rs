@@ -419,3 +419,22 @@ fn a_footprint_is_the_whole_blocks_of_the_file_and_a_little_for_its_name() {
         assert_eq!(footprint(len), blocks * 4096 + 400, "{len} bytes");
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_copy_that_is_set_aside_is_mended_where_it_lies_if_the_disk_is_full() {
+    // Nothing is damaged, or the tree, or the chunk's own bytes.
+    for (flipped, stored) in [(None, true), (Some(40_000), true), (Some(7), false)] {
+        let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(40_000));
+        chunks.put(address, &chunk).unwrap();
+        let path = file_of(dir.path(), address);
+        let mut file = fs::read(&path).unwrap();
+        flipped.into_iter().for_each(|at: usize| file[at] ^= 1);
+        fs::write(&path, file).unwrap();
+        chunks.set_aside(address).unwrap();
+        std::os::unix::fs::symlink("/dev/full", dir.path().join("tmp/1")).unwrap();
+        assert_eq!(chunks.put(address, &chunk), if stored { Ok(()) } else { Err(DiskError::Full) });
+        assert_eq!(chunks.get(address).ok(), stored.then_some(chunk));
+        assert_eq!(chunks.list_set_aside().unwrap().is_empty(), stored);
+    }
+}

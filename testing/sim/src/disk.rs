@@ -219,7 +219,11 @@ impl Disk {
 
     fn put(&mut self, address: Address, chunk: Chunk) -> Result<(), DiskError> {
         let bytes = footprint(chunk.bytes.len() as u32);
-        if self.used_bytes + bytes > self.room_bytes {
+        // A file that is set aside and reads well is taken back, which needs no room.
+        let reads_well = |file: &mut File| file.read().is_ok();
+        if self.used_bytes + bytes > self.room_bytes
+            && !self.set_aside.get_mut(&address).is_some_and(reads_well)
+        {
             return Err(DiskError::Full);
         }
         self.delete(&address);

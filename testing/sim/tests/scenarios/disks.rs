@@ -95,3 +95,20 @@ fn tiny_chunks_count_against_the_capacity_with_the_blocks_that_they_fill() {
         assert!((10..20).contains(&world.disk(node).files().count()));
     }
 }
+
+/// As `s42_a_last_copy_outlasts_an_error_that_passes`, but something else has filled the disk.
+#[test]
+fn a_last_copy_on_a_full_disk_outlasts_one_failed_read() {
+    let mut world = one_section(42, 4, 10);
+    let address = world.stock(1, 64)[0];
+    let keepers = world.keepers(&address);
+    keepers[1..].iter().for_each(|node| world.damage(*node, address));
+    world.fill_disk(keepers[0], Some(0));
+    world.fail_reads(keepers[0], address, 1);
+    for node in &keepers {
+        world.ask(*node, Request::Read { address, range: None }).unwrap();
+    }
+    world.run_for(secs(3600));
+    let client = world.add_client();
+    assert!(world.read(client, address).is_ok(), "its bytes are sound, and nobody gets them");
+}
