@@ -438,3 +438,17 @@ fn a_copy_that_is_set_aside_is_mended_where_it_lies_if_the_disk_is_full() {
         assert_eq!(chunks.list_set_aside().unwrap().is_empty(), stored);
     }
 }
+
+#[test]
+fn the_bytes_are_salvaged_whichever_byte_of_the_stamp_is_damaged() {
+    let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(100));
+    chunks.put(address, &chunk).unwrap();
+    let path = file_of(dir.path(), address);
+    let sound = fs::read(&path).unwrap();
+    for at in 100..sound.len() {
+        let mut file = sound.clone();
+        file[at] ^= 0xFF;
+        fs::write(&path, file).unwrap();
+        assert_eq!(chunks.salvage(address).unwrap().bytes, chunk.bytes, "at {at}");
+    }
+}

@@ -33,9 +33,15 @@ struct File {
     damaged: Option<Time>,
     /// If it is the disk that has failed and not the bytes: for how many more reads.
     io_errors: Option<u32>,
+    /// Whether it is only the stamp that is damaged, and not the bytes.
+    has_bad_stamp: bool,
 }
 
 impl File {
+    fn new(chunk: Chunk, damaged: Option<Time>) -> Self {
+        Self { chunk, damaged, io_errors: None, has_bad_stamp: false }
+    }
+
     fn len(&self) -> u32 {
         self.chunk.bytes.len() as u32
     }
@@ -121,7 +127,16 @@ impl Disk {
     pub(crate) fn damage(&mut self, now: Time, address: &Address) {
         if let Some(file) = self.files.get_mut(address) {
             file.damaged.get_or_insert(now);
-            file.io_errors = None;
+            (file.io_errors, file.has_bad_stamp) = (None, false);
+        }
+    }
+
+    pub(crate) fn damage_stamp(&mut self, now: Time, address: &Address) {
+        if let Some(file) = self.files.get_mut(address).filter(|file| file.damaged.is_none()) {
+            let mut stamp = codec::encode(&file.chunk.stamp);
+            *stamp.last_mut().expect("it ends with a signature") ^= 1;
+            file.chunk.stamp = codec::decode(&stamp).expect("any bytes are a signature");
+            (file.damaged, file.io_errors, file.has_bad_stamp) = (Some(now), None, true);
         }
     }
 
@@ -136,8 +151,7 @@ impl Disk {
         if !self.files.contains_key(&address) {
             chunk.bytes.truncate(chunk.bytes.len() / 2);
             self.used_bytes += footprint(chunk.bytes.len() as u32);
-            self.files
-                .insert(address, File { chunk, damaged: Some(Time::default()), io_errors: None });
+            self.files.insert(address, File::new(chunk, Some(Time::default())));
         }
     }
 
@@ -167,7 +181,8 @@ impl Disk {
             }
             DiskOp::Salvage(address) => {
                 let file = self.set_aside.get_mut(&address).ok_or(DiskError::Missing)?;
-                return file.read().cloned().map(Done::Chunk);
+                let chunk = if file.has_bad_stamp { &file.chunk } else { file.read()? };
+                return Ok(Done::Chunk(chunk.clone()));
             }
         }
         Ok(Done::Durable)
@@ -220,7 +235,7 @@ impl Disk {
     fn put(&mut self, address: Address, chunk: Chunk) -> Result<(), DiskError> {
         let bytes = footprint(chunk.bytes.len() as u32);
         // A file that is set aside and reads well is taken back, which needs no room.
-        let reads_well = |file: &mut File| file.read().is_ok();
+        let reads_well = |file: &mut File| file.has_bad_stamp || file.read().is_ok();
         if self.used_bytes + bytes > self.room_bytes
             && !self.set_aside.get_mut(&address).is_some_and(reads_well)
         {
@@ -228,7 +243,7 @@ impl Disk {
         }
         self.delete(&address);
         self.used_bytes += bytes;
-        self.files.insert(address, File { chunk, damaged: None, io_errors: None });
+        self.files.insert(address, File::new(chunk, None));
         Ok(())
     }
 

@@ -1,12 +1,13 @@
 //! Answers the requests that need the disk: reads, writes, proofs and fetches.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::neighbours::Neighbours;
 use super::room::Watermark;
 use super::storage::{Job, Purpose, Question, RequestKind, Storage, Work};
 use crate::Time;
-use crate::chunk::{Chunk, footprint};
+use crate::chunk::{self, Chunk, Slice, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
 use crate::history::Join;
 use crate::io::{Context, Origin};
@@ -95,7 +96,14 @@ impl Server {
             ensure(share.covers(address), Refusal::NotResponsible)?;
         }
         let expected = storage.expects(address);
-        if !writes && !expected {
+        if let RequestKind::Read(range) = asks
+            && !expected
+            && storage.is_legible_aside(address)
+        {
+            ensure(!range.as_ref().is_some_and(Range::is_empty), Refusal::Nonsense)?;
+            ensure(has_time(cx, storage, from, false), Refusal::Busy)?;
+            return Ok(Some(Work::LoadAside));
+        } else if !writes && !expected {
             // If this node takes no copies, the next in the order stands in for it. This refusal
             // tells the reader to look one place further.
             let is_replaced = storage.is_full() || place.is_some_and(Neighbours::is_leaving);
@@ -184,6 +192,12 @@ impl Promises {
 /// Answers a question from what the disk has done for it.
 pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: DiskResult) {
     let response = match (&question.asks, result) {
+        // It is set aside, and the tree in its file is not to be relied on.
+        (RequestKind::Read(Some(range)), Ok(Done::Chunk(Chunk { bytes, .. }))) => {
+            let (len, tree) = (bytes.len() as u32, chunk::tree(&bytes));
+            let slice = Slice::cut(question.address, &bytes[..], len, &tree, range);
+            slice.map_or(Response::Absent, Response::Slice)
+        }
         (RequestKind::Read(_), Ok(Done::Chunk(chunk))) => Response::Whole(chunk.bytes),
         (RequestKind::Read(_), Ok(Done::Slice(slice))) => Response::Slice(slice),
         (RequestKind::Proof(_), Ok(Done::Slice(slice))) => custody::Response::Proof(slice).into(),

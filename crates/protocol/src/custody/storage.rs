@@ -7,8 +7,9 @@
 //! A copy that fails a read, for whatever reason, is no longer served or claimed, so that repair
 //! replaces it. But it may be the last one, and the error may pass. So its file is *set aside*, and
 //! read again now and then. If that succeeds, the chunk is written afresh and counts again.
+//! If only its stamp is damaged it stays aside, as no other node would take it. But readers get it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, Range};
 use std::time::Duration;
 
@@ -44,11 +45,13 @@ pub enum Work {
     SetAside,
     /// Tries to read such a file.
     Salvage,
+    /// Reads such a file for a reader, who needs no stamp.
+    LoadAside,
 }
 
 impl Work {
     fn changes(&self) -> bool {
-        matches!(self, Self::Store(_) | Self::Delete(_) | Self::SetAside | Self::Salvage)
+        !matches!(self, Self::Load | Self::Check | Self::Cut(_) | Self::Measure)
     }
 }
 
@@ -93,6 +96,8 @@ pub struct Job {
 #[derive(Clone, Debug, Default)]
 struct SetAside {
     lens: BTreeMap<Address, u32>,
+    /// Those whose bytes were sound when they were last read.
+    legible: BTreeSet<Address>,
     /// The room that they take up.
     bytes: u64,
     /// The last that this pass has tried.
@@ -111,7 +116,16 @@ impl SetAside {
     }
 
     fn remove(&mut self, address: &Address) -> Option<u32> {
+        self.legible.remove(address);
         self.lens.remove(address).inspect(|len| self.bytes -= footprint(*len))
+    }
+
+    fn note_read(&mut self, address: Address, is_legible: bool) {
+        if is_legible && self.lens.contains_key(&address) {
+            self.legible.insert(address);
+        } else {
+            self.legible.remove(&address);
+        }
     }
 
     fn rest(&mut self, now: Time, passes: u32) {
@@ -154,6 +168,11 @@ impl Storage {
     /// The copies that are set aside, with their lengths.
     pub fn set_aside(&self) -> &BTreeMap<Address, u32> {
         &self.aside.lens
+    }
+
+    /// Whether a copy is set aside whose bytes are sound. One that fails is not read for every reader.
+    pub fn is_legible_aside(&self, address: &Address) -> bool {
+        self.aside.legible.contains(address)
     }
 
     /// Whether storing the chunk would replace a file, and so needs no room.
@@ -299,13 +318,17 @@ impl Storage {
     ) -> Option<(Job, DiskResult)> {
         let job = self.running.remove(&id)?;
         let address = job.address;
+        let is_aside = matches!(job.work, Work::Salvage | Work::LoadAside);
+        if is_aside {
+            self.aside.note_read(address, result.is_ok());
+        }
         if let (Work::Check | Work::Salvage, Ok(Done::Chunk(chunk))) = (&job.work, &result)
             && !chunk.stamp.verify(cx.network, address)
         {
             result = Err(DiskError::Corrupt);
         }
         let has_read = matches!(result, Ok(Done::Chunk(_) | Done::Slice(_)));
-        if has_read && !matches!(job.work, Work::Salvage) && !self.catalog.holds(&address) {
+        if has_read && !is_aside && !self.catalog.holds(&address) {
             // It is about to be deleted, or a failed store has left a file that may not be durable.
             result = Err(DiskError::Missing);
         }
@@ -322,6 +345,8 @@ impl Storage {
             (Work::Delete(_), Ok(_)) => self.stuck = false,
             (Work::Delete(len), Err(_)) => self.leaked += footprint(*len),
             (Work::Salvage, _) => self.salvaged(address, &result),
+            (Work::LoadAside, Ok(_)) if self.has_file(&address) => {}
+            (Work::LoadAside, _) => result = Err(DiskError::Missing),
             (Work::SetAside | Work::Measure, _) | (_, Ok(_)) => {}
             (_, Err(error)) => {
                 self.give_up(cx.now, address, *error);
@@ -377,7 +402,7 @@ impl Storage {
                 Work::Store(chunk) => DiskOp::Put { address, chunk: chunk.clone() },
                 Work::Delete(_) => DiskOp::Delete(address),
                 Work::SetAside => DiskOp::SetAside(address),
-                Work::Salvage => DiskOp::Salvage(address),
+                Work::Salvage | Work::LoadAside => DiskOp::Salvage(address),
             };
             self.running.insert(cx.out.disk(op), job);
         }

@@ -112,3 +112,30 @@ fn a_last_copy_on_a_full_disk_outlasts_one_failed_read() {
     let client = world.add_client();
     assert!(world.read(client, address).is_ok(), "its bytes are sound, and nobody gets them");
 }
+
+/// Readers need no stamp. But nothing may count on this copy, as repair could not pass it on.
+#[test]
+fn damaged_stamp() {
+    let mut world = one_section(42, 4, 10);
+    let (client, (address, chunk)) = (world.add_client(), world.new_chunk(40_000));
+    world.write(client, (address, chunk.clone())).unwrap();
+    world.run_for(secs(5));
+    let keepers = world.keepers(&address);
+    keepers[1..].iter().for_each(|node| world.damage(*node, address));
+    world.damage_stamp(keepers[0], address);
+    for node in &keepers {
+        world.ask(*node, Request::Read { address, range: None }).unwrap();
+    }
+    for _ in 0..2 {
+        assert_readable(&mut world, address);
+        let part = world.begin_read(client, address, Some(20_000..21_000));
+        world.finish(part);
+        assert!(world.succeeded(part));
+        let receipt = Request::Write { address, nonce: Hash([0; 32]), chunk: None };
+        let response = world.ask(keepers[0], receipt).unwrap().response;
+        assert!(matches!(response, Response::Lacks { .. }), "{response:?}");
+        world.restart(keepers[0]);
+    }
+    world.write(client, (address, chunk)).unwrap();
+    assert_returns(&mut world, address);
+}

@@ -1,0 +1,18 @@
+# A last copy with sound bytes was never served again
+
+**L14. Fixed.** A copy that had been set aside stayed unreadable if its disk was full, or if one bit of its stamp was bad.
+
+**How it showed.** An outside review damaged all other copies of a chunk. In one case the last failed a single read on a full disk, and was unreadable an hour later. In the other, on real
+processes, a bit of its stamp was flipped, and `get` said "unavailable" though the file began with the record's bytes.
+
+**Cause.** A copy that was set aside had one way back: to be written afresh, with its stamp. That needs room for a second file, and a stamp that verifies.
+
+**Fix.** If the disk is full and the old file's bytes read well, `Chunks::put` moves that file back. It mends the tail in place, if that is damaged.
+And a node answers readers from a copy that is set aside, for as long as its bytes match its address. They need no stamp.
+
+A copy with a bad stamp still gives no receipt or proof, and repair does not pass it on: no node may store a chunk that no publisher has stamped. So if it is the last, it stays the only one until the
+record is `put` again. The node counts it among those that are set aside, and deletes it only on five proofs.
+
+**Tests.** `a_last_copy_on_a_full_disk_outlasts_one_failed_read`, `a_copy_that_is_set_aside_is_mended_where_it_lies_if_the_disk_is_full`, `damaged_stamp`.
+
+**Cost.** A range of such a copy costs a read and a hash of the whole chunk, one at a time. On a full disk a copy stays on a sector that has once failed. No format has changed.
