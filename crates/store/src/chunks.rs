@@ -203,7 +203,17 @@ impl Chunks {
 
     /// The file, its length and its chunk's length.
     fn open(&self, path: &Path) -> Result<(File, usize, u32), DiskError> {
-        let file = File::open(path).map_err(|error| match error.kind() {
+        let file = match File::open(path) {
+            // A node forgets a missing chunk, so a folder that is away for a moment must not make
+            // all look missing. It may also have come back since the first try.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let folder = path.parent().expect("it is in one of our folders");
+                fs::metadata(folder).map_err(fail(folder))?;
+                File::open(path)
+            }
+            opened => opened,
+        };
+        let file = file.map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => DiskError::Missing,
             _ => fail(path)(error),
         })?;

@@ -452,3 +452,18 @@ fn the_bytes_are_salvaged_whichever_byte_of_the_stamp_is_damaged() {
         assert_eq!(chunks.salvage(address).unwrap().bytes, chunk.bytes, "at {at}");
     }
 }
+
+/// A node forgets a chunk that is missing, and tries one that has failed again.
+#[test]
+fn a_chunk_is_not_taken_for_missing_while_its_folder_is_away() {
+    let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(10));
+    chunks.put(address, &chunk).unwrap();
+    let (folder, elsewhere) = (dir.path().join("chunks"), dir.path().join("elsewhere"));
+    fs::rename(&folder, &elsewhere).unwrap();
+    assert_eq!(chunks.get(address), Err(DiskError::Failed));
+    assert_eq!(chunks.slice(address, &(0..5)), Err(DiskError::Failed));
+    chunks.set_aside(address).unwrap();
+    assert_eq!(chunks.salvage(address), Err(DiskError::Failed));
+    fs::rename(&elsewhere, &folder).unwrap();
+    assert_eq!(chunks.salvage(address), Ok(chunk));
+}
