@@ -43,8 +43,9 @@ const OFFLINE: Duration = Duration::from_secs(15);
 const SLOW: Duration = Duration::from_secs(1);
 /// How often it looks. With two holders dead, all of this is added to the time of their removal.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// A write that is confirmed later than this does not rely on its first receipts alone.
-const STALE: Duration = Duration::from_secs(3);
+/// A write that is confirmed later than this does not rely on its first receipts alone. Any less
+/// would cost most small writes a round trip, and copies could still go just after the second look.
+const STALE: Duration = Duration::from_secs(1);
 /// After this long without a new receipt, even holders that seem only busy or slow may be refusing.
 /// The time that the other receipts took is added, as under load all are slow.
 const OVERDUE: Duration = Duration::from_secs(20);

@@ -303,3 +303,43 @@ fn a_patient_write_gets_through_a_slow_link_and_sends_each_copy_once() {
     assert!(world.succeeded(write) && world.latency(write) > Some(secs(90)));
     assert_eq!(world.sent_by(client).total().chunk_bytes, 5 << 20);
 }
+
+/// The same as `s43_a_write_whose_copies_are_destroyed`, but the elders wake within 3 s.
+#[test]
+fn a_quick_write_is_not_acknowledged_two_seconds_after_its_last_copy_has_gone() {
+    let mut setup = Setup::new(43).one_section(7);
+    setup.params.spares = 4;
+    let mut world = World::grown(setup, 30);
+    let (client, chunk) = (world.add_client(), chunk_of_plain_adults(&mut world));
+    let (address, asleep) = (chunk.0, elders(&world));
+    world.locate(client, address).unwrap();
+    asleep[..5].iter().for_each(|elder| world.pause(*elder));
+    let write = world.begin_write(client, chunk);
+    world.run_for(millis(400));
+    assert_eq!(world.keepers(&address).len(), 5);
+    world.holders(&address).into_iter().for_each(|holder| world.kill(holder));
+    world.run_for(millis(2000));
+    asleep[..5].iter().for_each(|elder| world.resume(*elder));
+    world.finish(write);
+    let copies = world.keepers(&address).len();
+    assert!(!world.succeeded(write) || copies >= 4, "it is acknowledged with {copies} copies");
+}
+
+/// No rule can prevent this: the publisher gets the same messages as if the holders had lived.
+#[test]
+#[should_panic(expected = "it is acknowledged with 0 copies")]
+fn a_write_is_not_acknowledged_if_its_holders_die_as_their_last_receipts_leave() {
+    let mut setup = Setup::new(43).one_section(7);
+    setup.params.spares = 0;
+    let mut world = World::grown(setup, 30);
+    let (client, chunk) = (world.add_client(), chunk_of_plain_adults(&mut world));
+    let address = chunk.0;
+    world.locate(client, address).unwrap();
+    let write = world.begin_write(client, chunk);
+    let confirmations = world.record(move |e| e.from == client && e.kind == Kind::Confirm);
+    world.step_until("four receipts are in", secs(1), |_| confirmations.count() > 0);
+    world.holders(&address).into_iter().for_each(|holder| world.kill(holder));
+    world.finish(write);
+    let copies = copies(&world, &address);
+    assert!(!world.succeeded(write) || copies >= 4, "it is acknowledged with {copies} copies");
+}
