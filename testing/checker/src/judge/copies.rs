@@ -1,7 +1,7 @@
 //! Promises 1 and 5 for the disks: what a census must show.
 //!
 //! A chunk must be on the first five *usable* adults in its order. An adult is not usable if it withholds its
-//! chunks, if it lacks this one and is a liar or its disk stays full or crammed, or if it is gone and its section
+//! chunks, if it lacks this one and is a liar or its disk stays full, or if it is gone and its section
 //! has no quorum to remove it. A file that the checker damaged behind a node's back may stay
 //! damaged: nothing promises when that is noticed. What a holder on a lost host has is not known,
 //! and is counted as that. Nobody takes its place, and the other holders are checked as ever.
@@ -20,9 +20,6 @@ use crate::record::{Census, Disk, Fault, Kind, Millis, Span, Written};
 /// A node whose own copies take less of its capacity than this may not refuse a publisher.
 const FULL_PERCENT: u64 = 80;
 
-/// Above this, what is left may be too little for a chunk: a node counts more than its files' blocks.
-const CRAMMED_PERCENT: u64 = 90;
-
 struct Scene<'a> {
     facts: &'a Facts<'a>,
     census: &'a Census,
@@ -30,9 +27,6 @@ struct Scene<'a> {
     lasting: Vec<&'a Fault>,
     /// The nodes of lost hosts that the census lacks.
     unseen: BTreeSet<Address>,
-    /// The nodes whose capacity a lasting fault has filled with copies that they may not delete. That
-    /// excuses them only in a section that has no quorum to grant a smaller radius.
-    crammed: BTreeSet<Address>,
 }
 
 pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verdict) {
@@ -51,10 +45,7 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
     let lost = facts.lost.iter().filter(|lost| lost.is_unseen_by(census));
     let unseen = lost.flat_map(|lost| lost.nodes.clone()).collect();
     let sections = chains.at(time);
-    // A section must have room for a night, but not for more than that.
-    let nodes = census.disks.keys().copied().filter(|_| !lasting.is_empty());
-    let crammed = nodes.filter(|node| is_crammed(census, &sections, node)).collect();
-    let scene = Scene { facts, census, lasting, unseen, crammed };
+    let scene = Scene { facts, census, lasting, unseen };
     let copies = copies(facts, census);
     for &(write, chunk) in facts.saved.values().filter(|(w, _)| w.span.end + facts.skew < time) {
         let copies = copies.get(&chunk).copied().unwrap_or(0);
@@ -129,23 +120,6 @@ pub fn lacks_room(facts: &Facts, chains: &Chains, write: &Written) -> bool {
     })
 }
 
-/// Whether `node` would be full even without each copy that five adults ahead of it have.
-fn is_crammed(census: &Census, sections: &[&Section], node: &Address) -> bool {
-    let Disk { sound, used, capacity, .. } = &census.disks[node];
-    let Some(limit) = capacity.map(|all| all / 100 * CRAMMED_PERCENT).filter(|limit| used > limit)
-    else {
-        return false;
-    };
-    let must_stay = |chunk: &&Address| {
-        let section = sections.iter().find(|section| section.prefix.covers(chunk));
-        let order = section.into_iter().flat_map(|section| section.order(chunk));
-        let ahead = order.take_while(|adult| adult != node).filter_map(|a| census.disks.get(&a));
-        ahead.filter(|disk| disk.sound.contains(chunk)).count() < HOLDERS
-    };
-    // A census has no chunk's length, so this takes them to be equal.
-    used * sound.iter().filter(must_stay).count() as u64 > limit * sound.len() as u64
-}
-
 impl Scene<'_> {
     /// Those who should have `chunk`, and do not.
     fn lacking(&self, section: &Section, chunk: &Address) -> impl Iterator<Item = Address> {
@@ -160,9 +134,7 @@ impl Scene<'_> {
         let usable = section.order(chunk).into_iter().filter(move |node| {
             let key = section.members[node].key;
             let is_gone = self.census.disks.get(node).is_none_or(|disk| disk.key != key);
-            let may_lack = self.facts.liars.contains(node)
-                || self.is_full(node)
-                || is_excused && self.crammed.contains(node);
+            let may_lack = self.facts.liars.contains(node) || self.is_full(node);
             let fails =
                 self.facts.withholders.contains(node) || self.facts.unreliable.contains(node);
             let cannot = fails || may_lack && !has(node);

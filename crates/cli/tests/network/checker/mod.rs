@@ -112,6 +112,18 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
             disk.damaged = std::mem::take(&mut disk.sound);
         }
     }),
+    (Check::Placement, "has 1 copies, none on", |events| {
+        // Only two signers run, so there is no quorum. One lacks the chunk, and is at its capacity.
+        let (write, chunk, signers) = calm_write(events);
+        let mut later = last_census(events, 98, write.span.end + 1);
+        later.disks.retain(|node, _| signers[..2].contains(node));
+        let full = later.disks.get_mut(&signers[0]).unwrap();
+        (full.sound, full.used, full.capacity) = ([signers[0]].into(), 1000, Some(1000));
+        later.disks.get_mut(&signers[1]).unwrap().sound = [chunk].into();
+        let start = later.span.start - 1;
+        during(events, Kind::LostQuorum, &[], Span { start, end: start + 2 });
+        events.push(Event::Census(later));
+    }),
     (Check::Deletion, "could have no proofs", |events| {
         let disks = &mut census(events).disks;
         disks.values_mut().for_each(|disk| disk.sound.clear());
@@ -444,6 +456,31 @@ fn order(events: &mut Vec<Event>, order: Order) -> &mut Read {
     let (seed, span) = (last_read(events).seed, Span { start: 0, end: 0 });
     events.push(Event::Notice(Notice { seed, order, span }));
     last_read(events)
+}
+
+/// The last write with a proof, its chunk and its signers. It is after the calm, so they are its holders.
+fn calm_write(events: &[Event]) -> (Written, Address, Vec<Address>) {
+    let last = events.iter().rev().find_map(|event| match event {
+        Event::Write(write @ Written { outcome: Ok(Acknowledgment::Proof(proof)), .. }) => {
+            Some((write.clone(), proof.receipt.address, proof.holders.keys().copied().collect()))
+        }
+        _ => None,
+    });
+    last.unwrap()
+}
+
+/// A copy of the last census, as that of `round` at `time`.
+fn last_census(events: &mut [Event], round: u32, time: u64) -> Census {
+    let last = censuses(events).max_by_key(|census| census.round).unwrap().clone();
+    Census { round, span: Span { start: time, end: time }, ..last }
+}
+
+/// Adds a fault that is in force for `span`.
+fn during(events: &mut Vec<Event>, kind: Kind, nodes: &[Address], Span { start, end }: Span) {
+    let (id, nodes) = (events.len() as u64, nodes.iter().copied().collect());
+    let span = Span { start, end: start };
+    events.push(Event::Fault(Fault { id, kind, nodes, chunks: BTreeSet::new(), span }));
+    events.push(Event::Undone(id, Span { start: end, end }));
 }
 
 /// Adds a fault that is in force from first to last.
