@@ -86,6 +86,16 @@ pub enum Event {
     Changed(names::Changed),
     Fetched(names::Fetched),
     Notice(Notice),
+    Given(Given),
+}
+
+/// Where the record's copy of an entry came from. Nodes may have different certificates for one entry.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Given {
+    pub entry: Hash,
+    pub by: Address,
+    pub at: Millis,
 }
 
 /// What the steward has ordered for the chunk of `seed`.

@@ -7,13 +7,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use futures_util::{StreamExt, stream};
-use sectionstore_checker::record::{Event, now};
+use sectionstore_checker::record::{Event, Given, Millis, now};
 use sectionstore_client::Client;
-use sectionstore_protocol::history::{Change, Entry, Section};
+use sectionstore_protocol::history::{Change, Entry, Section, Tip};
 use sectionstore_protocol::wire::{Call, Request, Response};
-use sectionstore_protocol::{Address, Hash, Prefix, Ticket};
+use sectionstore_protocol::{Address, Hash, Prefix, PublicKey, Ticket};
 use tokio::time::{sleep, timeout};
 
 use crate::lock;
@@ -43,6 +43,8 @@ struct Seen {
     ticket: Ticket,
     fetched: BTreeSet<Hash>,
     wanted: BTreeMap<Hash, Prefix>,
+    /// The first node that was seen to accept each entry.
+    first: BTreeMap<Hash, Address>,
     /// How far the record has been searched for accepted entries.
     events: usize,
 }
@@ -51,7 +53,8 @@ impl Observer {
     /// One that looks only when it is told to.
     pub fn new(client: Client, ticket: Ticket, recorder: Recorder) -> Self {
         let (fetched, wanted) = (BTreeSet::from([client.network().id()]), BTreeMap::new());
-        let seen = Seen { sections: Vec::new(), ticket, fetched, wanted, events: 0 };
+        let (sections, first) = (Vec::new(), BTreeMap::new());
+        let seen = Seen { sections, ticket, fetched, wanted, first, events: 0 };
         Self { client, recorder, seen: Arc::new(Mutex::new(seen)) }
     }
 
@@ -162,12 +165,19 @@ impl Observer {
         let pages = stream::iter(wanted.clone()).map(|(hash, prefix)| self.page(hash, prefix));
         let pages: Vec<_> = pages.buffer_unordered(PAGES_AT_ONCE).collect().await;
         let seen = &mut *lock(&self.seen);
-        for entry in pages.into_iter().flatten().flatten() {
+        let entries = pages.iter().flatten().flat_map(|(page, by, at)| {
+            page.iter().enumerate().map(|(depth, entry)| (depth, entry.clone(), *by, *at))
+        });
+        // An entry that was asked for by itself has come from its first node, if that has answered.
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_by_key(|(depth, ..)| *depth);
+        for (_, entry, by, at) in entries {
             if seen.fetched.insert(entry.header().hash()) {
                 seen.wanted.insert(entry.header().parent, entry.header().authority.prefix);
                 if let Change::CommitMerge { sealed, .. } = &*entry.change {
                     seen.wanted.insert(sealed.head(), sealed.prefix());
                 }
+                self.recorder.add(Event::Given(Given { entry: entry.header().hash(), by, at }));
                 self.recorder.add(Event::Entry(entry));
             }
         }
@@ -180,6 +190,7 @@ impl Observer {
             for event in events.iter().skip(seen.events) {
                 if let Event::Accepted(accepted) = event {
                     seen.wanted.insert(accepted.hash, accepted.prefix);
+                    seen.first.entry(accepted.hash).or_insert(accepted.node);
                 }
             }
             seen.events = seen.events.max(events.len());
@@ -189,21 +200,36 @@ impl Observer {
         seen.wanted.clone()
     }
 
-    /// The entry `last` and a few before it, from the first member that has it.
-    async fn page(&self, last: Hash, prefix: Prefix) -> Option<Vec<Entry>> {
-        let mut members = Vec::new();
+    /// The entry `last` and a few before it, with who gave them and when. That is the first node to
+    /// have accepted it if possible, as the judge can then say best when its votes were cast.
+    async fn page(&self, last: Hash, prefix: Prefix) -> Option<(Vec<Entry>, Address, Millis)> {
+        let (mut members, first) = (Vec::new(), lock(&self.seen).first.get(&last).copied());
         for section in
             lock(&self.seen).sections.iter().filter(|section| section.prefix().overlaps(prefix))
         {
-            members.extend(section.members.values().map(|member| (member.key, section.tip())));
+            members.extend(
+                section.members.iter().map(|(at, member)| (*at, member.key, section.tip())),
+            );
         }
         fastrand::shuffle(&mut members);
-        let answers = stream::iter(members.into_iter().take(ASKED)).map(|(key, known)| {
+        let first = members.iter().filter(|(address, ..)| Some(*address) == first).take(1);
+        let (first, any) = (first.copied().collect(), members.into_iter().take(ASKED).collect());
+        let (first, any) = join(self.ask(last, first), self.ask(last, any)).await;
+        first.or(any)
+    }
+
+    /// The page of the first of `members` to give one.
+    async fn ask(
+        &self,
+        last: Hash,
+        members: Vec<(Address, PublicKey, Tip)>,
+    ) -> Option<(Vec<Entry>, Address, Millis)> {
+        let answers = stream::iter(members).map(|(address, key, known)| async move {
             let request = Request::Entries { last, max_bytes: 32 << 10 };
-            self.client.call(key, Call { known, request }, PATIENCE)
+            (address, self.client.call(key, Call { known, request }, PATIENCE).await)
         });
         let mut answers = answers.buffer_unordered(ASKED);
-        while let Some(answer) = answers.next().await {
+        while let Some((address, answer)) = answers.next().await {
             // A certificate is not part of the hash, so a liar could spoil a true entry's. Its
             // signers are counted by the judge.
             if let Ok(Response::Entries(page)) = answer.map(|reply| reply.response)
@@ -211,7 +237,7 @@ impl Observer {
                 && page.windows(2).all(|pair| pair[0].header().parent == pair[1].header().hash())
                 && page.iter().all(|entry| entry.verify(self.client.network()).is_ok())
             {
-                return Some(page);
+                return Some((page, address, now()));
             }
         }
         None

@@ -225,11 +225,11 @@ fn check_certificate(
         violate(Check::Quorum, what);
     }
     // All of its votes were cast after its parent was decided and its change was asked for, and
-    // before it was accepted.
-    let first = |hash| facts.first_accepted.get(hash);
-    let (Some(before), Some(after)) = (first(&slot.parent), first(&hash)) else { return };
+    // before its giver had it. An elder that accepts an entry late may have a late vote in its own.
+    let before = facts.first_accepted.get(&slot.parent);
+    let (Some(before), Some(end)) = (before, facts.certified(&hash)) else { return };
     let start = before.start.saturating_sub(LAG_MS).max(asked_for(facts, &entry.change));
-    let voting = Span { start, end: after.end };
+    let voting = Span { start, end };
     for fault in facts.throughout(voting) {
         let hit = signers.iter().filter(|signer| fault.nodes.contains(signer)).count();
         match fault.kind {

@@ -6,7 +6,7 @@
 //! damaged: nothing promises when that is noticed. What a holder on a lost host has is not known,
 //! and is counted as that. Nobody takes its place, and the other holders are checked as ever.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use sectionstore_protocol::Address;
 
@@ -60,6 +60,8 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
             verdict.count(format!("NOT CHECKED: round {round}: chunks only on lost hosts"), 1);
         } else if copies == 0 && is_excused(facts, chains, write) {
             verdict.count(format!("OUTSIDE THE ASSUMPTIONS: chunks lost by round {round}"), 1);
+        } else if copies == 0 && is_with_sleepers(facts, chains, write, census.span) {
+            verdict.count(format!("round {round}: chunks only on nodes that were off"), 1);
         } else if copies == 0 {
             verdict.violate(Check::Survival, format!("{name} is on no running node"));
         } else if write.span.end <= calm {
@@ -174,6 +176,42 @@ impl Scene<'_> {
 /// Whether promise 1 lets this chunk be lost: more than three of its holders lied or lost their
 /// copies in one repair window. A census closes every window, and so do three minutes.
 pub fn is_excused(facts: &Facts, chains: &Chains, write: &Written) -> bool {
+    windows(facts, chains, write, &[]).iter().any(|failed| failed.len() >= RECEIPTS)
+}
+
+/// Whether promise 1 lets this chunk be out of reach for `span`, and it was no more than that. More
+/// than three of its holders have failed in one repair window, some by being off for all of `span`,
+/// and the first census after their return has it again. A night alone must cost no copy.
+pub fn is_with_sleepers(facts: &Facts, chains: &Chains, write: &Written, span: Span) -> bool {
+    let off = facts.throughout(span).filter(|f| matches!(f.kind, Kind::Night | Kind::LostQuorum));
+    let (chunk, off) = (content::address(write.seed), Vec::from_iter(off.map(|fault| fault.id)));
+    let is_seen = |census: &Census| {
+        let mut honest = census.disks.iter().filter(|(node, _)| !facts.liars.contains(node));
+        honest.any(|(_, disk)| disk.sound.contains(&chunk))
+    };
+    let before = facts.censuses.values().rfind(|census| census.span.start <= span.start);
+    let is_back = |failed: &Failed| {
+        let sleepers = failed.values().flatten().filter(|(fault, _)| off.contains(&fault.id));
+        let Some(returned) = sleepers.map(|(_, undone)| undone.end).max() else { return false };
+        facts.censuses.values().find(|census| returned <= census.span.start).is_some_and(is_seen)
+    };
+    before.is_some_and(|census| !is_seen(census))
+        && windows(facts, chains, write, &off).iter().any(|failed| {
+            let is_a_night = failed.values().flatten().all(|(fault, _)| fault.kind == Kind::Night);
+            failed.len() >= RECEIPTS && !is_a_night && is_back(failed)
+        })
+}
+
+/// The holders that have failed in one repair window, each with its faults and when those were undone.
+type Failed<'a> = BTreeMap<Address, Vec<(&'a Fault, Span)>>;
+
+/// The repair windows of the chunk of `write`. The faults with the ids in `also` count as failures too.
+fn windows<'a>(
+    facts: &Facts<'a>,
+    chains: &Chains,
+    write: &Written,
+    also: &[u64],
+) -> Vec<Failed<'a>> {
     let chunk = content::address(write.seed);
     let holders_at = |time: Millis| {
         let sections = chains.at(time).into_iter().filter(|section| section.prefix.covers(&chunk));
@@ -186,17 +224,22 @@ pub fn is_excused(facts: &Facts, chains: &Chains, write: &Written) -> bool {
             Kind::EmptyDisk | Kind::Replace => fault.span.start,
             Kind::Corruption if fault.chunks.contains(&chunk) => fault.span.start,
             Kind::OldDisk if fault.span.start < write.span.end => undone.start,
+            _ if also.contains(&fault.id) => fault.span.start,
             _ => continue,
         };
         if time >= write.span.start {
-            failures
-                .extend(holders_at(time).filter(|h| fault.nodes.contains(h)).map(|h| (time, h)));
+            let hit = holders_at(time).filter(|holder| fault.nodes.contains(holder));
+            failures.extend(hit.map(|holder| (time, holder, (*fault, *undone))));
         }
     }
-    failures.sort_unstable();
+    failures.sort_unstable_by_key(|(time, ..)| *time);
     let was_closed = |from: Millis, to: Millis| {
         to - from > REPAIR_MS || facts.censuses.values().any(|c| (from..to).contains(&c.span.start))
     };
-    let mut windows = failures.chunk_by(|a, b| !was_closed(a.0, b.0));
-    windows.any(|window| window.iter().map(|(_, h)| h).collect::<BTreeSet<_>>().len() >= RECEIPTS)
+    let windows = failures.chunk_by(|a, b| !was_closed(a.0, b.0)).map(|window| {
+        let mut failed = Failed::new();
+        window.iter().for_each(|(_, holder, why)| failed.entry(*holder).or_default().push(*why));
+        failed
+    });
+    windows.collect()
 }

@@ -8,13 +8,17 @@ use sectionstore_protocol::{Address, Hash, Network};
 
 use super::shares::Lost;
 use crate::content;
-use crate::record::{Accepted, Census, Event, Fault, Kind, Millis, Notice, Order, Span, Written};
+use crate::record::{
+    Accepted, Census, Event, Fault, Given, Kind, Millis, Notice, Order, Span, Written,
+};
 
 pub struct Facts<'a> {
     pub events: &'a [Event],
     pub network: Network,
     pub skew: Millis,
     pub entries: BTreeMap<Hash, &'a Entry>,
+    /// Who gave each of them.
+    pub given: BTreeMap<Hash, Given>,
     /// What honest nodes have accepted.
     pub accepted: Vec<&'a Accepted>,
     /// When the first of them accepted each entry.
@@ -46,6 +50,7 @@ impl<'a> Facts<'a> {
         let (mut entries, mut undone) = (BTreeMap::new(), BTreeMap::new());
         let (mut saved, mut censuses) = (BTreeMap::new(), BTreeMap::new());
         let (mut withholders, mut unreliable) = (BTreeSet::new(), BTreeSet::new());
+        let mut given = BTreeMap::new();
         for event in events {
             match event {
                 Event::Network { genesis: this, .. } => genesis = Some(this.clone()),
@@ -57,6 +62,7 @@ impl<'a> Facts<'a> {
                 Event::Fault(fault) => faults.push(fault),
                 Event::Notice(notice) => notices.push(notice),
                 Event::Entry(entry) => drop(entries.insert(entry.header().hash(), entry)),
+                Event::Given(this) => drop(given.insert(this.entry, *this)),
                 Event::Undone(id, span) => drop(undone.insert(id, *span)),
                 Event::Write(write) if write.outcome.is_ok() => {
                     let first: &mut &Written = saved.entry(write.seed).or_insert(write);
@@ -87,6 +93,7 @@ impl<'a> Facts<'a> {
             events,
             skew,
             entries,
+            given,
             accepted,
             saved: saved
                 .into_iter()
@@ -109,6 +116,22 @@ impl<'a> Facts<'a> {
             fault.span.end + self.skew < span.start && span.end + self.skew < undone.start
         });
         faults.map(|(fault, _)| *fault)
+    }
+
+    /// When the certificate that the record has for `entry` was there at the latest. A node gives the
+    /// one with which it has accepted the entry, unless a fault has made it fetch that again.
+    pub fn certified(&self, entry: &Hash) -> Option<Millis> {
+        let first = self.first_accepted.get(entry)?.end;
+        let Some(Given { by, at, .. }) = self.given.get(entry) else { return Some(first) };
+        let own = self.accepted.iter().filter(|a| a.node == *by && a.hash == *entry);
+        let last = own.filter(|a| a.span.start <= *at).map(|a| a.span.end.min(*at)).max();
+        let may_have_lost_it = |since: Millis| {
+            self.faults.iter().any(|(fault, undone)| {
+                let loses = matches!(fault.kind, Kind::OldDisk | Kind::EmptyDisk | Kind::Outside);
+                loses && fault.nodes.contains(by) && fault.span.start <= *at && since <= undone.end
+            })
+        };
+        Some(last.filter(|last| !may_have_lost_it(*last)).unwrap_or(*at))
     }
 
     /// When a fault last began or ended before `time`.

@@ -7,7 +7,7 @@ use sectionstore_protocol::wire::Confirmation;
 use sectionstore_protocol::{Address, history};
 
 use super::chains::Chains;
-use super::copies::{copies, is_excused, lacks_room};
+use super::copies::{copies, is_excused, is_with_sleepers, lacks_room};
 use super::facts::Facts;
 use super::notices::is_rightly_unavailable;
 use super::section::Section;
@@ -67,7 +67,7 @@ pub fn check(facts: &Facts, chains: &Chains, verdict: &mut Verdict) {
     };
     for event in facts.events {
         if let Event::Read(read) = event {
-            check_read(facts, read, is_lost, verdict);
+            check_read(facts, chains, read, is_lost, verdict);
         }
     }
 }
@@ -131,6 +131,7 @@ fn check_confirmation(
 /// `is_lost` says whether a chunk is gone in a way that promise 1 allows.
 fn check_read(
     facts: &Facts,
+    chains: &Chains,
     read: &Read,
     is_lost: impl Fn(&(&Written, Address)) -> bool,
     verdict: &mut Verdict,
@@ -158,8 +159,13 @@ fn check_read(
         }
         Answer::NotFound | Answer::Error(_) | Answer::TakenDown => return,
     };
-    if check != Check::Bytes && saved.into_iter().flatten().any(is_lost) {
+    let mut saved = saved.into_iter().flatten();
+    if check != Check::Bytes && saved.clone().any(is_lost) {
         return verdict.count("OUTSIDE THE ASSUMPTIONS: reads of chunks that were lost", 1);
+    }
+    if check == Check::Survival && saved.any(|(w, _)| is_with_sleepers(facts, chains, w, read.span))
+    {
+        return verdict.count("reads of chunks that were only on nodes that were off", 1);
     }
     let name = name(facts, read.seed, read.span);
     verdict.violate(check, format!("the read of {name}: {what}"));

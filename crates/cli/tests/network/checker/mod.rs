@@ -8,10 +8,11 @@ use std::net::UdpSocket;
 use std::sync::Arc;
 
 use clap::Parser;
+use sectionstore_checker::content;
 use sectionstore_checker::judge::{Check, REPAIR_MS, judge, measure};
 use sectionstore_checker::record::{
-    self, Acknowledgment, Answer, Census, Disk, Event, Fault, Kind, Notice, Order, Proof, Read,
-    Span, Written,
+    self, Acknowledgment, Answer, Census, Disk, Event, Fault, Given, Kind, Notice, Order, Proof,
+    Read, Span, Written,
 };
 use sectionstore_lab::kit::Kit;
 use sectionstore_lab::plan::Plan;
@@ -20,6 +21,8 @@ use sectionstore_protocol::history::{Authority, Certified, Change, Entry, Header
 use sectionstore_protocol::{Address, Hash, Signature};
 
 type Doctor = fn(&mut Vec<Event>);
+
+const ALL: usize = usize::MAX;
 
 /// The check that must object, what it must say, and what is done to the record.
 const DOCTORED: &[(Check, &str, Doctor)] = &[
@@ -35,8 +38,20 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
         let signer = a_signer(events);
         always(events, Kind::StalledDisk, signer);
     }),
+    (Check::Durability, "voted for it while no sync", |events| late(events, Kind::StalledDisk, 1)),
+    (Check::Quorum, "both sides of a partition", |events| late(events, Kind::Partition, 1)),
     (Check::Survival, "on no running node", |events| {
         census(events).disks.values_mut().for_each(|disk| disk.sound.clear());
+    }),
+    (Check::Survival, "round 98", |events| sleepers(events, Kind::Replace, ALL, false)),
+    (Check::Survival, "round 98", |events| sleepers(events, Kind::Replace, 1, true)),
+    (Check::Survival, "round 98", |events| sleepers(events, Kind::Night, ALL, true)),
+    (Check::Survival, "while they sleep", |events| sleepers(events, Kind::Replace, ALL, false)),
+    (Check::Survival, "once they are back", |events| {
+        sleepers(events, Kind::Replace, ALL, true);
+        let Some(Event::Read(read)) = events.last_mut() else { unreachable!() };
+        read.span.end += 1000;
+        read.answer = Answer::Error("once they are back".into());
     }),
     (Check::Survival, "no map", |events| {
         let read = order(events, Order::Withdraw);
@@ -199,6 +214,13 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
     (Check::Vacuity, "did not end", |events| events.retain(|e| !matches!(e, Event::End(_)))),
 ];
 
+/// What a check must not say, of a story that differs from one above only in what makes it innocent.
+const INNOCENT: &[(Check, &str, Doctor)] = &[
+    (Check::Survival, "", |events| sleepers(events, Kind::Replace, ALL, true)),
+    (Check::Durability, "voted for it", |events| late(events, Kind::StalledDisk, 3)),
+    (Check::Quorum, "", |events| late(events, Kind::Partition, 3)),
+];
+
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn a_run_under_faults_keeps_the_promises_and_no_doctored_record_does() {
@@ -222,6 +244,13 @@ fn a_run_under_faults_keeps_the_promises_and_no_doctored_record_does() {
         let verdict = judge(&events, 0).unwrap();
         let mut said = verdict.violations.get(check).into_iter().flatten();
         assert!(said.any(|what| what.contains(words)), "{check:?} misses {words:?}:\n{verdict}");
+    }
+    for (check, words, doctor) in INNOCENT {
+        let mut events = events.clone();
+        doctor(&mut events);
+        let verdict = judge(&events, 0).unwrap();
+        let mut said = verdict.violations.get(check).into_iter().flatten();
+        assert!(!said.any(|what| what.contains(words)), "{check:?} objects:\n{verdict}");
     }
     out.disable_cleanup(false);
 }
@@ -473,6 +502,59 @@ fn calm_write(events: &[Event]) -> (Written, Address, Vec<Address>) {
 fn last_census(events: &mut [Event], round: u32, time: u64) -> Census {
     let last = censuses(events).max_by_key(|census| census.round).unwrap().clone();
     Census { round, span: Span { start: time, end: time }, ..last }
+}
+
+fn end(events: &[Event]) -> u64 {
+    let end = events.iter().find_map(|event| match event {
+        Event::End(time) => Some(*time),
+        _ => None,
+    });
+    end.unwrap()
+}
+
+/// Just after a write, two of its signers meet `first`, and `asleep` others go off for a night. No
+/// running node then has its chunk, and a read fails. The census after the night has it if it `is_back`.
+fn sleepers(events: &mut Vec<Event>, first: Kind, asleep: usize, is_back: bool) {
+    let ((write, chunk, signers), end) = (calm_write(events), end(events));
+    let mut night = last_census(events, 98, end + 1000);
+    let mut morning = last_census(events, 99, end + 2000);
+    for (census, has) in [(&mut night, false), (&mut morning, is_back)] {
+        // A chunk that was saved after the last true census is on none of its disks.
+        let mut saved = BTreeSet::from_iter(events.iter().filter_map(|event| match event {
+            Event::Write(Written { seed, outcome: Ok(_), .. }) => Some(content::address(*seed)),
+            _ => None,
+        }));
+        saved.retain(|other| has || *other != chunk);
+        census.disks.values_mut().for_each(|disk| _ = disk.sound.remove(&chunk));
+        census.disks.values_mut().next().unwrap().sound = saved;
+    }
+    let (span, seed) = (night.span, write.seed);
+    let off = Span { start: write.span.end, end: span.end + 500 };
+    let others = signers[2..].iter().chain(night.disks.keys().filter(|n| !signers.contains(n)));
+    during(events, first, &signers[..2], off);
+    during(events, Kind::Night, &Vec::from_iter(others.copied().take(asleep)), off);
+    let answer = Answer::Error("while they sleep".into());
+    let read =
+        Read { seed, rest: Vec::new(), span, due: true, answer, ..last_read(events).clone() };
+    events.extend([Event::Census(night), Event::Census(morning), Event::Read(read)]);
+}
+
+/// A fault on a signer ends two seconds after the run. A new node accepts each entry `seconds` after
+/// the run, and gives it to the observer a minute later.
+fn late(events: &mut Vec<Event>, kind: Kind, seconds: u64) {
+    let (signer, end, node) = (Vec::from_iter(a_signer(events)), end(events), Address([7; 32]));
+    during(events, kind, &signer, Span { start: 0, end: end + 2000 });
+    let span = Span { start: end + seconds * 1000, end: end + seconds * 1000 };
+    let again = BTreeMap::from_iter(events.iter().filter_map(|event| match event {
+        Event::Accepted(first) => {
+            Some((first.hash, record::Accepted { node, span, ..first.clone() }))
+        }
+        _ => None,
+    }));
+    for (entry, accepted) in again {
+        let given = Given { entry, by: node, at: end + 60_000 };
+        events.extend([Event::Accepted(accepted), Event::Given(given)]);
+    }
 }
 
 /// Adds a fault that is in force for `span`.
