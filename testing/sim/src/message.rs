@@ -6,9 +6,10 @@ use std::ops::{AddAssign, Sub};
 
 use sectionstore_protocol::io::CallId;
 use sectionstore_protocol::wire::{
-    Call, Note, NoteBody, Priority, Reply, Request, Response, custody,
+    Call, MAX_CONTROL_BYTES, Note, NoteBody, Priority, Reply, Request, Response, custody,
+    max_message_bytes,
 };
-use sectionstore_protocol::{PublicKey, codec};
+use sectionstore_protocol::{Params, PublicKey, codec};
 
 use crate::HostId;
 
@@ -49,6 +50,11 @@ impl Message {
             Self::Reply(reply) => codec::encoded_len(reply),
             Self::Note(note) => codec::encoded_len(note),
         }
+    }
+
+    /// Whether the real transport would take it, given its encoded `len`.
+    pub(crate) fn fits(&self, len: usize, params: &Params) -> bool {
+        len <= max_message_bytes(params) && len - self.chunk_bytes() <= MAX_CONTROL_BYTES
     }
 
     /// How much of it is a chunk's content. A challenge's range is as small whatever the chunk.

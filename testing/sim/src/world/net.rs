@@ -1,7 +1,8 @@
 //! Being the transport, and the network under it.
 //!
 //! A call that reaches nobody times out, as over UDP. Only one that cannot even be dialled, for
-//! want of a socket or an open connection, fails at once.
+//! want of a socket or an open connection, fails at once. A message that the real transport would
+//! refuse for its size is dropped, and an honest host that sends one breaks a promise.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,7 +11,8 @@ use sectionstore_protocol::io::{CallError, CallId, NetOp, Origin, RequestId};
 use sectionstore_protocol::wire::{Call, Note, Priority, Reply, Request};
 use sectionstore_protocol::{Peer, PublicKey, Time};
 
-use super::{Event, World};
+use super::{Event, World, require};
+use crate::check::{Violation, ensure};
 use crate::host::{Asked, HostId, Input, Pending};
 use crate::liar::{Liar, Lies};
 use crate::link::TransferId;
@@ -192,7 +194,9 @@ impl World {
 
     /// Sends a call or a note in the name of `from`, which knows nothing of it.
     pub fn inject(&mut self, from: HostId, to: HostId, message: Message) {
-        self.send(self.envelope(from, (to, self.host(to).key), message));
+        if message.fits(message.encoded_len(), &self.setup.params) {
+            self.send(self.envelope(from, (to, self.host(to).key), message));
+        }
     }
 
     /// The same for a call from one who knows no section.
@@ -221,6 +225,10 @@ impl World {
     pub(super) fn send(&mut self, envelope: Box<Envelope>) {
         let Envelope { from, to, kind, ref message, .. } = *envelope;
         let (bytes, chunk_bytes) = (message.encoded_len() as u64, message.chunk_bytes() as u64);
+        if !message.fits(bytes as usize, &self.setup.params) {
+            let is_lie = self.host(from).liar.is_some();
+            return require(ensure(is_lie, Violation::TooLarge(from, kind, bytes)));
+        }
         let weight = bytes + chunk_bytes * (self.setup.chunk_weight - 1);
         let is_large = weight > PACKET_BYTES;
         if is_large

@@ -30,6 +30,7 @@ mod repair;
 mod replays;
 mod revocation;
 mod signature_checks;
+mod sizes;
 mod splits;
 mod stale;
 mod starved;
