@@ -10,6 +10,7 @@ use crate::admission::Invitation;
 use crate::crypto::Statement;
 use crate::names::StampedVersion;
 use crate::notice::{ListProof, Notices};
+use crate::wire::MAX_CONTROL_BYTES;
 use crate::{Address, Hash, Invite, Network, PublicKey, Radius, SecretKey, Signature, Zone};
 
 /// What one entry does: it changes members, or authority, never both.
@@ -38,6 +39,11 @@ pub enum Change {
 }
 
 impl Change {
+    /// The longest valid encoding. A change that elders have locked on must fit every message that can
+    /// carry it again, or the section could never decide it, nor anything else. This leaves room
+    /// for a header and a certificate, and is more than the fullest batch takes.
+    pub const MAX_BYTES: usize = MAX_CONTROL_BYTES - 32 * 1024;
+
     /// The change that changes nothing. A height that has started must decide something.
     pub fn empty() -> Self {
         Self::Batch(Batch::default())

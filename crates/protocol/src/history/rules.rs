@@ -11,7 +11,7 @@ use super::{
 use crate::names::{Version, most_names};
 use crate::network::HOLDERS;
 use crate::radius::Coverage;
-use crate::{Address, Network, Params, Prefix, PublicKey, Radius, Signature};
+use crate::{Address, Network, Params, Prefix, PublicKey, Radius, Signature, codec};
 
 /// Why a change cannot follow a state.
 #[derive(
@@ -72,6 +72,7 @@ pub(super) fn ensure(condition: bool, otherwise: Invalid) -> Result<(), Invalid>
 impl Section {
     /// The entry that `change` would make next, if it is valid. A pure function of the two.
     pub fn draft(&self, network: &Network, change: Arc<Change>) -> Result<Draft, Invalid> {
+        ensure(codec::encoded_len(&change) <= Change::MAX_BYTES, Invalid::BadBatch)?;
         self.check_evidence(network, &change)?;
         let states = self.successors(network, &change)?;
         Ok(Draft { header: self.header(&change, &states), change })

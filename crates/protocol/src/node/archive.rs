@@ -16,7 +16,7 @@ use crate::disk::{DiskOp, DiskResult, Done, Position, Record};
 use crate::history::{Change, Entry, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, RequestId};
 use crate::lookup::RoutingTable;
-use crate::wire::{MAX_CONTROL_BYTES, Refusal, Reply, Request, Response};
+use crate::wire::{MAX_CONTROL_BYTES, Refusal, Reply, Request, Response, fitting};
 use crate::{Hash, Peer, PublicKey, Time};
 
 /// How many of its section's latest entries a node keeps. With 4% of the nodes leaving or joining
@@ -25,7 +25,7 @@ pub const KEEP_ENTRIES: u32 = 3072;
 
 /// Most gaps are an entry or two, so pages start small and grow.
 const FIRST_PAGE_BYTES: u32 = 2 * 1024;
-/// Leaves room in a message for the entry that passes the limit.
+/// The entry that passes this is sent too, if it fits the message.
 const MAX_PAGE_BYTES: u32 = (MAX_CONTROL_BYTES / 4) as u32;
 /// Pages being read for others at once. Strangers get half, so that they cannot shut members out.
 const MAX_SERVING: usize = 8;
@@ -202,8 +202,9 @@ impl Archive {
             _ => None,
         };
         if let Some(request) = self.serving.remove(&id) {
+            let page = entries.map(|entries| fitting(entries, 0));
             let failed = Response::Refused(Refusal::DiskFailed);
-            return cx.out.reply(request, entries.map_or(failed, Response::Entries));
+            return cx.out.reply(request, page.map_or(failed, Response::Entries));
         }
         let Task::Checking(last, _) = self.task else { return };
         if entries.is_some_and(|entries| !entries.is_empty()) {

@@ -11,8 +11,8 @@ use crate::history::{Certified, Entry, Generation, Invalid, Seat, Section, Slot}
 use crate::io::{Context, Outbox};
 use crate::lookup::{ProofChain, Resolver, RoutingTable};
 use crate::map::{Correction, Map};
-use crate::wire::NoteBody;
-use crate::{Address, Contact, Network, Notices, PublicKey, Release, Time};
+use crate::wire::{NoteBody, fitting};
+use crate::{Address, Contact, Network, Notices, PublicKey, Release, Time, codec};
 
 /// Members of its other half that a node asks first, if it expects news and knows nobody outside.
 const OTHER_HALF: usize = 2;
@@ -299,6 +299,8 @@ impl Chain {
             .flat_map(|section| section.members.iter().map(|(address, m)| (*address, m.key)))
             .collect();
         let own = self.identity.key.public();
+        // Members swap the contacts that are left out.
+        let sent = fitting(contacts.to_vec(), codec::encoded_len(entry));
         for (address, key) in audience {
             let others = announcers.iter().filter(|seat| seat.key != key);
             if others
@@ -309,7 +311,7 @@ impl Chain {
                 let peer = fresh.map_or_else(|| resolver.book().peer(key), |c| c.peer.clone());
                 out.notify(
                     peer,
-                    NoteBody::Decided { entry: entry.clone(), contacts: contacts.to_vec() },
+                    NoteBody::Decided { entry: entry.clone(), contacts: sent.clone() },
                 );
             }
         }

@@ -28,10 +28,23 @@ use crate::history::{
 use crate::map::Correction;
 use crate::names::StampedVersion;
 use crate::notice::Swap;
-use crate::{Address, Contact, Hash, Params, PublicKey, Signature, Zone, consensus};
+use crate::{Address, Contact, Hash, Params, PublicKey, Signature, Zone, codec, consensus};
 
 /// The largest encoded message that carries no chunk.
 pub const MAX_CONTROL_BYTES: usize = 512 * 1024;
+
+/// As many of the first `items` as fit a message that has `others` bytes of other content.
+pub(crate) fn fitting<T: Serialize>(mut items: Vec<T>, others: usize) -> Vec<T> {
+    /// More than a tip, the kind of message and the length of a list take.
+    const FRAMING_BYTES: usize = 256;
+    let mut bytes = FRAMING_BYTES + others;
+    let fit = items.iter().take_while(|item| {
+        bytes += codec::encoded_len(item);
+        bytes <= MAX_CONTROL_BYTES
+    });
+    items.truncate(fit.count());
+    items
+}
 
 /// The largest encoded message of all.
 pub fn max_message_bytes(params: &Params) -> usize {

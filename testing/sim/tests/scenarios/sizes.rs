@@ -1,6 +1,13 @@
 //! Nothing that is valid may be too large to send again.
 
-use sectionstore_protocol::wire::{MAX_CONTROL_BYTES, Note, NoteBody};
+use sectionstore_protocol::consensus::{Message as Consensus, Proposal};
+use sectionstore_protocol::disk::{DiskOp, Record};
+use sectionstore_protocol::history::{
+    Batch, Certified, Change, Draft, Entry, Section, SignedVote, Vote, VoteKind,
+};
+use sectionstore_protocol::notice::List;
+use sectionstore_protocol::wire::{MAX_CONTROL_BYTES, Note, NoteBody, Request, Response};
+use sectionstore_protocol::{Notices, Signature, codec};
 use sectionstore_sim::{Bandwidth, Kind, Message, Setup, World, secs};
 
 use crate::words::*;
@@ -17,4 +24,103 @@ fn the_simulator_carries_no_message_that_the_transport_would_refuse() {
         world.run_for(secs(1));
         assert_eq!(carried.count(), total);
     }
+}
+
+/// A section that has adopted a notice of the root, and has not adopted the steward's latest. It
+/// never will, as that one revokes nothing new.
+fn section_with_notices(elders: u8) -> World {
+    let setup = Setup { bandwidth: Bandwidth::UNLIMITED, ..Setup::new(1).one_section(elders) };
+    let mut world = World::grown(setup, usize::from(elders) + 6);
+    world.name_contact();
+    let (network, steward) = (world.network().clone(), world.cast().steward().secret.clone());
+    let (mut notices, (revoked, pieces)) = (world.notices().clone(), List::new([[7; 32]]));
+    notices.amend_steward(&network, &steward, |notice| notice.revoked = revoked).unwrap();
+    notices.add_pieces(&pieces);
+    world.announce(&notices);
+    world.run_until("they are adopted", secs(60), |w| root(w).notices == notices.brief());
+    notices.amend_steward(&network, &steward, |_| {}).unwrap();
+    world.announce(&notices);
+    world.run_for(secs(10));
+    world
+}
+
+/// Adopts the steward's latest notice. In the place of the root's it has `padding` bytes that
+/// nobody has signed, with a number below the one that the section has.
+fn padded(world: &World, section: &Section, padding: usize) -> Option<Draft> {
+    type Signed = Option<(u32, u64, Vec<u8>, Signature)>;
+    let genuine = codec::encode(&world.notices().brief());
+    let (_, steward, service, rest): (Signed, Signed, Signed, [u8; 5]) =
+        codec::decode(&genuine).unwrap();
+    let junk: Signed = Some((0, 0, vec![0; padding], steward.as_ref().unwrap().3));
+    let notices: Notices = codec::decode(&codec::encode(&(junk, steward, service, rest))).unwrap();
+    let batch = Batch { notices: Some(notices.into()), ..Batch::default() };
+    section.draft(world.network(), Change::Batch(batch).into()).ok()
+}
+
+#[test]
+fn an_entry_with_bytes_that_nobody_has_signed_is_invalid() {
+    let world = section_with_notices(4);
+    let draft = padded(&world, &root(&world), 2 * MAX_CONTROL_BYTES);
+    assert_eq!(draft.map(|draft| codec::encoded_len(&draft)), None, "so many bytes are valid");
+}
+
+/// The elders lock on the entry. To propose it again takes one byte more, for the valid round.
+#[test]
+fn one_elder_cannot_stop_its_section_with_an_entry_that_only_just_fits_a_message() {
+    let mut world = section_with_notices(19);
+    let (section, mut honest) = (root(&world), elders(&world));
+    let liar = honest.remove(section.generation as usize % honest.len());
+    // This counts it among the f. It sends two messages by hand, and is never heard of again.
+    world.restart_from(liar, world.disk(liar).clone());
+    world.kill(liar);
+
+    let (network, key) = (world.network().clone(), world.secret_key(liar).clone());
+    let note = |message| Note { tip: section.tip(), body: NoteBody::Consensus(message) };
+    let propose = |draft| note(Consensus::Proposal(Proposal::new(&network, &key, 0, draft)));
+    let Some(trial) = padded(&world, &section, 100_000) else { return };
+    let padding = 100_000 + MAX_CONTROL_BYTES - codec::encoded_len(&propose(trial));
+    let Some(draft) = padded(&world, &section, padding) else { return };
+    let (slot, value) = (section.slot(), Some(draft.header.hash()));
+    let prevote = Vote { slot, round: 0, kind: VoteKind::Prevote, value };
+    let prevote = note(Consensus::Votes(vec![SignedVote::new(&network, &key, prevote)]));
+    let proposal = propose(draft);
+    assert_eq!(codec::encoded_len(&proposal), MAX_CONTROL_BYTES);
+    for &elder in &honest[..section.authority.quorum() - 1] {
+        world.inject(liar, elder, Message::Note(proposal.clone()));
+        world.inject(liar, elder, Message::Note(prevote.clone()));
+    }
+
+    let joiner = world.add_node();
+    world.run_for(secs(3600));
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let write = world.write(client, chunk).map(drop);
+    let decided = root(&world).generation - section.generation;
+    assert!(
+        write.is_ok() && world.is_member(joiner),
+        "18 of 19 elders are honest and up, but an hour later: {decided} entries, write {write:?}"
+    );
+}
+
+/// A page of entries ends with the one that passes its limit. Here that one is nearly a message.
+#[test]
+fn a_page_of_large_entries_fits_a_message() {
+    let setup = Setup { bandwidth: Bandwidth::UNLIMITED, ..Setup::new(1).one_section(4) };
+    let mut world = World::grown(setup, 6);
+    let (node, mut certified) =
+        (world.nodes()[0], Certified::clone(&root(&world).certified.unwrap()));
+    // They are put on the disk by hand, so only their sizes and their order matter.
+    let mut records = Vec::new();
+    for bytes in [Change::MAX_BYTES - 1024, MAX_CONTROL_BYTES / 5] {
+        let mut stamped = world.cast().version("maps", None, "link");
+        stamped.version.link = vec![0; bytes].into();
+        let change = Change::Batch(Batch { versions: vec![stamped], ..Batch::default() }).into();
+        certified.header.parent = certified.header.hash();
+        records.push(Record::Entry(1 << 41, Entry { certified: certified.clone().into(), change }));
+    }
+    let mut disk = world.disk(node).clone();
+    disk.execute(DiskOp::Append(records)).unwrap();
+    world.restart_from(node, disk);
+    let request = Request::Entries { last: certified.header.hash(), max_bytes: u32::MAX };
+    let response = world.ask(node, request).unwrap().response;
+    assert!(matches!(response, Response::Entries(page) if page.len() == 1));
 }

@@ -91,3 +91,35 @@ fn a_section_takes_only_so_many_names_and_they_leave_its_state_room_in_a_message
     let at = |depth| most_names(Prefix::of(&Address([0; 32]), depth));
     assert_eq!([0, 1, 2, 5, 9, 64].map(at), [1000, 1000, 500, 62, 24, 24]);
 }
+
+/// Otherwise an honest elder's proposal could be invalid.
+#[test]
+fn the_fullest_batch_is_within_the_limit_on_a_change_and_that_within_a_message() {
+    use crate::codec::encoded_len;
+    use crate::notice::{RootNotice, Series, StewardNotice};
+
+    let elders = Params::MAX_ELDERS;
+    let (cast, section) = grown(Params { elders, split_at: 40, merge_at: 40, ..SMALL }, 40);
+    // A version is the largest kind of change. These allow for the lengths of lists, too.
+    let stamp = encoded_len(&cast.version("a", None, "").stamp);
+    let changes = Batch::MAX_CHANGES * (crate::names::Version::MAX_BYTES + stamp + 8);
+    let reports = usize::from(elders) * (Report::MAX_OBSERVATIONS * 33 + 72);
+    let notices = RootNotice::MAX_BYTES + StewardNotice::MAX_BYTES + 256;
+    assert!(changes + reports + notices + Batch::MAX_PROOFS * 460 < Change::MAX_BYTES);
+
+    // Even if all sign, and not just a quorum.
+    let signed = encoded_len(&cast.decide(&section, Change::empty()).0.certified);
+    assert!(Change::MAX_BYTES + 2 * signed < crate::wire::MAX_CONTROL_BYTES);
+}
+
+#[test]
+fn a_change_that_would_not_fit_a_message_is_invalid() {
+    let (cast, root) = grown(SMALL, 30);
+    let [zero, mut one] = split(&cast, &root);
+    let zero = prepare_merge(&cast, &zero);
+    assert_eq!(judge(&cast, &zero, absorb(&cast, &zero, &seal(&cast, &one))), Ok(()));
+    let banned = (0..Change::MAX_BYTES / 32).map(|n| Address(Hash::of("banned", &n).0));
+    std::sync::Arc::make_mut(&mut one.state).banned.extend(banned);
+    let commit = absorb(&cast, &zero, &seal(&cast, &one));
+    assert_eq!(judge(&cast, &zero, commit), Err(Invalid::BadBatch));
+}
