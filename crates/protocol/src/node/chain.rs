@@ -133,9 +133,13 @@ impl Chain {
     /// Shows the map an entry that is not the next, in case it conflicts with one that it has.
     pub fn compare(&mut self, entry: &Entry) {
         let steps = vec![entry.certified.clone()];
-        let correction = Correction { steps, section: None, contacts: Vec::new() };
-        // The map keeps a conflicting entry as an alarm, and any other fault in an old entry is of no concern.
-        self.resolver.map_mut().correct(&self.network, &correction).ok();
+        self.take_proof(&Correction { steps, section: None, contacts: Vec::new() });
+    }
+
+    /// Puts on the map as much of `proof` as holds.
+    pub fn take_proof(&mut self, proof: &Correction) {
+        // The map keeps a conflicting entry as an alarm, and any other fault is of no concern.
+        self.resolver.map_mut().correct(&self.network, proof).ok();
     }
 
     /// The records of the steps that the map has accepted since the last call, if worth keeping.

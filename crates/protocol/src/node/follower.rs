@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::io::{CallId, Context};
 use crate::wire::Request;
-use crate::{Address, PublicKey, Time};
+use crate::{Address, Prefix, PublicKey, Time};
 
 /// The entry itself is usually on its way, and is a fraction of the size of a correction.
 const WAIT_FOR_PUSH: Duration = Duration::from_millis(120);
@@ -25,6 +25,13 @@ const REST: u32 = 4;
 /// Enough for a dial and one entry on a poor link.
 const SPLIT_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// What a member of the other child of a split is asked for.
+#[derive(Clone, Copy, Debug)]
+pub enum Asked {
+    Entry,
+    Proof,
+}
+
 #[derive(Debug, Default)]
 pub struct Follower {
     /// When to look, and whom to ask first.
@@ -33,8 +40,8 @@ pub struct Follower {
     looking: Option<(Address, Time)>,
     last_took: Duration,
     not_before: Time,
-    /// The members who are being asked for a split.
-    asks: BTreeMap<CallId, PublicKey>,
+    /// The members who are being asked for a split, and for what of it.
+    asks: BTreeMap<CallId, (PublicKey, Asked)>,
 }
 
 impl Follower {
@@ -48,13 +55,22 @@ impl Follower {
     /// The member `from` claims to be in the other child of a split. A lookup ends in this node's
     /// own child, where perhaps nobody has heard of the split, so `from` is asked for the entry.
     pub fn ask_for_split(&mut self, cx: &mut Context, from: PublicKey) {
-        if cx.section.knows(&from) && !self.asks.values().any(|asked| *asked == from) {
-            self.asks.insert(cx.call(from, Request::Split(cx.section.slot()), SPLIT_TIMEOUT), from);
+        if cx.section.knows(&from) && !self.asks.values().any(|(asked, _)| *asked == from) {
+            let id = cx.call(from, Request::Split(cx.section.slot()), SPLIT_TIMEOUT);
+            self.asks.insert(id, (from, Asked::Entry));
         }
     }
 
+    /// That member lacks the entry, as it has caught up by a lookup. The proof of its section, `theirs`,
+    /// has the split's certificate, from which an elder that voted for the split can rebuild the entry.
+    /// A lookup would not do: it joins the node's own, and ends at members that know no more.
+    pub fn ask_for_proof(&mut self, cx: &mut Context, from: PublicKey, theirs: Prefix) {
+        let request = Request::Map { address: theirs.first(), since: cx.section.generation };
+        self.asks.insert(cx.call(from, request, SPLIT_TIMEOUT), (from, Asked::Proof));
+    }
+
     /// Whom `id` asked for a split, if it is such a call.
-    pub fn end_ask(&mut self, id: CallId) -> Option<PublicKey> {
+    pub fn end_ask(&mut self, id: CallId) -> Option<(PublicKey, Asked)> {
         self.asks.remove(&id)
     }
 

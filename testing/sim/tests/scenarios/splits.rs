@@ -1,14 +1,15 @@
 //! Sections split and merge.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sectionstore_protocol::Prefix;
-use sectionstore_protocol::history::{Change, Invalid, Observation, Report, Section};
+use sectionstore_protocol::history::{Change, Invalid, Observation, Report, Section, VoteKind};
 use sectionstore_protocol::map::Correction;
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, Response};
 use sectionstore_sim::liar::{Liar, Lies};
-use sectionstore_sim::{Kind, Message, Setup, World, millis, secs};
+use sectionstore_sim::{Fate, FilterId, HostId, Kind, Message, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -354,4 +355,70 @@ fn nodes_that_have_outlived_their_section_do_not_hide_it() {
 
     world.unfilter(blindfold);
     world.run_until("they are back", secs(180), |w| away.iter().all(|node| w.is_adult(*node)));
+}
+
+/// A section whose split is due and held up, with all but one of a quorum of its elders in the
+/// half that it gives.
+fn about_to_split(seed: u32) -> Option<(World, Prefix, FilterId)> {
+    let mut world = sides(Setup::new(seed).sections(7, 12, 9), [11, 12]);
+    let held = world.drop_messages(|e| e.kind == Kind::Ready);
+    add_ranked(&mut world, prefix("0"), false);
+    let params = world.setup.params;
+    world.run_until("a split is due", secs(30), |w| root(w).due_split(&params).is_some());
+    let seats = root(&world).authority.clone();
+    let has_four =
+        |half: &Prefix| seats.seats.iter().filter(|s| half.covers(&s.address)).count() == 4;
+    let half = ["0", "1"].map(prefix).into_iter().find(has_four)?;
+    Some((world, half, held))
+}
+
+/// One elder is at fault. It alone gets all precommits for the split, shows the state of its own
+/// child to that child's members, gives the entry to nobody, and goes.
+fn a_child_learns_of_its_split(delay: Duration) {
+    let (mut world, stranded, held) = (1..).find_map(about_to_split).unwrap();
+    let (before, other) = (root(&world), stranded.sibling().unwrap());
+    let mut unaware: Vec<HostId> = elders(&world);
+    unaware.retain(|elder| other.covers(&world.address(*elder)));
+    let decider = unaware.pop().unwrap();
+    assert_eq!(unaware.len(), 2);
+
+    let faults = world.drop_messages(move |e| {
+        let precommits = votes(e).iter().any(|v| v.vote.kind == VoteKind::Precommit);
+        let withheld = precommits || matches!(e.kind, Kind::Decided | Kind::Entries);
+        let missed = matches!(e.kind, Kind::Consensus | Kind::Ready) && unaware.contains(&e.to);
+        missed || e.from == decider && withheld
+    });
+    world.unfilter(held);
+    world.run_until("it splits", secs(30), |w| w.sections().len() == 2);
+    let informed = nodes_under(&world, other);
+    world.run_until("one child knows", secs(30), |w| informed.iter().all(|n| w.is_up_to_date(*n)));
+    world.kill(decider);
+    world.unfilter(faults);
+    world.filter(move |_| Fate::Delay(delay));
+
+    world.run_for(secs(3600));
+    let members = nodes_under(&world, stranded);
+    let is_behind = |node: &&HostId| {
+        world.node(**node).unwrap().section().unwrap().generation == before.generation
+    };
+    let behind = members.iter().filter(is_behind).count();
+    let (client, chunk) = (world.add_client(), chunk_under(&mut world, stranded));
+    let write = world.write(client, chunk).map(drop);
+    assert!(
+        behind == 0 && write.is_ok(),
+        "an hour later, {behind} of the {} nodes of {stranded:?} are still before the split: \
+         write {write:?}",
+        members.len()
+    );
+}
+
+#[test]
+fn a_child_learns_of_its_split_although_the_only_elder_that_had_the_entry_is_gone() {
+    a_child_learns_of_its_split(Duration::ZERO);
+}
+
+/// The answer from the other child then comes while the node is looking its own section up.
+#[test]
+fn a_child_learns_of_such_a_split_over_slow_links_too() {
+    a_child_learns_of_its_split(millis(150));
 }
