@@ -271,3 +271,24 @@ fn a_handover_outlives_the_leaver_that_alone_had_it() {
         assert!(world.nodes().iter().any(|node| world.disk(*node).has_entry(&hash)));
     }
 }
+
+#[test]
+fn elders_that_catch_up_by_a_proof_keep_the_entry_that_they_voted_for() {
+    let mut world = one_section(1, 7, 12);
+    let (decider, leaver) = (elders(&world)[0], adults(&world)[0]);
+    let lost = world.drop_messages(move |e| {
+        let precommits = votes(e).iter().any(|v| v.vote.kind == VoteKind::Precommit);
+        precommits && e.to != decider || matches!(e.kind, Kind::Decided | Kind::Entries)
+    });
+    world.leave(leaver);
+    world.run_until("it is decided", secs(10), |w| !w.is_member(leaver));
+    let entry = root(&world).head();
+    world.run_until("all have the state", secs(30), |w| {
+        w.members(&root(w)).into_iter().all(|node| w.is_up_to_date(node))
+    });
+    world.kill(decider);
+    world.unfilter(lost);
+    world.run_for(secs(600));
+    let have = world.nodes().into_iter().filter(|node| world.disk(*node).has_entry(&entry));
+    assert!(have.count() > 0, "no running node has the entry, so `audit` cannot replay it");
+}
