@@ -126,7 +126,13 @@ impl Rounds {
             rcx.out.cancel(id);
         }
         let result = running.round.finish().map(Arc::new);
-        self.done.extend(running.waiters.iter().map(|waiter| (waiter.op, result.clone())));
-        self.enrol(rcx, running.queue);
+        // The round has followed one address, perhaps through a split. That child's elders say
+        // nothing of the other child, whose addresses need a round of their own.
+        let is_answered = |waiter: &WaitingOp| {
+            result.as_ref().is_none_or(|it| it.section.prefix().covers(&waiter.address))
+        };
+        let (answered, parted): (Vec<_>, _) = running.waiters.into_iter().partition(is_answered);
+        self.done.extend(answered.iter().map(|waiter| (waiter.op, result.clone())));
+        self.enrol(rcx, [parted, running.queue].concat());
     }
 }

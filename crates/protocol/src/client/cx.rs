@@ -35,7 +35,7 @@ pub(super) enum OpInput {
     Reply(CallId, CallResult),
     /// After [`Cx::refresh`].
     Refreshed(Result<(), LookupError>),
-    /// After [`Cx::confirm`]. The section may have moved on, or split away from the address.
+    /// After [`Cx::confirm`]. The section covers the address, but may have moved on.
     Confirmed(Option<Arc<Confirmed>>),
 }
 

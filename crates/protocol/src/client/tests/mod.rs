@@ -1,5 +1,6 @@
 //! What a write refuses to call saved. Times here are simulated.
 
+mod confirmations;
 mod detours;
 mod progress;
 mod world;
