@@ -306,3 +306,51 @@ fn s48_a_false_checkpoint_moves_no_node_and_no_client_with_a_map_and_the_root_un
     world.grow(1);
     assert_works(&mut world);
 }
+
+/// Section 0 has changed elders more often than nodes keep proofs for: a month, in a real network.
+/// A node and a client have followed section 1 all that time, and are away only while it is merged.
+/// The day's checkpoint is from just before.
+fn merged_during_a_short_sleep() -> (World, HostId, Saved) {
+    let setup = Setup { keep_entries: KEEP as u32, ..Setup::new(6).sections(4, 9, 7) };
+    let (mut world, [zero, one]) = (sides(setup, [10, 10]), ["0", "1"].map(prefix));
+    let (client, start) = (world.add_client(), world.now());
+    world.locate(client, one.first()).unwrap();
+    while entries(&world, start, is_handover).len() < KEEP / 2 {
+        let oldest = nodes_under(&world, zero)[0];
+        world.sign_checkpoint();
+        fill(&mut world, zero, 11);
+        world.settle();
+        see_off(&mut world, &[oldest]);
+    }
+    // Homes are off at night, so none has run for the 24 hours after which it looks at its sibling.
+    nodes_under(&world, one).into_iter().for_each(|node| world.restart(node));
+    world.run_for(secs(10));
+    world.sign_checkpoint();
+    world.locate(client, one.first()).unwrap();
+    let saved = world.client(client).saved();
+
+    let plain = world.plain_adults(&world.sections()[1]);
+    world.kill(plain[0]);
+    see_off(&mut world, &plain[1..5]);
+    world.settle();
+    assert_eq!(world.sections().len(), 1);
+    (world, plain[0], saved)
+}
+
+#[test]
+fn a_node_that_was_off_only_during_a_merge_comes_back() {
+    let (mut world, sleeper, _) = merged_during_a_short_sleep();
+    world.restart(sleeper);
+    world.run_until("the node is back", secs(3600), |w| w.is_adult(sleeper));
+}
+
+#[test]
+fn a_client_that_was_off_only_during_a_merge_can_write() {
+    let (mut world, _, saved) = merged_during_a_short_sleep();
+    let ticket = world.ticket();
+    let client = world.add_client_with(&ticket, Some(saved.clone()));
+    assert_eq!(world.locate(client, prefix("1").first()).map(|s| s.prefix()), Ok(Prefix::ROOT));
+    let client = world.add_client_with(&ticket, Some(saved));
+    let chunk = chunk_under(&mut world, prefix("1"));
+    assert_eq!(world.write(client, chunk).map(drop), Ok(()));
+}
