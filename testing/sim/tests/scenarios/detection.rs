@@ -1,12 +1,13 @@
 //! The dead are removed, and the living are not.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sectionstore_protocol::Zone;
-use sectionstore_protocol::history::{Section, State};
-use sectionstore_protocol::wire::{NoteBody, Reply, Request};
+use sectionstore_protocol::consensus::Message as Consensus;
+use sectionstore_protocol::history::{Batch, Change, Observation, Report, Section, State};
+use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request};
 use sectionstore_sim::liar::{Liar, Lies, Slanderer};
-use sectionstore_sim::{Direction, Fate, HostId, Kind, Setup, World, secs};
+use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Message, Setup, World, secs};
 
 use crate::words::*;
 
@@ -157,4 +158,62 @@ fn a_member_whose_answers_come_late_is_given_more_time_but_not_for_ever() {
     assert!(entries(&world, start, is_removal).is_empty());
     world.kill(slow);
     assert!(await_removal(&mut world, &[slow]) < secs(45));
+}
+
+/// The member answers 18 of the 19 elders at every moment, and all of them in the last minute.
+/// `afterwards` befalls each elder as its turn ends.
+fn silences_do_not_add_up(afterwards: fn(&mut World, HostId)) {
+    let mut world = one_section(1, 19, 24);
+    world.run_for(secs(30));
+    let (sitting, member) = (elders(&world), adults(&world)[0]);
+    let (liar, address, quorum) =
+        (sitting[0], world.address(member), root(&world).authority.quorum());
+    let unreachable = Observation::Unreachable(address);
+    let heard = world.record(move |e| e.to == liar && e.kind == Kind::Report);
+    let mut reports = BTreeMap::new();
+    for &elder in &sitting[1..quorum] {
+        let silence = world.drop_messages(move |e| (e.from, e.to) == (member, elder));
+        let body = NoteBody::Suspect(vec![address]);
+        world.inject(liar, elder, Message::Note(Note { tip: root(&world).tip(), body }));
+        world.run_for(secs(12));
+        world.unfilter(silence);
+        afterwards(&mut world, elder);
+        world.run_for(secs(8));
+        // The liar keeps the report that accuses the member, and not the later one that clears it.
+        let report = heard.take().iter().find_map(|e| match report_of(e, elder) {
+            Some(report) if report.observations.contains(&unreachable) => Some(report.clone()),
+            _ => None,
+        });
+        let seat = root(&world).authority.index_of(&world.key(elder)).unwrap();
+        reports.insert(seat, report.expect("the elder has missed the member"));
+    }
+    world.run_for(secs(60));
+    assert!(world.is_adult(member));
+
+    let (section, network) = (root(&world), world.network());
+    let own = Report::new(network, world.secret_key(liar), section.slot(), [unreachable].into());
+    reports.insert(section.authority.index_of(&world.key(liar)).unwrap(), own);
+    let batch = Batch { observations: [unreachable].into(), reports, ..Batch::default() };
+    let Ok(draft) = section.draft(network, Change::Batch(batch).into()) else { return };
+    let note = Note { tip: section.tip(), body: NoteBody::Consensus(Consensus::Work(draft)) };
+    sitting[1..].iter().for_each(|to| world.inject(liar, *to, Message::Note(note.clone())));
+    world.run_for(secs(10));
+    assert!(entries(&world, Default::default(), is_removal).is_empty());
+}
+
+fn report_of(envelope: &Envelope, from: HostId) -> Option<&Report> {
+    match body(envelope)? {
+        NoteBody::Report(report) if envelope.from == from => Some(report),
+        _ => None,
+    }
+}
+
+#[test]
+fn brief_silences_towards_one_elder_after_another_do_not_add_up() {
+    silences_do_not_add_up(|_, _| {});
+}
+
+#[test]
+fn nor_do_the_reports_of_elders_that_restart_and_so_take_nothing_back() {
+    silences_do_not_add_up(World::restart);
 }

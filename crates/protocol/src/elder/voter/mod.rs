@@ -162,6 +162,12 @@ impl Voter {
         }
     }
 
+    /// Asks the others for a height, even if its entry is empty.
+    pub fn send_heartbeat(&mut self, cx: &mut Context) {
+        self.height.send_heartbeat(cx, &mut self.log);
+        self.advance(cx);
+    }
+
     /// Whether now is the time to start the height or to propose. The owner checks after every
     /// event, and answers at once with [`Self::offer`].
     pub fn wants_change(&self) -> bool {
