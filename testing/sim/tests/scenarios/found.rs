@@ -316,3 +316,32 @@ fn a_full_member_that_keeps_naming_itself_does_not_pile_up_samples() {
     }
     assert!((8..=16).contains(&samples.count()), "{} samples are open", samples.count());
 }
+
+/// Sweep seed 1710160790 by hand. The joiner has waited so long that it asks only every 10 s. The one
+/// elder that has its contact passes that on to nobody: in the seed, a split took it elsewhere.
+/// The world itself forbids the removal.
+#[test]
+fn a_member_whose_contact_only_one_elder_has_is_not_removed() {
+    let mut world = one_section(1, 7, 24);
+    let (start, holder) = (world.now(), elders(&world)[0]);
+    let stall = world.drop_messages(|e| e.kind == Kind::Consensus);
+    let unheard =
+        world.drop_messages(move |e| e.kind == Kind::Join && ![e.from, e.to].contains(&holder));
+    let joiner = add_ranked(&mut world, Prefix::ROOT, false);
+    let asks = world.record(move |e| e.from == joiner && e.kind == Kind::Join);
+    world.run_for(secs(90));
+    let asked = asks.count();
+    world.step_until("it asks again", secs(20), |_| asks.count() > asked);
+    world.drop_messages(move |e| {
+        let is_for_joiner = e.to == joiner && e.message.response().is_none();
+        e.from == holder && (is_for_joiner || matches!(e.kind, Kind::Decided | Kind::Contacts))
+    });
+    world.unfilter(stall);
+    world.run_until("it is admitted", secs(30), |w| w.is_member(joiner));
+    // Its next request goes to elders that have gone, and the one after that arrives.
+    let lost = world.drop_messages(|e| e.kind == Kind::Join);
+    world.run_for(secs(12));
+    [unheard, lost].into_iter().for_each(|filter| world.unfilter(filter));
+    world.run_for(secs(60));
+    assert!(entries(&world, start, is_removal).is_empty());
+}
