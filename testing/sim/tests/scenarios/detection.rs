@@ -1,11 +1,12 @@
 //! The dead are removed, and the living are not.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use sectionstore_protocol::Zone;
 use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{Batch, Change, Observation, Report, Section, State};
 use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request};
+use sectionstore_protocol::{Prefix, Zone};
 use sectionstore_sim::liar::{Liar, Lies, Slanderer};
 use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Message, Setup, World, secs};
 
@@ -216,4 +217,38 @@ fn brief_silences_towards_one_elder_after_another_do_not_add_up() {
 #[test]
 fn nor_do_the_reports_of_elders_that_restart_and_so_take_nothing_back() {
     silences_do_not_add_up(World::restart);
+}
+
+/// Four neighbours die so long after the last write, and the two that watch them say nothing.
+fn four_neighbours_are_removed(after: Duration) {
+    let mut world = one_section(37, 7, 16);
+    let corner = Prefix::of(&world.address(adults(&world)[0]).flip(9), 10);
+    let mut run = [(); 6].map(|()| add_ranked(&mut world, corner, false));
+    world.calm_down();
+    let client = world.add_client();
+    world.save(client, 64);
+    world.run_for(after);
+    run.sort_by_key(|node| world.address(*node));
+    let (quiet, dead) = ([run[0], run[1]], &run[2..]);
+    world.drop_messages(move |e| e.kind == Kind::Suspect && quiet.contains(&e.from));
+    dead.iter().for_each(|node| world.kill(*node));
+    // While fewer than four are overdue, a neighbour tells one elder, who may lie. Those notes are lost.
+    let lost = world.drop_messages(|e| e.kind == Kind::Suspect);
+    world.run_for(secs(300));
+    world.unfilter(lost);
+    world.run_for(secs(3600));
+    let members = dead.iter().filter(|node| world.is_member(**node)).count();
+    let adults = dead.iter().filter(|node| world.is_adult(**node)).count();
+    assert_eq!(members, 0, "an hour later they are members, and {adults} of them adults");
+}
+
+#[test]
+fn four_dead_neighbours_are_removed_although_two_adults_say_nothing() {
+    four_neighbours_are_removed(secs(120));
+}
+
+/// The writes get them demoted, and a newcomer is nobody's neighbour.
+#[test]
+fn dead_newcomers_are_removed_although_two_adults_say_nothing() {
+    four_neighbours_are_removed(secs(0));
 }
