@@ -154,6 +154,7 @@ fn refusals() -> Vec<Refusal> {
         Revoked,
         NotNext,
         TooManyNames,
+        Crowded,
     ];
     let others = [
         Refusal::Starting,

@@ -57,6 +57,8 @@ pub enum Invalid {
     NotNext,
     #[error("the section has as many names as it takes")]
     TooManyNames,
+    #[error("the section has as many members as it takes, and admits more once it has split")]
+    Crowded,
 }
 
 impl From<BadCertificate> for Invalid {
@@ -270,6 +272,7 @@ impl State {
         let departed_since = |d: &Departure| d.address == address && d.generation > join.seen;
         ensure(self.is_recent(join.seen), Invalid::Stale)?;
         ensure(!self.departures.iter().any(departed_since), Invalid::Stale)?;
+        ensure(self.members.len() < Self::CROWDED_AT, Invalid::Crowded)?;
         Ok(address)
     }
 

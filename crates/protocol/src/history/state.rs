@@ -113,6 +113,10 @@ pub struct State {
 }
 
 impl State {
+    /// With so many members a section admits no more, until it splits. Its state travels whole. With
+    /// the batch that passes this, all the departures that it can remember and all names, that still
+    /// fits a message. It is well above what the largest `split_at` needs.
+    pub const CROWDED_AT: usize = 1400;
     /// For how many generations a join stays good, and so how long a departure is remembered.
     pub const JOIN_WINDOW: Generation = 32;
     /// For how many generations an address that was found inactive ranks last: about ten days of a

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crate::history::{Certified, Generation, Section, Slot};
 use crate::map::{Correction, Map};
-use crate::wire::MAX_CONTROL_BYTES;
+use crate::wire::{MAX_CONTROL_BYTES, fitting};
 use crate::{Address, Contact, Hash, Prefix, codec};
 
 /// About 210 KiB with 19 elders, and within one message with the most that are allowed.
@@ -121,10 +121,18 @@ impl ProofChain {
             return Correction { steps, section: None, contacts: Vec::new() };
         }
         let whole = Correction { steps, section: Some(section.clone()), contacts: contacts() };
-        if whole.steps.is_empty() || codec::encoded_len(&whole) <= MAX_CONTROL_BYTES / 2 {
+        if codec::encoded_len(&whole) <= MAX_CONTROL_BYTES / 2 {
             return whole;
+        } else if !whole.steps.is_empty() {
+            // With the largest sections allowed, the state needs a message to itself.
+            return Correction { section: None, contacts: Vec::new(), ..whole };
         }
-        // With the largest sections allowed, the state needs a message to itself.
-        Correction { section: None, contacts: Vec::new(), ..whole }
+        // Even then not all contacts may fit. A reader needs the elders' and the adults' most.
+        let adults = BTreeSet::from_iter(section.adults().map(|(_, adult)| adult.key));
+        let mut contacts = whole.contacts;
+        contacts.sort_by_cached_key(|Contact { peer, .. }| {
+            (!section.authority.has(&peer.key), !adults.contains(&peer.key))
+        });
+        Correction { contacts: fitting(contacts, codec::encoded_len(section)), ..whole }
     }
 }

@@ -4,7 +4,7 @@ use super::Node;
 use super::directory::contacts_of;
 use crate::history::{Intent, MemberRequest};
 use crate::io::{Origin, RequestId};
-use crate::wire::{Call, Note, NoteBody, Refusal, Request, Response};
+use crate::wire::{Call, Note, NoteBody, Refusal, Request, Response, fitting};
 use crate::{PublicKey, Time};
 
 impl Node {
@@ -63,7 +63,7 @@ impl Node {
                 let mut ours = contacts_of(&chain.section, chain.resolver.book());
                 ours.retain(|contact| !theirs.contains(contact));
                 self.learn(now, theirs);
-                Response::Contacts(ours)
+                Response::Contacts(fitting(ours, 0))
             }
             Request::Entries { last, max_bytes } => {
                 self.archive.serve(&mut chain.cx(now), id, &from.key, last, max_bytes);

@@ -4,6 +4,7 @@ mod names;
 mod refounding;
 mod revocation;
 mod rules;
+mod sizes;
 mod state;
 
 use std::collections::BTreeMap;
