@@ -658,3 +658,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The checker's Placement (J3) | It no longer excuses a node at its capacity in a section without a quorum, which hid 610 chunks with four copies. Only stricter, with a doctored record ([journal](bug-checker-excused-crammed-disks.md)). | not yet reviewed |
 | The checker's Survival (J4) | A chunk may be missing from one census if four holders failed in one window, some by being off and not all for a night, and the first census after their return has it. The old rule failed what promise 1 allows. Five doctored records ([journal](bug-checker-failed-sound-runs.md)). | not yet reviewed |
 | The checker's Durability and Quorum, for certificates (J4) | The votes must be older than the acceptance by the node that gave the certificate, and the observer prefers the first node to accept. The old rule dated one node's certificate by another's acceptance. Two doctored records ([journal](bug-checker-failed-sound-runs.md)). | not yet reviewed |
+| `versions_that_a_re_founding_has_undone_are_brought_back_one_by_one` | It asserted that the versions stay undone when their nodes come back, which was bug L12. Those nodes now stay away, and the rest is as it was. | not yet reviewed |

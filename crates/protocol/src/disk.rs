@@ -1,6 +1,6 @@
 //! What a node keeps on disk, and the work that it gives the disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -53,6 +53,8 @@ pub enum Record {
     Routes(Vec<NodeInfo>),
     /// Replaces the notices, with their lists.
     Notices(Notices),
+    /// Replaces the heads that re-foundings have deposed, and behind which may be versions to bring back.
+    Abandoned(BTreeSet<Hash>),
 }
 
 /// What a starting node is given of its journal. The entries stay on disk.
@@ -73,6 +75,7 @@ pub struct Journal {
     pub contacts: Vec<Contact>,
     pub routes: Vec<NodeInfo>,
     pub notices: Notices,
+    pub abandoned: BTreeSet<Hash>,
 }
 
 /// Work for the disk. Each gets exactly one [`DiskResult`], unless the node dies first.

@@ -123,6 +123,7 @@ impl JournalFile {
                 contacts: latest(read, "contacts")?.unwrap_or_default(),
                 routes: latest(read, "routes")?.unwrap_or_default(),
                 notices: latest(read, "notices")?.unwrap_or_default(),
+                abandoned: latest(read, "abandoned")?.unwrap_or_default(),
             })
         })
     }
@@ -249,6 +250,7 @@ fn write(database: &Database, records: &[Record], next: u64) -> Result<(), redb:
                 Record::Contacts(contacts) => latest.insert("contacts", &*codec::encode(contacts)),
                 Record::Routes(routes) => latest.insert("routes", &*codec::encode(routes)),
                 Record::Notices(notices) => latest.insert("notices", &*codec::encode(notices)),
+                Record::Abandoned(heads) => latest.insert("abandoned", &*codec::encode(heads)),
             }?;
         }
     }

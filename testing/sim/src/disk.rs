@@ -218,6 +218,7 @@ impl Disk {
             Record::Contacts(contacts) => self.journal.contacts = contacts,
             Record::Routes(routes) => self.journal.routes = routes,
             Record::Notices(notices) => self.journal.notices = notices,
+            Record::Abandoned(heads) => self.journal.abandoned = heads,
         }
     }
 

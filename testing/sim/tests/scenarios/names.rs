@@ -147,18 +147,9 @@ fn without_a_quorum_no_version_is_announced_and_a_re_founding_keeps_the_name() {
 
 #[test]
 fn versions_that_a_re_founding_has_undone_are_brought_back_one_by_one() {
-    let mut world = one_section(3, 4, 13);
-    let (client, mut chain) = (world.add_client(), Vec::new());
-    publish(&mut world, client, "maps", &mut chain);
-    world.run_for(secs(2));
-    let (section, survivors) = (root(&world), adults(&world).split_off(2));
-    let rebels: Vec<_> = world.nodes().into_iter().filter(|n| !survivors.contains(n)).collect();
-    world.partition(&[&rebels[..], &[client]].concat(), Direction::Both);
-    await_removal(&mut world, &survivors);
-    (0..2).for_each(|_| publish(&mut world, client, "maps", &mut chain));
-    let entry = approve(&mut world, &section, &survivors);
-    deliver(&mut world, entry, survivors[0]);
-    await_removal(&mut world, &rebels);
+    // The nodes that have decided them are gone for good, or they would do this themselves.
+    let (mut world, chain, away) = refounded_behind_its_versions();
+    away.iter().for_each(|node| world.kill(*node));
     world.heal();
     world.calm_down();
     assert_eq!(head(&mut world, "maps"), Some(chain[0].version.head()));
@@ -262,4 +253,72 @@ fn a_name_does_not_go_back_when_its_section_absorbs_a_re_founded_sibling() {
     see_off(&mut world, &fresh[..2]);
     world.run_until("a merge", secs(600), |world| world.sections().len() == 3);
     assert_eq!(head(&mut world, &name), Some(chain[1].version.head()));
+}
+
+/// A section is re-founded from a state in which `maps` is at version 1. Its old elders were only cut
+/// off, and have decided versions 2 and 3, and a first of `plans`. Gives the versions of `maps`, and the
+/// nodes that are still cut off.
+fn refounded_behind_its_versions() -> (World, Vec<StampedVersion>, Vec<HostId>) {
+    let mut world = one_section(3, 4, 13);
+    let (client, mut chain) = (world.add_client(), Vec::new());
+    publish(&mut world, client, "maps", &mut chain);
+    world.run_for(secs(2));
+    let (section, survivors) = (root(&world), adults(&world).split_off(2));
+    let away: Vec<_> = world.nodes().into_iter().filter(|n| !survivors.contains(n)).collect();
+    world.partition(&[&away[..], &[client]].concat(), Direction::Both);
+    await_removal(&mut world, &survivors);
+    (0..2).for_each(|_| publish(&mut world, client, "maps", &mut chain));
+    publish(&mut world, client, "plans", &mut Vec::new());
+    let entry = approve(&mut world, &section, &survivors);
+    deliver(&mut world, entry, survivors[0]);
+    await_removal(&mut world, &away);
+    assert_eq!(head(&mut world, "maps"), Some(chain[0].version.head()));
+    (world, chain, away)
+}
+
+fn assert_back(world: &mut World, chain: &[StampedVersion]) {
+    world.calm_down();
+    world.run_for(secs(600));
+    assert_eq!(head(world, "maps"), Some(chain[2].version.head()), "every node is back");
+    assert_eq!(head(world, "plans").map(|head| head.number), Some(1));
+}
+
+#[test]
+fn versions_come_back_with_the_nodes_that_have_decided_them() {
+    let (mut world, chain, _) = refounded_behind_its_versions();
+    world.heal();
+    assert_back(&mut world, &chain);
+}
+
+#[test]
+fn versions_come_back_although_those_nodes_restart_after_they_have_yielded() {
+    let (mut world, chain, away) = refounded_behind_its_versions();
+    let unheard = world.drop_messages(|e| matches!(e.message.request(), Some(Request::Publish(_))));
+    world.heal();
+    world.calm_down();
+    away.iter().for_each(|node| world.restart(*node));
+    world.unfilter(unheard);
+    assert_back(&mut world, &chain);
+}
+
+/// Two acknowledged versions then have one number.
+#[test]
+#[should_panic(expected = "the acknowledged version 2 is not in its name's history")]
+fn versions_come_back_although_their_name_has_moved_on() {
+    let (mut world, chain, _) = refounded_behind_its_versions();
+    let (client, other) =
+        (world.add_client(), world.cast().version("maps", Some(&chain[0].version), "other"));
+    let op = world.begin_publish(client, other.clone());
+    assert_eq!(end(&mut world, op), Ok(other.version.head()));
+    world.heal();
+    world.calm_down();
+    world.run_for(secs(600));
+    let newest = head(&mut world, "maps").unwrap().record;
+    let decided = decided(&world, "maps");
+    let find = |record: &Address| decided.iter().find(|version| version.address() == *record);
+    let mut history = std::iter::successors(find(&newest), |later| find(later.earlier.first()?));
+    assert!(
+        history.any(|version| version.link == chain[1].version.link && version.number > 1),
+        "the acknowledged version 2 is not in its name's history"
+    );
 }
