@@ -19,7 +19,7 @@ use crate::{Error, Flaw, FolderLink, Link};
 /// The limit of common file systems. Two such entries fit the smallest chunk.
 const MAX_NAME_BYTES: usize = 255;
 /// Folders within folders. Far beyond real archives, and it bounds the memory of a walk.
-pub(crate) const MAX_NESTING: u32 = 128;
+pub const MAX_NESTING: u32 = 128;
 /// Index pages above a page. Even the longest names in the smallest chunks come at least two to an
 /// index page, and so make over 10^7 entries.
 const MAX_LEVELS: u32 = 24;

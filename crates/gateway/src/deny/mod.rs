@@ -22,7 +22,9 @@ use std::time::Duration;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::cover::{PathCursor, Paths, TakedownLine};
-use sectionstore_client::{Error, FileLink, FolderEntry, FolderLink, Link, Name, Reader};
+use sectionstore_client::{
+    Error, FileLink, Flaw, FolderEntry, FolderLink, Link, MAX_NESTING, Name, Reader,
+};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::notice::{Takedown, Takedowns};
 use tokio::sync::Notify;
@@ -200,12 +202,16 @@ impl DenyList {
         let reader = reader.clone().with_filter(move |chunk| list.judge(chunk, is_spared));
         let mut link = place.root.clone();
         let mut position = paths.start(&link).ok_or(Problem::Denied)?;
-        for name in place.path.split('/').filter(|name| !name.is_empty()) {
+        for (name, nesting) in place.path.split('/').filter(|name| !name.is_empty()).zip(1..) {
             link = reader.resolve(&link, name).await.map_err(|cause| match cause {
                 Error::NoSuchPath(_) => Error::NoSuchPath(place.path.clone()),
                 cause => cause,
             })?;
             position = paths.step(&position, name, &link).ok_or(Problem::Denied)?;
+            // As `get` does. The work for a page grows faster than its path, and never yields.
+            if let (Link::Folder(_), MAX_NESTING) = (&link, nesting) {
+                return Err(Error::Flawed(link.top()[0], Flaw::TooDeep).into());
+            }
         }
         let admitted = Admitted { link, reader, paths, position, list: self.clone(), is_spared };
         admitted.check(admitted.link.top())?;

@@ -280,6 +280,23 @@ async fn malformed_missing_and_unavailable_are_told_apart() {
 }
 
 #[tokio::test]
+async fn deep_path_hangs_gateway() {
+    let site = Site::new(8, 64).await;
+    let status = async |folders: usize, names: usize, query: &str| {
+        let root = site.memory.save_repetitive(&vec![1; folders]);
+        site.get(&format!("/a/{root}{}{query}", "/0000".repeat(names)), &[]).await.status()
+    };
+    for query in ["", "?view"] {
+        // The deepest folder and the deepest file that `put` saves.
+        assert_eq!([status(128, 127, query).await, status(128, 128, query).await], [200; 2]);
+        assert_eq!(status(129, 128, query).await, 400);
+        site.memory.state().reads = 0;
+        assert_eq!(status(2000, 1999, query).await, 400);
+        assert!(site.memory.state().reads <= 128);
+    }
+}
+
+#[tokio::test]
 async fn a_failure_after_the_headers_cuts_the_connection_short() {
     let (site, bytes) = (Site::new(0, 64).await, random(3 * CHUNK));
     let path = site.save(&bytes).await;
