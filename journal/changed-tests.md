@@ -662,3 +662,5 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `testing/promises`: the recorder's leavers | A node whose `node leave` gave up, and that then left and ended by itself, is now recorded as gone. It was taken to be running, so a calm lasted its full 200 s, and the judge could overrate a quorum. | not yet reviewed |
 | `testing/promises`: the doctor's record for B7 | It was missed when nodes were still leaving in the clean record, as that puts the three minutes off. The doctor now takes those out. The judge is unchanged. | not yet reviewed |
 | `testing/promises`: B1 and the logs, among liars | New with the scenario `liars`, whose first run failed without it: a liar counts as having a copy, since its receipt cannot be checked. What a liar logs, and its ending, do not count. A run without liars is judged as before. | not yet reviewed |
+| `a_gateway_that_was_killed_serves_from_its_disk_while_no_node_runs`, now `…_what_no_node_has` | It demanded what W10 forbids: records served by a gateway that hears from no node. At the point where it killed the nodes, it now deletes every copy of all eight chunks. So the bytes can still come only from the cache. The rest is unchanged. | not yet reviewed |
+| `a_gateway_serves_from_the_committed_cache_while_no_node_runs`, now `…_what_no_node_has` | The same. The committed node runs, with all its chunks deleted, and the gateway must have fetched no byte. | not yet reviewed |

@@ -56,8 +56,6 @@ use crate::upload::Uploader;
 const REFRESH_EVERY: Duration = Duration::from_secs(15);
 /// While a page is open, a network of a few sections is fetched more often, at the same cost.
 const EACH_SECTION_TAKES: Duration = Duration::from_millis(40);
-/// Each time costs a lookup and four small calls.
-const NOTICES_EVERY: Duration = Duration::from_secs(3);
 /// An open page asks for itself this often.
 const LEAST_PAUSE: Duration = Duration::from_secs(2);
 
@@ -76,27 +74,19 @@ pub async fn serve(
     let shared = Shared::new(Arc::new(client.clone()), client.clone(), &config);
     let router = routes::router(&shared, uploader, config.collection);
     // Before the first request, as the cache on disk may have what has been withdrawn since the last run.
-    shared.deny.set_takedowns(client.fresh_takedowns().await?);
+    let notices = shared.deny.follow_notices(&client);
     let deny = shared.deny.clone();
     let reader = client.reader().with_filter(move |chunk| deny.check_notices(chunk));
     let proxies = config.trusted_proxies.into();
     tokio::select! {
         never = connections::accept(listener, router, shared.budget.clone(), proxies) => Ok(never),
         never = shared.deny.keep_current(reader, &shared.names, &shared.metrics) => Ok(never),
-        never = reach::keep_checking(&client, &shared.is_ready) => Ok(never),
+        never = reach::keep_checking(&client, &shared.deny, &shared.is_ready) => Ok(never),
         never = shared.tend_cache() => Ok(never),
         closed = keep_map_warm(&client, &shared) => closed,
-        closed = follow_takedowns(&client, &shared) => closed,
+        closed = notices => closed,
         closed = shared.names.follow() => closed,
         closed = shared.monitor.run() => closed,
-    }
-}
-
-/// The caches would go on serving a withdrawn record, so the gateway asks for the notice by itself.
-async fn follow_takedowns(client: &Client, shared: &Shared) -> Result<Infallible, Error> {
-    loop {
-        sleep(NOTICES_EVERY).await;
-        shared.deny.set_takedowns(client.fresh_takedowns().await?);
     }
 }
 

@@ -33,6 +33,10 @@ pub(crate) enum Problem {
     Busy,
     #[error("unavailable: the network did not answer in time; try again later")]
     Late,
+    #[error(
+        "unavailable: this gateway has not heard lately what has been taken down; try again later"
+    )]
+    CutOff,
 }
 
 impl Problem {
@@ -53,7 +57,9 @@ impl Problem {
             }
             Self::Token => StatusCode::UNAUTHORIZED,
             Self::ReadOnly => StatusCode::FORBIDDEN,
-            Self::Client(_) | Self::Busy | Self::Late => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Client(_) | Self::Busy | Self::Late | Self::CutOff => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
         }
     }
 }

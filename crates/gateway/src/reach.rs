@@ -16,6 +16,8 @@ use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::{Address, Hash, codec};
 use tokio::time::{sleep, timeout};
 
+use crate::deny::DenyList;
+
 /// Between two checks, and the longest that one may take. So a balancer hears within ten seconds.
 const CHECK: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(8));
 /// Addresses that one check looks up. One section that is down must not take every gateway with it.
@@ -31,13 +33,21 @@ pub(crate) fn router(client: &Client, is_ready: Arc<AtomicBool>) -> Router {
     };
     let readiness = async move || match is_ready.load(Relaxed) {
         true => (StatusCode::OK, uncached, "ok\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, uncached, "no node of the network answers\n"),
+        false => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            uncached,
+            "no node of the network answers, or none has the lists of takedowns\n",
+        ),
     };
     Router::new().route(&path, get(directions)).route("/readyz", get(readiness))
 }
 
-/// Keeps `is_ready` saying whether any section has just proved itself.
-pub(crate) async fn keep_checking(client: &Client, is_ready: &AtomicBool) -> Infallible {
+/// Keeps `is_ready` saying whether any section has just proved itself, and records can be served.
+pub(crate) async fn keep_checking(
+    client: &Client,
+    deny: &DenyList,
+    is_ready: &AtomicBool,
+) -> Infallible {
     let mut turn = 0;
     loop {
         // The first alone nearly always does, so the others begin only if it is slow.
@@ -49,7 +59,7 @@ pub(crate) async fn keep_checking(client: &Client, is_ready: &AtomicBool) -> Inf
             })
         });
         let found = timeout(CHECK.1, select_ok(tries)).await.is_ok_and(|found| found.is_ok());
-        is_ready.store(found, Relaxed);
+        is_ready.store(found && deny.has_notices(), Relaxed);
         // Each change of address may cost a connection, so it keeps to one that works.
         turn += u64::from(!found);
         sleep(CHECK.0).await;

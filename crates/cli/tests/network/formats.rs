@@ -115,11 +115,19 @@ fn a_node_starts_from_the_committed_folder_and_serves_its_chunks_and_history() -
 }
 
 #[test]
-fn a_gateway_serves_from_the_committed_cache_while_no_node_runs() -> Result<()> {
+fn a_gateway_serves_from_the_committed_cache_what_no_node_has() -> Result<()> {
     let shell = unpack()?;
+    // A gateway serves nothing until a node has told it what is withdrawn.
+    shell.script("find node/chunks -type f -delete")?;
+    let _node = start_node(&shell)?;
     let gateway = shell.spawn("gateway --listen 127.0.0.1:0 --map-dir map --ticket ticket", "log");
     gateway.says("the cache in map/gateway-cache holds").context(ADVICE)?;
-    read_page(&shell, &gateway).context(ADVICE)
+    let url = gateway.says("http://")?;
+    wait_for("the gateway", || shell.script(&format!("curl -sf {url}/readyz"))).context(ADVICE)?;
+    read_page(&shell, &gateway).context(ADVICE)?;
+    let metrics = shell.script(&format!("curl -sf {url}/metrics"))?;
+    ensure!(metrics.contains("sectionstore_fetched_bytes_total 0\n"), "{metrics}");
+    Ok(())
 }
 
 #[test]

@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use rustix::process::Signal;
 use sectionstore_client::testing::Memory;
 use sectionstore_lab::{Address, Network, wait_until};
 use sectionstore_protocol::chunk::footprint;
@@ -147,13 +150,17 @@ fn curl_tells_malformed_from_not_found_from_unavailable() -> Result<()> {
 }
 
 #[test]
-fn a_gateway_that_was_killed_serves_from_its_disk_while_no_node_runs() -> Result<()> {
+fn a_gateway_that_was_killed_serves_from_its_disk_what_no_node_has() -> Result<()> {
     let network = start("--nodes 7 --elders 4 --chunk-kib 64");
     let (shell, pages) = (Shell::of(&network), [random(3 * CHUNK), random(2 * CHUNK + 1)]);
     fs::create_dir_all(shell.path("scans/book"))?;
     shell.write("scans/book/page-9.tiff", &pages[0]);
     shell.write("scans/book/page-10.tiff", &pages[1]);
+    let sample = network.census()?.chunks();
     let root = shell.run("put scans")?;
+    let book = &network.census()?.chunks() - &sample;
+    assert_eq!(book.len(), 8, "six of the pages, and two of the folders");
+    network.await_copies(&book, 7)?;
     let read = |url: &str, page: usize| {
         shell.script(&format!("curl -sf -o page {url}/a/{root}/book/page-{}.tiff", 9 + page))?;
         anyhow::ensure!(fs::read(shell.path("page"))? == pages[page], "wrong bytes");
@@ -165,7 +172,7 @@ fn a_gateway_that_was_killed_serves_from_its_disk_while_no_node_runs() -> Result
     let has_read_ahead = format!("sectionstore_read_ahead_bytes_total {}\n", pages[1].len());
     let metrics = || shell.script(&format!("curl -sf {url}/metrics"));
     wait_until("the next page", || Ok(metrics()?.contains(&has_read_ahead)))?;
-    network.nodes()?.iter().try_for_each(|node| network.kill(node))?;
+    destroy(&network, &book)?;
     read(&url, 1)?;
     let chunks = [CHUNK; 5].into_iter().chain([1, 1, 1]);
     // The last two stand for the folders, which take one block each.
@@ -178,4 +185,44 @@ fn a_gateway_that_was_killed_serves_from_its_disk_while_no_node_runs() -> Result
     gateway.says("the cache in map/gateway-cache holds")?;
     let url = gateway.says("http://")?;
     read(&url, 0).and(read(&url, 1))
+}
+
+/// The gateway is stopped during the withdrawal, and from then on the nodes are. So it hears nothing.
+#[test]
+fn cut_off_gateway_serves_withdrawn() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, nodes) = (Shell::of(&network), network.nodes()?);
+    let put = |text| shell.script(&format!("echo {text} | sectionstore put -"));
+    let (withdrawn, other) = (put("withdrawn")?, put("other")?);
+    let status = |url: &str, link: &str| {
+        shell.script(&format!("curl -s -o /dev/null -w '%{{http_code}}' {url}/a/{link}"))
+    };
+    let line = "gateway --listen 127.0.0.1:0 --map-dir map";
+    let gateway = shell.spawn(line, "first.log");
+    let url = gateway.says("http://")?;
+    for link in [&withdrawn, &other] {
+        wait_until("the record", || Ok(status(&url, link)? == "200"))?;
+    }
+    let cached = || shell.script("find map/gateway-cache -type f -size +0 | wc -l");
+    wait_until("the cache on disk", || Ok(cached()?.parse::<u32>()? >= 2))?;
+
+    gateway.signal(Signal::STOP)?;
+    let steward = network.dir().join("steward");
+    shell.run(&format!("steward withdraw {withdrawn} --yes --dir {}", steward.display()))?;
+    let promised = Instant::now() + Duration::from_secs(20);
+    nodes.iter().try_for_each(|node| network.pause(node))?;
+    gateway.signal(Signal::CONT)?;
+    sleep(promised - Instant::now());
+    assert_ne!(status(&url, &withdrawn)?, "200", "20 s after the withdrawal");
+    assert_eq!(status(&url, &other)?, "503");
+    drop(gateway);
+
+    let gateway = shell.spawn(line, "second.log");
+    gateway.says("the cache in map/gateway-cache holds")?;
+    let url = gateway.says("http://")?;
+    assert_ne!(status(&url, &withdrawn)?, "200", "after a restart");
+    nodes.iter().try_for_each(|node| network.resume(node))?;
+    wait_until("the other record", || Ok(status(&url, &other)? == "200"))?;
+    assert_eq!(status(&url, &withdrawn)?, "451");
+    Ok(())
 }

@@ -7,9 +7,11 @@
 //! other requests get a reader that refuses covered chunks, which [`follow`] finds.
 //!
 //! What the steward has withdrawn is refused on every path, the collection's too, and before any cache.
+//! A gateway that cannot know what that is serves no record: see [`notices`].
 
 mod follow;
 mod named;
+mod notices;
 mod saved;
 
 use std::collections::HashSet;
@@ -28,10 +30,11 @@ use sectionstore_client::{
 use sectionstore_protocol::Address;
 use sectionstore_protocol::notice::{Takedown, Takedowns};
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use self::follow::DenyFollower;
 use self::named::NamedLine;
+use self::notices::Heard;
 use crate::metrics::Metrics;
 use crate::names::Names;
 use crate::place::Location;
@@ -39,6 +42,8 @@ use crate::problem::Problem;
 
 /// A million covered chunks take a tenth of a second each time.
 const PURGE_EVERY: Duration = Duration::from_secs(600);
+/// How long a request waits while it cannot be judged, as just after a start, and how often it looks.
+const DOUBT: (Duration, Duration) = (Duration::from_secs(3), Duration::from_millis(50));
 
 /// A deny list and its file. The default denies nothing.
 #[derive(Default)]
@@ -67,6 +72,7 @@ struct Denied {
     undecided: HashSet<Address>,
     /// What the network's notices have taken down.
     takedowns: Takedowns,
+    heard: Heard,
 }
 
 impl Denied {
@@ -184,8 +190,38 @@ impl DenyList {
         denied.paths.is_empty() && denied.named.is_empty() && denied.takedowns.is_empty()
     }
 
-    /// Follows `place` with `reader`, unless it is denied.
+    /// Whether the takedowns are known to be current.
+    pub(crate) fn has_notices(&self) -> bool {
+        self.denied().heard.is_current()
+    }
+
+    /// Fails if a record may be taken down without this list knowing it.
+    fn can_judge(&self) -> Result<(), Problem> {
+        self.has_notices().then_some(()).ok_or(Problem::CutOff)
+    }
+
+    /// Follows `place` with `reader`, unless it is denied or may be.
     pub(crate) async fn admit(
+        self: &Arc<Self>,
+        place: &Location,
+        reader: &Reader,
+    ) -> Result<Admitted, Problem> {
+        if self.can_judge().is_err() {
+            // What is known to be denied is still refused as such.
+            self.follow_path(place, reader).await?;
+            let deadline = Instant::now() + DOUBT.0;
+            while self.can_judge().is_err() && Instant::now() < deadline {
+                sleep(DOUBT.1).await;
+            }
+            self.can_judge()?;
+        }
+        let (admitted, list) = (self.follow_path(place, reader).await?, self.clone());
+        // A download may last for hours.
+        let check = move |chunk| list.has_notices().then_some(()).ok_or(Error::Unavailable(chunk));
+        Ok(Admitted { reader: admitted.reader.with_filter(check), ..admitted })
+    }
+
+    async fn follow_path(
         self: &Arc<Self>,
         place: &Location,
         reader: &Reader,
