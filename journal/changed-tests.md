@@ -664,3 +664,5 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `testing/promises`: B1 and the logs, among liars | New with the scenario `liars`, whose first run failed without it: a liar counts as having a copy, since its receipt cannot be checked. What a liar logs, and its ending, do not count. A run without liars is judged as before. | not yet reviewed |
 | `a_gateway_that_was_killed_serves_from_its_disk_while_no_node_runs`, now `…_what_no_node_has` | It demanded what W10 forbids: records served by a gateway that hears from no node. At the point where it killed the nodes, it now deletes every copy of all eight chunks. So the bytes can still come only from the cache. The rest is unchanged. | not yet reviewed |
 | `a_gateway_serves_from_the_committed_cache_while_no_node_runs`, now `…_what_no_node_has` | The same. The committed node runs, with all its chunks deleted, and the gateway must have fetched no byte. | not yet reviewed |
+| `a_line_holds_before_it_has_been_followed` | It demanded 200 for a file beside a line that had not been followed, which is W13: that file may be a copy of the denied one. It now demands 503 then, and 200 once the line is followed. | not yet reviewed |
+| `nothing_is_read_ahead_without_a_cache_or_for_a_head_or_if_it_is_denied` | Its set-up now lets the gateway follow the deny list first, as nothing is served before that (W13). The requests and the count of reads are the same. | not yet reviewed |

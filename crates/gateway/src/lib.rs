@@ -75,12 +75,10 @@ pub async fn serve(
     let router = routes::router(&shared, uploader, config.collection);
     // Before the first request, as the cache on disk may have what has been withdrawn since the last run.
     let notices = shared.deny.follow_notices(&client);
-    let deny = shared.deny.clone();
-    let reader = client.reader().with_filter(move |chunk| deny.check_notices(chunk));
     let proxies = config.trusted_proxies.into();
     tokio::select! {
         never = connections::accept(listener, router, shared.budget.clone(), proxies) => Ok(never),
-        never = shared.deny.keep_current(reader, &shared.names, &shared.metrics) => Ok(never),
+        never = shared.deny.keep_current(client.reader(), &shared.names, &shared.metrics) => Ok(never),
         never = reach::keep_checking(&client, &shared.deny, &shared.is_ready) => Ok(never),
         never = shared.tend_cache() => Ok(never),
         closed = keep_map_warm(&client, &shared) => closed,

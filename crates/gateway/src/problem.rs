@@ -37,6 +37,10 @@ pub(crate) enum Problem {
         "unavailable: this gateway has not heard lately what has been taken down; try again later"
     )]
     CutOff,
+    #[error(
+        "unavailable: this gateway has yet to find all that its deny list covers; try again later"
+    )]
+    Unwalked,
 }
 
 impl Problem {
@@ -57,7 +61,7 @@ impl Problem {
             }
             Self::Token => StatusCode::UNAUTHORIZED,
             Self::ReadOnly => StatusCode::FORBIDDEN,
-            Self::Client(_) | Self::Busy | Self::Late | Self::CutOff => {
+            Self::Client(_) | Self::Busy | Self::Late | Self::CutOff | Self::Unwalked => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
         }

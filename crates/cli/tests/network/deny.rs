@@ -105,3 +105,39 @@ fn a_restarted_gateway_refuses_a_denied_folders_files_although_it_cannot_read_th
     shell.write("denied", "");
     wait_until("the letter", || Ok(status(&url)? == "200"))
 }
+
+/// The staff's guide advises this order before the steward's key is replaced.
+#[test]
+fn deny_line_under_withdrawal() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    shell
+        .script("mkdir -p box/private; echo private > box/private/letter; echo public > box/map")?;
+    let put = |path: &str| shell.run(&format!("put {path}"));
+    let (root, letter, map) = (put("box")?, put("box/private/letter")?, put("box/map")?);
+    shell.write("denied", "");
+    let gateway = shell.spawn("gateway --listen 127.0.0.1:0 --deny-list denied", "log");
+    let url = gateway.says("http://")?;
+    let status = |link: &str| {
+        shell.script(&format!("curl -s -o /dev/null -w '%{{http_code}}' {url}/a/{link}"))
+    };
+    let dir = network.dir().join("steward");
+    let withdraw =
+        |what: &str| shell.run(&format!("steward withdraw {what} --yes --dir {}", dir.display()));
+    withdraw(&format!("{root}/private"))?;
+    wait_until("the withdrawal", || Ok(status(&letter)? == "451"))?;
+    shell.write("denied", format!("{root}/private"));
+    gateway.says("line 1 of the deny list")?;
+    wait_until("other records", || Ok(status(&map)? == "200"))?;
+
+    withdraw("--undo 1")?;
+    // Once the gateway refuses this, it has heard of the undoing too.
+    withdraw(&map)?;
+    let is_refused = || {
+        let status = status(&letter)?;
+        assert_ne!(status, "200", "a file of the denied folder is served");
+        anyhow::Ok(status == "451")
+    };
+    wait_until("the undoing", || is_refused().and_then(|_| Ok(status(&map)? == "451")))?;
+    wait_until("the refusal", is_refused)
+}

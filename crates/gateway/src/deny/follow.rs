@@ -3,11 +3,12 @@
 //! A line's paths are refused as soon as it has been read. A line that has been taken out stays in
 //! force until every line of the file is well formed and leads to something, as a slip of the hand
 //! must not bring a record back. Whatever could not be read from the network is tried again, and
-//! the lines are followed again when a name has moved.
+//! the lines are followed again when a name has moved, or the steward's takedowns have changed.
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::path::Path;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use futures_util::{StreamExt, stream};
 use sectionstore_client::cover::{self, LineOutcome, TakedownLine, Target};
 use sectionstore_client::{Error, Reader, Reference, Root};
 use sectionstore_protocol::Address;
+use sectionstore_protocol::notice::Takedowns;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, info};
 
@@ -31,6 +33,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(30);
 /// collection searched without a break.
 const PAUSE_PER_ATTEMPT: u32 = 4;
 const RESOLVED_AT_ONCE: usize = 32;
+const EXPLORED_AT_ONCE: usize = 4;
 /// The chunks of one new line that are held back while the collection is searched: 8 MiB of
 /// addresses. A stranger's folder that lists the whole collection must not fill the memory.
 const MOST_UNDECIDED: usize = 200_000;
@@ -38,6 +41,8 @@ const MOST_UNDECIDED: usize = 200_000;
 pub(super) struct DenyFollower<'a> {
     list: &'a DenyList,
     reader: Reader,
+    /// Those that one attempt goes by, from its start to its end.
+    takedowns: Takedowns,
     names: &'a Names,
     metrics: &'a Metrics,
     /// Those in force. Each knows the chunks that it covers.
@@ -64,9 +69,25 @@ impl<'a> DenyFollower<'a> {
     pub fn new(list: &'a DenyList, reader: Reader, names: &'a Names, metrics: &'a Metrics) -> Self {
         let (lines, listed, followed) =
             (list.denied().lines.clone(), HashMap::new(), HashSet::new());
-        let named =
-            list.denied().named.iter().map(|line| (line.clone(), Default::default())).collect();
-        Self { list, reader, names, metrics, lines, listed, named, malformed: 0, followed }
+        let named = list
+            .denied()
+            .named
+            .iter()
+            .map(|(line, _)| (line.clone(), Default::default()))
+            .collect();
+        let takedowns = list.takedowns();
+        Self {
+            list,
+            reader,
+            takedowns,
+            names,
+            metrics,
+            lines,
+            listed,
+            named,
+            malformed: 0,
+            followed,
+        }
     }
 
     pub async fn watch(&mut self, file: &Path) -> Infallible {
@@ -111,6 +132,7 @@ impl<'a> DenyFollower<'a> {
         loop {
             let began = Instant::now();
             moved.mark_unchanged();
+            self.takedowns = self.list.takedowns();
             let unresolved = self.resolve().await;
             // The search may take long, and the alert must not wait for it or lapse during it.
             let gauge = &self.metrics.deny_mistakes;
@@ -124,37 +146,65 @@ impl<'a> DenyFollower<'a> {
                 && self.lines.iter().all(|line| line.target != Target::Unknown)
                 && (unresolved == 0 || self.named.is_empty());
             let pause = PAUSE_PER_ATTEMPT * began.elapsed();
-            sleep(pause).await;
             let patience = if is_done { Duration::MAX } else { RETRY_AFTER.saturating_sub(pause) };
-            timeout(patience, moved.changed()).await.ok();
+            let due = async {
+                sleep(pause).await;
+                timeout(patience, moved.changed()).await.ok();
+            };
+            let taken_down = async {
+                while self.list.takedowns() == self.takedowns {
+                    self.list.taken_down_anew.notified().await;
+                }
+            };
+            tokio::select! {
+                () = due => {}
+                () = taken_down => {}
+            }
         }
+    }
+
+    /// One that says which manifests are taken down. A node would only say that they are not there.
+    fn reader(&self) -> Reader {
+        let takedowns = self.takedowns.clone();
+        let check =
+            move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
+        self.reader.clone().with_filter(check)
     }
 
     /// Finds what the lines with names stand for, and counts those in the file that lead to nothing.
     async fn expand(&mut self) -> usize {
-        let (names, reader) = (self.names, &self.reader);
+        let (names, reader) = (self.names, &self.reader());
         let expansions = self.named.iter_mut().filter_map(|(line, (number, found))| {
             let number = (*number)?;
             Some(async move {
-                let Err(cause) = line.expand(found, names, reader).await else { return 0 };
-                error!("line {number} of the deny list cannot be followed, and no line is lifted until it can: {cause}");
-                1
+                use Error::{NoSuchName, NoSuchPath, NoSuchVersion, TakenDown};
+                let failure = line.expand(found, names, reader).await.err();
+                if let Some(cause) = &failure {
+                    error!("line {number} of the deny list cannot be followed, and no line is lifted until it can: {cause}");
+                }
+                let is_walked = matches!(failure, None | Some(NoSuchName(_) | NoSuchPath(_) | NoSuchVersion { .. } | TakenDown(_)));
+                (failure.is_some(), is_walked.then(|| (line.url(), found.hidden.clone())))
             })
         });
         let expansions =
             stream::iter(Vec::from_iter(expansions)).buffer_unordered(RESOLVED_AT_ONCE);
-        let mistakes = expansions.collect::<Vec<usize>>().await.into_iter().sum();
+        let (failed, walked): (Vec<bool>, Vec<_>) = expansions.unzip().await;
+        // First, so that there is no moment at which all lines seem to be walked.
         self.enforce_listed();
-        mistakes
+        self.note_walked(walked.into_iter().flatten());
+        failed.into_iter().filter(|has_failed| *has_failed).count()
     }
 
     /// Finds what each line leads to, and counts those in the file that lead to nothing. If there are
     /// none, it drops the lines that have been taken out.
     async fn resolve(&mut self) -> usize {
         let unexpanded = self.expand().await;
-        let (reader, listed) = (&self.reader, &self.listed);
-        let resolve = |line| resolve(line, reader, listed);
-        stream::iter(&mut self.lines).for_each_concurrent(RESOLVED_AT_ONCE, resolve).await;
+        let (reader, listed) = (&self.reader(), &self.listed);
+        let resolving =
+            Vec::from_iter(self.lines.iter_mut().map(|line| resolve(line, reader, listed)));
+        let hidden: Vec<_> =
+            stream::iter(resolving).buffer_unordered(RESOLVED_AT_ONCE).collect().await;
+        self.note_walked(hidden.into_iter().flatten());
         let is_listed = |line: &TakedownLine| self.listed.contains_key(&place(line));
         let is_found = |line: &TakedownLine| matches!(line.target, Target::Found(_));
         let lost = self.lines.iter().filter(|line| is_listed(line) && !is_found(line));
@@ -167,20 +217,53 @@ impl<'a> DenyFollower<'a> {
         mistakes
     }
 
+    fn note_walked(&self, lines: impl Iterator<Item = (String, Vec<Address>)>) {
+        let mut denied = self.list.denied_mut();
+        lines.for_each(|(url, hidden)| denied.note_walked(url, hidden));
+        denied.find_unwalked();
+    }
+
+    /// Holds back all chunks of each new line that is small and can be read. Other records are then
+    /// served while the collection is searched, which may take long.
+    async fn hold_back_new_lines(&self) {
+        let (list, reader) = (self.list, &self.reader());
+        let hold_back = async |line: &TakedownLine| {
+            let url = place(line).url();
+            if let Target::Found(link) = &line.target
+                && !list.denied().is_walked(&url)
+                && let Ok(chunks) = reader.explore(link, MOST_UNDECIDED).await
+                && chunks.len() < MOST_UNDECIDED
+            {
+                let mut denied = list.denied_mut();
+                denied.undecided.extend(chunks);
+                denied.held_back.insert(url);
+            }
+        };
+        stream::iter(Vec::from_iter(self.lines.iter().map(hold_back)))
+            .buffer_unordered(EXPLORED_AT_ONCE)
+            .count()
+            .await;
+        list.denied_mut().find_unwalked();
+    }
+
     /// Finds the chunks that the lines cover, and has them refused. Gives the number of mistakes, and
     /// whether another attempt may find more.
     async fn cover(&mut self) -> Result<(usize, bool), Error> {
         let room = |line| if self.followed.contains(&place(line)) { 0 } else { MOST_UNDECIDED };
         let room = Vec::from_iter(self.lines.iter().map(room).map(AtomicUsize::new));
-        let list = self.list;
+        self.hold_back_new_lines().await;
+        let (list, hidden) = (self.list, Mutex::new(vec![HashSet::new(); self.lines.len()]));
         let hold_back = |line: usize, chunk| {
+            if self.takedowns.of(&chunk).is_some() {
+                hidden.lock().expect("nothing panics under this lock")[line].insert(chunk);
+            }
             if room[line].load(Relaxed) > 0 && list.denied_mut().undecided.insert(chunk) {
                 room[line].fetch_sub(1, Relaxed);
             }
         };
         let collection = list.denied().collection.clone();
         let cover =
-            cover::compute(&self.reader, &self.lines, collection.as_slice(), &hold_back).await?;
+            cover::compute(&self.reader(), &self.lines, collection.as_slice(), &hold_back).await?;
 
         let (mut mistakes, mut must_retry) = (0, false);
         if let Some(cause) = &cover.unread {
@@ -188,7 +271,12 @@ impl<'a> DenyFollower<'a> {
             (mistakes, must_retry) = (1, true);
         }
         self.followed.clear();
-        for (line, outcome) in self.lines.iter_mut().zip(cover.lines) {
+        let (hidden, mut walked) =
+            (hidden.into_inner().expect("nothing panics under this lock"), Vec::new());
+        for ((line, outcome), hidden) in self.lines.iter_mut().zip(cover.lines).zip(hidden) {
+            if line.target != Target::Unknown && outcome.unread.is_none() {
+                walked.push((place(line).url(), Vec::from_iter(hidden)));
+            }
             if matches!(line.target, Target::Found(_)) {
                 mistakes += usize::from(!report(&name(line, &self.listed), &outcome));
                 // Otherwise each retry would hold back what is known to be spared.
@@ -199,13 +287,22 @@ impl<'a> DenyFollower<'a> {
             line.known = outcome.covered;
         }
         let chunks = covered(&self.lines);
-        {
+        let walked = {
             let mut denied = list.denied_mut();
-            (denied.chunks, denied.undecided) = (chunks, HashSet::new());
-        }
+            (denied.chunks, denied.undecided, denied.held_back) =
+                (chunks, HashSet::new(), HashSet::new());
+            walked.into_iter().for_each(|(url, hidden)| denied.note_walked(url, hidden));
+            denied.find_unwalked();
+            if denied.has_unwalked {
+                error!(
+                    "only the collection is served, until each line of the deny list has once been followed to its end; replace one that cannot be with its files' own links"
+                );
+            }
+            denied.walked.clone()
+        };
         list.covered_anew.notify_one();
         if let Some(file) = &list.saved_in
-            && let Err(cause) = saved::save(file.clone(), &self.lines).await
+            && let Err(cause) = saved::save(file.clone(), &self.lines, &walked).await
         {
             error!(
                 "cannot write {file:?}, so a restart forgets what the deny list covers: {cause}"
@@ -219,24 +316,33 @@ impl<'a> DenyFollower<'a> {
             target: line.target.clone(),
             ..TakedownLine::new(line.root.clone(), line.path.clone())
         };
-        let held = |(line, (_, found)): (&NamedLine, &(_, Expansion))| NamedLine {
-            number: line.number.filter(|_| !found.places.is_empty()),
-            ..line.clone()
+        let held = |(line, (_, found)): (&NamedLine, &(_, Expansion))| {
+            (line.clone(), !found.places.is_empty())
         };
         let mut denied = self.list.denied_mut();
         denied.lines = self.lines.iter().map(bare).collect();
         denied.named = self.named.iter().map(held).collect();
+        // A line that is lifted forgets its chunks, and is new if it comes back.
+        let in_force: HashSet<_> = denied.urls().collect();
+        denied.walked.retain(|url, _| in_force.contains(url));
         denied.find_paths();
     }
 }
 
-async fn resolve(line: &mut TakedownLine, reader: &Reader, listed: &HashMap<Location, usize>) {
+/// If a withdrawn manifest is in the way, the line has been followed as far as anyone can, and this says so.
+async fn resolve(
+    line: &mut TakedownLine,
+    reader: &Reader,
+    listed: &HashMap<Location, usize>,
+) -> Option<(String, Vec<Address>)> {
     let (resolved, name) = (line.resolve(reader).await, name(line, listed));
-    if let Err(cause) = resolved {
+    if let Err(cause) = &resolved {
         error!("{name} cannot be followed yet, and no line is lifted until it can: {cause}");
     } else if line.target == Target::Absent && listed.contains_key(&place(line)) {
         error!("{name} names a path that its folder does not have; no line is lifted");
     }
+    let Err(Error::TakenDown(chunk)) = resolved else { return None };
+    Some((place(line).url(), vec![chunk]))
 }
 
 /// Logs what a line covers and spares. Says whether that is what its author can have meant.

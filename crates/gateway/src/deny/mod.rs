@@ -4,7 +4,8 @@
 //! This file judges requests. A covered path is refused. Any other path in the collection is served
 //! without a look at its chunks, as a chunk that such a path reaches is never covered. So neither a
 //! failure of the network nor a line for a stranger's folder can take the collection down. All
-//! other requests get a reader that refuses covered chunks, which [`follow`] finds.
+//! other requests get a reader that refuses covered chunks, which [`follow`] finds. Until it has
+//! found all under some line, any chunk may be one, so those requests are not served.
 //!
 //! What the steward has withdrawn is refused on every path, the collection's too, and before any cache.
 //! A gateway that cannot know what that is serves no record: see [`notices`].
@@ -14,7 +15,7 @@ mod named;
 mod notices;
 mod saved;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
@@ -54,7 +55,13 @@ pub struct DenyList {
     denied: RwLock<Denied>,
     /// Tells [`Self::keep_purging`] that other chunks are covered.
     covered_anew: Notify,
+    /// Tells the follower that other chunks are taken down.
+    taken_down_anew: Notify,
 }
+
+/// The lines that have been followed to their ends, by their URLs. Each has the withdrawn chunks that were
+/// met on the way. Nobody can read what lies behind those, so it must be followed again once one is back.
+type Walked = HashMap<String, Vec<Address>>;
 
 #[derive(Default)]
 struct Denied {
@@ -62,14 +69,20 @@ struct Denied {
     collection: Option<Link>,
     /// Those in force. They have their chunks only until the follower has taken them over.
     lines: Vec<TakedownLine>,
-    /// Those in force that start with a name. One that has not been followed yet holds in every version.
-    named: Vec<NamedLine>,
+    /// Those in force that start with a name, each with whether it has been found to lead anywhere.
+    /// Until then it holds in every version.
+    named: Vec<(NamedLine, bool)>,
     /// What `lines` cover, given `collection`.
     paths: Arc<Paths>,
     /// Those that the lines cover, sorted.
     chunks: Vec<Address>,
     /// Those under new lines, while the collection is searched for them.
     undecided: HashSet<Address>,
+    walked: Walked,
+    /// The new lines all of whose chunks are `undecided`.
+    held_back: HashSet<String>,
+    /// Whether there is a line that is neither walked nor held back.
+    has_unwalked: bool,
     /// What the network's notices have taken down.
     takedowns: Takedowns,
     heard: Heard,
@@ -78,6 +91,31 @@ struct Denied {
 impl Denied {
     fn find_paths(&mut self) {
         self.paths = Paths::new(&self.lines, self.collection.as_slice()).into();
+        self.find_unwalked();
+    }
+
+    fn find_unwalked(&mut self) {
+        let is_known = |url: String| self.is_walked(&url) || self.held_back.contains(&url);
+        let are_all_known = self.urls().all(is_known);
+        self.has_unwalked = !are_all_known;
+    }
+
+    fn is_walked(&self, url: &str) -> bool {
+        let is_hidden = |chunk| self.takedowns.of(chunk).is_some();
+        self.walked.get(url).is_some_and(|hidden| hidden.iter().all(is_hidden))
+    }
+
+    /// Notes that a line has been followed up to the `hidden` chunks, unless it has been before.
+    fn note_walked(&mut self, url: String, hidden: Vec<Address>) {
+        if !self.is_walked(&url) {
+            self.walked.insert(url, hidden);
+        }
+    }
+
+    /// Those of all lines in force.
+    fn urls(&self) -> impl Iterator<Item = String> {
+        let places = self.lines.iter().map(|line| follow::place(line).url());
+        places.chain(self.named.iter().map(|(line, _)| line.url()))
     }
 }
 
@@ -111,7 +149,7 @@ impl DenyList {
         }
         let lines =
             Vec::from_iter(places.into_keys().map(|at| TakedownLine::new(at.root, at.path)));
-        let named = named.into_keys().map(|line| NamedLine { number: None, ..line }).collect();
+        let named = named.into_keys().map(|line| (line, false)).collect();
         let mut denied = Denied { collection, lines, named, ..Denied::default() };
         denied.find_paths();
         Ok(Self { file: Some(file), denied: denied.into(), ..Self::default() })
@@ -121,7 +159,8 @@ impl DenyList {
     /// have been taken out since are lifted as they would have been in that run.
     #[must_use]
     pub fn saved_in(self, file: PathBuf) -> Self {
-        let (earlier, mut denied) = (saved::load(&file), self.denied_mut());
+        let ((earlier, walked), mut denied) = (saved::load(&file), self.denied_mut());
+        denied.walked = walked;
         let places: HashSet<_> = earlier.iter().map(follow::place).collect();
         denied.lines.retain(|line| !places.contains(&follow::place(line)));
         denied.lines.extend(earlier);
@@ -145,7 +184,10 @@ impl DenyList {
         number: Option<u64>,
         path: &str,
     ) -> Result<(), Problem> {
-        let is_covered = self.denied().named.iter().any(|line| line.covers(name, number, path));
+        let covers = |(line, is_found): &(NamedLine, bool)| {
+            line.covers(name, if *is_found { number } else { line.number }, path)
+        };
+        let is_covered = self.denied().named.iter().any(covers);
         if is_covered { Err(Problem::Denied) } else { Ok(()) }
     }
 
@@ -180,8 +222,11 @@ impl DenyList {
 
     pub(crate) fn set_takedowns(&self, takedowns: Takedowns) {
         if self.takedowns() != takedowns {
-            self.denied_mut().takedowns = takedowns;
+            let mut denied = self.denied_mut();
+            denied.takedowns = takedowns;
+            denied.find_unwalked();
             self.covered_anew.notify_one();
+            self.taken_down_anew.notify_one();
         }
     }
 
@@ -195,9 +240,16 @@ impl DenyList {
         self.denied().heard.is_current()
     }
 
-    /// Fails if a record may be taken down without this list knowing it.
-    fn can_judge(&self) -> Result<(), Problem> {
-        self.has_notices().then_some(()).ok_or(Problem::CutOff)
+    /// Fails if a record under `root` may be taken down without this list knowing it.
+    fn can_judge(&self, root: &Link) -> Result<(), Problem> {
+        let denied = self.denied();
+        if !denied.heard.is_current() {
+            Err(Problem::CutOff)
+        } else if denied.has_unwalked && denied.collection.as_ref() != Some(root) {
+            Err(Problem::Unwalked)
+        } else {
+            Ok(())
+        }
     }
 
     /// Follows `place` with `reader`, unless it is denied or may be.
@@ -206,14 +258,14 @@ impl DenyList {
         place: &Location,
         reader: &Reader,
     ) -> Result<Admitted, Problem> {
-        if self.can_judge().is_err() {
+        if self.can_judge(&place.root).is_err() {
             // What is known to be denied is still refused as such.
             self.follow_path(place, reader).await?;
             let deadline = Instant::now() + DOUBT.0;
-            while self.can_judge().is_err() && Instant::now() < deadline {
+            while self.can_judge(&place.root).is_err() && Instant::now() < deadline {
                 sleep(DOUBT.1).await;
             }
-            self.can_judge()?;
+            self.can_judge(&place.root)?;
         }
         let (admitted, list) = (self.follow_path(place, reader).await?, self.clone());
         // A download may last for hours.
@@ -257,11 +309,6 @@ impl DenyList {
     /// Fails if `chunk` is covered, or may turn out to be.
     pub(crate) fn check(&self, chunk: Address) -> Result<(), Error> {
         self.judge(chunk, false)
-    }
-
-    /// Fails if `chunk` has been withdrawn or purged.
-    pub(crate) fn check_notices(&self, chunk: Address) -> Result<(), Error> {
-        self.judge(chunk, true)
     }
 
     fn judge(&self, chunk: Address, is_spared: bool) -> Result<(), Error> {

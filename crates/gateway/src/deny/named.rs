@@ -5,7 +5,8 @@
 
 use std::collections::HashSet;
 
-use sectionstore_client::{Error, Link, Name, Reader};
+use sectionstore_client::{Error, Link, Name, Reader, Reference, Root};
+use sectionstore_protocol::Address;
 
 use crate::names::Names;
 use crate::place::Location;
@@ -26,9 +27,15 @@ pub(super) struct Expansion {
     targets: HashSet<Link>,
     /// The last version that has been looked at.
     reached: u64,
+    /// The withdrawn manifests that were on the way in the last attempt.
+    pub hidden: Vec<Address>,
 }
 
 impl NamedLine {
+    pub fn url(&self) -> String {
+        Reference::new(Root::Name(self.name.clone(), self.number), &self.path).url()
+    }
+
     /// Whether it covers `path` in this version, or in the newest.
     pub fn covers(&self, name: &Name, number: Option<u64>, path: &str) -> bool {
         let rest = path.strip_prefix(&self.path);
@@ -47,6 +54,7 @@ impl NamedLine {
         names: &Names,
         reader: &Reader,
     ) -> Result<(), Error> {
+        found.hidden.clear();
         let (latest, _) = names.reaching(&self.name, self.number.unwrap_or(1)).await?;
         let first = self.number.unwrap_or(1).max(found.reached + 1);
         let (last, mut result) = (self.number.unwrap_or(latest.number()), Ok(()));
@@ -62,6 +70,10 @@ impl NamedLine {
                     found.places.extend(found.targets.insert(target).then_some(place))
                 }
                 Err(Error::NoSuchPath(_) | Error::Flawed(..)) => {}
+                Err(cause @ Error::TakenDown(chunk)) => {
+                    found.hidden.push(chunk);
+                    result = result.and(Err(cause));
+                }
                 Err(cause) => result = Err(cause),
             }
         }

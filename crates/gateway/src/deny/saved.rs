@@ -1,7 +1,7 @@
 //! The chunks that each line covers, kept on disk for the next run.
 //!
 //! Finding them again takes a walk of all manifests, and some may be unavailable by then. Meanwhile
-//! a denied folder's files would be served by their own links.
+//! nothing but the collection could be served.
 
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -11,26 +11,26 @@ use sectionstore_client::cover::TakedownLine;
 use sectionstore_protocol::{Address, codec};
 use tracing::error;
 
-type SavedLines = Vec<(Link, String, Vec<Address>)>;
+use super::Walked;
+
+type Saved = (Vec<(Link, String, Vec<Address>)>, Walked);
 
 /// Gives no lines if the file cannot be used.
-pub fn load(file: &Path) -> Vec<TakedownLine> {
-    let decode = |bytes: Vec<u8>| codec::decode::<SavedLines>(&bytes).map_err(io::Error::other);
-    let saved = std::fs::read(file).and_then(decode).unwrap_or_else(|cause| {
+pub fn load(file: &Path) -> (Vec<TakedownLine>, Walked) {
+    let decode = |bytes: Vec<u8>| codec::decode::<Saved>(&bytes).map_err(io::Error::other);
+    let (lines, walked) = std::fs::read(file).and_then(decode).unwrap_or_else(|cause| {
         if cause.kind() != ErrorKind::NotFound {
             error!("cannot read what the deny list has covered from {file:?}: {cause}");
         }
-        SavedLines::new()
+        Saved::default()
     });
-    saved
-        .into_iter()
-        .map(|(root, path, known)| TakedownLine { known, ..TakedownLine::new(root, path) })
-        .collect()
+    let line = |(root, path, known)| TakedownLine { known, ..TakedownLine::new(root, path) };
+    (lines.into_iter().map(line).collect(), walked)
 }
 
-pub async fn save(file: PathBuf, lines: &[TakedownLine]) -> io::Result<()> {
+pub async fn save(file: PathBuf, lines: &[TakedownLine], walked: &Walked) -> io::Result<()> {
     let lines = Vec::from_iter(lines.iter().map(|line| (&line.root, &line.path, &line.known)));
-    let bytes = codec::encode(&lines);
+    let bytes = codec::encode(&(lines, walked));
     let replace = move || {
         let dir = file.parent().unwrap_or(Path::new("."));
         std::fs::create_dir_all(dir)?;

@@ -77,7 +77,52 @@ async fn a_line_holds_before_it_has_been_followed() {
     let deny = DenyList::open(dir.path().join("denied"), None).unwrap().into();
     let site = Site::with(Config { deny, ..Config::default() }, memory).await;
     assert_eq!(site.get(&format!("/a/{root}//a"), &[]).await.status(), 451);
-    assert_eq!(site.get(&format!("/a/{root}/ab"), &[]).await.status(), 200);
+    assert_eq!(site.get(&format!("/a/{root}/ab"), &[]).await.status(), 503, "it may be a copy");
+    let _following = site.follow_deny_list();
+    until(&site, &format!("/a/{root}/ab"), 200).await;
+    assert_eq!(site.get(&format!("/a/{root}//a"), &[]).await.status(), 451);
+}
+
+/// For each form of line: by a link or by a name, and with the folder's page lost or one above it.
+#[tokio::test(start_paused = true)]
+async fn denied_files_served_after_start() {
+    for (is_named, lost) in [(false, "private"), (false, ""), (true, "private"), (true, "")] {
+        let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+        let root = folder(&memory, &[("private/letter", b"letter".into())]).await;
+        let collection = folder(&memory, &[("map", b"map".into())]).await;
+        let lost = memory.reader().resolve(&root, lost).await.unwrap().top()[0];
+        let list = dir.path().join("denied");
+        let line = if is_named { "box/private".to_owned() } else { format!("{root}/private") };
+        fs::write(&list, line).unwrap();
+        let start = async || {
+            memory.state().unavailable.insert(lost);
+            let deny = DenyList::open(list.clone(), Some(collection.clone())).unwrap();
+            let deny = deny.saved_in(dir.path().join("saved")).into();
+            let config = Config { deny, cache_mib: 0, ..Config::default() };
+            let site = Site::with(config, memory.clone()).await;
+            site.publish("box", &root);
+            site
+        };
+        let site = start().await;
+        let (letter, other) = (site.save(b"letter").await, site.save(b"other").await);
+        assert_eq!(site.get(&letter, &[]).await.status(), 503, "before the line is followed");
+        let following = site.follow_deny_list();
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(site.get(&letter, &[]).await.status(), 503, "while a page is lost");
+        assert_eq!(site.get(&format!("/a/{collection}/map"), &[]).await.status(), 200);
+        memory.state().unavailable.clear();
+        until(&site, &other, 200).await;
+        assert_eq!(site.get(&letter, &[]).await.status(), 451);
+        sleep(Duration::from_secs(1)).await;
+        drop(following);
+
+        // What has been found once is remembered.
+        let site = start().await;
+        let _following = site.follow_deny_list();
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(site.get(&letter, &[]).await.status(), 451);
+        assert_eq!(site.get(&other, &[]).await.status(), 200);
+    }
 }
 
 #[tokio::test]
@@ -337,4 +382,13 @@ async fn while_the_collection_is_searched_it_is_served_and_what_may_be_denied_is
     assert_eq!(archive.status(&archive.url("a/data/scan")).await, 451);
     assert_eq!(archive.status(&archive.url("b/data/scan")).await, 200);
     until(&archive.site, &scan, 451).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_the_collection_is_searched_other_records_are_served_too() {
+    let archive = Archive::new().await;
+    let (bag, other) = (archive.own("a/data").await, archive.site.save(b"other").await);
+    archive.site.memory.state().delay = Duration::from_secs(4);
+    archive.deny(&[&bag]).await;
+    assert_eq!(archive.status(&other).await, 200);
 }

@@ -187,6 +187,8 @@ async fn nothing_is_read_ahead_without_a_cache_or_for_a_head_or_if_it_is_denied(
         ("GET", Config { deny, ..Config::default() }),
     ] {
         let site = Site::with(config, memory.clone()).await;
+        let _following = site.follow_deny_list();
+        sleep(LOOK).await;
         memory.state().reads = 0;
         let _tending = site.tend_cache();
         body(site.ask(&format!("{method} /a/{book}/p-1.jp2"), &[], b"").await).await;

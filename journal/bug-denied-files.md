@@ -1,0 +1,19 @@
+# A denied folder's files were served by their own links
+
+**W13. Fixed.** A gateway served the files of a denied folder by their own links until it had read the folder, and for good if the line was added while the folder was withdrawn.
+
+**How it showed.** With a new line, and nodes that were frozen or a folder's page that was lost, a file gave 451 by its path and 200 by its link. And after `withdraw --undo`,
+a folder that had been denied meanwhile was served file by file, with no mistake counted.
+
+**Cause.** The gateway allowed every chunk that it had not found under a line yet. And it took a withdrawn manifest for the end of a line, and did not look again when the withdrawals changed.
+
+**Fix.** One rule: while any line has not been followed to its end, nothing outside the collection is served, as nobody can know what lies under that line. The gateway remembers on disk which lines
+it has followed, and which withdrawn chunks it met under each. Once one of those is no longer withdrawn, the line counts as new, in the same moment in which that chunk could be served again.
+Any change of the withdrawals has the lines followed again.
+
+Two things keep the closure short. A request waits up to three seconds for it to end. And a new line of under 200,000 chunks is read first, and only its chunks are held back while the collection is searched.
+
+**Tests.** `denied_files_served_after_start` and `deny_line_under_withdrawal`. Two tests that ran a list without following it were [changed](changed-tests.md#the-last-round).
+
+**Cost.** A new line with a lost manifest closes all but the collection's newest version, until the operator replaces the line with its files' links. The log says so, and it counts as a mistake.
+A new line's manifests are read twice. The `.denied` file has a new format.
