@@ -392,3 +392,31 @@ fn s10_a_dead_elder_does_not_hold_up_the_replacement_of_another() {
         assert_works(&mut world);
     }
 }
+
+#[test]
+fn elders_leave_only_once_their_successors_have_the_handover_on_disk() {
+    let mut world = one_section(16, 4, 12);
+    let (leavers, others) = (elders(&world), adults(&world));
+    // As spinning disks do that are busy with repair.
+    others.iter().for_each(|node| world.slow_disk(*node, Some(secs(4))));
+    leavers.iter().for_each(|elder| world.leave(*elder));
+    let have_left = |w: &World| leavers.iter().all(|e| w.standing(*e) == Some(Standing::Left));
+    world.step_until("they may be stopped", secs(120), have_left);
+    leavers.iter().for_each(|elder| world.kill(*elder));
+
+    others.iter().for_each(|node| world.cut_power(*node));
+    for &node in &others {
+        world.slow_disk(node, None);
+        world.restart(node);
+    }
+    world.run_for(secs(3600));
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let behind = others.iter().filter(|node| !world.is_up_to_date(**node)).count();
+    assert!(elders(&world).iter().all(|elder| others.contains(elder)));
+    assert_eq!(
+        world.write(client, chunk).map(drop),
+        Ok(()),
+        "all sitting elders are up, but {behind} of {} members are before the handover",
+        others.len()
+    );
+}
