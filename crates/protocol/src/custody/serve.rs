@@ -3,10 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::neighbours::Neighbours;
+use super::neighbours::{Neighbour, Neighbours};
 use super::room::Watermark;
 use super::storage::{Job, Purpose, Question, RequestKind, Storage, Work};
-use crate::Time;
 use crate::chunk::{self, Chunk, Slice, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
 use crate::history::Join;
@@ -14,6 +13,7 @@ use crate::io::{Context, Origin};
 use crate::notice::Takedown;
 use crate::wire::custody::{self, MAX_PROOF_BYTES, Need};
 use crate::wire::{Receipt, Refusal, Response};
+use crate::{Address, Time};
 
 /// Requests that wait for the disk. More would only wait longer, and the asker has other copies.
 const MAX_JOBS: usize = 128;
@@ -146,7 +146,8 @@ impl Server {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
                 // What was saved under a revoked grant is still handed on, but only by nodes.
                 if let Err(refusal) = cx.check_grant(&chunk.stamp) {
-                    ensure(is_node(cx, from, join.as_deref()), refusal)?;
+                    let is_missed = is_missed(storage, place, address);
+                    ensure(is_missed || is_node(cx, from, join.as_deref()), refusal)?;
                 }
                 if !storage.fits(address, chunk) {
                     storage.turned_away();
@@ -254,6 +255,14 @@ fn lacks(cx: &Context, storage: &Storage, disk_free: u64) -> Response {
 fn can_make_room(cx: &Context, storage: &Storage) -> bool {
     let is_behind = storage.is_full() || storage.used() > storage.room().at(Watermark::HoldersOnly);
     !(is_behind && cx.section.is_tight(cx.network.params()))
+}
+
+/// Whether this node knows of a chunk that it can get from no neighbour. No thief has made that one up,
+/// and whoever brings it may have the last copy.
+fn is_missed(storage: &Storage, place: Option<&Neighbours>, chunk: &Address) -> bool {
+    let usable = place.map_or(0, |place| place.flags(Neighbour::copies_count));
+    let known = storage.catalog.get(chunk);
+    known.map_or(storage.has_file(chunk), |known| known.claims & usable == 0)
 }
 
 /// Whether `from` is a member, or could be one of some section. One of another section, or one that

@@ -42,7 +42,8 @@ pub enum Request {
     /// use the room that is kept for repair. Gives [`Response::Noted`] once it is on disk.
     ///
     /// A chunk whose grant has been revoked is taken only from a node: from a member, or from one
-    /// whose `join` shows that it has a live invite.
+    /// whose `join` shows that it has a live invite. One that the callee knows of, and can get from
+    /// no neighbour, is taken from anyone.
     Store { address: Address, chunk: Box<Chunk>, join: Option<Box<Join>> },
     /// To an elder: this holder will not store this chunk. Gives [`Response::Noted`].
     Complain { holder: Address, chunk: Address },

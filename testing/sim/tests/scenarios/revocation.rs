@@ -367,3 +367,45 @@ fn a_notice_that_comes_without_its_list_stops_no_write_and_no_admission() {
     let newcomer = world.add_node();
     world.run_until("an admission", secs(60), |world| world.is_adult(newcomer));
 }
+
+/// The only sound copy of a chunk is on a node that is off. Its invite and the chunk's grant are
+/// revoked meanwhile. Gives the chunk and that node.
+fn last_copy_on_a_revoked_node(seed: u32) -> (World, Address, HostId) {
+    let mut world = one_section(seed, 4, 14);
+    let chunk = world.stock(1, 1024)[0];
+    let node = *world.holders(&chunk).iter().find(|node| !world.is_elder(**node)).unwrap();
+    remove(&mut world, &[node]);
+    world.run_for(secs(30));
+    world.keepers(&chunk).into_iter().for_each(|keeper| world.damage(keeper, chunk));
+    let client = world.add_client();
+    assert!(world.read(client, chunk).is_err());
+    let items = [world.cast().grant().credential().item, world.address(node).0];
+    revoke(&mut world, items);
+    (world, chunk, node)
+}
+
+fn assert_hands_over(world: &mut World, node: HostId, chunk: Address) {
+    world.restart(node);
+    let is_back = |w: &World| w.holders(&chunk).iter().all(|it| w.keepers(&chunk).contains(it));
+    world.run_until("the last copy is handed over", secs(180), is_back);
+    assert!(!world.is_member(node));
+}
+
+#[test]
+fn a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_its_holders_miss() {
+    let (mut world, chunk, node) = last_copy_on_a_revoked_node(8);
+    // The files that they have set aside are all that they know of it then.
+    world.holders(&chunk).into_iter().for_each(|holder| world.restart(holder));
+    assert_hands_over(&mut world, node, chunk);
+}
+
+/// An open bug: to these holders, the chunk is like a new one that a thief has stamped.
+#[test]
+#[should_panic(expected = "in vain until the last copy is handed over")]
+fn a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_holder_knows_of() {
+    let (mut world, chunk, node) = last_copy_on_a_revoked_node(9);
+    let around = Prefix::of(&chunk, 12);
+    (0..7).for_each(|_| _ = add_ranked(&mut world, around, false));
+    world.calm_down();
+    assert_hands_over(&mut world, node, chunk);
+}
