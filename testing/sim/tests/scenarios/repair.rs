@@ -419,3 +419,20 @@ fn a_spare_that_is_on_its_way_is_asked_for_anew_once_a_holder_needs_it() {
     }
     assert!(world.await_repair() < secs(60));
 }
+
+/// Each request that is lost makes a node more patient with the next, up to ten minutes.
+#[test]
+fn a_holder_whose_fetches_were_lost_for_long_has_its_chunks_soon_after_that_ends() {
+    for (chunks, lost_for) in [(1, 1500), (1, 2300), (200, 2000)] {
+        let mut setup = Setup::new(67).one_section(4);
+        setup.params.spares = 0;
+        let mut world = World::grown(setup, 12);
+        let chunk = world.stock(chunks, 1024)[0];
+        let lost = world.drop_messages(Envelope::is_copy);
+        let holder = world.holders(&chunk)[0];
+        remove(&mut world, &[holder]);
+        world.run_for(secs(lost_for));
+        world.unfilter(lost);
+        world.await_repair();
+    }
+}

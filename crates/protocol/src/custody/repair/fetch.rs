@@ -4,6 +4,10 @@
 //! work, and a slow or lying one holds up only what is in its window. A chunk is asked of one
 //! source at a time, so no byte is fetched twice unless a transfer fails.
 //!
+//! Each transfer that times out makes the node more patient, as its link may be slow. But requests may
+//! also be lost, and then a holder's chunk would wait for up to ten minutes. So the oldest transfer is
+//! *hedged* with a second request. If that overtakes it, all the old transfers are given up.
+//!
 //! A claim is only a neighbour's word. A chunk that only a few claim, all of whom have long
 //! delivered nothing, may not exist. It is still asked for, but nothing else waits for it.
 
@@ -35,6 +39,9 @@ const BRIEFEST: Duration = Duration::from_secs(5);
 const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(3));
 /// A source that has been asked for this long, and has delivered nothing, is stalled.
 const STALLED_AFTER: Duration = Duration::from_secs(60);
+/// The time for a hedged request, and between two. A link on which a transfer takes longer is slow,
+/// and gets none.
+const HEDGE_WITHIN: Duration = Duration::from_secs(30);
 /// How long fetching pauses after the disk has failed to store. After that it tries one chunk.
 const DISK_REST: Duration = Duration::from_secs(30);
 /// A newcomer whose disk takes nothing stays one, as it would only displace a holder that works.
@@ -61,6 +68,7 @@ struct ChunkFetch {
     source: Address,
     began: Time,
     timeout: Duration,
+    is_hedge: bool,
 }
 
 /// What is left to fetch, as of the last plan.
@@ -94,6 +102,9 @@ pub struct Fetcher {
     paused_until: Option<Time>,
     /// Pauses since the disk last stored a chunk.
     pauses: u32,
+    /// When a transfer may next be hedged, and whom the last hedged request went to.
+    next_hedge: Time,
+    hedged_with: Option<Address>,
 }
 
 impl Fetcher {
@@ -113,6 +124,8 @@ impl Fetcher {
             chunk_bytes: params.chunk_bytes() as u64,
             paused_until: None,
             pauses: 0,
+            next_hedge: Time::default(),
+            hedged_with: None,
         }
     }
 
@@ -225,16 +238,44 @@ impl Fetcher {
             if storage.expects(&address) || coming + needs(&address) > room {
                 continue;
             }
-            // The need is counted from all sources, and not from `group.copies`. That is zero for a
-            // source that looks stalled, which may only be because it is busy with last copies. We
-            // would then get ahead of those.
-            let urgent = Need::Urgent { copies: group.sources.count_ones() as u8 };
-            let need = if group.spare || !neighbours.is_adult() { Need::Spare } else { urgent };
-            let fetch = Request::Fetch { address, need };
-            let timeout = self.timeout(len(&address));
-            let transfer = ChunkFetch { chunk: address, group, source, began: cx.now, timeout };
-            self.owing.entry(source).or_insert(cx.now);
-            self.transfers.insert(neighbour.call(cx, fetch, timeout), transfer);
+            let (began, timeout) = (cx.now, self.timeout(len(&address)));
+            let fetch =
+                ChunkFetch { chunk: address, group, source, began, timeout, is_hedge: false };
+            self.send(cx, neighbours, neighbour, fetch);
+        }
+        self.hedge(cx, neighbours);
+    }
+
+    fn send(&mut self, cx: &mut Context, all: &Neighbours, to: &Neighbour, transfer: ChunkFetch) {
+        let ChunkFetch { chunk: address, group, source, timeout, .. } = transfer;
+        // The need is counted from all sources, and not from `group.copies`. That is zero for a
+        // source that looks stalled, which may only be because it is busy with last copies. We
+        // would then get ahead of those.
+        let urgent = Need::Urgent { copies: group.sources.count_ones() as u8 };
+        let need = if group.spare || !all.is_adult() { Need::Spare } else { urgent };
+        self.owing.entry(source).or_insert(cx.now);
+        self.transfers.insert(to.call(cx, Request::Fetch { address, need }, timeout), transfer);
+    }
+
+    /// Asks once more for the holder's chunk that has been on its way longest, of each source in turn.
+    fn hedge(&mut self, cx: &mut Context, neighbours: &Neighbours) {
+        let is_due = |t: &&ChunkFetch| !t.group.spare && cx.now - t.began >= STALLED_AFTER;
+        let oldest = self.transfers.values().find(is_due).filter(|_| self.next_hedge <= cx.now);
+        let Some(oldest) = oldest.cloned() else { return };
+        let sources = neighbours.iter().filter(|(_, n)| oldest.group.sources & n.flag != 0);
+        if let Some((&source, to)) = sources.min_by_key(|it| Some(*it.0) <= self.hedged_with) {
+            (self.next_hedge, self.hedged_with) = (cx.now + HEDGE_WITHIN, Some(source));
+            let (began, timeout) = (cx.now, HEDGE_WITHIN);
+            let hedge = ChunkFetch { source, began, timeout, is_hedge: true, ..oldest };
+            self.send(cx, neighbours, to, hedge);
+        }
+    }
+
+    /// A hedged request has brought its chunk, so the link is not to blame for the old transfers.
+    fn give_up_old_transfers(&mut self, cx: &mut Context) {
+        for (id, old) in self.transfers.extract_if(.., |_, t| cx.now - t.began >= STALLED_AFTER) {
+            cx.out.cancel(id);
+            self.queue.entry(old.group).or_default().push(old.chunk);
         }
     }
 
@@ -281,7 +322,7 @@ impl Fetcher {
         neighbours: &Neighbours,
         (id, result): (CallId, CallResult),
     ) -> Result<(), Address> {
-        let Some(ChunkFetch { chunk: address, group, source, began, timeout }) =
+        let Some(ChunkFetch { chunk: address, group, source, began, timeout, is_hedge }) =
             self.transfers.remove(&id)
         else {
             return Ok(());
@@ -294,12 +335,19 @@ impl Fetcher {
             {
                 self.usual = (self.usual * 7 + took) / 8;
                 self.owing.remove(&source);
+                if is_hedge {
+                    self.give_up_old_transfers(cx);
+                } else if took > HEDGE_WITHIN {
+                    self.next_hedge = cx.now + STALLED_AFTER;
+                }
                 if storage.fits(&address, &chunk) && !storage.expects(&address) {
                     self.storing.insert(address);
                     storage.submit(cx, address, Work::Store(*chunk), Purpose::Fetch);
                 }
                 return Ok(());
             }
+            // The first request is still open, and its end says what to make of its source.
+            _ if is_hedge => return Ok(()),
             Ok(wire::Response::Refused(Refusal::Busy)) => (REST.0.max(self.usual / 8), Ok(())),
             Ok(wire::Response::Custody(Response::Missing)) => {
                 storage.catalog.disclaim(neighbours.flag(&source), &address);
@@ -309,7 +357,7 @@ impl Fetcher {
             Err(_) => {
                 // Every source may have slowed down, and then only more patience helps.
                 self.usual = self.usual.max(took / PATIENCE * 5 / 4);
-                (REST.1.max(took), Err(address))
+                (took.clamp(REST.1, STALLED_AFTER), Err(address))
             }
         };
         self.resting.insert(source, cx.now + rest);
