@@ -6,7 +6,7 @@
 
 **Cause.** The root section cannot merge, so the rule for leaving asked there for only as many proofs as there were adults that stayed. It kept that number, even after more had joined.
 
-**Fix.** The exception is gone: four proofs, always.
+**Fix.** The exception is gone: four proofs, always. [Five adults must remain](bug-drained-section.md) as well.
 
 **Test.** `leavers_do_not_go_while_fewer_than_four_would_keep_their_chunks`.
 

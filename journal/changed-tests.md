@@ -666,3 +666,6 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_gateway_serves_from_the_committed_cache_while_no_node_runs`, now `…_what_no_node_has` | The same. The committed node runs, with all its chunks deleted, and the gateway must have fetched no byte. | not yet reviewed |
 | `a_line_holds_before_it_has_been_followed` | It demanded 200 for a file beside a line that had not been followed, which is W13: that file may be a copy of the denied one. It now demands 503 then, and 200 once the line is followed. | not yet reviewed |
 | `nothing_is_read_ahead_without_a_cache_or_for_a_head_or_if_it_is_denied` | Its set-up now lets the gateway follow the deny list first, as nothing is served before that (W13). The requests and the count of reads are the same. | not yet reviewed |
+| `a_leaver_does_not_leave_an_extra_copy_to_three_that_may_all_lie` | It cuts two holders off from `Prove` as well as from `Has`, as a leaver now needs proofs of its extra copies ([L1](bug-leavers-in-a-cycle.md)). It demands the same. | not yet reviewed |
+| `the_last_member_of_a_side_notices…`, `a_seal_outlives_elders_that_had_left…` | Their set-ups had leavers drain a section below five adults, which was the bug [L8](bug-drained-section.md). The elders still leave, and the other adults fail. They demand the same. | not yet reviewed |
+| `a_batch_of_more_than_128_changes_is_refused` | Its section has ten adults where it had eight, as its batch takes five away and five must remain ([L8](bug-drained-section.md)). | not yet reviewed |

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use sectionstore_net::{Meter, Stats};
 use sectionstore_protocol::allowance::Level;
+use sectionstore_protocol::custody::HeldUp;
 use sectionstore_protocol::node::{Health, Stall, Standing};
 use sectionstore_protocol::notice::Versions;
 use sectionstore_protocol::release::Outdated;
@@ -65,6 +66,8 @@ pub struct Status {
     pub leaving: bool,
     /// While it is handing over: the chunks that others have yet to take.
     pub owed: Option<u64>,
+    /// What it waits for then, other than for copies and proofs to arrive.
+    pub held_up: Option<HeldUp>,
     /// The protocol by whose rules its section decides.
     pub rules: u32,
     /// Why it must be upgraded, if it must.

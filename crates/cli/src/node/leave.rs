@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use sectionstore_node::Status;
+use sectionstore_protocol::custody::HeldUp;
 use sectionstore_protocol::node::Standing;
 use tokio::time::{Duration, Instant, sleep};
 
@@ -51,9 +52,25 @@ pub async fn leave(dir: &Path) -> Result<()> {
 
 /// What a leaving node waits for.
 pub fn step(status: &Status) -> String {
-    match status.owed {
-        Some(0) => "asking the neighbours what they have".into(),
-        Some(owed) => format!("handing over, {} to go", count(owed, "chunk")),
-        None => "the chunks are handed over, and the elders are asked to let the node go".into(),
+    let Some(owed) = status.owed else {
+        return "the chunks are handed over, and the elders are asked to let the node go".into();
+    };
+    let reason = status.held_up.map(|reason| match reason {
+        HeldUp::Admission => "the node must first be admitted to its section",
+        HeldUp::Adults => {
+            "too few nodes would stay in its section, so it waits for more to join, or for a merge"
+        }
+        HeldUp::Room => "it waits for room on the nodes that are next in line",
+        HeldUp::Unreadable => {
+            "it cannot read some copies, and waits until it can or four others have proved theirs"
+        }
+        HeldUp::OtherSection => "it waits for the proofs of holders in another section",
+    });
+    let progress = format!("handing over, {} to go", count(owed, "chunk"));
+    match (owed, reason) {
+        (0, None) => "asking the neighbours what they have".into(),
+        (0, Some(reason)) => reason.into(),
+        (_, None) => progress,
+        (_, Some(reason)) => format!("{progress}: {reason}"),
     }
 }

@@ -225,3 +225,16 @@ fn deleting_the_folder_ends_the_network() -> Result<()> {
     assert_eq!(listed["nodes"][0]["state"], "running");
     wait_until("all to end", || Ok(processes(&shell.path(".")).is_empty()))
 }
+
+#[test]
+fn a_leaver_says_that_it_waits_for_more_nodes_and_goes_once_one_has_joined() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (leaver, shell) = (network.nodes()?.remove(2), Shell::of(&network));
+    shell.write("scan", "on five nodes");
+    shell.run("put scan")?;
+    let leave = shell.spawn(&format!("node leave --dir {}", leaver.dir.display()), "leave.log");
+    leave.says("too few nodes would stay in its section")?;
+    assert_eq!(network.map()?.adults().len(), 5);
+    shell.run(&dev(&network, "add 1"))?;
+    leave.says("The node has left").map(drop)
+}

@@ -99,7 +99,7 @@ impl Handoff {
 
     /// The node is leaving, so this is its last chance. It asks about every chunk again, and needs
     /// four to say yes: promise 1 allows three holders to lie, and its own copy may be the only
-    /// true one.
+    /// true one. That only brings the chunks to their holders: [`leave`](super::leave) wants proofs.
     pub fn leave(&mut self, now: Time, storage: &mut Storage) {
         self.is_leaving = true;
         self.batch.values_mut().for_each(|answers| answers.needed = RECEIPTS as u8);
@@ -185,13 +185,15 @@ impl Handoff {
         }
         let mut questions = BTreeMap::<PublicKey, (Tip, Vec<Address>)>::new();
         let enough = if self.is_leaving { RECEIPTS } else { ENOUGH };
+        // Holders that deny having a chunk must not keep a leaver, so it asks the spares too.
+        let keepers = if self.is_leaving { cx.network.params().copies() } else { 0 };
         for chunk in chunks {
             let (tip, mut ahead) = peers.ahead(cx, &chunk, MOST_ASKED).unwrap_or_default();
             let needed = ahead.len().clamp(1, enough) as u8;
             self.batch.insert(chunk, HolderAnswers { needed, ..HolderAnswers::default() });
             // In the place of a holder that is dead or full, it asks the one that stands in, if there is one.
             ahead.sort_by_key(|key| peers.is_avoided(cx.now, key));
-            for key in ahead.iter().take(enough + ASKED_BESIDES) {
+            for key in ahead.iter().take(keepers.max(enough + ASKED_BESIDES)) {
                 questions.entry(*key).or_insert((tip, Vec::new())).1.push(chunk);
             }
         }
@@ -246,7 +248,7 @@ impl Handoff {
 }
 
 /// Picks the extra copies that no holder is known to have.
-pub fn is_unconfirmed(assigned_share: Option<&Share>) -> impl Fn(&(&Address, &Known)) -> bool {
+fn is_unconfirmed(assigned_share: Option<&Share>) -> impl Fn(&(&Address, &Known)) -> bool {
     move |(chunk, known)| {
         known.held
             && known.confirmed == 0

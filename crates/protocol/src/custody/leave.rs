@@ -1,31 +1,39 @@
-//! **The rule for leaving.** A node asks to be let go once four of the *next holders* have proved
-//! each chunk of which it is a keeper, and [`handoff`](super::handoff) has seen to its extra copies.
+//! **The rule for leaving.** A node may go only while, for each chunk of which it has a file, four
+//! *next holders* have proved their copies, and stay. That goes for its share, for its extra copies
+//! in whichever section, and for the copies that it has set aside. Five adults must also remain in its
+//! section. There is no time limit: the node's owner can always just stop it.
+//!
 //! The next holders are the first five adults that stay, not counting any that have been caught
-//! lying. A spare takes the place of one that is full and lacks the chunk. If one of those who have
-//! proved a chunk goes first, another must prove it. There is no time limit: the node's owner can
-//! always just stop it.
+//! lying. A spare takes the place of one that is full and lacks the chunk. If no chunk has got its
+//! proofs for three minutes, some next holders have failed. Then all the next keepers count, and so do
+//! those who stand in for the full.
 //!
-//! The node announces that it is leaving, so that its neighbours fetch its chunks, and from then on
-//! it proves no copy to a member. So of two nodes that leave, the later cannot count on the
-//! earlier, and nobody deletes a copy because a leaving node has one. If too few adults stay, the
-//! elders merge the section. The root section cannot merge, so there it waits for more to join.
+//! The node announces that it is leaving, so that its neighbours fetch its chunks, and
+//! [`handoff`](super::handoff) sends its extra copies. From then on it proves no copy to a member. So
+//! of two nodes that leave, the later cannot count on the earlier, and nobody deletes a copy because
+//! a leaving node has one. A prover may begin to leave before this node hears of it, and one in another
+//! section does not say. That is safe: it owes the same chunk then, and cannot count on this node.
 //!
-//! It goes on taking writes until the chunks that it began with are safe. Then it closes: it
+//! If too few adults stay, the elders merge the section. The root section waits for more to join.
+//!
+//! The node goes on taking writes until the chunks that it began with are safe. Then it closes: it
 //! refuses further ones, and hands over those that have come meanwhile. If that drags on, it takes
 //! writes again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::catalog::{Catalog, Known};
-use super::handoff::is_unconfirmed;
+use serde::{Deserialize, Serialize};
+
 use super::neighbours::{Neighbour, Neighbours};
 use super::peers::Provers;
 use super::proofs::{Attempt, CopyProofs, MOST_ASKED};
 use super::storage::{Storage, Work};
 use crate::crypto::Nonces;
+use crate::history::Tip;
 use crate::io::{CallId, CallResult, Context};
 use crate::network::{HOLDERS, RECEIPTS};
+use crate::wire::{self, Refusal, custody};
 use crate::{Address, Prefix, PublicKey, Time};
 
 /// How often it asks its neighbours how far they have got.
@@ -35,34 +43,95 @@ const ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 /// A closed leaver is a holder that gets no copy, and two of them block writes. So one that still
 /// owes chunks after this long opens again, within a writer's patience and the time to repair.
 const CLOSED_FOR: Duration = Duration::from_secs(50);
+/// The time to repair. Holders that are only slow prove some chunk much more often than this.
+const HOLDERS_FIRST_FOR: Duration = Duration::from_secs(180);
+/// How long an adult that is out of view counts as leaving, after it has refused a proof.
+const REFUSAL_LASTS: Duration = Duration::from_secs(120);
+
+/// What holds a leaving node up, other than the time that copying and proving take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HeldUp {
+    /// It is no member, and must be admitted to hand its chunks over.
+    Admission,
+    /// Too few adults would remain in its section.
+    Adults,
+    /// The adults that should take some of its chunks are full.
+    Room,
+    /// Too few others have proved a chunk whose copy it cannot read.
+    Unreadable,
+    /// Too few adults of another section have proved a chunk that belongs there.
+    OtherSection,
+}
 
 /// A leaver's chunks, on their way to the next holders.
 #[derive(Clone, Debug, Default)]
 pub struct Leave {
     closed_at: Option<Time>,
-    /// The chunks that were not safe at the last look. None until it has looked at this generation.
+    /// The chunks that were not safe at the last look. None until it has looked again.
     owed: Option<BTreeSet<Address>>,
-    /// For each chunk, the adults that have proved it.
+    /// For each chunk, the adults that have proved it and stay.
     proved: BTreeMap<Address, Vec<PublicKey>>,
     /// Those that are owed and worth an attempt now.
     todo: Vec<Address>,
     proofs: CopyProofs,
     ask_at: Time,
     attempt_at: Option<Time>,
+    /// The section's, at the last count of the provers.
+    prefix: Option<Prefix>,
+    /// The neighbours that were leaving then.
+    leavers: BTreeSet<Address>,
+    /// Whether its section had no adult to spare then.
+    is_needed: bool,
+    /// The adults out of view that have refused a proof as leavers do, and until when that counts.
+    refusing: BTreeMap<PublicKey, Time>,
+    /// The adults whose last answer was no proof. They are asked after the others.
+    doubted: BTreeSet<PublicKey>,
+    /// Since when enough keepers seem to have had a chunk, while none has got its proofs.
+    stalled_since: Option<Time>,
+    /// What the last whole pass over the owed chunks has met, and what this one has.
+    held_up: (Option<HeldUp>, Option<HeldUp>),
 }
 
 impl Leave {
-    pub fn handle_section(&mut self, cx: &Context) {
-        let adults = BTreeSet::from_iter(cx.section.adults().map(|(_, adult)| adult.key));
+    /// Drops the proofs of those who have gone or are leaving.
+    pub fn recount(&mut self, cx: &mut Context, neighbours: &Neighbours) {
+        let prefix = cx.section.prefix();
+        // If nothing was owed and all provers still stay, the request to leave stands.
         let mut is_unsafe = self.owed() != Some(0);
-        for provers in self.proved.values_mut() {
-            is_unsafe |= provers.extract_if(.., |key| !adults.contains(key)).count() > 0;
+        // After a merge, those who have proved a chunk to a stranger may count on a member.
+        if self.prefix.replace(prefix) != Some(prefix) {
+            (self.proved, self.doubted, self.stalled_since) = Default::default();
+            self.proofs.cancel(cx);
+            is_unsafe = true;
         }
-        // Looks again at what is owed, as a prover may have gone or the share may have grown. But
-        // if nothing was owed and all provers are still there, the request to leave stands.
+        let staying = cx.section.adults().filter(|(a, m)| self.stays(neighbours, &(**a, m.key)));
+        let staying = BTreeSet::from_iter(staying.map(|(_, adult)| adult.key));
+        for (_, provers) in self.proved.range_mut(prefix.range()) {
+            is_unsafe |= provers.extract_if(.., |key| !staying.contains(key)).count() > 0;
+        }
         if is_unsafe {
             self.owed = None;
         }
+        self.leavers = leavers(neighbours).copied().collect();
+        self.is_needed = cx.section.is_adult(&cx.address)
+            && cx.section.adults().count() <= cx.section.leaving_floor();
+        self.closed_at.take_if(|_| self.is_needed);
+    }
+
+    fn stays(&self, neighbours: &Neighbours, (adult, key): &(Address, PublicKey)) -> bool {
+        !neighbours.is_leaver(adult) && !self.refusing.contains_key(key)
+    }
+
+    /// A chunk has been stored, which may have been on its way when the node closed.
+    pub fn handle_stored(&mut self, chunk: &Address) {
+        if self.is_closed() && !self.is_proved(chunk) {
+            self.owed = None;
+        }
+    }
+
+    /// Another section has been looked up.
+    pub fn handle_located(&mut self, now: Time) {
+        self.attempt_at = self.attempt_at.or((self.owed() != Some(0)).then_some(now));
     }
 
     /// Whether the node must take no more chunks.
@@ -70,17 +139,32 @@ impl Leave {
         self.closed_at.is_some()
     }
 
-    /// How many chunks it is waiting for, if it knows.
-    pub fn owed(&self) -> Option<u64> {
-        self.owed.as_ref().map(|owed| owed.len() as u64).filter(|n| self.is_closed() || *n > 0)
+    /// Whether the node may go.
+    pub fn is_done(&self) -> bool {
+        self.owed() == Some(0)
+    }
+
+    /// How many chunks it is waiting for, if it knows. It cannot know that of none while it is open.
+    fn owed(&self) -> Option<u64> {
+        self.left_to_prove().filter(|n| self.is_closed() || *n > 0)
+    }
+
+    /// How many chunks were not safe at the last look.
+    pub fn left_to_prove(&self) -> Option<u64> {
+        self.owed.as_ref().map(|owed| owed.len() as u64)
+    }
+
+    pub fn held_up(&self) -> Option<HeldUp> {
+        if self.is_needed { Some(HeldUp::Adults) } else { self.held_up.0 }
     }
 
     /// Whether it is time for another round of reconciliations.
     pub fn take_due(&mut self, now: Time) -> bool {
-        let due = self.owed() != Some(0) && self.ask_at <= now;
+        let due = !self.is_done() && self.ask_at <= now;
         if due {
             (self.ask_at, self.attempt_at) = (now + ASK_EVERY, Some(now + ANSWERS_WITHIN));
             self.closed_at.take_if(|at| now - *at >= CLOSED_FOR);
+            self.refusing.retain(|_, until| *until > now);
         }
         due
     }
@@ -89,110 +173,211 @@ impl Leave {
     pub fn drive(
         &mut self,
         cx: &mut Context,
-        storage: &Storage,
+        storage: &mut Storage,
         neighbours: &Neighbours,
         (peers, nonces): (&mut Provers, &mut Nonces),
     ) -> Option<Time> {
-        let storing = || storage.jobs().any(|job| matches!(job.work, Work::Store(_)));
-        if self.owed.as_ref().is_some_and(BTreeSet::is_empty) && !self.is_closed() {
-            (self.closed_at, self.owed) = (Some(cx.now), None);
+        if self.prefix.is_none() || leavers(neighbours).any(|it| !self.leavers.contains(it)) {
+            self.recount(cx, neighbours);
         }
-        if self.owed.is_none() && !(self.is_closed() && storing()) {
-            let owed = self.unsafe_chunks(&storage.catalog, neighbours);
-            self.todo = Vec::from_iter(owed.iter().copied());
-            self.closed_at = self.closed_at.or(owed.is_empty().then_some(cx.now));
-            self.owed = Some(owed).filter(|owed| !owed.is_empty() || !storing());
-        } else if self.attempt_at.take_if(|at| *at <= cx.now).is_some() && self.todo.is_empty() {
-            let still = self.unsafe_chunks(&storage.catalog, neighbours);
-            self.owed.iter_mut().for_each(|owed| owed.retain(|chunk| still.contains(chunk)));
-            self.todo.extend(self.owed.iter().flatten());
-        }
+        self.leavers.retain(|leaver| neighbours.is_leaver(leaver));
+        self.look(cx, storage);
         while self.proofs.has_room()
             && let Some(chunk) = self.todo.pop()
         {
-            let is_due = !self.is_safe(&chunk) && !self.proofs.open().contains_key(&chunk);
-            let provers = self.proved.get(&chunk).cloned().unwrap_or_default();
-            if let Some(known) = storage.catalog.copy(&chunk).filter(|_| is_due)
-                && let Some(attempt) = attempt(cx, neighbours, (&chunk, known), provers)
+            let is_due = !self.is_proved(&chunk) && !self.proofs.open().contains_key(&chunk);
+            if is_due
+                && let Some(attempt) = self.attempt(cx, storage, neighbours, peers, chunk)
                 && let Some(ended) = self.proofs.pursue(cx, (peers, nonces), attempt)
             {
-                self.record(cx, ended);
+                self.record(cx, storage, neighbours, ended);
             }
         }
-        (self.owed() != Some(0)).then(|| self.attempt_at.unwrap_or(self.ask_at))
+        (!self.is_done()).then(|| self.attempt_at.unwrap_or(self.ask_at))
     }
 
-    fn is_safe(&self, chunk: &Address) -> bool {
+    /// Finds out what is owed, if that is due, and closes once nothing is.
+    fn look(&mut self, cx: &Context, storage: &Storage) {
+        let storing = || storage.jobs().any(|job| matches!(job.work, Work::Store(_)));
+        if self.left_to_prove() == Some(0) && !self.is_closed() && !self.is_needed {
+            (self.closed_at, self.owed) = (Some(cx.now), None);
+        }
+        if self.owed.is_none() && !(self.is_closed() && storing()) {
+            let owed = self.unsafe_chunks(cx, storage);
+            self.todo = Vec::from_iter(owed.iter().copied());
+            let closes = owed.is_empty() && !self.is_needed;
+            self.closed_at = self.closed_at.or(closes.then_some(cx.now));
+            self.owed = Some(owed).filter(|_| !closes || !storing());
+        }
+        if self.attempt_at.take_if(|at| *at <= cx.now).is_some() && self.todo.is_empty() {
+            let still = self.unsafe_chunks(cx, storage);
+            self.owed.iter_mut().for_each(|owed| owed.retain(|chunk| still.contains(chunk)));
+            self.todo.extend(self.owed.iter().flatten());
+            self.held_up = (self.held_up.1, None);
+            // The last chunk may just have ceased to be owed.
+            if self.left_to_prove() == Some(0) && !self.is_closed() {
+                self.look(cx, storage);
+            }
+        }
+    }
+
+    fn is_proved(&self, chunk: &Address) -> bool {
         self.proved.get(chunk).is_some_and(|provers| provers.len() >= RECEIPTS)
     }
 
-    fn unsafe_chunks(&self, catalog: &Catalog, neighbours: &Neighbours) -> BTreeSet<Address> {
-        let unconfirmed = is_unconfirmed(Some(neighbours.assigned_share()));
-        let is_owed = |copy @ (chunk, known): &(&Address, &Known)| {
-            let is_kept = known.held && neighbours.is_keeper(chunk);
-            is_kept && !self.is_safe(chunk) || unconfirmed(copy)
+    fn unsafe_chunks(&self, cx: &Context, storage: &Storage) -> BTreeSet<Address> {
+        let catalog = &storage.catalog;
+        // No stranger gets a byte of a withdrawn chunk. So in another section, four holders' word
+        // that they have its file must do, which `handoff` gets.
+        let is_vouched_for = |chunk: &Address, confirmed| {
+            usize::from(confirmed) >= RECEIPTS
+                && !cx.section.prefix().covers(chunk)
+                && catalog.takedowns.of(chunk).is_some()
         };
-        catalog.under(Prefix::ROOT, None).filter(is_owed).map(|(chunk, _)| *chunk).collect()
+        let held = catalog.under(Prefix::ROOT, None).filter(|(_, known)| known.held);
+        let held = held.filter(|(chunk, known)| !is_vouched_for(chunk, known.confirmed));
+        let aside = storage.set_aside().keys().filter(|chunk| !storage.is_rotten(chunk));
+        let files = held.map(|(chunk, _)| chunk).chain(aside);
+        files.filter(|chunk| !self.is_proved(chunk)).copied().collect()
+    }
+
+    fn meet(&mut self, reason: HeldUp) {
+        self.held_up.1 = Some(self.held_up.1.map_or(reason, |other| other.min(reason)));
+    }
+
+    fn is_overdue(&self, now: Time) -> bool {
+        self.stalled_since.is_some_and(|since| now - since >= HOLDERS_FIRST_FOR)
+    }
+
+    /// None if too few can have the chunk yet, or its section must be looked up first.
+    fn attempt(
+        &mut self,
+        cx: &Context,
+        storage: &Storage,
+        neighbours: &Neighbours,
+        peers: &mut Provers,
+        chunk: Address,
+    ) -> Option<Attempt> {
+        let aside = storage.set_aside().get(&chunk).copied();
+        let len = storage.catalog.copy(&chunk).map(|known| known.len).or(aside)?;
+        if aside.is_some() {
+            self.meet(HeldUp::Unreadable);
+        } else if !cx.section.prefix().covers(&chunk) {
+            self.meet(HeldUp::OtherSection);
+        }
+        let (tip, mut staying) = peers.order(cx, &chunk, usize::MAX)?;
+        staying.retain(|adult| adult.0 != cx.address && self.stays(neighbours, adult));
+        if staying.len() < RECEIPTS {
+            self.meet(HeldUp::Adults);
+        }
+        let is =
+            |adult: &Address, test: fn(&Neighbour) -> bool| neighbours.get(adult).is_some_and(test);
+        staying.retain(|(adult, _)| !is(adult, |n| n.fails_challenges));
+        // The reconciliations have shown who is worth asking, but only for the node's share, and
+        // unless the neighbours are too many to keep in view.
+        let is_extra = !neighbours.is_keeper(&chunk);
+        let flags = storage.catalog.get(&chunk).map_or(0, |known| known.claims);
+        let claims = |(adult, _): &(Address, PublicKey)| {
+            neighbours.get(adult).is_none_or(|n| n.answers() && (is_extra || flags & n.flag != 0))
+        };
+        let lacks_room = |it: &(Address, PublicKey)| is(&it.0, |n| n.full) && !claims(it);
+        // At first it looks no farther than the spares, where a reader looks even if the full have got
+        // room meanwhile. Of an extra copy's keepers it cannot tell who is full, and so who stands in.
+        let keepers = cx.network.params().copies().min(staying.len());
+        let reach = if is_extra { MOST_ASKED.max(keepers) } else { keepers };
+        let last_resort = staying.iter().filter(|it| !lacks_room(it)).take(reach);
+        if last_resort.clone().count() < RECEIPTS && staying.len() >= RECEIPTS {
+            self.meet(HeldUp::Room);
+        }
+        last_resort.filter(|adult| claims(adult)).nth(RECEIPTS - 1)?;
+        self.stalled_since.get_or_insert(cx.now);
+        let (looked_at, next) = match self.is_overdue(cx.now) {
+            true => (staying.len(), reach.min(staying.len())),
+            false => (keepers, HOLDERS.min(keepers)),
+        };
+        staying[..looked_at].sort_by_key(lacks_room);
+        if lacks_room(&staying[RECEIPTS - 1]) {
+            self.meet(HeldUp::Room);
+        }
+        staying[..next].sort_by_key(|adult| (!claims(adult), self.doubted.contains(&adult.1)));
+        claims(&staying[RECEIPTS - 1]).then_some(())?;
+        staying.truncate(MOST_ASKED.max(next));
+
+        let provers = self.proved.get(&chunk).cloned().unwrap_or_default();
+        let asked = staying.into_iter().map(|(_, key)| key).filter(|key| !provers.contains(key));
+        let (candidates, tries) = (asked.collect(), next.max(HOLDERS) - provers.len());
+        Some(Attempt { chunk, len, tip, candidates, tries, needed: RECEIPTS, provers })
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
         self.proofs.awaits(id)
     }
 
+    /// `neighbours` is none while the node is no member. It counts no proofs then.
     pub fn handle_reply(
         &mut self,
         cx: &mut Context,
+        (storage, neighbours): (&mut Storage, Option<&Neighbours>),
         asking: (&mut Provers, &mut Nonces),
-        reply: (CallId, CallResult),
+        (id, result): (CallId, CallResult),
     ) {
-        if let Some(ended) = self.proofs.handle_reply(cx, asking, reply) {
-            self.record(cx, ended);
+        if let Some((callee, neighbours)) = self.proofs.callee(id).zip(neighbours) {
+            self.note(cx, neighbours, callee, &result);
+        }
+        let ended = self.proofs.handle_reply(cx, asking, (id, result));
+        if let Some((ended, neighbours)) = ended.zip(neighbours) {
+            self.record(cx, storage, neighbours, ended);
+        }
+    }
+
+    /// Learns whom to ask for the other chunks.
+    fn note(
+        &mut self,
+        cx: &mut Context,
+        neighbours: &Neighbours,
+        (key, tip): (PublicKey, Tip),
+        result: &CallResult,
+    ) {
+        match result.as_ref().map(|reply| (reply.tip == tip, &reply.response)) {
+            Ok((true, wire::Response::Custody(custody::Response::Proof(_)))) => {
+                self.doubted.remove(&key);
+            }
+            Ok((_, wire::Response::Refused(Refusal::NotResponsible)))
+                if neighbours.with_key(&key).is_none() =>
+            {
+                if self.refusing.insert(key, cx.now + REFUSAL_LASTS).is_none() {
+                    self.recount(cx, neighbours);
+                }
+            }
+            _ => _ = self.doubted.insert(key),
         }
     }
 
     /// Keeps the proofs of an attempt, even if they are too few: the next asks only for the rest.
-    fn record(&mut self, cx: &Context, Attempt { chunk, mut provers, .. }: Attempt) {
-        provers.retain(|key| cx.section.member_with(key).is_some_and(|m| cx.section.is_adult(m.0)));
+    fn record(
+        &mut self,
+        cx: &Context,
+        storage: &mut Storage,
+        neighbours: &Neighbours,
+        Attempt { chunk, mut provers, .. }: Attempt,
+    ) {
+        if cx.section.prefix().covers(&chunk) {
+            provers.retain(|key| {
+                let adult = cx.section.member_with(key).filter(|it| cx.section.is_adult(it.0));
+                adult.is_some_and(|(address, _)| self.stays(neighbours, &(*address, *key)))
+            });
+        }
         self.proved.insert(chunk, provers);
-        if self.is_safe(&chunk) {
+        if self.is_proved(&chunk) {
             self.owed.iter_mut().for_each(|owed| _ = owed.remove(&chunk));
+            self.stalled_since = self.stalled_since.filter(|_| self.is_overdue(cx.now));
+        } else if storage.catalog.takedowns.of(&chunk).is_none() {
+            // Its holders may lack it. If it is an extra copy, this makes `handoff` ask them.
+            storage.catalog.set_confirmed(&chunk, 0);
         }
     }
 }
 
-/// None for an extra copy, or if too few can have the chunk yet.
-fn attempt(
-    cx: &Context,
-    neighbours: &Neighbours,
-    (&chunk, known): (&Address, &Known),
-    provers: Vec<PublicKey>,
-) -> Option<Attempt> {
-    neighbours.is_keeper(&chunk).then_some(())?;
-    let is =
-        |adult: &Address, test: fn(&Neighbour) -> bool| neighbours.get(adult).is_some_and(test);
-    let mut staying = cx.section.closest(&chunk, usize::MAX);
-    staying.retain(|(adult, _)| *adult != cx.address && !neighbours.is_leaver(adult));
-    staying.retain(|(adult, _)| !is(adult, |n| n.fails_challenges));
-    staying.truncate(MOST_ASKED);
-    // The reconciliations have shown who is worth asking, unless the neighbours are too many to keep in view.
-    let claims = |(adult, _): &(Address, PublicKey)| {
-        neighbours.get(adult).is_none_or(|n| n.answers() && known.claims & n.flag != 0)
-    };
-    // No farther than the spares, where a reader looks even if the full have got room meanwhile.
-    let keepers = cx.network.params().copies().min(staying.len());
-    staying[..keepers].sort_by_key(|it| is(&it.0, |n| n.full) && !claims(it));
-    let next_holders = HOLDERS.min(staying.len());
-    staying[..next_holders].sort_by_key(|adult| !claims(adult));
-    staying[..next_holders].get(RECEIPTS - 1).filter(|adult| claims(adult))?;
-    let candidates = staying.into_iter().map(|(_, key)| key).filter(|key| !provers.contains(key));
-    let (candidates, tries) = (candidates.collect(), HOLDERS.saturating_sub(provers.len()));
-    Some(Attempt {
-        chunk,
-        len: known.len,
-        tip: cx.section.tip(),
-        candidates,
-        tries,
-        needed: RECEIPTS,
-        provers,
-    })
+fn leavers(neighbours: &Neighbours) -> impl Iterator<Item = &Address> {
+    neighbours.iter().filter(|(_, neighbour)| neighbour.leaving).map(|(address, _)| address)
 }

@@ -12,7 +12,7 @@
 //! | deletes | only to make room, and only once five adults ahead of it have proved their copies. Or at once, what the root has [purged](crate::notice::Takedowns). | `evict`, `storage` |
 //! | hands over | an extra copy that the holders lack. | `handoff` |
 //! | resizes | its radius, so that its share fits its disk. | `repair::resize` |
-//! | leaves | once four of the next holders have proved each chunk of its share. | `leave` |
+//! | leaves | once four of the next holders have proved each chunk that it has, and while they stay. | `leave` |
 //!
 //! Repair is level-triggered: a node compares what it wants with what its neighbours have, and pulls
 //! the difference. Events only make it look sooner.
@@ -43,6 +43,7 @@ use std::time::Duration;
 use evict::Evictor;
 use handoff::Handoff;
 use inventory::HaveQueries;
+pub use leave::HeldUp;
 use leave::Leave;
 use peers::Provers;
 use refusers::Refusers;
@@ -133,11 +134,10 @@ impl Custody {
     /// The node has caught up after its start, or its section has changed since.
     pub fn handle_section(&mut self, cx: &mut Context) {
         // A leaver that has been let go with its chunks safe has nothing more to do with them.
-        if let Some(leave) = self.leave.as_mut().filter(|_| self.repair.is_some()) {
-            leave.handle_section(cx);
-        }
         if cx.member().is_none() {
-            self.repair = None;
+            if let Some((leave, repair)) = self.leave.as_mut().zip(self.repair.take()) {
+                leave.recount(cx, &repair.neighbours);
+            }
         } else {
             let Self { storage, limits, nonces, .. } = self;
             let repair = self.repair.get_or_insert_with(|| {
@@ -148,6 +148,7 @@ impl Custody {
                 repair.neighbours.leave();
             }
             repair.handle_section(cx, storage);
+            self.leave.iter_mut().for_each(|leave| leave.recount(cx, &repair.neighbours));
         }
         self.refusers.handle_section(cx);
         self.handoff.handle_section(cx, &mut self.storage);
@@ -282,7 +283,8 @@ impl Custody {
         } else if self.handoff.awaits(id) {
             self.handoff.handle_reply(cx, peers, id, result);
         } else if let Some(leave) = self.leave.as_mut().filter(|leave| leave.awaits(id)) {
-            leave.handle_reply(cx, (peers, nonces), (id, result));
+            let place = self.repair.as_ref().map(|repair| &repair.neighbours);
+            leave.handle_reply(cx, (storage, place), (peers, nonces), (id, result));
         } else if let Some(repair) = &mut self.repair
             && let Some(Refused { holder, chunk }) = repair.handle_reply(cx, storage, id, result)
         {
@@ -334,6 +336,9 @@ impl Custody {
         }
         if let Some(repair) = &mut self.repair {
             repair.handle_disk(cx, &job, &result);
+            if let (Some(leave), Work::Store(_), Ok(_)) = (&mut self.leave, &job.work, &result) {
+                leave.handle_stored(&job.address);
+            }
             if self.storage.damaged > damaged {
                 repair.found_damage(cx.now, &self.storage);
             }
@@ -408,6 +413,7 @@ impl Custody {
         if self.peers.handle_located(cx, address, found) {
             self.evictor.resume();
             self.handoff.hurry(cx.now);
+            self.leave.iter_mut().for_each(|leave| leave.handle_located(cx.now));
             self.drive(cx);
         }
     }
@@ -427,15 +433,25 @@ impl Custody {
         self.drive(cx);
     }
 
-    /// Whether a leaving node's chunks are safe with others.
+    /// Whether a leaving node's chunks are safe with others, and its section can spare it.
     pub fn may_leave(&self) -> bool {
-        self.leave.as_ref().is_some_and(|leave| leave.owed() == Some(0))
-            || self.repair.is_none() && self.storage.catalog.usage().0 == 0
+        self.leave.as_ref().is_some_and(|leave| leave.is_done())
+            || self.repair.is_none() && self.files() == 0
     }
 
     /// How many chunks a leaving node is waiting for others to prove.
     pub fn owed(&self) -> u64 {
-        self.leave.as_ref().and_then(|leave| leave.owed()).unwrap_or(self.storage.catalog.usage().0)
+        self.leave.as_ref().and_then(|leave| leave.left_to_prove()).unwrap_or(self.files())
+    }
+
+    /// What holds a leaving node up, if anything does.
+    pub fn held_up(&self) -> Option<HeldUp> {
+        let leave = self.leave.as_ref().filter(|_| self.has_section && !self.may_leave())?;
+        if self.repair.is_some() { leave.held_up() } else { Some(HeldUp::Admission) }
+    }
+
+    fn files(&self) -> u64 {
+        self.storage.catalog.usage().0 + self.storage.set_aside().len() as u64
     }
 
     /// Whether the node is about to leave, and takes no more chunks.

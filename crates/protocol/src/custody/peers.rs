@@ -26,9 +26,10 @@ pub struct Provers {
     foreign: Vec<Foreign>,
     wanted: Option<Address>,
     asked: Option<Address>,
-    /// A reply has shown this later generation. The next lookup must reach it, or one stale contact
-    /// could name the same departed holders for ever.
-    shown: Option<Tip>,
+    /// Replies have shown that these generations have ended. The next lookup there must get further, or
+    /// one stale contact could name the same departed holders for ever. How much further is only the
+    /// word of whoever replied, and a liar's would drown the others'.
+    ended: Vec<Tip>,
     avoided: BTreeMap<PublicKey, Time>,
 }
 
@@ -91,7 +92,8 @@ impl Provers {
             && !is_followed
         {
             self.foreign.retain(|foreign| foreign.section.tip() != tip);
-            self.shown = Some(*later);
+            self.ended.retain(|ended| !ended.prefix.overlaps(tip.prefix));
+            self.ended.push(tip);
             if later.is_ahead_of(cx.section.tip()) {
                 self.wanted = Some(cx.address);
             }
@@ -102,8 +104,8 @@ impl Provers {
     pub fn poll_lookup(&mut self) -> Option<(Address, Generation)> {
         let address = self.wanted.take_if(|_| self.asked.is_none())?;
         self.asked = Some(address);
-        let shown = self.shown.take_if(|tip| tip.prefix.covers(&address));
-        Some((address, shown.map_or(0, |tip| tip.generation)))
+        let ended = self.ended.extract_if(.., |tip| tip.prefix.covers(&address)).next();
+        Some((address, ended.map_or(0, |tip| tip.generation.saturating_add(1))))
     }
 
     /// Takes the end of a lookup, and says whether it has brought a section that was waited for.
@@ -116,5 +118,33 @@ impl Provers {
         self.wanted.take_if(|wanted| section.prefix().covers(wanted));
         self.foreign.push(Foreign { peers: peers.collect(), section, until });
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Cast, key};
+    use crate::{Params, Prefix};
+
+    #[test]
+    fn a_false_generation_does_not_keep_the_next_lookup_from_finding_the_true_one() {
+        let cast = Cast::new(Params::default());
+        let (network, address) = (&cast.network, cast.address(1));
+        let (section, book) = (&Section::genesis(network), &Default::default());
+        let (now, out, notices) = (Time::default(), &mut Default::default(), &Default::default());
+        let key = &key("node", 1);
+        let cx = &Context { now, network, key, address, section, book, notices, out };
+        let [here, elsewhere] = [address, address.flip(0)].map(|it| Prefix::of(&it, 1));
+        let tip = |prefix, generation| Tip { prefix, generation };
+        for lie in [tip(here, 1000), tip(Prefix::of(&address.flip(1), 2), 8)] {
+            let mut peers = Provers::default();
+            let replies = [(here, tip(here, 8)), (here, lie), (elsewhere, tip(elsewhere, 1000))];
+            for (asked, shown) in replies {
+                let reply = Reply { tip: shown, response: Response::Noted };
+                peers.note(cx, (key.public(), tip(asked, 7)), &Ok(reply));
+            }
+            assert_eq!(peers.poll_lookup(), Some((address, 8)));
+        }
     }
 }

@@ -73,6 +73,16 @@ impl CopyProofs {
         self.calls.contains_key(&id)
     }
 
+    /// Whom this call went to, and at which generation.
+    pub fn callee(&self, id: CallId) -> Option<(PublicKey, Tip)> {
+        self.calls.get(&id).map(|(chunk, key, _)| (*key, self.attempts[chunk].tip))
+    }
+
+    /// Gives up all attempts.
+    pub fn cancel(&mut self, cx: &mut Context) {
+        std::mem::take(self).calls.into_keys().for_each(|id| cx.out.cancel(id));
+    }
+
     /// Asks for the proofs that are lacking. Gives the attempt back once no answer is awaited.
     pub fn pursue(
         &mut self,

@@ -328,6 +328,13 @@ impl State {
         if self.prefix() == Prefix::ROOT { HOLDERS } else { usize::from(params.merge_at) - 1 }
     }
 
+    /// How many adults must remain when one is let go: as many as a chunk has holders. The others wait
+    /// for a merge, or for newcomers. Only a network that is smaller than that already may shrink.
+    pub fn leaving_floor(&self) -> usize {
+        let is_young = self.prefix() == Prefix::ROOT && self.adults().count() < HOLDERS;
+        if is_young { 1 } else { HOLDERS }
+    }
+
     fn is_recent(&self, generation: Generation) -> bool {
         self.generation.checked_sub(generation).is_some_and(|age| age <= Self::JOIN_WINDOW)
     }
@@ -381,7 +388,9 @@ impl State {
             self.check_version(network, version)?;
             self.names.insert(version.name.clone(), version.head());
         }
-        let mut floor = 1;
+        let lets_an_adult_go = (batch.member_requests.iter())
+            .any(|request| request.intent == Intent::Leave && parent.is_adult(&request.address));
+        let mut floor = if lets_an_adult_go { parent.leaving_floor() } else { 1 };
         for observation in &batch.observations {
             match *observation {
                 Observation::Unreachable(address) if parent.members.contains_key(&address) => {

@@ -26,7 +26,7 @@ fn a_leaver_does_not_leave_an_extra_copy_to_three_that_may_all_lie() {
     let (leaver, unheard) = (old[0], new[3..].to_vec());
     // What the holders have said before it began to leave does not count.
     world.run_for(secs(10));
-    let cut = world.drop_messages(move |e| is_has(e) && unheard.contains(&e.to));
+    let cut = world.drop_messages(move |e| (is_has(e) || is_prove(e)) && unheard.contains(&e.to));
     world.leave(leaver);
     world.run_for(secs(60));
     assert!(world.is_member(leaver));

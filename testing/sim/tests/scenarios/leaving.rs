@@ -1,11 +1,12 @@
 //! A node that leaves by its own wish takes no needed copy with it.
 
-use sectionstore_protocol::chunk::footprint;
+use sectionstore_protocol::chunk::{Chunk, footprint};
+use sectionstore_protocol::custody::HeldUp;
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{NoteBody, custody};
-use sectionstore_protocol::{Address, Prefix};
-use sectionstore_sim::liar::Pretender;
-use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Setup, World, secs};
+use sectionstore_protocol::wire::{NoteBody, Refusal, Reply, Request, Response, custody};
+use sectionstore_protocol::{Address, Prefix, PublicKey};
+use sectionstore_sim::liar::{Liar, Lies, Pretender};
+use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Message, Setup, World, secs};
 
 use crate::words::*;
 
@@ -265,4 +266,289 @@ fn leavers_do_not_go_while_fewer_than_four_would_keep_their_chunks() {
         !world.keepers(&chunk).is_empty(),
         "the leavers left {copies} copy behind, and one failure has lost a saved chunk"
     );
+}
+
+/// A new chunk of which no elder is a keeper.
+fn chunk_of_plain_adults(world: &mut World) -> (Address, Chunk) {
+    loop {
+        let chunk = world.new_chunk(1024);
+        if nearest(world, &chunk.0, 9).iter().all(|keeper| !world.is_elder(*keeper)) {
+            return chunk;
+        }
+    }
+}
+
+/// The nine keepers of a chunk ask to leave, and the next nine, which have extra copies, prove theirs.
+/// Then those ask to leave too. For an extra copy they need only four who say that they have it,
+/// and the first leavers still say so. No node lies or fails, and none is stopped before it has left.
+#[test]
+fn later_leavers_do_not_count_on_earlier_ones_that_count_on_them() {
+    let mut setup = Setup::new(70).one_section(4);
+    setup.params.spares = 4;
+    let mut world = World::grown(setup, 40);
+    let (client, (chunk, bytes)) = (world.add_client(), chunk_of_plain_adults(&mut world));
+    world.write(client, (chunk, bytes)).unwrap();
+    world.run_for(secs(5));
+    let later = world.keepers(&chunk);
+    let around = Prefix::of(&chunk, 10);
+    let earlier = Vec::from_iter((0..9).map(|_| add_ranked(&mut world, around, false)));
+    world.settle();
+    assert_eq!(world.keepers(&chunk).len(), 18);
+
+    // The links are busy, so new copies take some time. And the elders get the requests late.
+    let slow = world.drop_messages(Envelope::is_copy);
+    let [first, second] = [earlier.clone(), later.clone()]
+        .map(|wave| world.drop_messages(move |e| e.is_member_request() && wave.contains(&e.from)));
+    for wave in [&earlier, &later] {
+        wave.iter().for_each(|node| world.leave(*node));
+        world.run_for(secs(10));
+    }
+    let mut leavers: Vec<HostId> = [earlier, later].concat();
+    for held_back in [first, second] {
+        world.unfilter(held_back);
+        for _ in 0..15 {
+            world.run_for(secs(1));
+            world.stop_departed(&mut leavers);
+        }
+    }
+    let copies = world.keepers(&chunk).len();
+    assert!(copies >= 4, "the leavers have left {copies} copies behind");
+
+    world.unfilter(slow);
+    for _ in 0..180 {
+        world.run_for(secs(1));
+        world.stop_departed(&mut leavers);
+    }
+    assert_eq!(leavers, []);
+    assert_returns(&mut world, chunk);
+}
+
+fn has_left(world: &World, node: HostId) -> bool {
+    world.standing(node) == Some(Standing::Left)
+}
+
+/// Demands that the node does not tell its owner that it has left, for so many seconds.
+#[track_caller]
+fn assert_waits(world: &mut World, leaver: HostId, seconds: u64) {
+    for _ in 0..seconds {
+        world.run_for(secs(1));
+        assert!(!has_left(world, leaver), "it has left without four proofs from nodes that stay");
+    }
+}
+
+#[test]
+fn an_extra_copy_needs_four_proofs_too() {
+    let (mut world, chunk, old, _) = displaced_copies(60);
+    let unproved = world.drop_messages(is_proof);
+    world.leave(old[0]);
+    assert_waits(&mut world, old[0], 60);
+    world.unfilter(unproved);
+    await_leaves(&mut world, vec![old[0]], &[chunk]);
+}
+
+#[test]
+fn a_proof_counts_only_while_its_prover_stays() {
+    let mut world = one_section(61, 4, 30);
+    let chunk = world.stock(1, 1024)[0];
+    let mut provers = nearest(&world, &chunk, 7);
+    let leaver = provers.remove(0);
+    let detained = world.drop_messages(Envelope::is_member_request);
+    world.leave(leaver);
+    world.run_until("it may go", secs(30), |w| w.node(leaver).unwrap().owed().is_none());
+    let slow = world.drop_messages(Envelope::is_copy);
+    provers.iter().for_each(|node| world.leave(*node));
+    world.run_for(secs(30));
+    world.unfilter(detained);
+    assert_waits(&mut world, leaver, 30);
+    world.unfilter(slow);
+    await_leaves(&mut world, [&[leaver], &provers[..]].concat(), &[chunk]);
+}
+
+/// A chunk whose other copies have all rotted, and the holder that has the last.
+fn last_copy(seed: u32) -> (World, Address, HostId) {
+    let mut world = one_section(seed, 4, 12);
+    let chunk = world.stock(1, 1024)[0];
+    let holder = world.holders(&chunk)[0];
+    for node in world.keepers(&chunk).into_iter().filter(|node| *node != holder) {
+        world.damage(node, chunk);
+    }
+    (world, chunk, holder)
+}
+
+#[test]
+fn leaver_skips_unreadable_copies() {
+    for restarts in [false, true] {
+        let (mut world, chunk, leaver) = last_copy(62);
+        // The reads fail for some minutes, as they do while a process can open no files.
+        world.fail_reads(leaver, chunk, 8);
+        let client = world.add_client();
+        assert!(world.read(client, chunk).is_err());
+        if restarts {
+            world.restart(leaver);
+        }
+        world.leave(leaver);
+        assert_waits(&mut world, leaver, 20);
+        assert_eq!(world.node(leaver).unwrap().held_up(), Some(HeldUp::Unreadable));
+        world.run_until("it has left", secs(1800), |w| has_left(w, leaver));
+        world.kill(leaver);
+        assert!(world.keepers(&chunk).len() >= 4, "it has taken the last sound copy with it");
+        assert_readable(&mut world, chunk);
+    }
+}
+
+#[test]
+fn a_leaver_does_not_wait_for_ever_for_a_copy_whose_bytes_are_wrong() {
+    let (mut world, chunk, leaver) = last_copy(63);
+    world.damage(leaver, chunk);
+    let client = world.add_client();
+    assert!(world.read(client, chunk).is_err());
+    world.leave(leaver);
+    world.run_until("it has left", secs(180), |w| has_left(w, leaver));
+}
+
+#[test]
+fn leavers_drain_a_section() {
+    let (mut world, chunks) = two_sides(64);
+    let side = nodes_under(&world, prefix("1"));
+    let mut leavers = side[4..].to_vec();
+    // The sibling cannot decide to merge.
+    let stuck = nodes_under(&world, prefix("0"));
+    let undecided =
+        world.drop_messages(move |e| e.kind == Kind::Consensus && stuck.contains(&e.to));
+    leavers.iter().for_each(|node| world.leave(*node));
+    for _ in 0..240 {
+        world.run_for(secs(1));
+        world.stop_departed(&mut leavers);
+        let adults = world.section_of(side[0]).adults().count();
+        assert!(adults >= 5, "the leavers have drained the section to {adults} adults");
+    }
+    assert!(chunks.iter().all(|chunk| world.keepers(chunk).len() >= 5));
+    world.unfilter(undecided);
+    await_leaves(&mut world, leavers, &chunks);
+}
+
+#[test]
+fn of_two_leavers_among_six_adults_one_waits_and_takes_writes_until_another_joins() {
+    let mut world = one_section(65, 4, 6);
+    let mut chunks = world.stock(20, 1024);
+    let mut leavers = world.nodes().split_off(4);
+    leavers.iter().for_each(|node| world.leave(*node));
+    world.run_for(secs(60));
+    world.stop_departed(&mut leavers);
+    assert_eq!((leavers.len(), root(&world).adults().count()), (1, 5));
+    assert_eq!(world.node(leavers[0]).unwrap().held_up(), Some(HeldUp::Adults));
+    let client = world.add_client();
+    chunks.extend(world.save(client, 5));
+    world.await_repair();
+    world.add_node();
+    await_leaves(&mut world, leavers, &chunks);
+}
+
+/// Keeps its chunks and passes every challenge, but is always too busy to send a copy.
+#[derive(Debug)]
+struct Miser;
+
+impl Liar for Miser {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        let is_fetch = matches!(message.custody()?, custody::Request::Fetch { .. });
+        is_fetch.then(|| Reply { tip: cx.tip(), response: Response::Refused(Refusal::Busy) })
+    }
+}
+
+#[test]
+fn one_keeper_that_sends_no_copy_does_not_keep_the_others_from_leaving() {
+    let mut world = one_section(75, 7, 30);
+    let chunk = world.stock(1, 1024)[0];
+    let mut leavers = nearest(&world, &chunk, 7);
+    world.corrupt(leavers.pop().unwrap(), Miser);
+    leavers.iter().for_each(|node| world.leave(*node));
+    let have_left = |w: &World| leavers.iter().all(|node| !w.is_member(*node));
+    world.run_until("they have left", secs(1800), have_left);
+}
+
+/// Stores, serves and passes every challenge, but gives no proof, and denies having a chunk.
+#[derive(Debug)]
+struct Denier;
+
+impl Liar for Denier {
+    fn reply(&mut self, _: &mut Lies, request: &Request, mut reply: Reply) -> Option<Reply> {
+        match (request, &mut reply.response) {
+            (Request::Custody(custody::Request::Prove { .. }), response) => {
+                *response = custody::Response::Missing.into();
+            }
+            (_, Response::Custody(custody::Response::Held(held))) => held.fill(false),
+            _ => {}
+        }
+        Some(reply)
+    }
+}
+
+fn with_four_spares() -> (World, Address) {
+    let mut setup = Setup::new(73).one_section(7);
+    setup.params.spares = 4;
+    let mut world = World::grown(setup, 24);
+    let chunk = world.stock(1, 1024)[0];
+    (world, chunk)
+}
+
+fn assert_leaves(world: &mut World, leaver: HostId, chunk: Address) {
+    let others = |w: &World| w.keepers(&chunk).into_iter().filter(move |node| *node != leaver);
+    assert!(others(world).filter(|node| !world.is_liar(*node)).count() >= 6);
+    world.leave(leaver);
+    world.run_until("it has left", secs(1800), |w| !w.is_member(leaver));
+}
+
+#[test]
+fn two_holders_that_give_no_proofs_do_not_keep_a_leaver_for_good() {
+    let (mut world, chunk) = with_four_spares();
+    let holders = world.holders(&chunk);
+    holders[1..3].iter().for_each(|node| world.corrupt(*node, Denier));
+    assert_leaves(&mut world, holders[0], chunk);
+}
+
+/// An open bug: only five fetch the chunk, and nobody else can tell that two of them lie.
+#[test]
+#[should_panic(expected = "in vain until it has left")]
+fn two_holders_that_give_no_proofs_do_not_keep_a_leaver_in_a_network_without_spares() {
+    let mut setup = Setup::new(74).one_section(7);
+    setup.params.spares = 0;
+    let mut world = World::grown(setup, 16);
+    let chunk = world.stock(1, 1024)[0];
+    let holders = world.holders(&chunk);
+    holders[1..3].iter().for_each(|node| world.corrupt(*node, Denier));
+    world.leave(holders[0]);
+    world.run_until("it has left", secs(900), |w| !w.is_member(holders[0]));
+}
+
+#[test]
+fn three_holders_that_deny_a_chunk_do_not_keep_a_leaver_with_an_extra_copy_for_good() {
+    let (mut world, chunk) = with_four_spares();
+    let leaver = nearest(&world, &chunk, 9)[8];
+    world.add_node_under(Prefix::of(&chunk, 10));
+    world.settle();
+    world.holders(&chunk)[..3].iter().for_each(|node| world.corrupt(*node, Denier));
+    assert_leaves(&mut world, leaver, chunk);
+}
+
+#[test]
+fn a_leaver_goes_although_all_but_three_of_the_next_keepers_are_full() {
+    let mut world = one_section(66, 7, 30);
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let (address, near) = (chunk.0, nearest(&world, &chunk.0, 9));
+    near[4..].iter().for_each(|node| world.fill_disk(*node, Some(0)));
+    // The write itself must not get them demoted.
+    world.drop_messages(|e| matches!(e.message.custody(), Some(custody::Request::Complain { .. })));
+    world.write(client, chunk).unwrap();
+    world.run_for(secs(60));
+    world.leave(near[0]);
+    world.run_for(secs(60));
+    assert_eq!(world.node(near[0]).unwrap().held_up(), Some(HeldUp::Room));
+    world.run_until("it has left", secs(600), |w| has_left(w, near[0]));
+    world.kill(near[0]);
+    assert_readable(&mut world, address);
+    for &node in &near[4..] {
+        world.fill_disk(node, None);
+        world.restart(node);
+    }
+    assert_returns(&mut world, address);
 }

@@ -56,7 +56,11 @@ fn the_last_member_of_a_side_notices_that_the_side_has_merged_without_it() {
     });
     let mut others = world.members(&side);
     others.retain(|node| *node != last);
-    others.iter().for_each(|node| world.leave(*node));
+    // No section lets its last five adults go, so the rest must fail.
+    let elders = world.elders(&side);
+    elders.iter().for_each(|node| world.leave(*node));
+    world.run_until("they are let go", secs(60), |w| !elders.iter().any(|n| w.is_member(*n)));
+    others.iter().filter(|node| !elders.contains(node)).for_each(|node| world.kill(*node));
     let is_alone = |w: &World| w.node(last).unwrap().section().unwrap().members.len() == 1;
     world.step_until("it is the only member", secs(120), is_alone);
     world.kill(last);
@@ -157,9 +161,11 @@ fn a_seal_outlives_elders_that_had_left_before_they_decided_it() {
         _ => false,
     });
     let unmerged = world.drop_messages(|e| matches!(body(e), Some(NoteBody::Merge)));
-    let mut leavers = [&elders[..], &world.plain_adults(&side)[..1]].concat();
+    let (mut leavers, fifth) = (elders, world.plain_adults(&side)[0]);
     leavers.iter().for_each(|node| world.leave(*node));
     world.run_until("they are let go", secs(60), |w| !leavers.iter().any(|n| w.is_member(*n)));
+    // The section would not let this one go, and need not merge while it stays.
+    remove(&mut world, &[fifth]);
     let slow = world.drop_messages(|e| e.kind == Kind::Entries);
     world.unfilter(unmerged);
     world.step_until("the sides merge", secs(60), |w| w.sections().len() == 1);

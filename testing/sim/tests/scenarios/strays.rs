@@ -1,11 +1,14 @@
 //! Splits of a section in which chunks were saved across the middle.
 
+use std::ops::Range;
+
 use sectionstore_protocol::wire::{Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::liar::{Liar, Lies};
-use sectionstore_sim::{Envelope, FilterId, Kind, World, secs};
+use sectionstore_sim::{Envelope, FilterId, HostId, Kind, World, secs};
 
 use crate::revocation::revoke;
+use crate::takedowns::withdrawing;
 use crate::words::*;
 
 /// Saves a chunk of the empty half just before seven newcomers are promoted there, which makes a
@@ -164,4 +167,39 @@ fn any_number_of_adults_that_list_chunks_that_do_not_exist_do_not_stop_a_split()
     fill(&mut world, away, 7);
     world.run_until("the split", secs(180), |w| w.sections().len() == 2);
     assert_works(&mut world);
+}
+
+/// A node that has a copy of a chunk of the other half, whose holders have it too. It keeps its
+/// copy, as `silent` of those holders and spares never answer it.
+fn with_a_stray_copy(silent: Range<usize>) -> (World, Address, HostId) {
+    let (mut world, away) = lopsided(26);
+    let (chunk, cut) = strand(&mut world, away);
+    world.run_until("the split", secs(60), |w| w.sections().len() == 2);
+    let leaver = world.keepers(&chunk)[0];
+    let keepers = world.history().section(&chunk).closest(&chunk, 7);
+    let silent = Vec::from_iter(keepers[silent].iter().map(|(adult, _)| world.node_at(adult)));
+    world.drop_messages(move |e| {
+        e.kind == Kind::Custody && e.to == leaver && silent.contains(&e.from)
+    });
+    world.unfilter(cut);
+    assert_returns(&mut world, chunk);
+    assert!(world.disk(leaver).has(&chunk));
+    (world, chunk, leaver)
+}
+
+#[test]
+fn three_silent_holders_in_another_section_do_not_keep_a_leaver_for_good() {
+    let (mut world, _, leaver) = with_a_stray_copy(0..3);
+    world.leave(leaver);
+    world.run_until("it has left", secs(600), |world| !world.is_member(leaver));
+}
+
+#[test]
+fn a_leaver_does_not_wait_for_proofs_of_a_withdrawn_chunk_that_no_stranger_gets() {
+    let (mut world, chunk, leaver) = with_a_stray_copy(4..7);
+    let notices = withdrawing(&world, world.notices().clone(), &[chunk]);
+    world.announce(&notices);
+    world.run_for(secs(20));
+    world.leave(leaver);
+    world.run_until("it has left", secs(180), |world| !world.is_member(leaver));
 }

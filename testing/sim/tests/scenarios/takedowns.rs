@@ -12,7 +12,7 @@ use sectionstore_sim::{Batch, Detail, HostId, Message, Setup, World, chaos, secs
 
 use crate::words::{elders, one_section, root};
 
-fn withdrawing(world: &World, mut notices: Notices, chunks: &[Address]) -> Notices {
+pub fn withdrawing(world: &World, mut notices: Notices, chunks: &[Address]) -> Notices {
     let (list, pieces) = List::new(chunks.iter().map(|chunk| chunk.0));
     let key = &world.cast().steward().secret;
     notices.amend_steward(world.network(), key, |notice| notice.withdrawn = list).unwrap();

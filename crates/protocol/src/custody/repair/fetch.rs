@@ -152,6 +152,8 @@ impl Fetcher {
     ) {
         let (sound, answering) =
             (neighbours.flags(Neighbour::copies_count), neighbours.flags(Neighbour::answers));
+        // A leaver's copies do not count, but it is a good source, and may be the only one that sends.
+        let willing = neighbours.flags(|n| n.answers() && !n.fails_challenges);
         let (wants, room) = (neighbours.wants(), storage.room());
         let under_way: BTreeSet<_> = self.transfers.values().map(|t| t.chunk).collect();
         self.queue.clear();
@@ -167,7 +169,7 @@ impl Fetcher {
             }
             self.shortfall.wanted += 1;
             self.shortfall.short += u64::from(usize::from(copies) < HOLDERS);
-            let sources = known.claims & if copies > 0 { sound } else { answering };
+            let sources = known.claims & if copies > 0 { willing } else { answering };
             let is_unbacked = usize::from(copies) < RECEIPTS && sources & !self.stalled == 0;
             let copies = if is_unbacked { 0 } else { copies };
             self.shortfall.owed += u64::from(copies > 0 && fits);

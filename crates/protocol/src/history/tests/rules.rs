@@ -77,7 +77,7 @@ fn a_batch_is_refused_if_any_byte_of_any_of_its_evidence_is_altered() {
 
 #[test]
 fn a_batch_of_more_than_128_changes_is_refused() {
-    let (cast, section) = grown(SMALL, 8);
+    let (cast, section) = grown(SMALL, 10);
     let leavers = [1, 2].map(|n| intent(&cast, &section, n, LEAVE));
     let bans = [3, 4, 7].map(|n| ban(&cast, &section, n));
     let inactive = cast.find(&section, &[5, 6].map(|n| Observation::Inactive(cast.address(n))));
@@ -280,6 +280,22 @@ fn a_key_gets_no_second_address_while_it_has_a_seat_or_has_lately_left() {
     section = next(&cast, &section, Change::empty());
     assert_eq!((again(&section, adult), again(&section, elder)), (Ok(()), Err(Invalid::KeyInUse)));
     assert_eq!(judge(&cast, &section, ban(&cast, &section, elder)), Ok(()));
+}
+
+#[test]
+fn no_batch_lets_an_adult_go_unless_five_remain_or_the_network_is_smaller_already() {
+    let leave = |cast: &Cast, section: &Section, left: usize| {
+        let leavers = section.adults().skip(left).map(|(address, _)| *address);
+        let member_requests = leavers.map(|it| cast.member_request(section, it, LEAVE)).collect();
+        judge(cast, section, Change::Batch(Batch { member_requests, ..Batch::default() }))
+    };
+    let (cast, root) = grown(SMALL, 24);
+    for section in [&split(&cast, &root)[0], &root] {
+        assert_eq!(leave(&cast, section, 5), Ok(()));
+        assert_eq!(leave(&cast, section, 4), Err(Invalid::TooFewAdults));
+    }
+    let (cast, young) = grown(SMALL, 4);
+    assert_eq!(leave(&cast, &young, 1), Ok(()));
 }
 
 #[test]
