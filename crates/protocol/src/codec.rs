@@ -1,8 +1,10 @@
 //! The one binary encoding, and the pasteable words made from it.
 
+use std::marker::PhantomData;
+
 use data_encoding::BASE32_DNSSEC;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Encodes a value. Hashes and signatures are taken over this encoding.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
@@ -29,6 +31,37 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
         Ok((value, [])) => Ok(value),
         _ => Err(Malformed),
     }
+}
+
+/// Reads a list, and refuses it as soon as it has more than `MOST` items.
+///
+/// Quotas count a message's bytes. So a list needs this if an item can be far shorter on the wire than
+/// in memory. `testing/fuzz/tests/memory.rs` looks for such lists.
+pub(crate) fn at_most<'de, const MOST: usize, T: Deserialize<'de>, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    struct Bounded<T>(usize, PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Bounded<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            write!(f, "at most {} items", self.0)
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<T>, A::Error> {
+            let mut items = Vec::with_capacity(list.size_hint().unwrap_or(0).min(self.0));
+            while let Some(item) = list.next_element()? {
+                if items.len() == self.0 {
+                    return Err(A::Error::invalid_length(self.0 + 1, &self));
+                }
+                items.push(item);
+            }
+            Ok(items)
+        }
+    }
+
+    deserializer.deserialize_seq(Bounded(MOST, PhantomData))
 }
 
 const WORD_VERSION: char = '1';

@@ -24,7 +24,8 @@ pub struct Share {
     copies: u8,
     /// The longest prefix around the share.
     prefix: Prefix,
-    /// The others under that prefix.
+    /// The others under that prefix. No section has half as many adults as the limit.
+    #[serde(deserialize_with = "crate::codec::at_most::<8192, _, _>")]
     others: Vec<(u64, Radius)>,
     /// Whether `copies` adults beyond the prefix cover all of it. They are farther than the owner, so
     /// they matter only where the owner's radius ends.

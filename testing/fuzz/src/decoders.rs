@@ -19,6 +19,7 @@ use sectionstore_protocol::{
 };
 use sectionstore_sim::Message;
 
+use crate::memory::bounded;
 use crate::private::file::Shape;
 use crate::private::folder::{self, Page, Run};
 use crate::private::frame::{self, Frame, FrameHeader};
@@ -75,7 +76,8 @@ fn framed<M: frame::FrameMessage + Clone + Debug + PartialEq>(input: &[u8]) -> O
     assert!(header.len() <= most);
     // Both parts are cut from the end, so that a mutation need not get the message's length right.
     let (message, payload) = rest.split_at(rest.len().saturating_sub(header.payload_len));
-    let message: M = frame::assemble(PROTOCOL, message, payload.to_vec().into()).ok()?;
+    let payload = Bytes::copy_from_slice(payload);
+    let message: M = bounded(message, |bytes| frame::assemble(PROTOCOL, bytes, payload)).ok()?;
     let [head, payload] = Frame::new(PROTOCOL, header.priority, message.clone()).parts;
     let again = frame::assemble::<M>(PROTOCOL, &head[FrameHeader::BYTES..], payload);
     assert_eq!(again.unwrap(), message);
@@ -110,7 +112,7 @@ fn words(input: &[u8]) -> Option<()> {
 
 /// What is behind a word's checksum. An invite holds a ticket.
 fn invite(input: &[u8]) -> Option<()> {
-    let invite: Invite = codec::decode(input).ok()?;
+    let invite: Invite = bounded(input, codec::decode).ok()?;
     let network = Network::new(invite.ticket.genesis.clone()).ok()?;
     invite.invitation().address(&network);
     Client::new(Time::default(), network, &invite.ticket, None, [0; 32])
@@ -141,7 +143,7 @@ fn manifest(input: &[u8]) -> Option<()> {
 }
 
 fn checkpoint(input: &[u8]) -> Option<()> {
-    let checkpoint: Checkpoint = codec::decode(input).ok()?;
+    let checkpoint: Checkpoint = bounded(input, codec::decode).ok()?;
     assert!(sectionstore_protocol::map::tiles(Prefix::ROOT, checkpoint.points().keys().copied()));
     checkpoint.point(&Prefix::ROOT.last());
     static CAST: LazyLock<Cast> = LazyLock::new(|| Cast::new(Default::default()));
@@ -188,7 +190,7 @@ fn http_range(input: &[u8]) -> Option<()> {
 
 /// What is in a ticket, and in a swap. Only the one that was signed is taken.
 fn relay_list(input: &[u8]) -> Option<()> {
-    let (relays, (network, signed)): (Notices, _) = (codec::decode(input).ok()?, &*RELAYS);
+    let (relays, (network, signed)): (Notices, _) = (bounded(input, codec::decode).ok()?, &*RELAYS);
     let taken = Notices::newest(network, [&relays]);
     assert!(taken == *signed || taken == Notices::default() && relays != *signed);
     Some(())

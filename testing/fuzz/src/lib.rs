@@ -2,6 +2,7 @@
 
 pub mod client;
 pub mod decoders;
+pub mod memory;
 pub mod node;
 pub mod proofs;
 mod replay;

@@ -1,18 +1,23 @@
 //! Strangers who flood real processes.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use iroh::dns::DnsResolver;
+use iroh::endpoint::{NetReportConfig, presets};
+use iroh::{Endpoint, EndpointAddr, EndpointId};
 use sectionstore_lab::figures::Flood;
 use sectionstore_lab::wait_until;
 use sectionstore_net::{Config, Incoming, Transport};
+use sectionstore_protocol::history::{Batch, Certified, Change, Entry, Header, Section};
 use sectionstore_protocol::io::{CallId, NetOp};
-use sectionstore_protocol::wire::{Call, Reply, Request, Response};
-use sectionstore_protocol::{Address, Network, Peer, Reach, Ticket};
+use sectionstore_protocol::release::PROTOCOL;
+use sectionstore_protocol::wire::{Call, Priority, Reply, Request, Response};
+use sectionstore_protocol::{Address, Hash, Network, Peer, PublicKey, Reach, Ticket, codec};
 
 use crate::shell::Shell;
 use crate::start;
@@ -75,4 +80,73 @@ async fn keep_reading(config: Config, keeper: Peer, address: Address, served: Ar
             served.fetch_add(1, Relaxed);
         }
     }
+}
+
+/// What one key may have under way: 21 MB.
+const MESSAGES: usize = 40;
+
+/// A frame of half a MiB with an unsigned entry, whose notices have half a million empty pieces of one byte each.
+fn bloated(network: &Network) -> Vec<u8> {
+    let header = Header {
+        authority: Section::genesis(network).authority.clone(),
+        generation: 0,
+        parent: Hash([0; 32]),
+        change: Hash([0; 32]),
+        outcomes: Vec::new(),
+        permit: None,
+    };
+    let certified = Certified { header, certificate: Default::default(), approval: None }.into();
+    let change = Change::Batch(Batch { notices: Some(Box::default()), ..Batch::default() }).into();
+    let request = Request::Refound { entry: Entry { certified, change }, contacts: Vec::new() };
+    let mut call = codec::encode(&Call { known: Default::default(), request });
+    // After the number of pieces come four lists, the proofs and the contacts, all of them empty.
+    let at = call.len() - 7;
+    call.splice(at..=at, codec::encode(&vec![0u8; 520_000]));
+    let lens = [call.len() as u32, 0].map(u32::to_le_bytes);
+    [&[Priority::Reader as u8], lens.as_flattened(), &call].concat()
+}
+
+/// Sends all of the frames but for their last bytes, and then those together.
+async fn send_together(network: &Network, to: EndpointAddr) -> Result<()> {
+    let stranger = Endpoint::builder(presets::Minimal)
+        .net_report_config(NetReportConfig::minimal())
+        .dns_resolver(DnsResolver::builder().disable_fallback().build())
+        .clear_ip_transports()
+        .bind_addr(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)))?;
+    let (stranger, alpn) =
+        (stranger.bind().await?, format!("sectionstore/{PROTOCOL}/{}", network.id()));
+    let (connection, frame) = (stranger.connect(to, alpn.as_bytes()).await?, bloated(network));
+    let ((last, most), mut calls) = (frame.split_last().unwrap(), Vec::new());
+    for _ in 0..MESSAGES {
+        let (mut to, from) = connection.open_bi().await?;
+        to.write_all(most).await.ok();
+        calls.push((to, from));
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    for (to, _) in &mut calls {
+        to.write_all(&[*last]).await.ok();
+        to.finish().ok();
+    }
+    for (_, from) in &mut calls {
+        from.read_to_end(1024).await.ok();
+    }
+    Ok(())
+}
+
+#[test]
+fn one_strangers_bloated_messages_take_bounded_memory() -> Result<()> {
+    let nodes = start("--nodes 5 --elders 4 --gateways 0");
+    let network = Network::new(nodes.dev()?.ticket.parse::<Ticket>()?.genesis)?;
+    let node = nodes.nodes()?.remove(1);
+    let status = node.status()?;
+    let key: PublicKey = status["key"].as_str().context("no key")?.parse()?;
+    let socket = serde_json::from_value(status["sockets"][0].clone())?;
+    let victim = EndpointAddr::new(EndpointId::from_bytes(&key.0)?).with_ip_addr(socket);
+
+    let before = node.process().peak_rss_mib()?;
+    tokio::runtime::Runtime::new()?.block_on(send_together(&network, victim))?;
+    let peak = node.process().peak_rss_mib()?;
+    // The bound of `a_flood_removes_no_node_stops_no_read_and_takes_bounded_memory`.
+    assert!(peak < 256.0, "the node has grown from {before:.0} to {peak:.0} MiB");
+    Ok(())
 }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Generation, SeatIndex, Section, SignedVote, Slot, State, Vote};
 use crate::admission::Invitation;
@@ -11,7 +12,7 @@ use crate::crypto::Statement;
 use crate::names::StampedVersion;
 use crate::notice::{ListProof, Notices};
 use crate::wire::MAX_CONTROL_BYTES;
-use crate::{Address, Hash, Invite, Network, PublicKey, Radius, SecretKey, Signature, Zone};
+use crate::{Address, Hash, Invite, Network, PublicKey, Radius, SecretKey, Signature, Zone, codec};
 
 /// What one entry does: it changes members, or authority, never both.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +66,7 @@ pub struct Batch {
     /// Banned for good.
     pub bans: Vec<Equivocation>,
     /// Removed, passed over or demoted, as each observation says.
+    #[serde(deserialize_with = "few_short")]
     pub observations: BTreeSet<Observation>,
     /// The evidence for the observations.
     pub reports: BTreeMap<SeatIndex, Report>,
@@ -254,10 +256,20 @@ pub enum Observation {
     Upgraded(u32),
 }
 
+/// Reads a set of observations. One that names no member or entry takes two bytes to send and sixty to
+/// hold, and an honest set has one or two of each such kind.
+fn few_short<'de, D: Deserializer<'de>>(source: D) -> Result<BTreeSet<Observation>, D::Error> {
+    const MOST: usize = 8;
+    let set = BTreeSet::<Observation>::deserialize(source)?;
+    let short = set.iter().filter(|it| codec::encoded_len(it) < size_of::<Address>()).count();
+    (short <= MOST).then_some(set).ok_or_else(|| D::Error::custom("too many short observations"))
+}
+
 /// One elder's signed observations. The signature covers a slot, so the report counts in no other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// What the elder has observed.
+    #[serde(deserialize_with = "few_short")]
     pub observations: BTreeSet<Observation>,
     /// The elder's.
     pub signature: Signature,

@@ -106,6 +106,7 @@ pub enum Response {
     Missing,
     /// One for each sixteenth of the prefix, in order; none where the node has nothing.
     Digests {
+        #[serde(deserialize_with = "crate::codec::at_most::<16, _, _>")]
         parts: Vec<Option<Digest>>,
         full: bool,
         leaving: bool,

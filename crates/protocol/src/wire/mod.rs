@@ -231,7 +231,10 @@ pub enum Response {
     /// The request will be considered. Only the history says whether it was granted.
     Noted,
     /// What the elder holds of the caller's votes for the entry after the reply's tip.
-    OwnVotes(Vec<consensus::Message>),
+    /// An honest one has five messages at most.
+    OwnVotes(
+        #[serde(deserialize_with = "crate::codec::at_most::<32, _, _>")] Vec<consensus::Message>,
+    ),
     /// The elder's signature on a [`Confirmation`] of the generation in the reply's tip.
     Confirmed(Signature),
     Whole(Bytes),
