@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 use sectionstore_net::{Config, Scanning, Transport};
-use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::chunk::{BadChunk, Chunk};
 use sectionstore_protocol::client::{
     Client as Machine, OpId, OpOutcome, ReadError, WriteError, WriteOptions, WriteProof,
 };
@@ -145,7 +145,8 @@ impl Client {
         Reader::new(Arc::new(self.clone()))
     }
 
-    /// Saves files and folders, if `grant` is from this network's steward.
+    /// Saves files and folders, if `grant` is from this network's steward. Once this client has heard
+    /// that it is revoked, as by [`Self::fetch_notices`], nothing is acknowledged.
     pub fn publisher(&self, grant: Grant) -> Result<Publisher, Error> {
         if !grant.verify(&self.network) {
             return Err(Error::ForeignGrant);
@@ -457,6 +458,17 @@ struct StampingClient {
     grant: Grant,
 }
 
+impl StampingClient {
+    /// Holders see a stamp only with the bytes, and so give anyone a receipt for a chunk that they have.
+    async fn ensure_live(&self) -> Result<(), Error> {
+        let grant = self.grant.credential();
+        match self.client.look(move |driver| driver.notices().has_revoked(grant)).await? {
+            true => Err(Error::NotSaved(WriteError::Chunk(BadChunk::Revoked))),
+            false => Ok(()),
+        }
+    }
+}
+
 impl Sink for StampingClient {
     fn chunk_bytes(&self) -> usize {
         self.client.chunk_bytes()
@@ -469,7 +481,11 @@ impl Sink for StampingClient {
         options: WriteOptions,
     ) -> BoxFuture<'_, Result<(), Error>> {
         let chunk = Chunk { stamp: self.grant.stamp(&self.client.network, address), bytes };
-        Box::pin(async move { self.client.write_with(address, chunk, options).await.map(drop) })
+        Box::pin(async move {
+            self.ensure_live().await?;
+            self.client.write_with(address, chunk, options).await?;
+            self.ensure_live().await
+        })
     }
 
     fn held_up_by(

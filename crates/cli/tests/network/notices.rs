@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use sectionstore_lab::{Address, wait_for, wait_until};
+use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::notice::{StewardKey, StewardNotice};
 use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::testing::steward_notice;
-use sectionstore_protocol::{Network, Notices, Prefix, Ticket, codec};
+use sectionstore_protocol::{Grant, Network, Notices, Prefix, Ticket, codec};
 use serde_json::Value;
 
 use crate::by_hand::{await_adults, join};
@@ -241,6 +242,47 @@ fn grants_and_invites_are_revoked_and_an_invite_is_issued_again() -> Result<()> 
     )?;
     let entries = shell.json("steward ledger Ada")?["entries"].clone();
     assert!(entries[0]["revoked"].is_string() && entries[1]["revoked"].is_null(), "{entries}");
+    Ok(())
+}
+
+/// An honest client refuses by itself, so the thief's does not ask for the list.
+#[test]
+fn revoked_grant_without_quorum() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script(&format!("ln -s {}/steward steward; date > old", network.dir().display()))?;
+    let grant: Grant = shell.run("steward grant")?.parse()?;
+    shell.write("thief", grant.to_string());
+    shell.run("put old --grant thief")?;
+    let elders = network.settle()?.elders().into_iter().take(2);
+    let dead = elders.map(|elder| network.node(&elder)).collect::<Result<Vec<_>>>()?;
+    let ticket: Ticket = network.dev()?.ticket.parse()?;
+    dead.iter().try_for_each(|node| network.kill(node))?;
+    shell.run("steward revoke thief --yes")?;
+    // A revocation holds "within seconds".
+    std::thread::sleep(Duration::from_secs(5));
+
+    let junk = Vec::from_iter((0..30).map(|number| format!("junk {number}")));
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let client = sectionstore_client::Client::connect(&ticket, None).await?;
+        let writes = junk.iter().map(|bytes| {
+            let address = sectionstore_protocol::Address::of_chunk(bytes.as_bytes());
+            let chunk = Chunk {
+                stamp: grant.stamp(client.network(), address),
+                bytes: bytes.clone().into(),
+            };
+            tokio::time::timeout(Duration::from_secs(10), client.write(address, chunk, false))
+        });
+        futures_util::future::join_all(writes).await;
+        anyhow::Ok(())
+    })?;
+    let census = network.census()?;
+    let stored = junk.iter().filter(|it| !census.copies(&Address::of(it.as_bytes())).is_empty());
+    assert_eq!(stored.count(), 0);
+
+    network.restart(&dead)?;
+    wait_for("a quorum", || shell.run("put old"))?;
+    assert!(failure(&shell, "put old --grant thief").contains("been revoked"));
     Ok(())
 }
 

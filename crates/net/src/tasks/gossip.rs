@@ -28,6 +28,9 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 /// that nobody has.
 const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
 
+/// A peer that takes longer than this, and than that pause, to compare versions is passed over.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
+
 /// A party without a map waits no longer than this for a checkpoint.
 const FIRST_WAIT: Duration = Duration::from_secs(5);
 /// Nor does it wait longer than this once one peer has had no checkpoint, or for the stable
@@ -139,10 +142,12 @@ pub async fn spread(shared: Arc<Shared>) {
 /// Asks one connected peer after another for the pieces that are missing, until the transport ends.
 pub async fn fetch_lists(shared: Arc<Shared>) {
     let (mut changes, mut pause, mut turn) = (shared.relays.changes(), RETRY.0, 0);
+    let mut source = None;
     loop {
         let ours = changes.borrow_and_update().clone();
         let ask = pull(&shared, &ours);
         if ask.lacks.is_empty() {
+            source = None;
             _ = changes.changed().await;
             continue;
         }
@@ -154,7 +159,13 @@ pub async fn fetch_lists(shared: Arc<Shared>) {
         // All nodes go through their peers in the same order, so each starts at another.
         let at = (usize::from(shared.key.0[0]) + turn) % peers.len().max(1);
         if let Some(key) = peers.into_iter().nth(at) {
-            call(&shared, &Peer { key, reach: Arc::default() }, ask).await;
+            // A piece may take long, and a revoked grant goes on writing until it is here. So that
+            // time is not spent on a peer that has died, and whose connection has yet to time out.
+            let peer = Peer { key, reach: Arc::default() };
+            let greeting = timeout(pause.max(SIGN_OF_LIFE), call(&shared, &peer, ours.swap(None)));
+            if source == Some(key) || matches!(greeting.await, Ok(Some(_))) {
+                source = call(&shared, &peer, ask).await.map(|_| key);
+            }
         }
         if timeout(pause, changes.changed()).await.is_ok() {
             pause = RETRY.0;

@@ -62,6 +62,12 @@ pub fn is_live(cx: &Context, credential: Credential) -> Option<bool> {
     cx.section.notices.is_live(credential, cx.notices)
 }
 
+/// The same for a new join or version, which the newest notices can refuse too. An entry is judged by
+/// its parent, so one that waited for a quorum would otherwise get in with the entry that adopts those.
+pub fn is_welcome(cx: &Context, credential: Credential) -> Option<bool> {
+    if cx.notices.has_revoked(credential) { Some(false) } else { is_live(cx, credential) }
+}
+
 fn is_revoked(cx: &Context, section: &Section, address: &Address) -> bool {
     section.invite_of(address).is_some_and(|invite| is_live(cx, invite) == Some(false))
 }

@@ -30,7 +30,14 @@ impl Notices {
         self.judge(credential, |list| at_hand.contains(list, &credential.item))
     }
 
-    /// The same by `proofs` alone, so that whoever has an entry comes to the same verdict.
+    /// Whether `credential` is known not to be live. While the newest list has not come, the last whole
+    /// one counts.
+    pub fn has_revoked(&self, credential: Credential) -> bool {
+        let was_revoked = || self.contains(&self.whole.revoked, &credential.item) == Some(true);
+        self.is_live(credential, self).map_or_else(was_revoked, |is_live| !is_live)
+    }
+
+    /// Like [`Self::is_live`], by `proofs` alone, so that whoever has an entry comes to the same verdict.
     pub fn is_proved_live(&self, credential: Credential, proofs: &[ListProof]) -> Option<bool> {
         self.judge(credential, |list| list.contains(&credential.item, proofs))
     }

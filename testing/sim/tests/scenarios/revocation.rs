@@ -22,12 +22,16 @@ fn await_adoption(world: &mut World) {
 }
 
 pub fn revoke(world: &mut World, items: impl IntoIterator<Item = Item>) {
+    announce_revocation(world, items);
+    await_adoption(world);
+}
+
+fn announce_revocation(world: &mut World, items: impl IntoIterator<Item = Item>) {
     let (mut notices, (list, pieces)) = (world.notices().clone(), List::new(items));
     let steward = &world.cast().steward().secret;
     notices.amend_steward(world.network(), steward, |notice| notice.revoked = list).unwrap();
     notices.add_pieces(&pieces);
     world.announce(&notices);
-    await_adoption(world);
 }
 
 /// The root replaces the steward's key, and keeps the invites of `nodes` and the world's grant.
@@ -79,6 +83,46 @@ fn a_revoked_grant_writes_nothing_more_and_what_it_saved_is_still_repaired() {
     let other = Grant::issue(world.network(), world.cast().steward(), key("grant", 1));
     let chunk = chunk_under_grant(&mut world, &other);
     assert!(world.write(reader, chunk).is_ok());
+}
+
+/// Kills two of four elders, and then revokes the world's grant. Gives the elders, the dead first.
+fn revoke_without_a_quorum(world: &mut World) -> Vec<HostId> {
+    let (elders, grant) = (elders(world), world.cast().grant());
+    elders[..2].iter().for_each(|elder| world.kill(*elder));
+    announce_revocation(world, [grant.credential().item]);
+    world.run_for(secs(30));
+    elders
+}
+
+#[test]
+fn a_grant_that_was_revoked_while_there_was_no_quorum_stores_no_chunk() {
+    let mut world = one_section(6, 4, 8);
+    let dead = revoke_without_a_quorum(&mut world)[..2].to_vec();
+    for _ in 0..30 {
+        let (address, chunk) = world.new_chunk(1024);
+        let write = Request::Write { address, nonce: Hash([0; 32]), chunk: Some(chunk) };
+        for holder in world.holders(&address).into_iter().filter(|it| !dead.contains(it)) {
+            let answer = world.ask(holder, write.clone()).unwrap().response;
+            assert_eq!(answer, Response::Refused(Refusal::Chunk(BadChunk::Revoked)));
+        }
+    }
+}
+
+/// The entry that adopts the revocation is judged by its parent, so the version could ride along in it.
+#[test]
+fn a_grant_that_was_revoked_while_there_was_no_quorum_publishes_no_version() {
+    let mut world = one_section(6, 4, 8);
+    let elders = revoke_without_a_quorum(&mut world);
+    let stamped = world.cast().version("maps", None, "the thief's link");
+    let client = world.add_client();
+    let _known = world.begin_publish(client, stamped.clone());
+    for elder in &elders[2..] {
+        world.ask(*elder, Request::Publish(stamped.clone().into())).unwrap();
+    }
+    elders[..2].iter().for_each(|elder| world.restart(*elder));
+    let has_adopted = |w: &World| w.sections()[0].notices == w.notices().brief();
+    world.run_until("the revocation is adopted", secs(300), has_adopted);
+    assert!(world.sections()[0].names.is_empty(), "the revoked grant has published a version");
 }
 
 #[test]
