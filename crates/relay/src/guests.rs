@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use iroh::EndpointId;
@@ -19,6 +19,9 @@ pub const SOURCE: &str = "source";
 const PERIOD: Duration = Duration::from_secs(10);
 /// New connections in a period for each guest that a source may have. Starting takes two.
 const KNOCKS_PER_GUEST: usize = 4;
+/// Connections that are no guest's at once, for each guest that a source may have: one that is becoming
+/// the guest's, and one on which it asks questions.
+const VISITS_PER_GUEST: usize = 2;
 
 #[derive(Debug)]
 pub struct Guests {
@@ -34,8 +37,20 @@ struct Register {
     of_source: BTreeMap<IpAddr, usize>,
     total: usize,
     knocks: BTreeMap<IpAddr, usize>,
+    visits: BTreeMap<IpAddr, usize>,
     period_ends: Option<Instant>,
     refused: u64,
+}
+
+/// Counts a connection that is no guest's against its source, until it is dropped.
+pub struct Visit(Arc<Guests>, IpAddr);
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        let (visits, ip) = (&mut self.0.register().visits, self.1);
+        let others = visits.remove(&ip).expect("it was counted") - 1;
+        visits.extend((others > 0).then_some((ip, others)));
+    }
 }
 
 impl Guests {
@@ -43,17 +58,22 @@ impl Guests {
         Self { token: network.to_string(), limits, register: Mutex::default() }
     }
 
-    /// Whether `ip` may begin another handshake.
-    pub fn knock(&self, ip: IpAddr) -> bool {
+    /// None unless `ip` may begin another handshake.
+    pub fn knock(self: &Arc<Self>, ip: IpAddr) -> Option<Visit> {
         let (mut register, now) = (self.register(), Instant::now());
         if register.period_ends.is_none_or(|end| end <= now) {
             (register.knocks, register.period_ends) = (BTreeMap::new(), Some(now + PERIOD));
         }
         let knocks = register.knocks.entry(ip).or_default();
         *knocks += 1;
-        let may = *knocks <= self.limits.guests_per_source.saturating_mul(KNOCKS_PER_GUEST);
+        let most = |each: usize| self.limits.guests_per_source.saturating_mul(each);
+        let may = *knocks <= most(KNOCKS_PER_GUEST)
+            && register.visits.get(&ip).is_none_or(|open| *open < most(VISITS_PER_GUEST));
         register.refused += u64::from(!may);
-        may
+        may.then(|| {
+            *register.visits.entry(ip).or_default() += 1;
+            Visit(self.clone(), ip)
+        })
     }
 
     pub fn source_of(&self, key: &PublicKey) -> Option<IpAddr> {

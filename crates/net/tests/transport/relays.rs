@@ -4,16 +4,20 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use sectionstore_net::{Config, Incoming};
 use sectionstore_protocol::notice::{List, StewardNotice, Swap};
 use sectionstore_protocol::relays::Relay;
+use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::testing::steward_notice;
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::Request;
 use sectionstore_protocol::{Hash, Notices, Params, Peer, Reach};
 use sectionstore_relay::{self as relay, Limits};
+use tokio::time::timeout;
 
+use crate::hostile::{dial, rogue_with};
 use crate::party::{Party, config, until};
 
 /// Runs until the test ends.
@@ -64,6 +68,29 @@ async fn a_list_of_many_pieces_goes_from_a_client_to_one_node_and_on_to_another(
     assert!(steward.swap_notices(first.peer.clone()).await);
     steward.close().await;
     until(|| *second.transport.notices().borrow() == notices).await;
+}
+
+/// In a section that has just lost its quorum, a third of a node's connections are to the dead.
+#[tokio::test]
+async fn a_list_is_not_held_up_by_peers_that_have_fallen_silent() {
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (list, pieces) = List::new([[1; 32]]);
+    notices.amend_steward(&cast.network, &cast.steward().secret, |n| n.revoked = list).unwrap();
+    notices.add_pieces(&pieces);
+    // The one that has the list comes last in the node's order.
+    let (node, mut numbers) = (Party::node(0).await, Vec::from_iter(1..=6));
+    numbers.sort_by_key(|number| key("node", *number).public());
+    numbers.rotate_left(usize::from(node.peer.key.0[0]) % 6);
+    let mut silent = Vec::new();
+    for number in &numbers[..5] {
+        let rogue = rogue_with(config(*number)).await;
+        silent.push((dial(&rogue, &node.peer, PROTOCOL).await.unwrap(), rogue));
+    }
+    let mut live = Party::node(numbers[5]).await;
+    live.begin(&node.peer, Request::Ping);
+    until(|| node.transport.stats().connections == 6).await;
+    live.transport.learn(&notices);
+    until(|| *node.transport.notices().borrow() == notices).await;
 }
 
 #[tokio::test]
@@ -130,6 +157,41 @@ async fn a_relay_refuses_other_networks_and_more_guests_than_it_allows() {
         }
         until(|| watched.stats().guests < 2).await;
     }
+}
+
+/// Asks for the upgrade to a WebSocket, and never says who it is. None if it is turned away.
+async fn silent_connection(relay: Relay) -> Option<reqwest::Upgraded> {
+    // The first one in the process is used, and they are all the same.
+    _ = iroh::tls::default_provider().as_ref().clone().install_default();
+    let client = reqwest::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true);
+    let request = (client.build().unwrap().get(format!("https://{}/relay", relay.socket)))
+        .header("connection", "upgrade")
+        .header("upgrade", "websocket")
+        .header("sec-websocket-version", "13")
+        .header("sec-websocket-protocol", "iroh-relay-v1, iroh-relay-v2")
+        .header("sec-websocket-key", "AAAAAAAAAAAAAAAAAAAAAA==");
+    request.send().await.ok()?.upgrade().await.ok()
+}
+
+#[tokio::test]
+async fn relay_keeps_silent_connections() {
+    let (relay, watched) = relay(Limits { guests_per_source: 4, ..Limits::default() }).await;
+    let _guest = party(0, &named(None, &[relay])).await;
+    until(|| watched.stats().guests == 1).await;
+    let mut held = Vec::new();
+    // With the guest's own, these are within the ration of new connections.
+    for _ in 0..12 {
+        held.extend(silent_connection(relay).await);
+    }
+    let count = held.len();
+    for mut connection in held {
+        let mut sink = tokio::io::sink();
+        let end = timeout(Duration::from_secs(60), tokio::io::copy(&mut connection, &mut sink));
+        assert!(end.await.is_ok(), "the relay keeps a silent connection");
+    }
+    assert!((1..=8).contains(&count), "one address has held {count} connections");
+    assert_eq!(watched.stats().guests, 1);
+    assert!(silent_connection(relay).await.is_some());
 }
 
 // Only Linux gives loopback more than one address.
