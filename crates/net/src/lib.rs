@@ -51,6 +51,7 @@ mod meter;
 mod pacer;
 mod parity;
 mod peers;
+mod places;
 mod progress;
 mod quic;
 mod relays;
@@ -66,6 +67,7 @@ mod turns;
 
 pub use config::{Config, PartyRole, Scanning, listen_near};
 pub use meter::{Books, Meter};
+pub use places::{Place, Places};
 pub use progress::Reports;
 pub use quic::endpoint::BindError;
 pub use stats::{BytesByPriority, Stats};

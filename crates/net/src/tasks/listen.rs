@@ -7,7 +7,6 @@ use std::time::Duration;
 use iroh::endpoint::{Incoming, IncomingAddr};
 use sectionstore_protocol::PublicKey;
 use sectionstore_protocol::io::Source;
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tracing::debug;
 
@@ -15,17 +14,21 @@ use super::serve;
 use crate::config::PartyRole;
 use crate::meter::HANDSHAKE_BYTES;
 use crate::peers::handshake_limiter::{Decision, HandshakeLimiter};
+use crate::places::Places;
 use crate::quic::punch;
 use crate::quic::socket::Bound;
 use crate::relays;
 use crate::shared::Shared;
 
-/// Handshakes that others may have under way. Beyond half, they must prove their address first.
+/// Handshakes that others may have under way. Beyond half, they must prove their address first. Each
+/// lasts for seconds if its peer falls silent, so they are shared by source.
 const MAX_HANDSHAKES: usize = 128;
 /// Handshakes under way get this long to finish before the endpoint is replaced.
 const LAST_HANDSHAKES: Duration = Duration::from_millis(500);
 /// Who pays for the handshakes of unproved addresses, or anyone could have another shut out.
 const UNPROVED: Option<IpAddr> = Some(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
+/// Who holds the places of relayed members' handshakes. No packet comes from there.
+const MEMBERS: Option<IpAddr> = Some(IpAddr::V4(Ipv4Addr::BROADCAST));
 
 /// Takes others' dials until the transport is closed.
 pub async fn listen(shared: Arc<Shared>) {
@@ -49,7 +52,7 @@ async fn accept(
     bound: Bound,
     handshake_limiter: &mut HandshakeLimiter,
 ) -> Option<()> {
-    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    let mut handshakes = Places::new(MAX_HANDSHAKES);
     let mut begun = 0;
     while begun < shared.config.handshakes {
         let incoming = bound.endpoint.accept().await?;
@@ -59,15 +62,13 @@ async fn accept(
             continue;
         }
         let caller = FirstPacketSender::of(&incoming, shared);
-        let verdict = caller.knock(
-            shared,
-            handshake_limiter,
-            handshakes.available_permits() < MAX_HANDSHAKES / 2,
-        );
+        let verdict =
+            caller.knock(shared, handshake_limiter, handshakes.free() < MAX_HANDSHAKES / 2);
         if verdict == Decision::Retry {
             caller.challenge(shared, incoming);
         } else if verdict == Decision::Admit
-            && let Ok(permit) = handshakes.clone().try_acquire_owned()
+            && let Some(place) =
+                handshakes.take(caller.payer(shared).unwrap_or(Source::of(MEMBERS)))
         {
             begun += 1;
             let (host, retired) = (shared.clone(), bound.retired.clone());
@@ -79,21 +80,22 @@ async fn accept(
                 // From loopback, only loopback is dialled.
                 if socket.ip().is_loopback() == shared.config.listen.ip().is_loopback() {
                     let punched = punch::punch(bound.endpoint.clone(), endpoint_id, socket);
-                    let punched = async move { (punched.await, permit) };
-                    shared.scope.spawn(retired.run_until_cancelled_owned(punched));
+                    shared.scope.spawn(retired.run_until_cancelled_owned(place.run(punched)));
                 }
                 continue;
             }
             shared.scope.spawn(retired.clone().run_until_cancelled_owned(async move {
                 let handshake = timeout(host.dialler.patience(), incoming);
-                match tokio::join!(handshake, caller.relayed_from(&host)) {
-                    (Ok(Ok(connection)), from) => serve::adopt(&host, connection, retired, from),
-                    (outcome, _) => {
-                        debug!("a peer's handshake failed or stalled: {outcome:?}");
+                let both = async { tokio::join!(handshake, caller.relayed_from(&host)) };
+                match place.run(both).await {
+                    Some((Ok(Ok(connection)), from)) => {
+                        serve::adopt(&host, connection, retired, from)
+                    }
+                    outcome => {
+                        debug!("a peer's handshake failed, stalled or lost its place: {outcome:?}");
                         caller.charge(&host);
                     }
                 }
-                drop(permit);
             }));
         } else {
             incoming.ignore();
@@ -138,10 +140,15 @@ impl FirstPacketSender {
         }
     }
 
+    /// The source that its handshake counts against. None for a member.
+    fn payer(self, shared: &Shared) -> Option<Source> {
+        self.address(shared)
+            .map(|(ip, is_proved)| Source::of(if is_proved { ip } else { UNPROVED }))
+    }
+
     /// Counts a handshake that has come to no connection.
     fn charge(self, shared: &Shared) {
-        let payer = |(ip, is_proved)| Source::of(if is_proved { ip } else { UNPROVED });
-        shared.config.meter.count(self.address(shared).map(payer), HANDSHAKE_BYTES);
+        shared.config.meter.count(self.payer(shared), HANDSHAKE_BYTES);
     }
 
     fn knock(

@@ -6,6 +6,8 @@ mod connections;
 // Only Linux gives loopback more than one address.
 #[cfg(target_os = "linux")]
 mod floods;
+#[cfg(target_os = "linux")]
+mod held_handshakes;
 mod hostile;
 mod limits;
 mod party;
