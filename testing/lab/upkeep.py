@@ -248,7 +248,7 @@ class Run:
 
         def replace_steward():
             start = now()
-            self.change("forged", "refused", "replace-key", "steward", "--overrule")
+            self.change("forged", "refused", "replace-key", "steward", "--lift")
             self.note("change", start, subject=links[4], state="served")
 
         def replace_service():

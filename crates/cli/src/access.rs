@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use sectionstore_client::{Client, Error, Grant, Ticket};
-use sectionstore_protocol::{Prefix, SecretKey};
+use sectionstore_protocol::{Network, Notices, Prefix, SecretKey};
 use serde::Serialize;
 
 use crate::console::note;
@@ -25,23 +25,32 @@ pub struct Access {
     forgets: bool,
     #[arg(skip)]
     key: Option<SecretKey>,
+    #[arg(skip)]
+    is_quiet: bool,
 }
 
 impl Access {
     /// With the map in its usual place.
     pub fn new(ticket: String) -> Self {
         let map_dir = std::env::var_os("SECTIONSTORE_MAP_DIR").map(PathBuf::from);
-        Self { ticket, map_dir, forgets: false, key: None }
+        Self { ticket, map_dir, forgets: false, key: None, is_quiet: false }
     }
 
     /// Starts from the ticket alone, and saves no map.
     pub fn forgetful(ticket: String) -> Self {
-        Self { ticket, map_dir: None, forgets: true, key: None }
+        Self { ticket, map_dir: None, forgets: true, key: None, is_quiet: false }
     }
 
     /// Shows nodes this key.
     pub fn with_key(self, key: SecretKey) -> Self {
         Self { key: Some(key), ..self }
+    }
+
+    /// Finds the network with the help of `notices` too, and passes no notice on.
+    pub fn quiet(&self, notices: &Notices) -> Result<Self> {
+        let mut ticket = self.ticket()?;
+        ticket.notices.merge(&Network::new(ticket.genesis.clone())?, &notices.brief());
+        Ok(Self { ticket: ticket.to_string(), is_quiet: true, ..self.clone() })
     }
 
     pub fn ticket(&self) -> Result<Ticket> {
@@ -56,8 +65,11 @@ impl Access {
     ) -> Result<Option<T>> {
         let mut interrupts = Interrupts::catch()?;
         let map_dir = if self.forgets { None } else { self.map_dir() };
-        let client =
-            Client::connect_as(&self.ticket()?, map_dir.as_deref(), self.key.clone()).await?;
+        let (ticket, map_dir) = (self.ticket()?, map_dir.as_deref());
+        let client = match self.is_quiet {
+            true => Client::connect_quietly(&ticket, map_dir).await?,
+            false => Client::connect_as(&ticket, map_dir, self.key.clone()).await?,
+        };
         let result = tokio::select! {
             result = async { explain(&client, work(&client).await).await } => result.map(Some),
             () = interrupts.next() => Ok(None),

@@ -42,10 +42,14 @@ pub fn create(path: &Path, line: &str) -> Result<()> {
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Writes a private file so that its readers see all of the old content or all of the new.
+/// Writes a private file so that its readers see all of the old content or all of the new. Once this
+/// has returned, a loss of power does not bring the old back.
 pub fn replace(path: &Path, line: &str) -> Result<()> {
-    let write = || io::Result::Ok(draft(path, line)?.persist(path)?);
-    write().map(drop).with_context(|| format!("cannot write {}", path.display()))
+    let write = || {
+        draft(path, line)?.persist(path)?;
+        os::sync_parent(path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Fails if anyone but its owner can read or write `path`.

@@ -92,6 +92,21 @@ impl Client {
         map_dir: Option<&Path>,
         key: Option<SecretKey>,
     ) -> Result<Self, Error> {
+        Self::start(ticket, map_dir, key, true).await
+    }
+
+    /// Like [`Self::connect`], but the ticket's notices go no further: it gives them to no node, and does
+    /// not save its map.
+    pub async fn connect_quietly(ticket: &Ticket, map_dir: Option<&Path>) -> Result<Self, Error> {
+        Self::start(ticket, map_dir, None, false).await
+    }
+
+    async fn start(
+        ticket: &Ticket,
+        map_dir: Option<&Path>,
+        key: Option<SecretKey>,
+        spreads_notices: bool,
+    ) -> Result<Self, Error> {
         let endpoints = if key.is_some() { 1 } else { Endpoints::wanted() };
         let network =
             Network::with_scheme(ticket.genesis.clone(), &Remembering).map_err(Error::Ticket)?;
@@ -101,7 +116,8 @@ impl Client {
         let machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
         let mut config =
             Config::client(network.clone(), key.unwrap_or(entropy()?.into()), &ticket.peers);
-        config.notices = machine.notices().clone();
+        (config.notices, config.spreads_notices) = (machine.notices().clone(), spreads_notices);
+        let map_file = map_file.filter(|_| spreads_notices);
         let scanning = config.scanning.clone();
         let mut transports = vec![Transport::bind(config).await.map_err(cannot_start)?];
         for _ in 1..endpoints {
@@ -312,23 +328,25 @@ impl Client {
     /// taken them, or have later ones, and fails if none has.
     pub async fn announce(&self, notices: Notices) -> Result<usize, Error> {
         self.look(move |driver| driver.endpoints.any().learn(&notices)).await?;
-        // A section that does not answer must not keep the notice from the rest.
-        let mut scanned = self.scan_network().await?;
-        let mut peers = self.spread_of(&scanned.sections).await?;
-        if peers.is_empty() {
-            // Under a false or voided checkpoint a new client gets no map, and this may be the cure.
-            peers = self.directions().await?.peers;
-        }
+        let (peers, cause) = self.some_adults().await?;
         let swaps = self.look(|driver| {
             Vec::from_iter(peers.into_iter().map(|peer| driver.endpoints.any().swap_notices(peer)))
         });
         let taken = join_all(swaps.await?).await.into_iter().filter(|taken| *taken).count();
-        let cause = scanned.unreached.pop_first().map(|(_, cause)| cause);
-        if taken > 0 {
-            Ok(taken)
-        } else {
-            Err(cause.unwrap_or(Error::Lookup(LookupError::NoAnswer)))
+        if taken > 0 { Ok(taken) } else { Err(cause) }
+    }
+
+    /// A few adults from all over the network, and what to blame if none of them answers.
+    pub(crate) async fn some_adults(&self) -> Result<(Vec<Peer>, Error), Error> {
+        // A section that does not answer must not keep a notice from the rest.
+        let mut scanned = self.scan_network().await?;
+        let mut peers = self.spread_of(&scanned.sections).await?;
+        if peers.is_empty() {
+            // Under a false or voided checkpoint a new client gets no map, and a notice may be the cure.
+            peers = self.directions().await?.peers;
         }
+        let cause = scanned.unreached.pop_first().map(|(_, cause)| cause);
+        Ok((peers, cause.unwrap_or(Error::Lookup(LookupError::NoAnswer))))
     }
 
     /// The certified contradictions seen so far. Each is an alarm for the network's steward.

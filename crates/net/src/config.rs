@@ -62,6 +62,8 @@ pub struct Config {
     pub notices: Notices,
     /// Whether to fetch the lists that notices name. A reader that stops after one file has no use for them.
     pub fetches_lists: bool,
+    /// Whether to give others the notices that they lack. A steward first looks at what that would undo.
+    pub spreads_notices: bool,
     /// Whether to ask the home's router to forward the port, by UPnP, PCP or NAT-PMP.
     pub map_port: bool,
     /// Bytes sent each second, or no limit.
@@ -88,6 +90,7 @@ impl Config {
             listen,
             notices: Notices::default(),
             fetches_lists: true,
+            spreads_notices: true,
             map_port: false,
             upload: None,
             download: None,

@@ -2,8 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
+use sectionstore_protocol::Notices;
 use serde_json::json;
 
+use super::announce::store_and_deliver;
 use super::folder::{RootKey, Steward, StewardDir, lock};
 use crate::access::Access;
 use crate::console::{Console, count, note};
@@ -51,8 +53,7 @@ impl Args {
             steward.take_roots(&client.notices().await?);
             let Steward { network, notices, .. } = &mut steward;
             notices.amend_root(network, &root, |notice| notice.cleared.extend(&entries))?;
-            steward.save_ticket(&self.folder.dir)?;
-            client.announce(steward.notices.clone()).await?;
+            store_and_deliver(client, steward, Notices::root_alone).await?;
             Ok(entries.len())
         };
         let cleared = self.access.run(clear).await?;

@@ -9,13 +9,15 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
-use sectionstore_protocol::notice::StewardKey;
+use sectionstore_protocol::notice::{List, Serial, StewardKey};
 use sectionstore_protocol::{
     Genesis, Grant, Invite, Name, Network, Notices, Params, Peer, Prefix, PublicKey, Reach,
     SecretKey, Ticket, Zone, codec,
 };
 
 use super::ledger::{self, Issued};
+use super::undone::Undone;
+use crate::console::note;
 use crate::secret::{self, fresh_key};
 
 pub const KEY_FILE: &str = "key";
@@ -73,6 +75,8 @@ pub struct Steward {
     pub network: Network,
     /// What new invites carry.
     pub ticket: Ticket,
+    /// The latest steward's notice that this command has looked at, in the folder or in the network.
+    pub seen: Serial,
 }
 
 /// The first node of a new network.
@@ -125,6 +129,7 @@ impl Steward {
         let invite = Invite::issue(&network, &key, ticket.clone(), invite_key, founder.zone);
 
         secret::create_dir(dir)?;
+        sectionstore_os::sync_parent(dir).context("cannot sync the new folder")?;
         let identity = Identity { key: node_key, invite: invite.clone() };
         Store::create(founder.dir, &identity)?.remember_port(founder.socket.port())?;
         secret::create(&dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &key))?;
@@ -133,7 +138,10 @@ impl Steward {
         secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
         secret::create(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, &notices))?;
         ledger::create(dir, &Issued::of_invite(&network, &invite, Some("founder".into())))?;
-        Ok((Self { dir: dir.into(), key, notices, network, ticket }, invite))
+        Ok((
+            Self { dir: dir.into(), key, notices, network, ticket, seen: Serial::default() },
+            invite,
+        ))
     }
 
     /// Reads the steward's folder.
@@ -168,7 +176,8 @@ impl Steward {
         let notices = Notices::newest(&network, [&read_notices(&dir.join(NOTICE_FILE))?]);
         let key = StewardKey::new(&network, &key.clone(), 0, key);
         let ticket = Ticket { notices: notices.brief(), ..ticket };
-        Ok(Self { dir: dir.into(), key, notices, network, ticket })
+        let seen = notices.versions().steward;
+        Ok(Self { dir: dir.into(), key, notices, network, ticket, seen })
     }
 
     /// Fails if the root has named another key than this folder's.
@@ -193,12 +202,33 @@ impl Steward {
     /// Takes the root's notice from `theirs`, if it is later. Their steward's notice may be a thief's.
     pub fn take_roots(&mut self, theirs: &Notices) {
         self.notices.merge(&self.network, &theirs.root_alone());
+        self.seen = self.seen.max(theirs.versions().steward);
     }
 
     /// Prepares to sign a steward's notice that is later than the network's, `theirs`. If that one
     /// was not signed from this folder, it may be a thief's, and building on it would make the
-    /// steward sign the thief's changes.
+    /// steward sign the thief's changes. So that is done only to `overrule` it, and then only for what
+    /// it revokes and withdraws.
     pub fn catch_up(&mut self, theirs: &Notices, overrule: bool) -> Result<()> {
+        self.outbid(theirs, overrule)?;
+        let undone = Undone::by(&self.notices, theirs, &self.network);
+        if !overrule || undone.revoked.is_empty() && undone.withdrawn.is_empty() {
+            return Ok(());
+        }
+        undone.lifted().inspect(|it| note(format_args!("Taken over from the network: {it}.")));
+        let Self { notices, network, key, .. } = self;
+        let with = |own: &List, more| List::new(notices.items(own).copied().chain(more));
+        let revoked = with(&notices.steward().revoked, undone.revoked);
+        let withdrawn = with(notices.withdrawn(), undone.withdrawn);
+        notices.amend_steward(network, &key.secret, |notice| {
+            (notice.revoked, notice.withdrawn) = (revoked.0, withdrawn.0)
+        })?;
+        notices.add_pieces(&[revoked.1, withdrawn.1].concat());
+        Ok(())
+    }
+
+    /// The same, but it takes nothing over.
+    pub fn outbid(&mut self, theirs: &Notices, overrule: bool) -> Result<()> {
         self.take_roots(theirs);
         self.ensure_current()?;
         let theirs = theirs.versions().steward;

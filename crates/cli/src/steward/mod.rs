@@ -9,6 +9,7 @@ mod refound;
 mod require;
 mod revoke;
 mod root;
+mod undone;
 mod withdraw;
 mod withdrawals;
 mod zones;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use sectionstore_client::Client;
-use sectionstore_protocol::notice::{List, RoleKey, StewardKey};
+use sectionstore_protocol::notice::{List, Piece, RoleKey, StewardKey, StewardNotice};
 use sectionstore_protocol::{Notices, SecretKey, codec};
 
 use super::announce::Announcement;
@@ -13,6 +13,7 @@ use super::folder::{
 };
 use super::ledger::{self, Issued};
 use super::revoke::sign_revocations;
+use super::undone::Undone;
 use crate::console::{Console, count, note, quoted};
 use crate::secret::{self, fresh_key};
 
@@ -84,24 +85,16 @@ impl ReplaceKey {
         let look = async |client: &Client| {
             let sections = client.scan_network().await?.sections;
             let members = sections.iter().flat_map(|section| section.members.keys());
-            Ok((client.notices().await?, Vec::from_iter(members.map(|address| address.0))))
+            Ok(Vec::from_iter(members.map(|address| address.0)))
         };
-        let (theirs, members) = self.announcement.look(&steward, look).await?.unwrap_or_default();
-        // If this folder is an old copy, the new epoch must still be above the network's.
-        let before = steward.notices.steward().clone();
-        let pieces = steward.notices.clone();
-        steward.take_roots(&theirs);
+        let (theirs, members) = self.announcement.look(&steward, look).await?;
         let (what, given): (_, fn(&Notices) -> Notices) = match self.whose {
             KeyRole::Steward => {
-                self.replace_stewards(&mut steward, &root, &members, before.withdrawn.clone())?;
-                let Steward { notices, network, key, .. } = &mut steward;
-                notices.amend_steward(network, &key.secret, |notice| *notice = before)?;
-                notices.merge(network, &pieces);
-                sign_revocations(&mut steward)?;
+                self.replace_stewards(&mut steward, &root, &theirs, &members)?;
                 ("replaced the steward's key", Notices::clone)
             }
             KeyRole::Service => {
-                self.replace_services(&mut steward, &root)?;
+                self.replace_services(&mut steward, &root, &theirs)?;
                 if theirs.versions().steward > steward.notices.versions().steward {
                     note(
                         "warning: the network has a steward's notice that was not signed in this \
@@ -111,15 +104,15 @@ impl ReplaceKey {
                 ("replaced the service's key", Notices::root_alone)
             }
         };
-        self.announcement.finish(steward, given).await?.report(console, what)
+        self.announcement.finish(steward, &theirs, given).await?.report(console, what)
     }
 
     fn replace_stewards(
         &self,
         steward: &mut Steward,
         root: &SecretKey,
+        theirs: &Notices,
         members: &[[u8; 32]],
-        withdrawn: List,
     ) -> Result<()> {
         let mut entries = ledger::read(&steward.dir)?;
         entries.retain(|entry| entry.revoked.is_none());
@@ -135,23 +128,48 @@ impl ReplaceKey {
                 members.len()
             ));
         }
+
+        // Only the steward can tell whether what this folder lacks is a thief's, or the folder is old.
+        // The ledger may be older than the folder's own notice, too.
+        let own = steward.notices.clone();
+        let (mut revoked, mut withdrawn) = (vec![], Vec::from_iter(own.items(own.withdrawn())));
+        if self.announcement.overrule {
+            revoked.extend([&own, theirs].iter().flat_map(|it| it.items(&it.steward().revoked)));
+            withdrawn.extend(theirs.items(theirs.withdrawn()));
+        }
+        // If this folder is an old copy, the new epoch must still be above the network's.
+        steward.take_roots(theirs);
+        let withdrawn = List::new(withdrawn.into_iter().copied());
+        name_next_steward(steward, root, &own, List::new(items), withdrawn)?;
+        sign_revocations(steward, revoked)?;
+        let undone = [theirs, &own].map(|old| Undone::by(&steward.notices, old, &steward.network));
+        let is_lifted =
+            |entry: &&Issued| undone.iter().any(|it| it.revoked.contains(&entry.item()));
+        for entry in entries.iter().filter(is_lifted) {
+            note(format_args!("Revoked, but not in this ledger: {entry}"));
+        }
+        if let Some(lifted) = undone.iter().find_map(Undone::lifted) {
+            note(format_args!(
+                "This folder lacks {lifted}: --overrule keeps those, and --lift ends them."
+            ));
+        }
         ensure!(
             self.yes,
             "nothing is replaced yet: check that this is the newest ledger, and add --yes"
         );
-        let Steward { dir, notices, network, key, .. } = steward;
-        let epoch = notices.steward_key(network).epoch + 1;
-        *key = StewardKey::new(network, root, epoch, key.secret.clone());
-        let ((kept, pieces), named) = (List::new(items), RoleKey { epoch, key: key.issuer.key });
-        notices.amend_root(network, root, |notice| {
-            (notice.steward, notice.kept, notice.withdrawn) = (Some(named), kept, withdrawn)
-        })?;
-        notices.add_pieces(&pieces);
+        undone.iter().try_for_each(|undone| undone.refuse(self.announcement.lift))?;
         // The key first: a notice that names a key which was never stored would need another replacement.
-        secret::replace(&dir.join(KEY_FILE), &codec::to_word(KEY_WORD, key))
+        secret::replace(&steward.dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &steward.key))
     }
 
-    fn replace_services(&self, steward: &mut Steward, root: &SecretKey) -> Result<()> {
+    fn replace_services(
+        &self,
+        steward: &mut Steward,
+        root: &SecretKey,
+        theirs: &Notices,
+    ) -> Result<()> {
+        // If this folder is an old copy, the new epoch must still be above the network's.
+        steward.take_roots(theirs);
         let Steward { dir, notices, network, .. } = steward;
         let (path, key) = (dir.join(SERVICE_KEY_FILE), fresh_key()?);
         note(format_args!(
@@ -162,6 +180,29 @@ impl ReplaceKey {
         ensure!(self.yes, "nothing is replaced yet: add --yes");
         let named = RoleKey { epoch: notices.service_key(network).epoch + 1, key: key.public() };
         notices.amend_root(network, root, |notice| notice.service = Some(named))?;
+        Undone::by(&notices.root_alone(), theirs, network).refuse(self.announcement.lift)?;
         secret::replace(&path, &codec::to_word(SERVICE_KEY_WORD, &key))
     }
+}
+
+/// Has the root name the steward's fresh key, and has that sign the folder's `own` notice again. Nothing
+/// is stored.
+fn name_next_steward(
+    Steward { notices, network, key, .. }: &mut Steward,
+    root: &SecretKey,
+    own: &Notices,
+    (kept, kept_pieces): (List, Vec<Piece>),
+    (withdrawn, withdrawn_pieces): (List, Vec<Piece>),
+) -> Result<()> {
+    let epoch = notices.steward_key(network).epoch + 1;
+    *key = StewardKey::new(network, root, epoch, key.secret.clone());
+    let named = Some(RoleKey { epoch, key: key.issuer.key });
+    notices.amend_root(network, root, |notice| {
+        (notice.steward, notice.kept, notice.withdrawn) = (named, kept, withdrawn.clone())
+    })?;
+    let again = StewardNotice { withdrawn, ..own.steward().clone() };
+    notices.amend_steward(network, &key.secret, |notice| *notice = again)?;
+    notices.merge(network, own);
+    notices.add_pieces(&[kept_pieces, withdrawn_pieces].concat());
+    Ok(())
 }

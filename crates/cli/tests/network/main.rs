@@ -8,6 +8,7 @@
 #[cfg(target_os = "linux")]
 mod allowance;
 mod audit;
+mod backups;
 mod bad_input;
 mod by_hand;
 mod checker;

@@ -143,7 +143,8 @@ fn s48_the_root_undoes_false_relays_and_withdrawals_and_voids_what_the_thief_has
     assert!(
         failure(&shell, &format!("{replace} --root-key safe")).contains("Of 8 members, 1 are not")
     );
-    shell.run(&format!("{replace} --root-key safe --yes"))?;
+    assert!(failure(&shell, &format!("{replace} --root-key safe --yes")).contains("add --lift"));
+    shell.run(&format!("{replace} --root-key safe --yes --lift"))?;
     all_have(0)?;
     intruder.says("has been revoked")?;
     await_adults(&shell, ticket, 7)?;

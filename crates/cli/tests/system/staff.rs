@@ -182,3 +182,18 @@ fn kill_three_elders(office: &Machine, nodes: &mut Vec<Host>) -> Result<()> {
     doomed.into_iter().take(3).for_each(|index| drop(nodes.remove(index)));
     Ok(())
 }
+
+/// A rename survives a loss of power only once its folder is synced.
+#[test]
+fn the_stewards_folder_is_synced_after_each_file_that_is_replaced() -> Result<()> {
+    let shell = crate::shell::Shell::new();
+    shell.run("steward init --address 127.0.0.1:9")?;
+    let trace = "strace -f -y -o trace -e trace=fsync,rename,renameat,renameat2";
+    shell.script(&format!("{trace} sectionstore steward replace-key steward --yes"))?;
+    let calls = shell.script("grep -E 'rename|fsync' trace")?;
+    let calls = Vec::from_iter(calls.lines().chain([""]));
+    let renames = Vec::from_iter(calls.windows(2).filter(|pair| pair[0].contains("rename")));
+    assert_eq!(renames.len(), 3, "{calls:#?}");
+    assert!(renames.iter().all(|pair| pair[1].contains("/steward>")), "{calls:#?}");
+    Ok(())
+}

@@ -42,7 +42,7 @@ const ENOUGH: usize = 3;
 /// Our side of a swap that a peer has begun.
 pub fn answer(shared: &Shared, theirs: &Swap) -> Swap {
     shared.relays.learn(&theirs.gives);
-    shared.relays.latest().swap(theirs.pulls.then_some(theirs))
+    shared.relays.latest().swap((theirs.pulls && shared.config.spreads_notices).then_some(theirs))
 }
 
 /// Swaps with `key` in the background, on an open connection.
@@ -65,7 +65,7 @@ pub async fn swap(shared: Arc<Shared>, peer: Peer) -> Option<bool> {
     for _ in 0..=ours().since(Default::default()).missing().count() {
         let offer = ours().swap(Some(&theirs));
         let pushes = shared.config.role == PartyRole::Client || offer.has.is_ahead_of(theirs.has);
-        if !pushes || offer.gives == Notices::default() {
+        if !pushes || !shared.config.spreads_notices || offer.gives == Notices::default() {
             break;
         }
         theirs = call(&shared, &peer, offer).await?;

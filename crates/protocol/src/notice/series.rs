@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{BadNotice, Checkpoint, List, RoleKey};
+use super::{BadNotice, Checkpoint, Epoch, List, RoleKey};
 use crate::Hash;
 use crate::relays::Relay;
 
@@ -22,6 +22,11 @@ pub trait Series: Clone + Default + Serialize + DeserializeOwned {
     /// Refuses what would cost those who take it too much.
     fn check(&self) -> Result<(), BadNotice> {
         Ok(())
+    }
+
+    /// What orders its notices before their numbers, if that is not the epoch of their key.
+    fn rank(&self) -> Option<Epoch> {
+        None
     }
 
     /// The lists that it names, which every node then fetches.
@@ -63,6 +68,13 @@ impl Series for RootNotice {
 
     fn check(&self) -> Result<(), BadNotice> {
         (self.contacts.len() <= Self::MAX_CONTACTS).then_some(()).ok_or(BadNotice::Contacts)
+    }
+
+    /// The epochs that it names, the steward's first. An old copy of the steward's folder can sign any
+    /// number, and must not bring a stolen key back by that.
+    fn rank(&self) -> Option<Epoch> {
+        let epoch = |key: Option<RoleKey>| key.map_or(0, |key| key.epoch.min(0xffff));
+        Some(epoch(self.steward) << 16 | epoch(self.service))
     }
 
     fn lists(&self) -> Vec<&List> {

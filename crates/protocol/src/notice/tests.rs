@@ -175,3 +175,19 @@ fn a_proof_shows_nothing_if_altered_or_for_another_item_or_list() {
     assert!((0..20).all(|number| shows(&list, number, &proof) == (number == 3).then_some(true)));
     assert_eq!(shows(&List::new((0..21).map(item)).0, 3, &proof), None);
 }
+
+#[test]
+fn no_number_of_the_roots_brings_a_replaced_key_back() {
+    let cast = Cast::new(Params::default());
+    let (network, new) = (&cast.network, Some(RoleKey { epoch: 1, key: key("new", 0).public() }));
+    let mut backup = Notices::default();
+    for _ in 0..3 {
+        backup.amend_root(network, cast.root(), |_| {}).unwrap();
+    }
+    for keys in [(new, None), (None, new)] {
+        let mut newest = Notices::default();
+        newest.amend_root(network, cast.root(), |n| (n.steward, n.service) = keys).unwrap();
+        assert_eq!(Notices::newest(network, [&newest, &backup]), newest);
+        assert_eq!(Notices::newest(network, [&backup, &newest]), newest);
+    }
+}

@@ -1,0 +1,93 @@
+//! What a notice would undo.
+//!
+//! A notice replaces the one before it in full, and nodes take whichever has the higher number. An old
+//! copy of the steward's folder reaches a higher number by signing a few times, so numbers do not show
+//! that it is old. What it leaves out does.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail, ensure};
+use sectionstore_protocol::notice::{Credential, Item, List, RoleKey};
+use sectionstore_protocol::{Network, Notices};
+
+use crate::console::count;
+
+/// What would end if a party were handed later notices.
+pub struct Undone {
+    /// Whether a key would take the place of one that the root had named since.
+    key: bool,
+    /// Whether purged chunks could be saved again. That is so too if the list of those has not come.
+    purge: bool,
+    /// The invites and grants that would be good again.
+    pub revoked: BTreeSet<Item>,
+    /// The chunks that would be served again.
+    pub withdrawn: BTreeSet<Item>,
+    /// For each of those two, whether there may be more, as the list that would be replaced has not come.
+    is_partial: [bool; 2],
+}
+
+impl Undone {
+    /// For a party that has `theirs`, and is handed `own`.
+    pub fn by(own: &Notices, theirs: &Notices, network: &Network) -> Self {
+        // `theirs` again, for the pieces of the lists that `own` names.
+        let after = Notices::newest(network, [theirs, own, theirs]);
+        let goes_back = |old: RoleKey, new: RoleKey| new != old && new.epoch <= old.epoch;
+        let (purged, epoch) = (&after.root().purged, theirs.steward_key(network).epoch);
+        let is_on = |list, item: &Item| after.contains(list, item) == Some(true);
+        let is_live = |item| after.is_live(Credential { epoch, item }, &after) != Some(false);
+        let is_served = |chunk| !is_on(after.withdrawn(), &chunk) && !is_on(purged, &chunk);
+        let left_out = |old: &List, new: &List, is_left_out: &dyn Fn(Item) -> bool| {
+            let items = theirs.items(old).copied().filter(|item| old != new && is_left_out(*item));
+            let is_partial = old != new && theirs.missing().any(|it| old.pieces().contains(&it));
+            (BTreeSet::from_iter(items), is_partial)
+        };
+        let purge = left_out(&theirs.root().purged, purged, &|chunk| !is_on(purged, &chunk));
+        let revoked = left_out(&theirs.steward().revoked, &after.steward().revoked, &is_live);
+        let withdrawn = left_out(theirs.withdrawn(), after.withdrawn(), &is_served);
+        Self {
+            key: goes_back(theirs.steward_key(network), after.steward_key(network))
+                || goes_back(theirs.service_key(network), after.service_key(network)),
+            purge: !purge.0.is_empty() || purge.1,
+            is_partial: [revoked.1, withdrawn.1],
+            revoked: revoked.0,
+            withdrawn: withdrawn.0,
+        }
+    }
+
+    /// The same without what concerns withdrawals.
+    pub fn but_for_withdrawals(self) -> Self {
+        Self { withdrawn: BTreeSet::new(), is_partial: [self.is_partial[0], false], ..self }
+    }
+
+    /// What would be lifted, in words, if anything would.
+    pub fn lifted(&self) -> Option<String> {
+        let parts = [
+            (!self.revoked.is_empty(), format!("{} revoked", count(self.revoked.len(), "key"))),
+            (
+                !self.withdrawn.is_empty(),
+                format!("{} withdrawn", count(self.withdrawn.len(), "chunk")),
+            ),
+            (self.is_partial.contains(&true), "a list that no node has given".into()),
+        ];
+        let parts = Vec::from_iter(parts.into_iter().filter(|it| it.0).map(|it| it.1));
+        (!parts.is_empty()).then(|| parts.join(", and "))
+    }
+
+    /// Fails if anything would be undone, but for revocations and withdrawals if the steward has asked
+    /// to `lift` those.
+    pub fn refuse(&self, lift: bool) -> Result<()> {
+        ensure!(
+            !self.key && !self.purge,
+            "this would undo {}, so the folder is an old copy that has signed offline: use the \
+             newest, or restore the copy again and sign with --ticket",
+            if self.key { "a change of key" } else { "a purge" }
+        );
+        if let Some(lifted) = self.lifted().filter(|_| !lift) {
+            bail!(
+                "this notice leaves out {lifted}: use the steward's newest folder, or sign with \
+                 --ticket and add --overrule to keep those, or add --lift to end them, as for a thief's"
+            );
+        }
+        Ok(())
+    }
+}

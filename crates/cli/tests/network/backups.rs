@@ -1,0 +1,189 @@
+//! The steward's commands, run from an old copy of the folder.
+
+use anyhow::Result;
+use sectionstore_lab::{Network, wait_until};
+use sectionstore_protocol::{Notices, Ticket, codec};
+
+use crate::shell::Shell;
+use crate::start;
+
+/// A network with the grants `thief`, `ada` and `ben`, and a `backup` of its folder `steward`.
+fn backed_up() -> Result<(Network, Shell)> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script(&format!("ln -s {}/steward steward", network.dir().display()))?;
+    for grant in ["thief", "ada", "ben"] {
+        shell.write(grant, shell.run(&format!("steward grant --label {grant}"))?);
+    }
+    shell.script("cp -aL steward backup")?;
+    Ok((network, shell))
+}
+
+fn offline(shell: &Shell, line: &str) -> Result<String> {
+    shell.script(&format!("env -u SECTIONSTORE_TICKET sectionstore {line}"))
+}
+
+fn says(shell: &Shell, line: &str, text: &str) -> bool {
+    shell.run(line).is_err_and(|error| error.to_string().contains(text))
+}
+
+fn save(shell: &Shell, grant: &str) -> Result<String> {
+    shell.script(&format!("date +%s%N > new; sectionstore put new --grant {grant}"))
+}
+
+fn await_refusal(shell: &Shell, grant: &str) -> Result<()> {
+    let is_refused = || save(shell, grant).is_err_and(|e| e.to_string().contains("been revoked"));
+    wait_until("the grant is refused", || Ok(is_refused()))
+}
+
+fn await_takedown(shell: &Shell, link: &str) -> Result<()> {
+    wait_until("the takedown", || Ok(says(shell, &format!("get {link} -o -"), "taken down")))
+}
+
+fn notices_in(shell: &Shell, dir: &str) -> Result<Notices> {
+    Ok(codec::from_word("notice", &shell.script(&format!("cat {dir}/notice"))?)?)
+}
+
+/// Waits until the network goes by what `dir` has signed. That is for ever if it has taken a later notice.
+fn await_notices_of(shell: &Shell, dir: &str) -> Result<()> {
+    let own = notices_in(shell, dir)?.brief();
+    let fresh = || Ok(shell.run("status --fresh-ticket")?.parse::<Ticket>()?.notices == own);
+    wait_until("the network has the folder's notices", fresh)
+}
+
+/// Gives the backup's root notice a higher number than the network's.
+fn outnumber_root(shell: &Shell) -> Result<()> {
+    let line = "steward contacts --none --dir backup";
+    (0..3).try_for_each(|_| offline(shell, line).map(drop))
+}
+
+#[test]
+fn root_notice_rolled_back() -> Result<()> {
+    let (_network, shell) = backed_up()?;
+    shell
+        .write("stolen", shell.script("cp -a backup loot; sectionstore steward grant --dir loot")?);
+    let illegal = save(&shell, "stolen")?;
+    shell.script("cp new illegal")?;
+    shell.run("steward replace-key steward --yes")?;
+    outnumber_root(&shell)?;
+    assert!(says(&shell, "steward announce backup/notice", "later notice"));
+    shell.run("status --ticket backup/ticket")?;
+    await_notices_of(&shell, "steward")?;
+    await_refusal(&shell, "stolen")?;
+
+    shell.script("rm -r backup; cp -aL steward backup")?;
+    shell.run(&format!("steward withdraw {illegal} --yes"))?;
+    shell.run("steward purge 1 --yes")?;
+    outnumber_root(&shell)?;
+    for line in [
+        "announce backup/notice --lift",
+        "announce backup/notice --ticket backup/ticket",
+        "contacts --none --dir backup --overrule",
+        "withdraw --again --dir backup --overrule --yes",
+        "withdraw --again --dir backup --overrule --yes --ticket backup/ticket",
+        "replace-key steward --dir backup --lift --yes",
+        "replace-key service --dir backup --yes",
+    ] {
+        assert!(says(&shell, &format!("steward {line}"), "undo a purge"), "{line}");
+    }
+    await_notices_of(&shell, "steward")?;
+    assert!(says(&shell, "put illegal --grant ada", "taken down"));
+    Ok(())
+}
+
+#[test]
+fn revocations_lost() -> Result<()> {
+    let (_network, shell) = backed_up()?;
+    shell.script("cp -a backup second")?;
+    shell.run("steward revoke thief --yes")?;
+    let revoked = |dir| notices_in(&shell, dir).map(|it| it.items(&it.steward().revoked).count());
+
+    // Signed offline, until its number is the higher one.
+    for _ in 0..3 {
+        offline(&shell, "steward revoke ben --dir backup --yes")?;
+    }
+    for line in ["announce backup/notice", "relays --none --dir backup"] {
+        assert!(says(&shell, &format!("steward {line}"), "leaves out 1 key revoked"), "{line}");
+    }
+    await_notices_of(&shell, "steward")?;
+
+    // A ledger that is restored by itself.
+    shell.script("cp second/ledger steward/ledger")?;
+    shell.run("steward revoke ada --yes")?;
+    assert_eq!(revoked("steward")?, 2);
+
+    let private = save(&shell, "ben")?;
+    shell.run(&format!("steward withdraw {private} --dir second --overrule --yes"))?;
+    assert_eq!(revoked("second")?, 2);
+    shell.run("steward relays --none --dir backup --overrule")?;
+    assert_eq!(revoked("backup")?, 3);
+    await_notices_of(&shell, "backup")?;
+    await_refusal(&shell, "thief")?;
+    await_takedown(&shell, &private)
+}
+
+#[test]
+fn replace_key_from_backup() -> Result<()> {
+    let (_network, shell) = backed_up()?;
+    shell.script("cp -a backup second")?;
+    let private = save(&shell, "ada")?;
+    shell.run("steward revoke thief --yes")?;
+    shell.run(&format!("steward withdraw {private} --yes"))?;
+
+    let lifted = "1 key revoked, and 1 chunk withdrawn";
+    offline(&shell, "steward replace-key steward --dir second --yes")?;
+    assert!(says(&shell, "steward announce second/notice", lifted));
+    let replace = "steward replace-key steward --dir backup";
+    assert!(says(&shell, replace, "  thief, issued") && says(&shell, replace, lifted));
+    assert!(says(&shell, &format!("{replace} --yes"), lifted));
+    shell.script("cmp backup/key steward/key")?;
+    await_notices_of(&shell, "steward")?;
+
+    shell.run(&format!("{replace} --yes --overrule"))?;
+    await_notices_of(&shell, "backup")?;
+    assert!(says(&shell, "steward announce second/notice --lift", ""));
+    await_refusal(&shell, "thief")?;
+    await_takedown(&shell, &private)?;
+    await_notices_of(&shell, "backup")
+}
+
+/// The other copy signs while the command waits for "yes". With one notice of its own, either could win.
+#[cfg(target_os = "linux")]
+#[test]
+fn withdrawal_reported_but_lost() -> Result<()> {
+    let (_network, shell) = backed_up()?;
+    let private = save(&shell, "ada")?;
+    for others in [&["ada", "ben"][..], &["thief"]] {
+        shell.script("rm -f answer log; mkfifo answer; cp backup/notice steward/")?;
+        let line =
+            format!("script -qec 'sectionstore steward withdraw {private}' /dev/null <>answer");
+        let job =
+            shell.start(shell.bash(&format!("{line} && echo ended well || echo ended ill")), "log");
+        job.says("Type yes")?;
+        for other in others {
+            shell.run(&format!("steward revoke {other} --dir backup --yes"))?;
+        }
+        shell.script("echo yes > answer")?;
+        assert!(job.says("ended ")?.contains("ended ill"));
+        assert_eq!(job.count("has signed meanwhile"), 1);
+        await_notices_of(&shell, "backup")?;
+    }
+    Ok(())
+}
+
+/// Nodes take the notice with the higher number from any ticket, and nothing compares those.
+#[test]
+#[should_panic(expected = "the ticket has lifted the revocation")]
+fn the_ticket_of_a_backup_that_has_signed_offline_lifts_no_revocation() {
+    let run = || -> Result<bool> {
+        let (_network, shell) = backed_up()?;
+        shell.run("steward revoke thief --yes")?;
+        await_refusal(&shell, "thief")?;
+        for _ in 0..3 {
+            offline(&shell, "steward relays --none --dir backup")?;
+        }
+        let writes = || shell.run("status --ticket backup/ticket").and(save(&shell, "thief"));
+        Ok(wait_until("the grant writes", || Ok(writes().is_ok())).is_ok())
+    };
+    assert!(!run().unwrap(), "the ticket has lifted the revocation");
+}
