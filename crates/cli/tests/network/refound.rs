@@ -121,3 +121,32 @@ fn s47_one_command_restarts_two_sections_and_every_chunk_that_is_left_is_repaire
     let running = network.nodes()?.len() + fresh.len();
     wait_until("every node to be an adult", || Ok(network.map()?.adults().len() == running))
 }
+
+#[test]
+fn refound_seats_revoked_nodes() -> Result<()> {
+    let network = start("--nodes 8 --elders 4 --gateways 0 --refound-after 10");
+    let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
+    shell.script(&format!("ln -s {} steward; date > private", steward.display()))?;
+    // Any network that has been in use has another list too.
+    shell.run(&format!("steward withdraw {} --yes", shell.run("put private")?))?;
+    let elders = Vec::from_iter(network.settle()?.elders());
+    elders[..2].iter().try_for_each(|elder| network.kill(&network.node(elder)?))?;
+    shell.run(&format!("steward revoke {} --yes", elders[2]))?;
+    wait_for("consent", || shell.run("steward refound / --gather file"))?;
+    let plan = shell.run("steward refound / --sign file").unwrap_err().to_string();
+    assert!(!plan.contains("with 6 of its 8"), "{plan}");
+
+    // The other one is revoked only after the consents were gathered.
+    wait_until("all consents", || {
+        shell.run("steward refound / --gather file")?;
+        Ok(shell
+            .run("steward refound / --sign file")
+            .is_err_and(|e| e.to_string().contains("with 5 of")))
+    })?;
+    shell.run(&format!("steward revoke {} --yes", elders[3]))?;
+    assert!(shell.run("steward refound / --sign file --yes").is_err());
+    wait_for("the re-founding", || shell.run("steward refound / --yes"))?;
+    let adults = wait_for("the new section", || network.map())?.adults();
+    assert!(adults.len() == 4 && !elders.iter().any(|elder| adults.contains(elder)), "{adults:?}");
+    Ok(())
+}

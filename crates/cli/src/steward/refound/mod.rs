@@ -168,6 +168,14 @@ impl Args {
             ensure!(self.yes, "nothing was signed: if the elders will never return, add --yes");
         }
         let mut sign = |Plan::<RefoundingProposal> { what, least_number, contacts, others }| {
+            // The revocation may have come since the consents were gathered, or have reached no node.
+            let Steward { notices, network, .. } = &steward;
+            let mut invites =
+                what.candidates.iter().map(|it| it.join.invitation.credential(network));
+            ensure!(
+                invites.all(|invite| notices.is_live(invite, notices) != Some(false)),
+                "it would seat a node whose invite is revoked: announce that, and gather again"
+            );
             number = number.checked_add(1).context("the numbers are used up")?;
             let what = (what.approve(&steward.network, &root, number))
                 .context("the consents do not hold for this network: gather again")?;
