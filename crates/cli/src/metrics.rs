@@ -15,7 +15,7 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
@@ -87,19 +87,27 @@ pub fn serve_in_turns(listener: TcpListener, routes: &axum::Router, connections:
 }
 
 /// One request after another, each on a connection of its own.
-pub async fn serve_in_turn(listener: Arc<TcpListener>, routes: axum::Router) {
+async fn serve_in_turn(listener: Arc<TcpListener>, routes: axum::Router) {
     loop {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => TokioIo::new(stream),
-            Err(error) => {
-                warn!("cannot accept an HTTP connection: {error}");
-                sleep(LONGEST_VISIT).await;
-                continue;
-            }
-        };
-        let service = TowerToHyperService::new(routes.clone());
-        let visit = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
-        let ended = timeout(LONGEST_VISIT, visit).await;
-        debug!("an HTTP request has ended: {ended:?}");
+        serve_once(accept(&listener).await.0, routes.clone()).await;
     }
+}
+
+/// The next connection, and where it comes from.
+pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => warn!("cannot accept an HTTP connection: {error}"),
+        }
+        sleep(LONGEST_VISIT).await;
+    }
+}
+
+/// Answers one request, if that comes in time.
+pub async fn serve_once(stream: TcpStream, routes: axum::Router) {
+    let (stream, service) = (TokioIo::new(stream), TowerToHyperService::new(routes));
+    let visit = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
+    let ended = timeout(LONGEST_VISIT, visit).await;
+    debug!("an HTTP request has ended: {ended:?}");
 }

@@ -1,18 +1,20 @@
 //! A node as one of its network's stable contacts, for a network without a public gateway.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::{StatusCode, Uri, header};
+use sectionstore_net::Places;
+use sectionstore_protocol::io::Source;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
+use tokio::task::yield_now;
 use tokio::time::sleep;
 use tracing::warn;
 
-use crate::metrics::serve_in_turn;
+use crate::metrics::{accept, serve_once};
 
-/// Each is held for five seconds at most.
+/// Each is held for five seconds at most. None waits its turn, as a stranger could fill the queue.
 const CONNECTIONS: usize = 64;
 /// A port that is taken must not keep the node from storing.
 const RETRY: Duration = Duration::from_secs(30);
@@ -29,13 +31,19 @@ pub fn serve(socket: SocketAddr) -> watch::Sender<(String, Vec<u8>)> {
     tokio::spawn(async move {
         let listener = loop {
             match TcpListener::bind(socket).await {
-                Ok(listener) => break Arc::new(listener),
+                Ok(listener) => break listener,
                 Err(error) => warn!("cannot be a stable contact on TCP {socket} yet: {error}"),
             }
             sleep(RETRY).await;
         };
-        for _ in 0..CONNECTIONS {
-            tokio::spawn(serve_in_turn(listener.clone(), routes.clone()));
+        let mut places = Places::new(CONNECTIONS);
+        loop {
+            let (stream, from) = accept(&listener).await;
+            if let Some(place) = places.take(Source::of(Some(from.ip()))) {
+                tokio::spawn(place.run(serve_once(stream, routes.clone())));
+            }
+            // The connection that has lost its place must close before the next one opens.
+            yield_now().await;
         }
     });
     sender

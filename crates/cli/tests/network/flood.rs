@@ -150,3 +150,34 @@ fn one_strangers_bloated_messages_take_bounded_memory() -> Result<()> {
     assert!(peak < 256.0, "the node has grown from {before:.0} to {peak:.0} MiB");
     Ok(())
 }
+
+// Only Linux gives loopback more than one address.
+#[cfg(target_os = "linux")]
+#[test]
+fn stable_contact_held() -> Result<()> {
+    use tokio::io::AsyncReadExt;
+
+    let (shell, address) = (Shell::new(), format!("127.0.0.1:{}", crate::shell::free_port()));
+    shell.run(&format!("steward init --address {address}"))?;
+    let _node =
+        shell.spawn(&format!("node --dir founder --listen {address} --stable-contact"), "log");
+    // From another address than the stranger's, and within the 8 s that a party waits.
+    let ask = || shell.script(&format!("curl -s -m 8 --interface 127.0.0.3 http://{address}/"));
+    sectionstore_lab::wait_for("the contact", ask)?;
+
+    let (stranger, begun) = (tokio::runtime::Runtime::new()?, Arc::new(AtomicUsize::new(0)));
+    for _ in 0..250 {
+        let (address, begun) = (address.clone(), begun.clone());
+        stranger.spawn(async move {
+            loop {
+                begun.fetch_add(1, Relaxed);
+                if let Ok(mut idle) = tokio::net::TcpStream::connect(&address).await {
+                    idle.read_u8().await.ok();
+                }
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        });
+    }
+    wait_until("the idle connections", || Ok(begun.load(Relaxed) >= 250))?;
+    (0..5).try_for_each(|_| ask().map(drop))
+}
