@@ -23,6 +23,7 @@ mod second_year;
 mod shell;
 mod staff;
 mod takedowns;
+mod unplugged;
 mod usb_disk;
 mod village;
 mod volunteers;

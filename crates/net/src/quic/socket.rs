@@ -3,12 +3,13 @@
 //! iroh keeps about 100 bytes for each key that has finished a handshake, until the endpoint is
 //! dropped. It does so before we learn the key, and keys are free. So an endpoint serves a limited
 //! number of handshakes, and is then replaced. Its connections are closed, and what was under way
-//! on them is sent again, as after a restart. The same is done when a relay has died.
+//! on them is sent again, as after a restart. The same is done when a relay has died, and when the
+//! endpoint has lost its socket.
 //!
 //! The port is free only once nothing holds the old endpoint or one of its connections. So whoever
 //! holds one must let go when it is [`Bound::retired`].
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ use crate::relays::KnownRelays;
 const PAUSE: Duration = Duration::from_millis(100);
 /// IPv6 is optional, so its port being still taken is no error. It is waited for this many times.
 const PATIENT_TRIES: u32 = 4;
+/// How often to see whether the endpoint still has its socket. Each look is three system calls.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
 
 /// One endpoint.
 #[derive(Clone)]
@@ -80,6 +83,25 @@ impl Socket {
         let mut changes = self.bound.subscribe();
         let bound = changes.wait_for(Option::is_some).await.ok().and_then(|bound| bound.clone());
         bound.expect("we hold the sender")
+    }
+
+    /// Asks for a replacement whenever the endpoint has lost its socket, until the transport ends.
+    ///
+    /// iroh closes and binds the socket at each change of the interfaces. If that bind fails, as it does
+    /// while an IPv6 address is tentative, it tells nobody and waits for the next change. The only sign
+    /// is that the port is free. A look that gets in the way of iroh's own bind is mended by the next.
+    pub async fn watch(&self) {
+        let mut required = self.config.listen;
+        if required.ip() == Ipv6Addr::UNSPECIFIED {
+            required.set_ip(Ipv4Addr::UNSPECIFIED.into());
+        }
+        loop {
+            sleep(LOOK_EVERY).await;
+            if self.endpoint().is_some() && UdpSocket::bind(required).is_ok() {
+                warn!("the socket at {required} is gone");
+                self.spoiled.notify_one();
+            }
+        }
     }
 
     /// Says goodbye on every connection, and lets go of the endpoint. Gives the sockets that it had.

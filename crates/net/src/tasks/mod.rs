@@ -24,12 +24,17 @@ use crate::shared::Shared;
 /// Starts those that run for as long as the transport does.
 pub fn start(shared: &Arc<Shared>) {
     shared.scope.spawn(listen::listen(shared.clone()));
+    shared.scope.spawn(watch_socket(shared.clone()));
     shared.scope.spawn(home::keep(shared.clone()));
     shared.scope.spawn(gossip::spread(shared.clone()));
     shared.scope.spawn(read_meter(shared.clone()));
     if shared.config.fetches_lists {
         shared.scope.spawn(gossip::fetch_lists(shared.clone()));
     }
+}
+
+async fn watch_socket(shared: Arc<Shared>) {
+    shared.socket.watch().await;
 }
 
 async fn read_meter(shared: Arc<Shared>) {
