@@ -119,7 +119,8 @@ impl Up {
         let zone = super::zone_of(0, self.zones);
         home.furnish()?;
         let founder = Founder { dir: &home.node(0), socket: free, zone, contacts: Vec::new() };
-        let (steward, invite) = Steward::found(&home.steward(), params, founder)?;
+        let root_key = home.steward().join(crate::steward::ROOT_KEY_FILE);
+        let (steward, invite) = Steward::found(&home.steward(), &root_key, params, founder)?;
         secret::create(&home.invite(0), &invite.to_string())?;
         note(format_args!("Starting a network in {}.", typed(home.path())));
         let limits = LimitFlags::default();

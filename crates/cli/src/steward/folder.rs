@@ -1,9 +1,9 @@
-//! The steward's folder: its three keys, the `ledger`, the newest `notice`, and the `ticket` that goes
-//! into new invites.
+//! The steward's folder: the steward's and the service's keys, the `ledger`, the newest `notice`, and the
+//! `ticket` that goes into new invites. The root key is kept out of it, and so out of its copies.
 
 use std::fs::File;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -21,6 +21,7 @@ use crate::console::note;
 use crate::secret::{self, fresh_key};
 
 pub const KEY_FILE: &str = "key";
+/// Where `dev` has the root key, in the folder. `init` puts it beside that, with this as its extension.
 pub const ROOT_KEY_FILE: &str = "root-key";
 pub const SERVICE_KEY_FILE: &str = "service-key";
 pub const NOTICE_FILE: &str = "notice";
@@ -41,15 +42,29 @@ pub struct StewardDir {
 /// Where the root key is, for the few commands that need it.
 #[derive(clap::Args)]
 pub struct RootKey {
-    /// The file with the root key [default: root-key in the steward's folder]
+    /// The file with the root key [default: DIR.root-key, beside the steward's folder]
     #[arg(long, value_name = "FILE")]
     root_key: Option<PathBuf>,
 }
 
 impl RootKey {
+    /// Where the root key of a new network goes, which is in none of its `folders`. The first is the steward's.
+    pub fn new_file(&self, folders: [&Path; 2]) -> Result<PathBuf> {
+        let path = self.root_key.clone().map_or_else(|| beside(folders[0]), Ok)?;
+        for folder in folders {
+            ensure!(
+                !absolute(&path)?.starts_with(absolute(folder)?),
+                "every copy of {} would have the root key: name a file outside it with --root-key",
+                folder.display()
+            );
+        }
+        Ok(path)
+    }
+
     /// Reads the root key of `network`, whose steward's folder is `dir`.
     pub fn read(&self, dir: &Path, network: &Network) -> Result<SecretKey> {
-        let path = self.root_key.clone().unwrap_or(dir.join(ROOT_KEY_FILE));
+        let path = self.root_key.clone().or(Some(dir.join(ROOT_KEY_FILE)).filter(|it| it.exists()));
+        let path = path.map_or_else(|| beside(dir), Ok)?;
         let name = path.display();
         let word = std::fs::read_to_string(&path).with_context(|| {
             format!(
@@ -64,6 +79,12 @@ impl RootKey {
         );
         Ok(key)
     }
+}
+
+fn beside(dir: &Path) -> Result<PathBuf> {
+    let mut path = PathBuf::from_iter(absolute(dir)?.components()).into_os_string();
+    path.push(format!(".{ROOT_KEY_FILE}"));
+    Ok(path.into())
 }
 
 /// A network's steward.
@@ -102,12 +123,19 @@ pub struct Terms {
 impl Steward {
     /// Founds a network, and gives the founder's invite too. The genesis names the founder's
     /// node key, so the founder's folder is made here and nowhere else.
-    pub fn found(dir: &Path, params: Params, founder: Founder) -> Result<(Self, Invite)> {
+    pub fn found(
+        dir: &Path,
+        root_key: &Path,
+        params: Params,
+        founder: Founder,
+    ) -> Result<(Self, Invite)> {
         for dir in [dir, founder.dir] {
             let name = dir.display();
             ensure!(secret::is_vacant(dir), "{name} exists already: name a new folder");
         }
         ensure!(dir != founder.dir, "the steward and the founder each need their own folder");
+        let name = root_key.display();
+        ensure!(!root_key.exists(), "{name} exists already: name a new file with --root-key");
         let (key, node_key, invite_key) = (fresh_key()?, fresh_key()?, fresh_key()?);
         let (root, service) = (fresh_key()?, fresh_key()?);
         let genesis = Genesis {
@@ -130,10 +158,10 @@ impl Steward {
 
         secret::create_dir(dir)?;
         sectionstore_os::sync_parent(dir).context("cannot sync the new folder")?;
+        secret::create(root_key, &codec::to_word(ROOT_KEY_WORD, &root))?;
         let identity = Identity { key: node_key, invite: invite.clone() };
         Store::create(founder.dir, &identity)?.remember_port(founder.socket.port())?;
         secret::create(&dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &key))?;
-        secret::create(&dir.join(ROOT_KEY_FILE), &codec::to_word(ROOT_KEY_WORD, &root))?;
         secret::create(&dir.join(SERVICE_KEY_FILE), &codec::to_word(SERVICE_KEY_WORD, &service))?;
         secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
         secret::create(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, &notices))?;

@@ -24,8 +24,8 @@ use sectionstore_protocol::{Name, Prefix, PublicKey, Ticket, Zone};
 use serde_json::json;
 
 use self::announce::Announcement;
-pub use self::folder::{Founder, SERVICE_KEY_WORD, Steward, Terms};
-use self::folder::{ROOT_KEY_FILE, StewardDir, TICKET_FILE};
+pub use self::folder::{Founder, ROOT_KEY_FILE, SERVICE_KEY_WORD, Steward, Terms};
+use self::folder::{RootKey, StewardDir, TICKET_FILE};
 use crate::console::{Console, note, program, quoted};
 use crate::{params, words};
 
@@ -69,6 +69,8 @@ pub enum Command {
 pub struct Init {
     #[command(flatten)]
     folder: StewardDir,
+    #[command(flatten)]
+    root_key: RootKey,
     /// Where other machines can reach the first node, over UDP
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
@@ -172,11 +174,14 @@ impl Init {
         let is_contact = self.contact.is_empty();
         let contacts = if is_contact { vec![self.address] } else { self.contact };
         let founder = Founder { dir: &self.founder_dir, socket, zone: self.zone, contacts };
-        let (steward, _) = Steward::found(&self.folder.dir, self.params.complete()?, founder)?;
+        let root_key = self.root_key.new_file([&self.folder.dir, &self.founder_dir])?;
+        let (steward, _) =
+            Steward::found(&self.folder.dir, &root_key, self.params.complete()?, founder)?;
         let (network, ticket) = (steward.network.id().to_string(), steward.ticket.to_string());
         console.report(&json!({ "network": network, "ticket": ticket }), &ticket)?;
 
         let (dir, founder_dir) = (quoted(&self.folder.dir), quoted(&self.founder_dir));
+        let root_key = quoted(&root_key);
         let listen = match socket {
             _ if socket.ip().is_loopback() => socket.to_string(),
             SocketAddr::V4(_) => format!("0.0.0.0:{}", socket.port()),
@@ -187,7 +192,7 @@ impl Init {
         note(format_args!(
             "Founded network {network:.8} ({params}).\n\
              Its ticket, for all readers, is also in {dir}/{TICKET_FILE}.\n\
-             Keep {dir} secret, and back it up. Move {dir}/{ROOT_KEY_FILE} to a safe: it can replace \
+             Keep {dir} secret, and back it up. Move {root_key} to a safe: it can replace \
              a stolen key, and nothing can replace it.\n\n\
              Move the folder {founder_dir} to the machine at {socket} (keep no copy), and run there:\n  \
              {program} node --dir {founder_dir} --listen {listen} --advertise {socket}{contact}\n\

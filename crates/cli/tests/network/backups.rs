@@ -187,3 +187,14 @@ fn the_ticket_of_a_backup_that_has_signed_offline_lifts_no_revocation() {
     };
     assert!(!run().unwrap(), "the ticket has lifted the revocation");
 }
+
+#[test]
+fn init_leaves_root_key() -> Result<()> {
+    let (shell, init) = (Shell::new(), "steward init --address 127.0.0.1:9");
+    shell.refuses(&format!("{init} --root-key ./steward/root"), "name a file outside it");
+    shell.run(init)?;
+    assert_eq!(shell.script("grep -rl rootkey1 .")?, "./steward.root-key");
+    shell.script("cp -a steward backup")?;
+    shell.refuses("steward contacts --none --dir backup", "needs the root key");
+    shell.run("steward contacts --none --dir steward/").map(drop)
+}

@@ -366,7 +366,7 @@ fn a_wrong_key_or_notice_is_refused_and_changes_nothing() -> Result<()> {
     let files = || shell.script("cat steward/{key,service-key,ledger,notice,ticket}");
     let (before, theirs) = (files()?, other.path("steward").display().to_string());
     let replace = "steward replace-key steward --yes";
-    shell.refuses(&format!("{replace} --root-key {theirs}/root-key"), "another network's");
+    shell.refuses(&format!("{replace} --root-key {theirs}.root-key"), "another network's");
     shell.refuses(&format!("{replace} --root-key steward/key"), "no rootkey");
     shell.refuses(&format!("{replace} --ticket {foreign}"), "another network's");
     shell.refuses(&format!("steward revoke {grant} --yes"), "another network's");

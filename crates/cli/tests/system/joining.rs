@@ -88,7 +88,7 @@ fn a_volunteer_answers_questions_installs_the_node_leaves_and_uninstalls_it() ->
     assert_eq!(first["capacity"], 3_000_000_000u64);
     assert_eq!(fs::read_to_string(dir.join("monthly-traffic"))?, "30000000000\n");
     let page = shell.run("node page")?;
-    wait_for("the browser", || shell.script(&format!("grep -Fx {page} opened")))?;
+    wait_for("the browser", || shell.script(&format!("grep -F {page}open \"$(cat opened)\"")))?;
     // Two users' namespaces cannot see each other's open files, so this start has none.
     let second = typing(&shell, &[]).replace("unshare --user --map-user=1000", "");
     assert!(shell.script(&second)?.contains("Stores:"));

@@ -94,3 +94,37 @@ fn the_months_count_is_no_less_than_what_has_crossed_the_network_card() -> Resul
     }
     Ok(())
 }
+
+#[test]
+fn page_secret_in_arguments() -> Result<()> {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    let _node = shell.spawn("node --dir founder", "log");
+    let url = wait_for("the page", || shell.run("node page --dir founder"))?;
+    shell.write("xdg-open", "#!/bin/sh\necho \"$@\" >~/new; mv ~/new ~/opened");
+    shell.script("install -Dt bin xdg-open")?;
+    let at_terminal = "script -qec 'sectionstore node page --dir founder; sleep 1' /dev/null";
+    shell.script(&format!("PATH=~/bin:$PATH {at_terminal}"))?;
+    let opened = wait_for("the browser", || shell.script("cat opened"))?;
+    assert!(!opened.contains(url.split('/').nth(3).unwrap()), "every user can read {opened}");
+
+    assert!(crate::shell::is_private(opened.as_ref()));
+    let browser = Browser::new(900, 560)?;
+    browser.open(&format!("file://{opened}"))?;
+    browser.shows("Change limits").map(drop)
+}
+
+/// The guide has the invite given as an argument.
+#[test]
+#[should_panic(expected = "every user can read the invite")]
+fn an_invite_is_not_in_the_list_of_processes() {
+    let shell = Shell::new();
+    shell.run("steward init --address 127.0.0.1:9").unwrap();
+    let invite = shell.run("steward invite").unwrap();
+    let line = format!("echo pid $$; exec sectionstore node --dir node --invite {invite}");
+    let node = shell.start(shell.bash(&line), "log");
+    let pid = node.says("pid ").unwrap();
+    wait_for("the node", || Ok(sectionstore_node::Status::read(&shell.path("node"))?)).unwrap();
+    let arguments = std::fs::read_to_string(format!("/proc/{}/cmdline", &pid[4..])).unwrap();
+    assert!(!arguments.contains(&invite), "every user can read the invite");
+}

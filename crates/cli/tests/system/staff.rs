@@ -26,7 +26,7 @@ fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Res
     guide.fill("192.0.2.8", relay.ip);
     let server = internet.server()?;
     guide.fill("archive.example:80", format!("{}:80", server.ip));
-    for part in ["steward init", "mv steward/root-key", "tar -czf", "mkdir trial"] {
+    for part in ["steward init", "mv steward.root-key", "tar -czf", "mkdir trial"] {
         office.run(&guide.take(part))?;
     }
 

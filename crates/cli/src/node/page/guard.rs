@@ -31,6 +31,9 @@ const HEADERS: [(&str, &str); 5] = [
     ("x-content-type-options", "nosniff"),
     ("cache-control", "no-store"),
 ];
+/// The one path that may be opened from elsewhere, as a file on the disk counts as another site. It needs
+/// the secret too, shows nothing, and leads to the front page.
+pub const ENTRANCE: &str = "open";
 const REFUSAL: &str = "To open this node's page, run: sectionstore node page --dir FOLDER\n";
 
 pub async fn guard(State(url): State<Arc<Url>>, request: Request, next: Next) -> Response {
@@ -52,8 +55,9 @@ fn is_owners(url: &Url, request: &Request) -> bool {
     };
     let Some(host) = header("host").filter(is_ours) else { return false };
     let secret = request.uri().path().split('/').nth(1).unwrap_or_default();
+    let is_entrance = request.uri().path() == format!("/{secret}/{ENTRANCE}");
     // Every browser names the origin of a form. `none` is an address that was typed or bookmarked.
     header("origin").map_or(request.method() == Method::GET, |it| it == format!("http://{host}"))
-        && matches!(header("sec-fetch-site"), None | Some("none" | "same-origin"))
+        && (is_entrance || matches!(header("sec-fetch-site"), None | Some("none" | "same-origin")))
         && bool::from(secret.as_bytes().ct_eq(url.secret.as_bytes()))
 }

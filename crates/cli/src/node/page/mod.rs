@@ -32,6 +32,8 @@ use crate::console::{Console, note, program, quoted};
 use crate::{limits, secret, signals};
 
 const FILE: &str = "page";
+/// What the browser is given. Every user can read its arguments, so they must not have the secret.
+const LINK_FILE: &str = "page.html";
 const SECRET_BYTES: usize = 16;
 /// A browser opens up to six before it has anything to ask.
 const CONNECTIONS: usize = 8;
@@ -70,10 +72,22 @@ pub fn show(dir: &Path, console: Console) -> Result<()> {
     )?;
     let url = Url::read(dir).context("the node has no page: start it without --no-page")?;
     console.word("url", &url)?;
-    if std::io::stdout().is_terminal() && open::that_detached(url.to_string()).is_err() {
+    if std::io::stdout().is_terminal() && open_in_browser(dir, &url).is_err() {
         note("Open that in a browser on this machine.");
     }
     Ok(())
+}
+
+/// Has the browser open a private file that leads to the page.
+fn open_in_browser(dir: &Path, url: &Url) -> Result<()> {
+    let file = std::path::absolute(dir.join(LINK_FILE))?;
+    secret::replace(&file, &leads_to(&format!("{url}{}", guard::ENTRANCE)).0)?;
+    Ok(open::that_detached(file)?)
+}
+
+/// A redirect would keep the site that the browser came from. After this, it comes from this page.
+fn leads_to(url: &str) -> Html<String> {
+    Html(format!("<!DOCTYPE html><meta http-equiv=refresh content='0; url={url}'>"))
 }
 
 /// Opens the page of a node that runs or is about to, once it answers. A node may have none.
@@ -84,7 +98,7 @@ pub fn open_when_ready(dir: &Path) {
         if let Some(url) = Url::read(dir).filter(|url| is_running && answers(url)) {
             note(format_args!("The node's page is at {url}"));
             // Without a browser, the address is all that can be offered.
-            return drop(open::that_detached(url.to_string()));
+            return drop(open_in_browser(dir, &url));
         }
         std::thread::sleep(OPEN_EVERY);
     }
@@ -135,6 +149,7 @@ async fn listen(site: NodeSite) -> Result<()> {
     info!("to see how the node is: {} node page --dir {}", program(), quoted(&site.dir));
     let routes = Router::new()
         .route("/{secret}/", get(|site| page(site, view::front)))
+        .route(&format!("/{{secret}}/{}", guard::ENTRANCE), get(async || leads_to("./")))
         .route("/{secret}/limits", get(|site| page(site, view::limits)).post(set_limits))
         .route("/{secret}/pause", post(|site| set_control(site, |dir| Ok(set_paused(dir, true)?))))
         .route(
