@@ -184,6 +184,23 @@ impl Twins {
         wait_for("a checkpoint", || (1..=5).try_for_each(has_one))
     }
 
+    /// The command that signs a checkpoint with the service's key in `folder`.
+    fn checkpoint(&self, folder: &str, ticket: &str) -> String {
+        let key = self.shell.path(folder).join("service-key");
+        format!("checkpoint --once --key {} --ticket {ticket}", key.display())
+    }
+
+    /// The `thief` signs for its own network. Its client brings that to the true one.
+    fn plant_false_checkpoint(&self, thief: &Shell) -> Result<()> {
+        let [ticket, false_ticket] = &self.tickets;
+        wait_for("the false checkpoint", || thief.run(&self.checkpoint("thief", false_ticket)))?;
+        self.nodes[..8].iter().try_for_each(|node| node.signal(Signal::STOP))?;
+        let visit = thief.spawn(&format!("gateway --listen 127.0.0.1:0 --ticket {ticket}"), "log");
+        self.await_checkpoint(0)?;
+        drop(visit);
+        self.nodes[..8].iter().try_for_each(|node| node.signal(Signal::CONT))
+    }
+
     fn put(&self, publisher: &Shell, text: &str) -> Result<String> {
         publisher.write("scan", text);
         let grant = self.shell.path("grant");
@@ -225,34 +242,33 @@ fn s46_the_founders_forked_past_stops_nothing_after_a_checkpoint_and_only_the_ro
     wait_for("a write", || twins.put(&late, "saved too")).map(drop)
 }
 
+/// A party without a map trusts the service's key alone.
+#[test]
+#[should_panic(expected = "a new party does not find the true network")]
+fn a_false_checkpoint_misleads_no_new_party() {
+    let twins = Twins::grow().unwrap();
+    twins.plant_false_checkpoint(&Shell::new()).unwrap();
+    let status = Shell::new().run(&format!("status --ticket {}", twins.tickets[0]));
+    assert!(status.is_ok(), "a new party does not find the true network");
+}
+
 #[test]
 fn s48_a_false_checkpoint_misleads_only_those_without_a_map_and_the_root_brings_them_back()
 -> Result<()> {
     let mut twins = Twins::grow()?;
     let (thief, publisher, reader) = (Shell::new(), Shell::new(), Shell::new());
     let [ticket, false_ticket] = &twins.tickets.clone();
-    let sign = |folder: &str, ticket: &str| {
-        let key = twins.shell.path(folder).join("service-key");
-        format!("checkpoint --once --key {} --ticket {ticket}", key.display())
-    };
-    let (false_checkpoint, true_checkpoint) =
-        (sign("thief", false_ticket), sign("steward", ticket));
+    let true_checkpoint = twins.checkpoint("steward", ticket);
     let adults = await_adults(&publisher, ticket, 5)?.adults();
     let link = twins.put(&publisher, "saved")?;
 
-    // The thief signs for its own network. Its client brings that to the true one.
-    wait_for("the false checkpoint", || thief.run(&false_checkpoint))?;
-    twins.nodes[..8].iter().try_for_each(|node| node.signal(Signal::STOP))?;
-    let visit = thief.spawn(&format!("gateway --listen 127.0.0.1:0 --ticket {ticket}"), "log");
-    twins.await_checkpoint(0)?;
-    drop(visit);
-    twins.nodes[..8].iter().try_for_each(|node| node.signal(Signal::CONT))?;
+    twins.plant_false_checkpoint(&thief)?;
 
     twins.nodes.pop();
     twins.nodes.push(twins.shell.spawn("node --dir founder5", "founder5.log"));
     wait_for("a write", || twins.put(&publisher, "saved under a false checkpoint"))?;
     assert_eq!(await_adults(&publisher, ticket, 5)?.adults(), adults);
-    assert!(Shell::new().run(&format!("status --ticket {ticket}")).is_err());
+    // What follows undoes the bug of `a_false_checkpoint_misleads_no_new_party`, and so needs it.
     assert!(await_adults(&reader, false_ticket, 8)?.adults().is_disjoint(&adults));
     let misled = twins.join("steward", "misled", &format!("--ticket {false_ticket}"))?;
     await_adults(&reader, false_ticket, 9)?;

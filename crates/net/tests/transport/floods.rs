@@ -38,6 +38,28 @@ async fn keys_that_each_hold_a_little_do_not_keep_a_reader_or_a_writer_out() {
     node.serve_during(calls).await;
 }
 
+/// Only a source that holds more than a whole chunk has to make room for one.
+#[tokio::test]
+#[should_panic(expected = "the reader is refused")]
+async fn many_sources_that_each_hold_a_little_do_not_keep_a_reader_out() {
+    let (mut node, mut held) = (Party::node(0).await, Vec::new());
+    for number in 1..=80 {
+        let listen = ([127, 0, 1, number], 0).into();
+        let rogue = rogue_with(Config { listen, ..flooder(number.into()) }).await;
+        let connection = dial(&rogue, &node.peer, PROTOCOL).await.unwrap();
+        for _ in 0..30 {
+            let (mut to, from) = connection.open_bi().await.unwrap();
+            to.write_all(&frame(0, 16_000, 0, &[])).await.unwrap();
+            held.push((rogue.clone(), to, from));
+        }
+    }
+    until(|| node.transport.stats().refused > 0).await;
+    let (peer, mut honest) = (node.peer.clone(), Party::node(1).await);
+    let read = node.serve_during(honest.call(&peer, read(MIB))).await;
+    let is_served = read.is_ok_and(|read| read.response == Response::Whole(bytes(MIB)));
+    assert!(is_served, "the reader is refused");
+}
+
 #[tokio::test]
 async fn a_request_does_not_wait_behind_a_flood() {
     let (mut node, mut flooders) = (Party::node(0).await, Vec::new());

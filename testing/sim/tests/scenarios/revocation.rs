@@ -167,19 +167,32 @@ fn revoked_adults_go_one_at_a_time_and_never_below_the_floor_and_come_back_if_fo
     assert_eq!(root(&world).adults().count(), 9);
 }
 
-#[test]
-fn a_used_invite_lets_a_thief_take_a_sleepers_place_until_it_is_revoked() {
+/// A volunteer sleeps until it is removed, and a thief comes with its invite. Gives the two.
+fn steal_a_used_invite() -> (World, HostId, HostId) {
     let mut world = one_section(8, 4, 8);
     let invite = Invite { ticket: world.ticket(), ..world.cast().invite(1_000_000, None) };
     let volunteer = world.add_node_with(invite.clone());
     world.calm_down();
     remove(&mut world, &[volunteer]);
     let thief = world.add_node_with(invite);
-    world.run_until("the thief is in", secs(120), |w| w.is_adult(thief));
+    world.run_for(secs(120));
     world.restart(volunteer);
     world.run_for(secs(120));
-    assert!(world.is_member(thief) && !world.is_member(volunteer));
+    (world, volunteer, thief)
+}
 
+#[test]
+#[should_panic(expected = "the thief has the volunteer's place")]
+fn a_used_invite_lets_no_thief_take_a_sleepers_place() {
+    let (world, volunteer, thief) = steal_a_used_invite();
+    assert!(!world.is_member(thief), "the thief has the volunteer's place");
+    assert!(world.is_member(volunteer));
+}
+
+#[test]
+fn revoking_a_used_invite_removes_whoever_has_its_place() {
+    let (mut world, volunteer, thief) = steal_a_used_invite();
+    assert_eq!(members(&world, &[thief, volunteer]), 1);
     let address = world.address(thief);
     revoke(&mut world, [address.0]);
     world.run_for(secs(120));
@@ -294,9 +307,9 @@ fn the_thief_of_the_stewards_key_can_destroy_a_record_by_also_filling_honest_dis
     assert_eq!(honest_copies(&world).count(), 0);
 }
 
-/// Revocation is an entry, and the thief's elders will decide none.
-#[test]
-fn a_section_that_the_thief_has_captured_is_won_back_only_by_a_re_founding() {
+/// The thief has a quorum of the seats, and the root then replaces its key. Gives the world, a client,
+/// what that has saved, the honest nodes and the thief's.
+fn capture() -> (World, HostId, Vec<Address>, Vec<HostId>, Vec<HostId>) {
     let mut world = one_section(5, 4, 8);
     let (client, honest) = (world.add_client(), world.nodes());
     let (chunks, mut thieves) = (world.save(client, 20), Vec::new());
@@ -307,8 +320,20 @@ fn a_section_that_the_thief_has_captured_is_won_back_only_by_a_re_founding() {
     thieves.iter().for_each(|node| world.corrupt(*node, Silent));
     replace_key(&mut world, &honest);
     world.run_for(secs(1800));
-    assert_eq!(members(&world, &thieves), thieves.len());
+    (world, client, chunks, honest, thieves)
+}
 
+/// Revocation is an entry, and the thief's elders will decide none.
+#[test]
+#[should_panic(expected = "the thief's nodes are still members")]
+fn replacing_the_key_wins_back_a_captured_section() {
+    let (world, .., thieves) = capture();
+    assert!(members(&world, &thieves) < thieves.len(), "the thief's nodes are still members");
+}
+
+#[test]
+fn a_section_that_the_thief_has_captured_is_won_back_by_a_re_founding() {
+    let (mut world, client, chunks, honest, thieves) = capture();
     let section = root(&world);
     let refounding = approve(&mut world, &section, &honest);
     deliver(&mut world, refounding, honest[0]);
@@ -323,7 +348,8 @@ fn a_section_that_the_thief_has_captured_is_won_back_only_by_a_re_founding() {
 
 /// A holder cannot tell a member's new chunk from one that was saved before the revocation.
 #[test]
-fn a_member_can_still_hand_on_chunks_under_a_revoked_grant() {
+#[should_panic(expected = "a new chunk is kept under the revoked grant")]
+fn one_member_cannot_have_new_chunks_kept_under_a_revoked_grant() {
     let mut world = one_section(6, 4, 14);
     let grant = world.cast().grant();
     revoke(&mut world, [grant.credential().item]);
@@ -331,7 +357,8 @@ fn a_member_can_still_hand_on_chunks_under_a_revoked_grant() {
     let [holder, member, ..] = world.holders(&address)[..] else { panic!() };
     let store = custody::Request::Store { address, chunk: chunk.into(), join: None };
     world.inject_call(member, holder, store.into());
-    world.run_until("it is stored", secs(5), |w| w.keepers(&address).contains(&holder));
+    world.run_for(secs(120));
+    assert!(world.keepers(&address).is_empty(), "a new chunk is kept under the revoked grant");
 }
 
 #[test]

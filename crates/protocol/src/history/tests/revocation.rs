@@ -87,29 +87,61 @@ fn a_merge_does_not_revive_a_replaced_key() {
     assert_eq!(next(&cast, &zero, absorb(&cast, &zero, &sealed)).notices, notices.brief());
 }
 
-/// The root's list has keys, and not the terms on which they were issued. SECURITY.md says so.
-#[test]
-fn a_replaced_key_can_still_change_the_terms_of_a_kept_grant_or_invite_whose_secret_it_has() {
-    let (cast, section) = grown(SMALL, 5);
-    let (network, stolen) = (&cast.network, cast.steward());
-    let kept = [cast.grant().credential().item, cast.address(9).0];
-    let (notices, new) = replacing_the_key(&cast, &kept);
-    let replaced = next(&cast, &section, adopt(notices.brief()));
-    let publish = |section: &Section, grant: Grant, steward| {
+/// A section before and after its root has replaced the steward's key, and kept a grant and invite 9.
+struct Replaced {
+    cast: Cast,
+    sections: [Section; 2],
+    notices: Notices,
+    new: StewardKey,
+}
+
+impl Replaced {
+    fn new() -> Self {
+        let (cast, section) = grown(SMALL, 5);
+        let kept = [cast.grant().credential().item, cast.address(9).0];
+        let (notices, new) = replacing_the_key(&cast, &kept);
+        let replaced = next(&cast, &section, adopt(notices.brief()));
+        Self { cast, sections: [section, replaced], notices, new }
+    }
+
+    /// The verdicts, before and after, on a version under `grant` once `steward` has given it a name.
+    fn publish(&self, grant: Grant, steward: &StewardKey) -> [Result<(), Invalid>; 2] {
+        let network = &self.cast.network;
         let grant = grant.for_name(network, steward, "any".parse().unwrap());
         let versions = Vec::from_iter(grant.version(network, None, "link".into(), 0));
-        proved(&cast, section, &notices, Change::Batch(Batch { versions, ..Batch::default() }))
-    };
-    let fresh = |steward| Grant::issue(network, steward, key("grant", 7));
-    assert_eq!(publish(&section, fresh(stolen), stolen), Ok(()));
-    assert_eq!(publish(&replaced, fresh(stolen), stolen), Err(Invalid::Revoked));
-    assert_eq!(publish(&replaced, fresh(&new), &new), Ok(()));
-    assert_eq!(publish(&replaced, cast.grant(), stolen), Ok(()));
+        let change = Change::Batch(Batch { versions, ..Batch::default() });
+        self.sections.each_ref().map(|at| proved(&self.cast, at, &self.notices, change.clone()))
+    }
+}
 
-    let thief = key("thief", 0);
-    let invite = cast.invite(9, None).key;
+#[test]
+fn only_the_new_key_issues_grants_once_the_old_one_is_replaced() {
+    let replaced = Replaced::new();
+    let fresh = |steward| {
+        replaced.publish(Grant::issue(&replaced.cast.network, steward, key("grant", 7)), steward)
+    };
+    assert_eq!(fresh(replaced.cast.steward()), [Ok(()), Err(Invalid::Revoked)]);
+    assert_eq!(fresh(&replaced.new)[1], Ok(()));
+}
+
+/// The root's list has keys, and not the terms on which they were issued.
+#[test]
+#[should_panic(expected = "the old key has changed a grant's terms")]
+fn a_replaced_key_cannot_give_a_kept_grant_another_name() {
+    let replaced = Replaced::new();
+    let [_, verdict] = replaced.publish(replaced.cast.grant(), replaced.cast.steward());
+    assert!(verdict.is_err(), "the old key has changed a grant's terms");
+}
+
+/// An invite that names its node is said to be no secret, so a thief may well have it.
+#[test]
+#[should_panic(expected = "the old key has changed an invite's terms")]
+fn a_replaced_key_cannot_bind_a_kept_invite_to_another_node() {
+    let Replaced { cast, sections: [_, replaced], notices, .. } = Replaced::new();
+    let (network, thief, invite) = (&cast.network, key("thief", 0), cast.invite(9, None).key);
     let named = Some(thief.public());
-    let invite = Invite::issue_for(network, stolen, cast.ticket(), invite, None, named);
+    let invite = Invite::issue_for(network, cast.steward(), cast.ticket(), invite, None, named);
     let join = Join::new(network, &invite, &thief, Zone::Unknown, replaced.generation);
-    assert_eq!(proved(&cast, &replaced, &notices, admit(&join)), Ok(()));
+    let verdict = proved(&cast, &replaced, &notices, admit(&join));
+    assert!(verdict.is_err(), "the old key has changed an invite's terms");
 }
