@@ -669,3 +669,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_leaver_does_not_leave_an_extra_copy_to_three_that_may_all_lie` | It cuts two holders off from `Prove` as well as from `Has`, as a leaver now needs proofs of its extra copies ([L1](bug-leavers-in-a-cycle.md)). It demands the same. | not yet reviewed |
 | `the_last_member_of_a_side_notices…`, `a_seal_outlives_elders_that_had_left…` | Their set-ups had leavers drain a section below five adults, which was the bug [L8](bug-drained-section.md). The elders still leave, and the other adults fail. They demand the same. | not yet reviewed |
 | `a_batch_of_more_than_128_changes_is_refused` | Its section has ten adults where it had eight, as its batch takes five away and five must remain ([L8](bug-drained-section.md)). | not yet reviewed |
+| `s48_the_root_undoes_false_relays…`, and `replace_steward` in `upkeep.py` | `replace-key steward` now needs `--lift` to end a thief's withdrawal. The test also checks that it is refused without. | not yet reviewed |
+| `a_member_can_still_hand_on…`, `a_used_invite_lets_a_thief…`, `a_section_that_the_thief_has_captured…`, `a_replaced_key_can_still…`, `s48_a_false_checkpoint_misleads…` | Each asserted a bug as if it were right. That assertion is now an expected failure of its own, and the rest of each test stays. The thief of an invite gets its 120 s in full. `s48` still needs a misled reader, in order to show the cure. | not yet reviewed |
+| `a_wrong_key_or_notice_is_refused…`, and the staff's guide in `system/staff.rs` | The root key is now in `steward.root-key`. Only the path has changed. | not yet reviewed |
+| the dialogue in `system/joining.rs` | The browser is given a file that leads to the page, so the test looks for the address in that file. | not yet reviewed |

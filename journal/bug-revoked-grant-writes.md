@@ -1,0 +1,25 @@
+# A revoked grant went on writing
+
+**W12. Partly fixed.** In a section without a quorum a revoked grant stored chunks, it published a version as the quorum returned, and its writes of saved bytes were acknowledged.
+
+Still open: whoever has a live invite as well can store chunks under a revoked grant, so revoke that invite too. Expected to fail: `one_member_cannot_have_new_chunks_kept_under_a_revoked_grant`.
+
+**Cause.** Holders and elders went by the notices that their section had adopted, and a section without a quorum adopts nothing. An entry is judged by its parent, so a waiting version rode along in the
+entry that adopted the revocation. And a write asks without its stamp first, which holders answer with a receipt if they have the chunk.
+
+**Fix.**
+- Holders, forwarders and elders also refuse what their newest notices revoke, or their last whole list while the newest is missing. This is policy, and changes no rule for entries.
+- In an inquiry, "revoked" is one strike and not three, as the holder may have heard before the elder.
+- A client that knows its grant to be revoked acknowledges nothing. A changed client can still collect receipts for chunks that are there, as anyone can. They are true.
+- A node greets a peer before it asks that one for a list. It used to wait 10 s for each peer that had died, and took writes meanwhile.
+
+**The first trial** had the first two of these, and was reported to fail with 30 chunks. We could not repeat that: with an old client, which does not refuse by itself, those two passed three runs of three, one of them
+with 24 nodes. The wait for dead peers is the one way that we found in which it can fail, and `a_list_is_not_held_up_by_peers_that_have_fallen_silent` shows that.
+
+**What is left.** A stamp has no time, so a member's new chunk is byte for byte a hand-over of a last copy, which promise 1 demands be taken. A fix needs evidence from before the revocation: a signed list of
+the grant's chunks that stay, or the write's proof stored with each chunk. Both change formats, and neither was tried. By reading, a lying elder can also propose a revoked grant's version until its section has
+adopted the revocation, as honest elders vote for any valid entry.
+
+**Tests.** `revoked_grant_without_quorum`, `a_grant_that_was_revoked_while_there_was_no_quorum_stores_no_chunk` and `…_publishes_no_version`.
+
+**Cost.** A holder that falsely says "revoked" is demoted after about a minute, and not 16 s, like one that says "busy". A list takes one more round trip.
