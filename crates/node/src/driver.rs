@@ -87,6 +87,12 @@ impl<T: Tap> Driver<T> {
         let store = blocking(move || store.remember_port(port).map(|()| store)).await?;
 
         let Store { network, identity, .. } = store;
+        if journal.is_copy {
+            warn!(
+                "this folder seems to be a copy, so the node votes only once its section has borne \
+                 it out. If it was only moved, and is no backup, `node vouch` ends the wait"
+            );
+        }
         if journal.head.is_none() && identity.key.public() != network.genesis().founder {
             transport.seek_checkpoint(identity.invite.ticket.peers.clone()).await;
         }

@@ -6,9 +6,10 @@ pub mod names;
 #[cfg_attr(windows, path = "windows/mod.rs")]
 mod system;
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 pub use system::{
     FileExt, HOW_TO_MAKE_PRIVATE, create_private_dir, create_private_file, is_private, owner,
@@ -19,6 +20,16 @@ pub use system::{
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     sync_dir(parent.unwrap_or(Path::new(".")))
+}
+
+/// What tells a file from its copies, and stays when it is written or renamed: its number and its time
+/// of birth, as far as the system gives them. Some file systems make up new ones at every mount.
+pub type FileId = (Option<u64>, Option<Duration>);
+
+/// That of `file`.
+pub fn file_id(file: &Metadata) -> FileId {
+    let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    (system::number(file), born)
 }
 
 /// The bytes of a disk. Some file systems report none at all.

@@ -40,6 +40,11 @@ pub fn owner(file: &Metadata) -> Option<u32> {
     Some(file.uid())
 }
 
+/// Its inode. The device is left out, as its number may change with every boot.
+pub fn number(file: &Metadata) -> Option<u64> {
+    Some(file.ino())
+}
+
 /// What changes when a file does, or who may read it. Tools set the time of modification at will.
 pub fn revision(file: &Metadata) -> impl PartialEq + Send + use<> {
     (file.ino(), file.len(), file.ctime(), file.ctime_nsec())

@@ -55,12 +55,16 @@ pub enum Record {
     Notices(Notices),
     /// Replaces the heads that re-foundings have deposed, and behind which may be versions to bring back.
     Abandoned(BTreeSet<Hash>),
+    /// Ends [`Journal::is_copy`]: the node can no longer contradict a vote that it has forgotten.
+    Trusted,
 }
 
 /// What a starting node is given of its journal. The entries stay on disk.
 #[derive(Clone, Debug, Default)]
 #[allow(missing_docs)]
 pub struct Journal {
+    /// Whether it seems to be a copy, such as a backup, and so may lack votes that the node has cast.
+    pub is_copy: bool,
     /// None if the steps start from the genesis.
     pub base: Option<Map>,
     pub old_steps: Vec<Arc<Certified>>,

@@ -8,7 +8,7 @@ use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::{Invite, Network, Notices, PublicKey, SecretKey, Ticket, codec};
 
 use crate::format::{self, Format};
-use crate::{Chunks, JournalFile, StoreError, files};
+use crate::{Chunks, JournalFile, StoreError, files, mark};
 
 /// Holds a node's key from when it is asked for until the invite comes.
 const RESERVED_KEY: &str = "node-key";
@@ -37,6 +37,8 @@ pub enum Condition {
     Whole,
     /// This folder in it is missing. Opening the store again makes it anew.
     Lacks(&'static str),
+    /// Its owner has [vouched](Store::vouch) for it. Opening the store again takes that up.
+    Vouched,
     /// The journal cannot be seen, as when its disk is unplugged.
     Gone,
 }
@@ -45,10 +47,12 @@ impl Condition {
     /// Looks at `dir`, and changes nothing there.
     pub fn of(dir: &Path) -> Self {
         let missing = SUBFOLDERS.into_iter().find(|name| !dir.join(name).is_dir());
-        if dir.join(JOURNAL).exists() {
-            missing.map_or(Self::Whole, Self::Lacks)
-        } else {
+        if !dir.join(JOURNAL).exists() {
             Self::Gone
+        } else if mark::has_word(dir) {
+            Self::Vouched
+        } else {
+            missing.map_or(Self::Whole, Self::Lacks)
         }
     }
 }
@@ -114,6 +118,15 @@ impl Store {
         ticket.notices = Notices::newest(&self.network, [&own.notices, &ticket.notices]).brief();
         *own = ticket;
         self.journal.set_identity(&self.identity)
+    }
+
+    /// Gives the owner's word that the node in `dir` has not run since this copy of its folder was
+    /// made. It may be running.
+    pub fn vouch(dir: &Path) -> Result<(), StoreError> {
+        if !Self::is_set_up(dir) {
+            return Err(StoreError::NoInvite(dir.into()));
+        }
+        mark::give_word(dir).map_err(StoreError::at(dir))
     }
 
     /// Whether `dir` holds a node. It may be running.

@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
 
+use crate::mark::{self, Mark, Recorded};
 use crate::{StoreError, files, format};
 
 /// Values of which only the latest counts, by name.
@@ -40,6 +41,9 @@ pub struct JournalFile {
     /// The key of the next step or vote. It moves only after a commit, so that a write which is
     /// tried again replaces whatever the failed try left.
     next: u64,
+    /// None while the journal is taken for a copy. The record of it then stays as it is, so the next
+    /// opening finds the same.
+    mark: Option<Mark>,
     _lock: Arc<File>,
 }
 
@@ -51,11 +55,12 @@ impl JournalFile {
         identity: &Identity,
     ) -> Result<(), StoreError> {
         sectionstore_os::create_private_file(temporary).map_err(StoreError::at(temporary))?;
+        let mark = Mark::create(folder_of(path)).map_err(StoreError::at(path))?;
         let fill = || {
             let database = builder().create(temporary)?;
             set(&database, "identity", identity)?;
             set(&database, format::KEY, &format::VERSION)?;
-            write(&database, &[], 0)?;
+            write(&database, &[], 0, Some(mark.next()))?;
             Ok(database.close()?)
         };
         fill().map_err(explain(temporary))?;
@@ -76,7 +81,7 @@ impl JournalFile {
                 path.display()
             );
         }
-        let mut journal = Self { path, database: None, next: 0, _lock: lock };
+        let mut journal = Self { path, database: None, next: 0, mark: None, _lock: lock };
         journal.keep_reserve();
         if journal.read(|read| latest(read, format::KEY))? > Some(format::VERSION) {
             return Err(StoreError::Newer(journal.path));
@@ -88,6 +93,12 @@ impl JournalFile {
             };
             Ok(last(STEPS)?.max(last(OLD_STEPS)?).max(last(VOTES)?) + 1)
         })?;
+        let (recorded, dir) =
+            (journal.read(|read| latest(read, "mark"))?, folder_of(&journal.path));
+        journal.mark = Mark::find(dir, recorded).map_err(StoreError::at(dir))?;
+        if mark::take_word(dir).map_err(StoreError::at(dir))? {
+            journal.append(&[Record::Trusted])?;
+        }
         Ok(journal)
     }
 
@@ -111,8 +122,10 @@ impl JournalFile {
 
     /// What a node starts from.
     pub fn load(&mut self) -> Result<Journal, StoreError> {
+        let is_copy = self.mark.is_none();
         self.read(|read| {
             Ok(Journal {
+                is_copy,
                 base: latest(read, "base")?,
                 old_steps: log(read, OLD_STEPS)?,
                 steps: log(read, STEPS)?,
@@ -130,8 +143,20 @@ impl JournalFile {
 
     /// Writes all of `records` or none. After [`StoreError::Full`] it may be tried again.
     pub fn append(&mut self, records: &[Record]) -> Result<(), StoreError> {
-        let next = self.next;
-        self.with(|database| write(database, records, next))?;
+        let mut fresh = None;
+        if self.mark.is_none() && records.iter().any(|record| matches!(record, Record::Trusted)) {
+            fresh = Mark::create(folder_of(&self.path))
+                .inspect_err(|error| {
+                    warn!("the next start will take the journal for a copy: {error}")
+                })
+                .ok();
+        }
+        let counts = |record: &Record| matches!(record, Record::Vote(_) | Record::Head(_));
+        let mark = self.mark.as_ref().filter(|_| records.iter().any(counts)).or(fresh.as_ref());
+        let (next, recorded) = (self.next, mark.map(Mark::next));
+        self.with(|database| write(database, records, next, recorded))?;
+        self.mark = self.mark.take().or(fresh);
+        self.mark.iter_mut().filter(|_| recorded.is_some()).for_each(Mark::advance);
         self.next += records.len() as u64;
         self.keep_reserve();
         Ok(())
@@ -202,6 +227,10 @@ impl JournalFile {
     }
 }
 
+fn folder_of(journal: &Path) -> &Path {
+    journal.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
 fn builder() -> redb::Builder {
     let mut builder = Database::builder();
     // Without the check, redb trusts its pages, and a flipped bit is a panic or a false vote.
@@ -209,13 +238,21 @@ fn builder() -> redb::Builder {
     builder
 }
 
-fn write(database: &Database, records: &[Record], next: u64) -> Result<(), redb::Error> {
+fn write(
+    database: &Database,
+    records: &[Record],
+    next: u64,
+    mark: Option<Recorded>,
+) -> Result<(), redb::Error> {
     let write = database.begin_write()?;
     {
         let (mut latest, mut entries) = (write.open_table(LATEST)?, write.open_table(ENTRIES)?);
         let (mut steps, mut votes) = (write.open_table(STEPS)?, write.open_table(VOTES)?);
         let (mut positions, mut old_steps) =
             (write.open_table(POSITIONS)?, write.open_table(OLD_STEPS)?);
+        if let Some(mark) = mark {
+            latest.insert("mark", &*codec::encode(&mark))?;
+        }
         for (key, record) in (next..).zip(records) {
             match record {
                 Record::Step(step) => steps.insert(key, &*codec::encode(step)),
@@ -251,6 +288,7 @@ fn write(database: &Database, records: &[Record], next: u64) -> Result<(), redb:
                 Record::Routes(routes) => latest.insert("routes", &*codec::encode(routes)),
                 Record::Notices(notices) => latest.insert("notices", &*codec::encode(notices)),
                 Record::Abandoned(heads) => latest.insert("abandoned", &*codec::encode(heads)),
+                Record::Trusted => Ok(None),
             }?;
         }
     }

@@ -5,6 +5,8 @@
 //! | `format` | the folder's version and its network's id, as text: see `format.rs` |
 //! | `lock` | nothing; a running node holds a lock on it |
 //! | `journal.redb` | the node's key together with its votes and history: see [`JournalFile`] |
+//! | `mark-N` | nothing; it shows whether the journal is a copy: see `mark.rs` |
+//! | `no-backup` | the owner's word that a copy is the latest, until the folder is next opened |
 //! | `reserve` | space that is given up when the journal finds the disk full |
 //! | `chunks/` | one file for each chunk: see [`Chunks`] |
 //! | `damaged/` | copies that could not be read, as `ADDRESS.bad`, until they are replaced |
@@ -19,6 +21,7 @@ mod files;
 mod folder;
 mod format;
 mod journal;
+mod mark;
 
 pub use chunks::{Chunks, free_bytes};
 pub use error::StoreError;

@@ -467,3 +467,73 @@ fn a_chunk_is_not_taken_for_missing_while_its_folder_is_away() {
     fs::rename(&elsewhere, &folder).unwrap();
     assert_eq!(chunks.salvage(address), Ok(chunk));
 }
+
+/// Runs a shell's line in `dir`.
+fn shell(dir: &Path, line: &str) {
+    assert!(
+        std::process::Command::new("sh")
+            .args(["-c", line])
+            .current_dir(dir)
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+fn is_copy(dir: &Path) -> bool {
+    Store::open(dir, None).unwrap().journal.load().unwrap().is_copy
+}
+
+fn vote_in(dir: &Path) {
+    let mut store = Store::open(dir, Some(&cast().invite(1, None))).unwrap();
+    store.journal.append(&[Record::Vote(Logged::Abstained)]).unwrap();
+}
+
+#[test]
+fn a_journal_that_is_put_back_in_any_way_is_a_copy_until_it_is_trusted() {
+    for restore in [
+        "rm -r node && cp -pR backup node",
+        "rm -r node && mv backup node",
+        "cp -R backup/. node",
+        "cp -pR backup/. node",
+        "rm node/mark-* && cp -pR backup/. node",
+        "cp -p backup/journal.redb node",
+        "mv backup/journal.redb node",
+    ] {
+        let scratch = tempdir().unwrap();
+        let dir = scratch.path().join("node");
+        vote_in(&dir);
+        shell(scratch.path(), "cp -pR node backup");
+        vote_in(&dir);
+        assert!(!is_copy(&dir));
+        shell(scratch.path(), restore);
+        for _ in 0..3 {
+            assert!(is_copy(&dir), "{restore}");
+            vote_in(&dir);
+        }
+        Store::open(&dir, None).unwrap().journal.append(&[Record::Trusted]).unwrap();
+        assert!(!is_copy(&dir), "{restore}");
+    }
+}
+
+#[test]
+fn a_folder_that_is_renamed_or_whose_mark_a_crash_has_left_behind_is_no_copy() {
+    let scratch = tempdir().unwrap();
+    let dir = scratch.path().join("node");
+    (0..2).for_each(|_| vote_in(&scratch.path().join("first")));
+    shell(scratch.path(), "mv first node && chmod -R go-rwx node && mv node/mark-* node/mark-1");
+    assert!(!is_copy(&dir));
+    vote_in(&dir);
+    assert!(!is_copy(&dir));
+}
+
+#[test]
+fn an_owners_word_is_good_for_one_folder_and_not_for_its_copies() {
+    let scratch = tempdir().unwrap();
+    let [first, moved, backup] = ["first", "moved", "backup"].map(|name| scratch.path().join(name));
+    vote_in(&first);
+    shell(scratch.path(), "cp -pR first moved");
+    Store::vouch(&moved).unwrap();
+    shell(scratch.path(), "cp -pR moved backup");
+    assert!(!is_copy(&moved) && !is_copy(&moved) && is_copy(&backup));
+}

@@ -125,6 +125,7 @@ impl Fleet {
             Node { address, port, disk, clock, liar: None, upgraded: None, process: None, log };
         if index == 0 && !node.dir().exists() {
             copy(&self.kit.dir.join("founder"), &node.dir())?;
+            sectionstore_store::Store::vouch(&node.dir())?;
             // The steward made that folder durable, and a power cut must not undo our copy of it.
             rustix::fs::sync();
         }

@@ -219,6 +219,7 @@ impl Disk {
             Record::Routes(routes) => self.journal.routes = routes,
             Record::Notices(notices) => self.journal.notices = notices,
             Record::Abandoned(heads) => self.journal.abandoned = heads,
+            Record::Trusted => self.journal.is_copy = false,
         }
     }
 

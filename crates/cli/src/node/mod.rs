@@ -73,6 +73,8 @@ enum Command {
     Pause(NodeDir),
     /// End a pause
     Resume(NodeDir),
+    /// Say that this folder was moved, and is no backup: the node has run from no other copy since
+    Vouch(NodeDir),
     /// Before the first start, print the node's key, for an invite that no other node can use
     Key(NodeDir),
     /// Have a running node hand its chunks over, give up its place, and stop
@@ -116,6 +118,7 @@ impl Command {
             | Self::Page(folder)
             | Self::Pause(folder)
             | Self::Resume(folder)
+            | Self::Vouch(folder)
             | Self::Leave(folder)
             | Self::Install { folder, .. }
             | Self::Capacity { folder, .. }
@@ -154,6 +157,11 @@ impl Args {
             Some(Command::Page(NodeDir { dir })) => return page::show(dir, console),
             Some(Command::Pause(NodeDir { dir })) => return set_paused(dir, true),
             Some(Command::Resume(NodeDir { dir })) => return set_paused(dir, false),
+            Some(Command::Vouch(NodeDir { dir })) => {
+                Store::vouch(dir)?;
+                note("The node takes this folder for its latest. Never start another copy of it.");
+                return Ok(());
+            }
             Some(Command::Install { folder: NodeDir { dir }, config }) => {
                 config.iter().try_for_each(|config| service::ensure_reads(config, dir))?;
                 return service::install(dir);

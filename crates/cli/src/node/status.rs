@@ -152,6 +152,10 @@ fn of_seat(status: &Status) -> Option<NodeProblem> {
         // Every start passes through these. If they last, the node's silent peers are reported.
         Stall::CatchingUp | Stall::RecoveringVotes => return None,
         Stall::Abstaining => "This passes. It happens when a folder is restored from a backup.",
+        Stall::Copied => {
+            "This passes by itself, unless too many elders are away. If the folder was only moved, \
+             run `node vouch`. Never do that for a backup."
+        }
         Stall::Disk => "Check that its disk works and has room.",
         Stall::NoQuorum => "Keep the node running. If this lasts an hour, tell the steward.",
     };

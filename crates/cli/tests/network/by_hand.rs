@@ -84,6 +84,7 @@ fn two_founders_with_one_key_fork_the_history_and_readers_raise_the_alarm() -> R
     for file in ["format", "journal.redb"] {
         fs::copy(shell.path("founder").join(file), shell.path("twin").join(file))?;
     }
+    shell.run("node vouch --dir twin")?;
     let grow = |founder: &str, witness: &Shell| -> Result<[Job; 2]> {
         let first = shell.spawn(&format!("node --dir {founder}"), "log");
         let second = join(&shell, &format!("with-{founder}"), &shell.run("steward invite")?);

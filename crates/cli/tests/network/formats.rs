@@ -71,6 +71,8 @@ fn read_page(shell: &Shell, gateway: &Job) -> Result<()> {
 
 /// Starts the node on a port that is free today, and has the ticket lead there.
 fn start_node(shell: &Shell) -> Result<Job> {
+    // It has been unpacked, and is the only node of its network.
+    shell.run("node vouch --dir node")?;
     let key = Store::open(&shell.path("node"), None)?.identity.key.public();
     let socket = ([127, 0, 0, 1], free_port()).into();
     let mut ticket: Ticket = fs::read_to_string(shell.path("ticket"))?.parse()?;

@@ -9,13 +9,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use sectionstore_client::Client;
-use sectionstore_lab::{Network, Node, Section, wait_for};
+use sectionstore_lab::{Network, Node, Section, wait_for, wait_until};
+use sectionstore_node::Status;
+use sectionstore_protocol::node::{Stall, Standing};
 use sectionstore_protocol::wire::{Call, Request, Response};
 use sectionstore_protocol::{Address, Hash};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::shell::Shell;
+use crate::shell::{Shell, free_port};
 use crate::start;
 
 /// Well beyond the 3 s for which a starting node waits for its neighbours.
@@ -112,4 +114,24 @@ fn a_map_from_an_old_disk_is_never_shown_as_current() -> Result<()> {
     assert!(status["sections"][0]["generation"].as_u64().unwrap() >= new.generation, "{status}");
     assert_eq!(status["unconfirmed"], json!([]));
     Ok(())
+}
+
+#[test]
+fn a_copy_of_the_founder_admits_nobody_until_its_owner_vouches_for_it() -> Result<()> {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    shell.script("cp -pR founder copy")?;
+    let copy = shell.spawn("node --dir copy", "copy.log");
+    let join = format!("node --dir volunteer --invite {}", shell.run("steward invite")?);
+    let _volunteer = shell.spawn(&join, "log");
+    copy.says("seems to be a copy")?;
+    let status = |dir| Status::read(&shell.path(dir));
+    wait_until("it to say why it waits", || Ok(status("copy")?.stall == Some(Stall::Copied)))?;
+    sleep(ALONE);
+    assert_eq!(status("copy")?.generation, 0);
+
+    shell.run("node vouch --dir copy")?;
+    wait_until("the admission", || {
+        Ok(matches!(status("volunteer")?.standing, Standing::Adult | Standing::Elder))
+    })
 }

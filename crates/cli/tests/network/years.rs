@@ -134,7 +134,7 @@ impl Twins {
         let shell = Shell::new();
         let first =
             shell.run(&format!("steward init --address 127.0.0.1:{} --elders 4", free_port()))?;
-        shell.script("cp -a founder twin && cp -a steward thief && sectionstore steward grant > grant && chmod 600 grant")?;
+        shell.script("cp -a founder twin && sectionstore node vouch --dir twin && cp -a steward thief && sectionstore steward grant > grant && chmod 600 grant")?;
         let mut twins = Self { shell, tickets: Default::default(), nodes: Vec::new() };
         for (side, (founder, steward, nodes)) in
             [("twin", "thief", 8), ("founder", "steward", 5)].into_iter().enumerate()

@@ -31,6 +31,7 @@ fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Res
     }
 
     send(&office, "mv founder", &first)?;
+    first.run(&guide.take("node vouch"))?;
     let found = format!("{IMPATIENT} {}", guide.take("--dir founder"));
     let mut nodes = vec![Host { job: first.spawn(&found, "log"), machine: first }];
     send(&office, "cp ticket", &relay)?;

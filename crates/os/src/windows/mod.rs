@@ -97,6 +97,11 @@ pub fn owner(_: &Metadata) -> Option<u32> {
     None
 }
 
+/// Its number on its disk, which the standard library does not give here.
+pub fn number(_: &Metadata) -> Option<u64> {
+    None
+}
+
 /// What changes when a file does.
 pub fn revision(file: &Metadata) -> impl PartialEq + Send + use<> {
     (file.creation_time(), file.len(), file.last_write_time())

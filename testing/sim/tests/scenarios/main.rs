@@ -23,6 +23,7 @@ mod maps;
 mod names;
 mod nights;
 mod notices;
+mod old_disks;
 mod outages;
 mod refounding;
 mod refusals;

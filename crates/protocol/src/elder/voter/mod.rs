@@ -5,7 +5,8 @@
 //!
 //! - **It never contradicts itself.** Nothing that it signs leaves before the [`log`] that led to it
 //!   is durable. After a restart it replays the log and asks the others for its own votes ([`vote_recovery`]). If
-//!   anyone shows it an own vote that it has forgotten, it abstains for the rest of the slot.
+//!   anyone shows it an own vote that it has forgotten, it abstains for the rest of the slot. If its
+//!   journal is a copy, it signs nothing until its owner [trusts](Voter::trust) that again.
 //! - **It confirms a generation only while it has precommitted no value after it.**
 //! - **It is quiet with nothing to decide.** A [`height`] starts for valid work, or at the wish of
 //!   more than f elders, who ask for an empty one now and then to check [`missed_votes`].
@@ -69,6 +70,8 @@ pub struct Voter {
     early: BTreeMap<PublicKey, VecDeque<Message>>,
     log: Log,
     vote_recovery: Option<VoteRecovery>,
+    /// Whether the journal is a copy, which may lack votes of any slot.
+    is_copy: bool,
     confirmations: Confirmations,
     missed_votes: MissedVotes,
     absent: BTreeSet<PublicKey>,
@@ -79,6 +82,15 @@ impl Voter {
     /// `logged` is the log of the slot after `cx.section`. An elder that is `restarted` may have
     /// voted in an earlier run of the program.
     pub fn new(cx: &mut Context, logged: Vec<Logged>, restarted: bool) -> Self {
+        Self::start(cx, logged, restarted, false)
+    }
+
+    /// The same for an elder whose journal is a copy.
+    pub fn from_copy(cx: &mut Context, logged: Vec<Logged>) -> Self {
+        Self::start(cx, logged, true, true)
+    }
+
+    fn start(cx: &mut Context, logged: Vec<Logged>, restarted: bool, is_copy: bool) -> Self {
         let mut log = Log::default();
         let mut voter = Self {
             height: Height::new(cx, &mut log, logged),
@@ -86,6 +98,7 @@ impl Voter {
             early: BTreeMap::new(),
             log,
             vote_recovery: restarted.then(|| VoteRecovery::new(cx)),
+            is_copy,
             confirmations: Confirmations::default(),
             missed_votes: MissedVotes::new(cx.now),
             absent: BTreeSet::new(),
@@ -109,6 +122,9 @@ impl Voter {
         self.missed_votes.close_height(cx.now, cx.section, &missing);
         self.vote_recovery =
             self.vote_recovery.take().and_then(|vote_recovery| vote_recovery.follow(cx));
+        if self.is_copy {
+            self.vote_recovery.get_or_insert_with(|| VoteRecovery::new(cx));
+        }
         for (from, messages) in std::mem::take(&mut self.early) {
             for message in messages {
                 self.route(cx, from, message);
@@ -152,6 +168,17 @@ impl Voter {
             Request::Confirm { nonce } => self.confirmations.hold(cx, id, nonce),
             _ => cx.out.reply(id, Response::Refused(Refusal::Nonsense)),
         }
+        self.advance(cx);
+    }
+
+    /// Whether every other elder has said what it holds of this one's votes in this slot.
+    pub fn all_have_answered(&self) -> bool {
+        self.vote_recovery.as_ref().is_some_and(VoteRecovery::all_have_answered)
+    }
+
+    /// The journal is no longer taken for a copy.
+    pub fn trust(&mut self, cx: &mut Context) {
+        self.is_copy = false;
         self.advance(cx);
     }
 
@@ -201,6 +228,8 @@ impl Voter {
     pub fn stall(&self, now: Time) -> Option<Stall> {
         if self.may_sign() {
             self.height.stall(now, &self.log)
+        } else if self.is_copy {
+            Some(Stall::Copied)
         } else {
             Some(Stall::RecoveringVotes)
         }
@@ -282,7 +311,7 @@ impl Voter {
     }
 
     fn may_sign(&self) -> bool {
-        self.vote_recovery.as_ref().is_none_or(VoteRecovery::is_satisfied)
+        !self.is_copy && self.vote_recovery.as_ref().is_none_or(VoteRecovery::is_satisfied)
     }
 
     /// Hands an elder's message to its slot, or back if that is neither this one nor a recent one.

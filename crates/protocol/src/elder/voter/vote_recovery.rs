@@ -3,7 +3,8 @@
 //! If another elder holds a vote of ours that our log lacks, our disk has been rolled back, and we
 //! abstain. That catches an honest restore from a backup. It can miss one, as the only elder that
 //! saw the vote may be away. So the elder waits a while for everyone. Then it makes do with a
-//! quorum's answers, and keeps asking the rest.
+//! quorum's answers, and keeps asking the rest. That is not enough for an elder that knows its
+//! journal to be a copy: see the node's `copy_check`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -70,6 +71,11 @@ impl VoteRecovery {
     /// Whether the elder may vote and confirm.
     pub fn is_satisfied(&self) -> bool {
         self.satisfied
+    }
+
+    /// Whether every other elder has said what it holds.
+    pub fn all_have_answered(&self) -> bool {
+        self.unanswered.is_empty()
     }
 
     /// Whether `id` is one of its calls.

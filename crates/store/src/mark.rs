@@ -1,0 +1,118 @@
+//! Noticing that a journal is a copy, which may lack votes that its node has cast.
+//!
+//! Beside the journal lies an empty file, `mark-N`. The journal records which file that is, as the
+//! file system tells them apart, and counts its own writes of votes and heads. After each, the mark
+//! is renamed to that count.
+//!
+//! - A folder that is copied, or unpacked from an archive, has another file for its mark.
+//! - A backup that is written over the folder, or over the journal alone, leaves a mark with a higher
+//!   count than the journal's.
+//! - A crash can only leave the mark behind the journal, so the renaming needs no sync.
+//!
+//! Nothing here can notice that the file system itself has gone back, as with a snapshot: that is
+//! bit for bit a folder whose node was switched off then.
+
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+use std::{fs, io};
+
+use sectionstore_os::{FileId, file_id};
+use sectionstore_protocol::codec;
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+
+const PREFIX: &str = "mark-";
+/// The owner's word that the folder is no backup.
+const WORD: &str = "no-backup";
+
+/// What the journal records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recorded {
+    /// With its time of modification, as inodes are reused and some systems keep no time of birth.
+    file: (FileId, Option<SystemTime>),
+    writes: u64,
+}
+
+/// The mark of a journal that is no copy.
+#[derive(Debug)]
+pub struct Mark {
+    path: PathBuf,
+    recorded: Recorded,
+}
+
+impl Mark {
+    /// Makes a new one durably, in the place of any others. It counts once the journal records it.
+    pub fn create(dir: &Path) -> io::Result<Self> {
+        all(dir)?.iter().try_for_each(|(path, _)| files::remove(path).map(drop))?;
+        let path = dir.join(format!("{PREFIX}0"));
+        files::create_secret(&path, &[])?;
+        Ok(Self { recorded: Recorded { file: identify(&path)?, writes: 0 }, path })
+    }
+
+    /// The mark in `dir`, if it bears out what the journal has `recorded`.
+    pub fn find(dir: &Path, recorded: Option<Recorded>) -> io::Result<Option<Self>> {
+        let (Some(recorded), [(path, writes)]) = (recorded, &all(dir)?[..]) else {
+            return Ok(None);
+        };
+        let is_borne_out = *writes <= recorded.writes && identify(path)? == recorded.file;
+        Ok(is_borne_out.then(|| Self { path: path.clone(), recorded }))
+    }
+
+    /// What the journal's next write must record.
+    pub fn next(&self) -> Recorded {
+        Recorded { writes: self.recorded.writes + 1, ..self.recorded }
+    }
+
+    /// That write is durable. If the renaming fails, the mark is behind until the next.
+    pub fn advance(&mut self) {
+        self.recorded = self.next();
+        let path = self.path.with_file_name(format!("{PREFIX}{}", self.recorded.writes));
+        if fs::rename(&self.path, &path).is_ok() {
+            self.path = path;
+        }
+    }
+}
+
+/// Leaves the owner's word in `dir`. The file names itself, so that a copy of it says nothing.
+pub fn give_word(dir: &Path) -> io::Result<()> {
+    let temporary = dir.join(format!("{WORD}.new"));
+    files::remove(&temporary)?;
+    let id = file_id(&fs::File::create(&temporary)?.metadata()?);
+    fs::write(&temporary, codec::encode(&id))?;
+    files::rename(&temporary, &dir.join(WORD))
+}
+
+/// Whether a word waits in `dir`, be it valid or not.
+pub fn has_word(dir: &Path) -> bool {
+    dir.join(WORD).exists()
+}
+
+/// Takes the word away, and says whether there was a valid one. It is good for one opening.
+pub fn take_word(dir: &Path) -> io::Result<bool> {
+    let path = dir.join(WORD);
+    let is_valid = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+        said => said? == codec::encode(&file_id(&fs::metadata(&path)?)),
+    };
+    files::remove(&path)?;
+    files::sync_parent(&path)?;
+    Ok(is_valid)
+}
+
+fn identify(path: &Path) -> io::Result<(FileId, Option<SystemTime>)> {
+    let file = fs::metadata(path)?;
+    Ok((file_id(&file), file.modified().ok().filter(|time| *time >= SystemTime::UNIX_EPOCH)))
+}
+
+/// Each mark in `dir`, with its count.
+fn all(dir: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
+    let mut marks = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        let count = name.to_str().and_then(|name| name.strip_prefix(PREFIX)?.parse().ok());
+        marks.extend(count.map(|count| (entry.path(), count)));
+    }
+    Ok(marks)
+}

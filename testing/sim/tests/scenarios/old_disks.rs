@@ -1,0 +1,191 @@
+//! Nodes come back with old disks: copies, which they notice, and snapshots, which they cannot.
+
+use sectionstore_protocol::history::VoteKind;
+use sectionstore_protocol::node::Stall;
+use sectionstore_protocol::wire::{Request, Response};
+use sectionstore_protocol::{Hash, Prefix};
+use sectionstore_sim::{Direction, Disk, HostId, Kind, Setup, World, secs};
+
+use crate::words::*;
+
+type Restore = fn(&mut World, HostId, Disk);
+
+fn backups(world: &World, nodes: &[HostId]) -> Vec<(HostId, Disk)> {
+    nodes.iter().map(|node| (*node, world.disk(*node).clone())).collect()
+}
+
+/// Restarts the nodes with their own disks, which they take for copies.
+fn false_alarm(world: &mut World, nodes: &[HostId]) {
+    nodes.iter().for_each(|node| world.cut_power(*node));
+    backups(world, nodes).into_iter().for_each(|(node, disk)| world.restart_from_copy(node, disk));
+}
+
+fn is_trusted(world: &World, node: HostId) -> bool {
+    !world.disk(node).journal.is_copy
+}
+
+fn stall(world: &World, node: HostId) -> Option<Stall> {
+    world.node(node).unwrap().stall(world.now())
+}
+
+/// Has an entry decided that changes no seat.
+fn decide_something(world: &mut World) {
+    let (before, node) = (root(world).generation, adults(world)[0]);
+    see_off(world, &[node]);
+    assert!(root(world).generation > before);
+}
+
+/// f elders are cut off, and miss an entry. Then f + 1 others come up beside them, with disks from
+/// before it, and from before `earlier` entries which all have seen. Together they are a quorum.
+fn restore_beside_those_cut_off(seats: u8, earlier: usize, restore: Restore) -> World {
+    let mut world = one_section(10, seats, 2 * usize::from(seats) + 2);
+    let (sitting, f) = (elders(&world), root(&world).authority.tolerated());
+    let (apart, side) = (&sitting[..f], &sitting[..=2 * f]);
+    let old = backups(&world, &side[f..]);
+    (0..earlier).for_each(|_| decide_something(&mut world));
+    world.partition(apart, Direction::Both);
+    decide_something(&mut world);
+
+    side[f..].iter().for_each(|node| world.kill(*node));
+    world.heal();
+    world.partition(side, Direction::Both);
+    old.into_iter().for_each(|(node, disk)| restore(&mut world, node, disk));
+    world.run_for(secs(60));
+    // A restart does not make them forget what their disks are.
+    side[f..].iter().for_each(|node| world.restart(*node));
+    world.run_for(secs(60));
+    for &node in &side[f..] {
+        let reply = world.ask(node, Request::Confirm { nonce: Hash([7; 32]) });
+        assert!(!matches!(reply.map(|reply| reply.response), Ok(Response::Confirmed(_))));
+    }
+    world
+}
+
+#[test]
+fn a_quorum_that_has_forgotten_with_it_does_not_clear_an_elder_with_an_old_disk() {
+    for (seats, earlier) in [(7, 0), (7, 2), (19, 0)] {
+        let mut world = restore_beside_those_cut_off(seats, earlier, World::restart_from_copy);
+        world.heal();
+        assert_works(&mut world);
+        assert!(world.nodes().into_iter().all(|node| is_trusted(&world, node)));
+    }
+}
+
+/// Each sees just what it would if it had been switched off at the time of the snapshot, and the
+/// other f elders had died. Then it would have to vote.
+#[test]
+#[should_panic(expected = "fork: ")]
+fn more_than_f_elders_that_come_back_from_snapshots_fork_nothing() {
+    restore_beside_those_cut_off(7, 0, World::restart_from);
+}
+
+#[test]
+fn elders_that_all_have_old_disks_wait_for_the_other_members() {
+    let mut world = one_section(10, 7, 16);
+    let sitting = elders(&world);
+    let old = backups(&world, &sitting);
+    decide_something(&mut world);
+    sitting.iter().for_each(|node| world.kill(*node));
+    world.partition(&sitting, Direction::Both);
+    old.into_iter().for_each(|(node, disk)| world.restart_from_copy(node, disk));
+    world.run_for(secs(120));
+    assert!(sitting.iter().all(|node| stall(&world, *node) == Some(Stall::Copied)));
+    world.heal();
+    assert_works(&mut world);
+}
+
+#[test]
+fn the_founder_does_not_vote_alone_a_second_time() {
+    let mut world = World::new(Setup::new(10).one_section(4));
+    let founder = world.nodes()[0];
+    let (backup, first_ticket) = (world.disk(founder).clone(), world.ticket());
+    world.grow(7);
+    remove(&mut world, &[founder]);
+
+    let mut invite = world.cast().invite(1_000_000, None);
+    invite.ticket = first_ticket;
+    let volunteer = world.add_node_with(invite);
+    world.partition(&[founder, volunteer], Direction::Both);
+    world.restart_from_copy(founder, backup);
+    world.run_for(secs(120));
+    assert_eq!(stall(&world, founder), Some(Stall::Copied));
+    assert!(world.node(volunteer).unwrap().section().is_none());
+}
+
+#[test]
+fn a_false_alarm_ends_when_an_entry_is_decided_without_the_elder() {
+    let mut world = one_section(10, 7, 16);
+    let (sitting, adult) = (elders(&world), adults(&world)[0]);
+    world.kill(sitting[0]);
+    let generation = root(&world).generation;
+    false_alarm(&mut world, &[sitting[1], adult]);
+    world.step_until("the elder is trusted", secs(60), |w| is_trusted(w, sitting[1]));
+    assert!(root(&world).generation > generation);
+    assert_works(&mut world);
+    assert!(is_trusted(&world, adult) && world.is_adult(sitting[1]));
+}
+
+#[test]
+fn a_whole_section_restarts_after_a_power_cut_though_all_take_their_disks_for_copies() {
+    for nodes in [7, 16] {
+        let mut world = one_section(10, 7, nodes);
+        let all = world.nodes();
+        false_alarm(&mut world, &all);
+        world.run_until("all are trusted", secs(30), |w| all.iter().all(|n| is_trusted(w, *n)));
+        assert_works(&mut world);
+    }
+}
+
+#[test]
+fn an_owners_word_ends_a_false_alarm_that_has_cost_the_quorum() {
+    let mut world = one_section(10, 7, 16);
+    let (sitting, generation) = (elders(&world), root(&world).generation);
+    world.kill(sitting[0]);
+    false_alarm(&mut world, &sitting[1..3]);
+    world.run_for(secs(60));
+    assert_eq!(root(&world).generation, generation);
+    world.vouch(sitting[1]);
+    assert_works(&mut world);
+    assert!(is_trusted(&world, sitting[2]));
+}
+
+/// Every other elder is up and holds its precommit, so it has only to ask.
+#[test]
+fn an_elder_whose_backup_is_from_before_its_handover_asks_for_its_votes() {
+    let mut world = one_section(13, 7, 16);
+    let held = world.drop_messages(|e| e.kind == Kind::Ready);
+    let elder = add_ranked(&mut world, Prefix::ROOT, true);
+    world.run_until("it is promoted", secs(10), |w| w.is_adult(elder));
+    world.run_for(secs(1));
+    let backup = world.disk(elder).clone();
+    world.unfilter(held);
+    world.run_until("it is seated", secs(10), |w| w.is_elder(elder));
+    world.run_for(secs(2));
+
+    // The next height stays open, as no other elder's precommit arrives.
+    let (key, section) = (world.key(elder), root(&world));
+    let is_precommit = |e: &_| votes(e).iter().any(|v| v.vote.kind == VoteKind::Precommit);
+    world.drop_messages(move |e| e.from != elder && is_precommit(e));
+    let cast = world.record(move |e| e.from == elder && !votes(e).is_empty());
+    world.leave(adults(&world)[0]);
+    world.run_for(secs(2));
+    let precommitted =
+        cast.take().iter().flat_map(votes).any(|v| {
+            v.voter == key && v.vote.kind == VoteKind::Precommit && v.vote.value.is_some()
+        });
+    assert!(precommitted && root(&world) == section);
+
+    // It is restored, and its link comes up a few seconds later.
+    world.partition(&[elder], Direction::Both);
+    world.restart_from(elder, backup);
+    let asked = world.record(move |e| e.from == elder && e.kind == Kind::OwnVotes);
+    world.run_for(secs(4));
+    world.heal();
+    world.step_until("it has caught up", secs(30), |w| w.is_up_to_date(elder));
+    let reply = world.ask(elder, Request::Confirm { nonce: Hash([7; 32]) });
+    assert!(
+        !matches!(reply.map(|reply| reply.response), Ok(Response::Confirmed(_))),
+        "it confirms a generation after which it has precommitted, and has asked {} elders",
+        asked.count()
+    );
+}
