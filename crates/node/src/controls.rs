@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use sectionstore_store::Condition;
+use sectionstore_store::{Condition, Store};
 use tokio::sync::watch;
 use tracing::warn;
 
@@ -151,13 +151,17 @@ impl Controls {
 
 /// Sends `controls` anew every two seconds, for ever. A file that cannot be read changes nothing.
 pub(crate) async fn follow(dir: PathBuf, controls: &watch::Sender<Controls>) -> ! {
-    let mut was_failing = false;
+    let (mut was_failing, path) = (false, dir.clone());
+    let mut journal = blocking(move || Store::journal_id(&path)).await;
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let dir = dir.clone();
-        let look = move || (Condition::of(&dir), Controls::read(&dir), Condition::of(&dir));
+        let look = move || (Store::journal_id(&dir), Controls::read(&dir), Condition::of(&dir));
         let (before, found, folder) = blocking(look).await;
-        if before == Condition::Gone || folder == Condition::Gone {
+        // If another journal has taken its place since the last look, the one that is open is gone.
+        let is_replaced =
+            std::mem::replace(&mut journal, before).is_some_and(|last| Some(last) != before);
+        if before.is_none() || is_replaced || folder == Condition::Gone {
             // The limits have not been lifted just because their files are gone too.
             controls.send_modify(|controls| controls.folder = Condition::Gone);
             continue;

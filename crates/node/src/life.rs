@@ -128,7 +128,14 @@ impl Life<'_> {
         let dir = self.config.dir.clone();
         // If that has been lost, a node that had stepped aside joins and does so again.
         let mut last = blocking(move || Status::read(&dir)).await.unwrap_or_default();
-        while self.rest(last).await == Exit::ForNow {
+        while self.rest(&last).await == Exit::ForNow {
+            // What is open may have been deleted during the rest, and votes written there would be lost.
+            if self.controls.borrow().folder != Condition::Whole {
+                drop(store);
+                let Some(reopened) = self.reopen().await? else { break };
+                store = reopened;
+                continue;
+            }
             let (controls, meter) = (self.controls.clone(), self.meter.clone());
             let run = async {
                 let driver = Driver::start(self.config, store, controls, meter, &tap).await?;
@@ -197,14 +204,15 @@ impl Life<'_> {
         }
     }
 
-    /// Waits for as long as the node must keep off the network.
-    async fn rest(&mut self, last: Status) -> Exit {
+    /// Waits for as long as the node must keep off the network, or until its folder needs opening again.
+    async fn rest(&mut self, last: &Status) -> Exit {
         let has_left = last.standing == Standing::Left;
-        let (status, mut publisher) = (watch::Sender::new(last), None);
+        let (status, mut publisher) = (watch::Sender::new(last.clone()), None);
         let end = loop {
             let (controls, traffic) =
                 (*self.controls.borrow_and_update(), Traffic::of(&self.meter));
-            let Some(rest) = Rest::due(&controls, traffic.level, has_left) else {
+            let due = Rest::due(&controls, traffic.level, has_left);
+            let Some(rest) = due.filter(|_| controls.folder == Condition::Whole) else {
                 break Exit::ForNow;
             };
             if status.borrow().rest != Some(rest) || publisher.is_none() {

@@ -18,6 +18,11 @@ pub fn replace(temporary: &Path, path: &Path, parts: &[&[u8]]) -> io::Result<()>
     write().or_else(|error| remove(temporary).and(Err(error)))
 }
 
+/// Which file is at `path`.
+pub fn id(path: &Path) -> io::Result<sectionstore_os::FileId> {
+    fs::metadata(path).map(|file| sectionstore_os::file_id(&file))
+}
+
 /// Removes a file, and says whether it was there.
 pub fn remove(path: &Path) -> io::Result<bool> {
     match fs::remove_file(path) {

@@ -4,6 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use sectionstore_os::FileId;
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::{Invite, Network, Notices, PublicKey, SecretKey, Ticket, codec};
 
@@ -132,6 +133,11 @@ impl Store {
     /// Whether `dir` holds a node. It may be running.
     pub fn is_set_up(dir: &Path) -> bool {
         dir.join(JOURNAL).exists()
+    }
+
+    /// Which file the journal in `dir` is, if one can be seen.
+    pub fn journal_id(dir: &Path) -> Option<FileId> {
+        files::id(&dir.join(JOURNAL)).ok()
     }
 
     /// Whether `dir` was a node's folder, and now lacks the file with its key. [`Self::open`] then

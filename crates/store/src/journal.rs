@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition};
+use sectionstore_os::FileId;
 use sectionstore_protocol::disk::{Identity, Journal, Position, Record};
 use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::{Hash, codec};
@@ -36,6 +37,8 @@ const RESERVE_BYTES: u64 = 1 << 20;
 #[derive(Debug)]
 pub struct JournalFile {
     path: PathBuf,
+    /// The file that was at `path` when it was opened.
+    id: FileId,
     /// None after a failed write, when redb must be opened again.
     database: Option<Database>,
     /// The key of the next step or vote. It moves only after a commit, so that a write which is
@@ -81,7 +84,10 @@ impl JournalFile {
                 path.display()
             );
         }
-        let mut journal = Self { path, database: None, next: 0, mark: None, _lock: lock };
+        // On an overlay file system, the first opening for writing makes it another file.
+        let file = File::options().write(true).open(&path);
+        let id = file.and_then(|_| files::id(&path)).map_err(StoreError::at(&path))?;
+        let mut journal = Self { path, id, database: None, next: 0, mark: None, _lock: lock };
         journal.keep_reserve();
         if journal.read(|read| latest(read, format::KEY))? > Some(format::VERSION) {
             return Err(StoreError::Newer(journal.path));
@@ -155,6 +161,11 @@ impl JournalFile {
         let mark = self.mark.as_ref().filter(|_| records.iter().any(counts)).or(fresh.as_ref());
         let (next, recorded) = (self.next, mark.map(Mark::next));
         self.with(|database| write(database, records, next, recorded))?;
+        // A file that has been deleted still takes writes, and no start would ever see them.
+        if files::id(&self.path).map_err(StoreError::at(&self.path))? != self.id {
+            let why = std::io::Error::other("another file has taken its place");
+            return Err(StoreError::Io(self.path.clone(), why));
+        }
         self.mark = self.mark.take().or(fresh);
         self.mark.iter_mut().filter(|_| recorded.is_some()).for_each(Mark::advance);
         self.next += records.len() as u64;

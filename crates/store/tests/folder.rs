@@ -537,3 +537,13 @@ fn an_owners_word_is_good_for_one_folder_and_not_for_its_copies() {
     shell(scratch.path(), "cp -pR moved backup");
     assert!(!is_copy(&moved) && !is_copy(&moved) && is_copy(&backup));
 }
+
+#[test]
+fn a_write_to_a_journal_that_is_no_longer_in_its_folder_fails() {
+    for fate in ["rm journal.redb", "cp -p journal.redb new && mv new journal.redb"] {
+        let (dir, mut store) = fresh();
+        shell(dir.path(), fate);
+        let written = store.journal.append(&[Record::Vote(Logged::Abstained)]);
+        assert!(matches!(written, Err(StoreError::Io(..))), "{fate}");
+    }
+}

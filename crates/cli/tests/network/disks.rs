@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use sectionstore_lab::map::HOLDERS;
 use sectionstore_lab::{Address, Content, Node, wait_until};
 
+use crate::shell::{Shell, free_port};
 use crate::start;
 
 const FIVE: &str = "--nodes 5 --elders 4 --merge-at 5 --spares 0 --cache-mib 0";
@@ -125,4 +126,31 @@ fn a_node_whose_chunks_are_deleted_says_so_and_fetches_them_again() -> Result<()
         fs::read_to_string(network.dir().join("logs/node-1.log"))?.contains("chunks/ is missing")
     );
     network.audit(&[]).map(drop)
+}
+
+/// The folder is moved as `mv` does between two disks: once slowly, and once between two of the node's looks.
+#[cfg(target_os = "linux")]
+#[test]
+fn paused_node_keeps_a_deleted_journal() -> Result<()> {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    let node = shell.spawn("node --dir founder", "log");
+    node.says("Elder")?;
+    let pid = sectionstore_node::Status::read(&shell.path("founder"))?.pid;
+    for (round, gap) in [(1, 5), (2, 0)] {
+        let (starts, rests) = (node.count("driver: starting"), node.count("keeps off the network"));
+        shell.run("node pause --dir founder")?;
+        wait_until("the pause", || Ok(node.count("keeps off the network") > rests))?;
+        shell.script(&format!(
+            "sleep 1; cp -pR founder/ disk-{round}; rm -rf founder disk-{}; sleep {gap}; ln -s disk-{round} founder",
+            round - 1
+        ))?;
+        shell.run("node resume --dir founder")?;
+        wait_until("the node to resume", || Ok(node.count("driver: starting") > starts))?;
+        let open = shell.script(&format!("ls -l /proc/{pid}/fd || true"))?;
+        assert!(open.contains(&format!("disk-{round}/journal.redb")), "{open}");
+        assert!(!open.contains("journal.redb (deleted)"), "{open}");
+        shell.refuses("node --dir founder", "another node is using");
+    }
+    Ok(())
 }

@@ -1,0 +1,14 @@
+# A paused node went on with a deleted journal
+
+**L15. Fixed.** A node whose folder was moved to another disk during a pause resumed with the deleted journal and lock, so its votes were not durable.
+
+**How it showed.** After `node pause`, a move of the folder and `node resume`, the process held `journal.redb (deleted)`, and a second process could run in the same folder.
+
+**The cause.** A resting node keeps its store open, and `Life::rest` ignored that the folder had gone. A running node would also have missed a move that took less than the 2 s between its looks.
+
+**The fix.** A rest ends when the folder is not whole, and the node opens it again before it rests on. Each look also compares which file the journal is. And since looks can be late, every append
+checks afterwards that the journal's name still leads to the file that was opened. If not, it fails, and no vote that waited for it is sent.
+
+**The tests.** `paused_node_keeps_a_deleted_journal`, and `a_write_to_a_journal_that_is_no_longer_in_its_folder_fails`.
+
+**What it cost.** One `stat` for each append. A folder that was moved between disks is [a copy](bug-old-disks-fork-the-history.md), and is treated as one.
