@@ -676,3 +676,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `testing/promises`: D1 and D6 | Whether a section had a quorum to remove its dead is now asked just before the last census, and not up to its end. `drained` starts its dead elders in the same millisecond, and so failed for a section that had had no quorum. The rule gains its first doctored record. | not yet reviewed |
 | `two_founders_with_one_key_fork…`, the twins of `years.rs`, `a_node_starts_from_the_committed_folder…`, the staff's guide, and the lab's founder | Each starts a copy of a lone elder's folder, which no longer votes. Their set-up now runs `node vouch` on it. No assertion changed. | not yet reviewed |
 | The sweep's fault "old disk" | Every other node now notices that its journal is a copy. It counts among the f as before, and the dice are the same. | not yet reviewed |
+| `a_book_refuses_a_contact_that_is_forged_or_no_newer` | It demanded that the first of two contacts with one version stays, which was the bug. Now the one with the greater signature does, and the other is refused. | not yet reviewed |

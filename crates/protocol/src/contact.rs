@@ -102,6 +102,13 @@ impl Contact {
         Self { peer, version, release, signature }
     }
 
+    /// Of two contacts of one node, the greater replaces the other. A node that has forgotten a move
+    /// signs a second contact with the same version. All must then agree on one, so that either the
+    /// right one wins, or the node is shown the other and outbids it.
+    pub(crate) fn rank(&self) -> (u64, Signature) {
+        (self.version, self.signature)
+    }
+
     /// Whether it is small enough and signed by the node that it describes.
     #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
@@ -146,7 +153,7 @@ pub struct Book(BTreeMap<PublicKey, Contact>);
 impl Book {
     /// Keeps `contact` if it is newer and authentic, and says whether it was.
     pub fn learn(&mut self, network: &Network, contact: Contact) -> bool {
-        let newer = self.get(&contact.peer.key).is_none_or(|old| old.version < contact.version);
+        let newer = self.get(&contact.peer.key).is_none_or(|old| old.rank() < contact.rank());
         let good = newer && contact.verify(network);
         if good {
             self.0.insert(contact.peer.key, contact);
@@ -161,7 +168,7 @@ impl Book {
 
     /// The contact that has replaced `old`, if one is known.
     pub fn newer_than(&self, old: &Contact) -> Option<&Contact> {
-        self.get(&old.peer.key).filter(|known| known.version > old.version)
+        self.get(&old.peer.key).filter(|known| known.rank() > old.rank())
     }
 
     /// How to dial `key`; with an empty reach if it is not known.
@@ -234,13 +241,17 @@ mod tests {
         let forged = Contact { version: 9, ..contact(2, 1) };
         assert!(!book.learn(&network, forged.clone()));
         assert!(book.learn(&network, contact(1, 2)));
-        for refused in [forged, contact(2, 1), contact(2, 2)] {
+        let mut rivals = [contact(1, 2), contact(2, 2)];
+        rivals.sort_by_key(|rival| rival.signature);
+        let [loser, winner] = rivals;
+        assert_eq!(book.learn(&network, winner.clone()), winner != contact(1, 2));
+        for refused in [forged, contact(2, 1), loser, winner.clone()] {
             assert!(!book.learn(&network, refused));
-            assert!(book.iter().eq([&contact(1, 2)]));
+            assert!(book.iter().eq([&winner]));
         }
         assert!(book.learn(&network, contact(2, 3)));
         assert_eq!(book.peer(key("node", 1).public()), contact(2, 3).peer);
-        let newer = [2, 3, 4].map(|version| book.newer_than(&contact(1, version)));
+        let newer = [2, 3, 4].map(|version| book.newer_than(&contact(2, version)));
         assert_eq!(newer, [Some(&contact(2, 3)), None, None]);
     }
 

@@ -189,3 +189,56 @@ fn an_elder_whose_backup_is_from_before_its_handover_asks_for_its_votes() {
         asked.count()
     );
 }
+
+/// How many other nodes would dial `node` where it no longer is.
+fn misdirected(world: &World, node: HostId) -> usize {
+    let peer = world.peer(node);
+    let is_wrong = |other: &HostId| {
+        let contacts = &world.disk(*other).journal.contacts;
+        contacts.iter().any(|contact| contact.peer.key == peer.key && contact.peer != peer)
+    };
+    world.nodes().into_iter().filter(is_wrong).count()
+}
+
+fn assert_reachable(world: &mut World, node: HostId) {
+    let start = world.now();
+    // Others come and go, so that its neighbours change.
+    for _ in 0..10 {
+        world.add_node();
+        world.run_for(secs(180));
+    }
+    let (wrong, removals) = (misdirected(world, node), entries(world, start, is_removal).len());
+    assert!(
+        wrong == 0 && removals == 0,
+        "after half an hour {wrong} nodes have its old address, and it was removed {removals} times"
+    );
+}
+
+#[test]
+fn a_node_that_is_restored_from_a_backup_at_another_address_can_be_dialled() {
+    let mut world = one_section(1, 7, 16);
+    // Either of the two contacts may rank first, so it befalls several nodes.
+    let nodes = adults(&world)[..6].to_vec();
+    for (node, backup) in backups(&world, &nodes) {
+        world.move_home(node);
+        world.run_for(secs(60));
+        world.kill(node);
+        world.move_home(node);
+        world.restart_from_copy(node, backup);
+    }
+    assert_reachable(&mut world, nodes[0]);
+    assert!(nodes.iter().all(|node| misdirected(&world, *node) == 0));
+}
+
+/// The router loses power too, and comes back with yet another address.
+#[test]
+fn a_node_that_loses_power_just_after_it_has_moved_can_be_dialled() {
+    let mut world = one_section(1, 7, 16);
+    let node = adults(&world)[0];
+    world.move_home(node);
+    world.cut_power(node);
+    world.run_for(secs(1));
+    world.move_home(node);
+    world.restart(node);
+    assert_reachable(&mut world, node);
+}
