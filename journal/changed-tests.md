@@ -677,3 +677,5 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `two_founders_with_one_key_fork…`, the twins of `years.rs`, `a_node_starts_from_the_committed_folder…`, the staff's guide, and the lab's founder | Each starts a copy of a lone elder's folder, which no longer votes. Their set-up now runs `node vouch` on it. No assertion changed. | not yet reviewed |
 | The sweep's fault "old disk" | Every other node now notices that its journal is a copy. It counts among the f as before, and the dice are the same. | not yet reviewed |
 | `a_book_refuses_a_contact_that_is_forged_or_no_newer` | It demanded that the first of two contacts with one version stays, which was the bug. Now the one with the greater signature does, and the other is refused. | not yet reviewed |
+| `a_map_from_an_old_disk_is_never_shown_as_current` | It took the old map from a lone restored node, which now gives none. It asserts that, and then restores a second node, so that the two give the old map. All earlier assertions follow. | not yet reviewed |
+| `ways_to_read` in the simulator's `takedowns.rs` | It counted the refusal "still catching up" as getting bytes. A node that has just restarted now says that to reads. Its proofs and fetches must still be refused. | not yet reviewed |

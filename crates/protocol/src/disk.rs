@@ -65,6 +65,8 @@ pub enum Record {
 pub struct Journal {
     /// Whether it seems to be a copy, such as a backup, and so may lack votes that the node has cast.
     pub is_copy: bool,
+    /// Whether its owner has said, since the last head, that it is no backup.
+    pub is_vouched: bool,
     /// None if the steps start from the genesis.
     pub base: Option<Map>,
     pub old_steps: Vec<Arc<Certified>>,

@@ -104,6 +104,7 @@ impl JournalFile {
         journal.mark = Mark::find(dir, recorded).map_err(StoreError::at(dir))?;
         if mark::take_word(dir).map_err(StoreError::at(dir))? {
             journal.append(&[Record::Trusted])?;
+            journal.with(|database| set(database, "vouched", &true))?;
         }
         Ok(journal)
     }
@@ -132,6 +133,7 @@ impl JournalFile {
         self.read(|read| {
             Ok(Journal {
                 is_copy,
+                is_vouched: latest(read, "vouched")?.unwrap_or_default(),
                 base: latest(read, "base")?,
                 old_steps: log(read, OLD_STEPS)?,
                 steps: log(read, STEPS)?,
@@ -292,6 +294,7 @@ fn write(
                 }
                 Record::Head(section) => {
                     votes.retain(|_, _| false)?;
+                    latest.remove("vouched")?;
                     latest.insert("head", &*codec::encode(section))
                 }
                 Record::Gaps(gaps) => latest.insert("gaps", &*codec::encode(gaps)),
@@ -299,7 +302,7 @@ fn write(
                 Record::Routes(routes) => latest.insert("routes", &*codec::encode(routes)),
                 Record::Notices(notices) => latest.insert("notices", &*codec::encode(notices)),
                 Record::Abandoned(heads) => latest.insert("abandoned", &*codec::encode(heads)),
-                Record::Trusted => Ok(None),
+                Record::Trusted => latest.remove("vouched"),
             }?;
         }
     }

@@ -536,6 +536,10 @@ fn an_owners_word_is_good_for_one_folder_and_not_for_its_copies() {
     Store::vouch(&moved).unwrap();
     shell(scratch.path(), "cp -pR moved backup");
     assert!(!is_copy(&moved) && !is_copy(&moved) && is_copy(&backup));
+    let mut journal = Store::open(&moved, None).unwrap().journal;
+    assert!(journal.load().unwrap().is_vouched);
+    journal.append(&[Record::Head(Section::genesis(&cast().network))]).unwrap();
+    assert!(!journal.load().unwrap().is_vouched);
 }
 
 #[test]

@@ -210,7 +210,7 @@ impl Disk {
                 (self.journal.head, self.journal.votes, self.journal.gaps) = Default::default();
             }
             Record::Head(section) => {
-                self.journal.head = Some(section);
+                (self.journal.head, self.journal.is_vouched) = (Some(section), false);
                 self.journal.votes = Vec::new();
             }
             Record::Vote(logged) => self.journal.votes.push(logged),
@@ -219,7 +219,7 @@ impl Disk {
             Record::Routes(routes) => self.journal.routes = routes,
             Record::Notices(notices) => self.journal.notices = notices,
             Record::Abandoned(heads) => self.journal.abandoned = heads,
-            Record::Trusted => self.journal.is_copy = false,
+            Record::Trusted => (self.journal.is_copy, self.journal.is_vouched) = (false, false),
         }
     }
 

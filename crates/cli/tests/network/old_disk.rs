@@ -3,6 +3,7 @@
 //! A storm seldom asks a node in that moment, as it is short. Here all others are paused, so it lasts.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -23,15 +24,25 @@ use crate::start;
 /// Well beyond the 3 s for which a starting node waits for its neighbours.
 const ALONE: Duration = Duration::from_secs(15);
 
+fn backup(network: &Network, node: &Node) -> PathBuf {
+    network.dir().join(format!("backup-{}", node.index))
+}
+
+/// Starts a node that has been killed from its backup.
+fn restore(network: &Network, node: &Node) -> Result<()> {
+    fs::remove_dir_all(&node.dir)?;
+    fs::rename(backup(network, node), &node.dir)?;
+    network.restart(std::slice::from_ref(node)).map(drop)
+}
+
 /// Restarts an elder of seven from a backup, and pauses all others. Gives those, and the latest section.
 fn leave_one_with_an_old_disk(network: &Network) -> Result<(Node, Vec<Node>, Section)> {
     let dev = network.dev()?;
     // All seven are elders, and one join can unseat only one of them.
-    let backup = |index: usize| network.dir().join(format!("backup-{index}"));
     for node in &dev.nodes[..2] {
         network.pause(node)?;
         let copied =
-            Command::new("cp").arg("-pR").arg(&node.dir).arg(backup(node.index)).status()?;
+            Command::new("cp").arg("-pR").arg(&node.dir).arg(backup(network, node)).status()?;
         assert!(copied.success());
         network.resume(node)?;
     }
@@ -42,9 +53,7 @@ fn leave_one_with_an_old_disk(network: &Network) -> Result<(Node, Vec<Node>, Sec
     network.kill(elder)?;
     let others = network.nodes()?;
     others.iter().try_for_each(|node| network.pause(node))?;
-    fs::remove_dir_all(&elder.dir)?;
-    fs::rename(backup(elder.index), &elder.dir)?;
-    network.restart(std::slice::from_ref(elder))?;
+    restore(network, elder)?;
     Ok((elder.clone(), others, new))
 }
 
@@ -89,7 +98,15 @@ fn a_map_from_an_old_disk_is_never_shown_as_current() -> Result<()> {
     let network = start("--nodes 7 --elders 7");
     let shell = Shell::of(&network);
     network.settle()?;
-    let (_, others, new) = leave_one_with_an_old_disk(&network)?;
+    let (elder, mut others, new) = leave_one_with_an_old_disk(&network)?;
+    wait_until("the elder to run", || Ok(elder.status()?["standing"] == "Elder"))?;
+    assert!(!shell.command("status").output()?.status.success(), "it has met nobody, and answers");
+
+    // Another comes back with a disk that is as old, and each takes the other for up to date.
+    let twin = others.iter().position(|node| backup(&network, node).exists());
+    let twin = others.remove(twin.expect("two were backed up"));
+    network.kill(&twin)?;
+    restore(&network, &twin)?;
 
     let status = wait_for("the elder to answer", || shell.json("status"))?;
     let shown = &status["sections"][0];

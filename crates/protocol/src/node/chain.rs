@@ -110,6 +110,12 @@ impl Chain {
         !self.section.sealed && self.section.authority.has(&self.key()) && self.knows_rules()
     }
 
+    /// Whether it is its network's only node.
+    pub fn is_alone(&self) -> bool {
+        let section = &self.section;
+        section.prefix().depth() == 0 && self.is_member() && section.keys().len() == 1
+    }
+
     pub fn knows_rules(&self) -> bool {
         self.release.knows_rules(self.section.protocol)
     }

@@ -25,6 +25,9 @@ impl Node {
         from: Origin,
         request: Request,
     ) -> Option<Response> {
+        if self.first_contact.is_some() && self.needs_news(&from, &request) {
+            return Some(Response::Refused(Refusal::Starting));
+        }
         let Self { chain, routes, .. } = self;
         let closest =
             |to| Response::Nodes(routes.closest(&chain.section, chain.resolver.book(), to));
@@ -100,6 +103,19 @@ impl Node {
                 }
             },
         })
+    }
+
+    /// Whether an old disk could make the answer wrong. Members get the map all the same, as that is
+    /// how they catch up with each other after all have restarted.
+    fn needs_news(&self, from: &Origin, request: &Request) -> bool {
+        let section = &self.chain.section;
+        match request {
+            Request::Map { address, .. } => {
+                section.prefix().covers(address) && !section.knows(&from.key)
+            }
+            Request::Read { .. } | Request::Write { .. } | Request::Forward { .. } => true,
+            _ => false,
+        }
     }
 
     /// Takes a one-way message.

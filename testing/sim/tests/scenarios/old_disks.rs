@@ -2,7 +2,7 @@
 
 use sectionstore_protocol::history::VoteKind;
 use sectionstore_protocol::node::Stall;
-use sectionstore_protocol::wire::{Request, Response};
+use sectionstore_protocol::wire::{Refusal, Request, Response, custody};
 use sectionstore_protocol::{Hash, Prefix};
 use sectionstore_sim::{Direction, Disk, HostId, Kind, Setup, World, secs};
 
@@ -241,4 +241,96 @@ fn a_node_that_loses_power_just_after_it_has_moved_can_be_dialled() {
     world.move_home(node);
     world.restart(node);
     assert_reachable(&mut world, node);
+}
+
+/// It was removed long ago, and only strangers reach it.
+fn restored() -> (World, HostId) {
+    let mut world = one_section(1, 4, 6);
+    world.stock(20, 1024);
+    world.run_for(secs(1));
+    let (node, others) = (adults(&world)[0], world.nodes());
+    let backup = world.disk(node).clone();
+    remove(&mut world, &[node]);
+    world.run_for(secs(60));
+    world.drop_messages(move |e| others.contains(&e.from) && e.to == node);
+    world.restart_from(node, backup);
+    world.run_for(secs(10));
+    assert!(!world.is_up_to_date(node));
+    (world, node)
+}
+
+#[test]
+fn a_node_with_an_old_disk_takes_no_write_before_it_has_caught_up() {
+    let (mut world, node) = restored();
+    let own = world.node(node).unwrap().section().unwrap().clone();
+    let (chunks, key) = ([(); 64].map(|()| world.new_chunk(1024)), world.key(node));
+    let is_own = |address| own.holders(&address).iter().any(|(_, holder)| *holder == key);
+    let (address, chunk) = chunks.into_iter().find(|(address, _)| is_own(*address)).unwrap();
+    let write = Request::Write { address, nonce: Hash([7; 32]), chunk: Some(chunk) };
+    let response = world.ask(node, write).unwrap().response;
+    assert!(matches!(response, Response::Refused(_)), "{response:?}");
+}
+
+#[test]
+fn a_node_with_an_old_disk_gives_no_map_and_no_record_but_refuses_no_repair() {
+    let (mut world, node) = restored();
+    let (address, _) = world.disk(node).files().next().unwrap();
+    for request in [Request::Map { address, since: 0 }, Request::Read { address, range: None }] {
+        let response = world.ask(node, request).unwrap().response;
+        assert_eq!(response, Response::Refused(Refusal::Starting));
+    }
+    let fetch = custody::Request::Fetch { address, need: custody::Need::Spare };
+    let response = world.ask(node, fetch.into()).unwrap().response;
+    assert!(matches!(response, Response::Custody(custody::Response::Chunk(_))), "{response:?}");
+}
+
+/// The two are as far apart as can be, so neither is among those that the other probes.
+#[test]
+fn two_nodes_that_restart_without_the_rest_of_their_section_serve_their_bytes() {
+    let mut world = one_section(1, 4, 30);
+    world.stock(100, 1024);
+    world.run_for(secs(1));
+    let ring = Vec::from_iter(root(&world).members.keys().map(|address| world.node_at(address)));
+    ring.iter().for_each(|node| world.cut_power(*node));
+    let pair = [ring[0], ring[15]];
+    pair.iter().for_each(|node| world.restart(*node));
+    world.run_for(secs(20));
+    for node in pair {
+        let (address, _) = world.disk(node).files().next().unwrap();
+        let map = world.ask(node, Request::Map { address, since: 0 }).unwrap().response;
+        let read = world.ask(node, Request::Read { address, range: None }).unwrap().response;
+        assert!(matches!((map, read), (Response::Map(_), Response::Whole(_))));
+    }
+}
+
+fn gives_its_map(world: &mut World, node: HostId) -> bool {
+    let request = Request::Map { address: world.address(node), since: 0 };
+    matches!(world.ask(node, request).unwrap().response, Response::Map(_))
+}
+
+#[test]
+fn the_last_node_of_a_section_answers_once_another_section_knows_of_nothing_later() {
+    let mut world = sides(Setup::new(1).sections(4, 7, 7), [8, 8]);
+    let side = nodes_under(&world, prefix("0"));
+    side.iter().for_each(|node| world.cut_power(*node));
+    world.partition(&side[..1], Direction::Both);
+    world.restart(side[0]);
+    world.run_for(secs(60));
+    world.heal();
+    assert!(!gives_its_map(&mut world, side[0]));
+    world.run_for(secs(90));
+    assert!(gives_its_map(&mut world, side[0]));
+}
+
+#[test]
+fn the_last_node_of_a_network_answers_once_its_owner_vouches_for_it() {
+    let mut world = one_section(1, 4, 6);
+    let all = world.nodes();
+    all.iter().for_each(|node| world.cut_power(*node));
+    world.restart(all[0]);
+    world.run_for(secs(120));
+    assert!(!gives_its_map(&mut world, all[0]));
+    world.vouch(all[0]);
+    world.run_for(secs(20));
+    assert!(gives_its_map(&mut world, all[0]));
 }

@@ -6,7 +6,7 @@ use sectionstore_protocol::history::{self, Change, Observation};
 use sectionstore_protocol::notice::{List, RoleKey};
 use sectionstore_protocol::testing::key;
 use sectionstore_protocol::wire::custody::{self, Need};
-use sectionstore_protocol::wire::{Note, NoteBody, Request, Response};
+use sectionstore_protocol::wire::{Note, NoteBody, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Grant, Hash, Notices};
 use sectionstore_sim::{Batch, Detail, HostId, Message, Setup, World, chaos, secs};
 
@@ -35,6 +35,7 @@ fn ways_to_read(world: &mut World, node: HostId, address: Address) -> usize {
     let answers = requests.map(|request| world.ask(node, request).unwrap().response);
     let is_refusal = |answer: &&Response| {
         matches!(answer, Response::Absent | Response::Custody(custody::Response::Missing))
+            || **answer == Response::Refused(Refusal::Starting)
     };
     answers.len() - answers.iter().filter(is_refusal).count()
 }
