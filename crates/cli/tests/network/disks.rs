@@ -154,3 +154,20 @@ fn paused_node_keeps_a_deleted_journal() -> Result<()> {
     }
     Ok(())
 }
+
+/// A settings file that holds the invite gives it at every start.
+#[test]
+#[should_panic(expected = "a second node has been set up in the empty mount point")]
+fn start_without_the_disk() {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port())).unwrap();
+    let start = format!("node --dir usb/node --invite {}", shell.run("steward invite").unwrap());
+    shell.spawn(&start, "first.log").says("driver: starting").unwrap();
+    shell.script("mv usb unplugged && mkdir usb").unwrap();
+
+    let second = shell.spawn(&start, "second.log");
+    let has_decided = || Ok(second.count("driver: starting") + second.count("plug") > 0);
+    wait_until("it to start, or to ask for its disk", has_decided).unwrap();
+    let is_set_up = shell.path("usb/node/journal.redb").exists();
+    assert!(!is_set_up, "a second node has been set up in the empty mount point");
+}

@@ -354,3 +354,51 @@ fn a_client_that_was_off_only_during_a_merge_can_write() {
     let chunk = chunk_under(&mut world, prefix("1"));
     assert_eq!(world.write(client, chunk).map(drop), Ok(()));
 }
+
+/// A month's history: nodes are replaced until none has a proof from the time before.
+fn pass_a_month(world: &mut World) {
+    let start = world.now();
+    while entries(world, start, is_handover).len() < 20 {
+        world.sign_checkpoint();
+        turn_over(world, 1);
+    }
+    world.run_for(secs(10));
+}
+
+/// The month takes minutes here, and so the client's clock sees no more of it than that of a suspended
+/// machine does. If the fix tells the client how long it has slept, do that where it resumes.
+#[test]
+#[should_panic(expected = "after 0, 1, 23 and 25 hours: [Err(Unproved)")]
+fn a_client_that_was_suspended_for_a_month_finds_its_section() {
+    let mut world = forgetful(3);
+    world.name_contact();
+    let client = world.add_client();
+    world.locate(client, ANYWHERE).unwrap();
+    world.pause(client);
+    pass_a_month(&mut world);
+    world.resume(client);
+    // The first lookup finds nobody, and so asks the stable contact.
+    _ = world.locate(client, ANYWHERE);
+    let mut lookups = Vec::new();
+    for hours in [0, 1, 22, 2] {
+        world.jump_clock(client, secs(hours * 3600));
+        world.run_for(secs(120));
+        lookups.push(world.locate(client, ANYWHERE).map(drop));
+    }
+    assert!(lookups[0].is_ok(), "after 0, 1, 23 and 25 hours: {lookups:?}");
+}
+
+/// If the fix has the root's notice carry the first checkpoint, add that here.
+#[test]
+#[should_panic(expected = "left: Err(Unproved)")]
+fn a_new_client_gets_in_just_after_the_services_key_is_replaced() {
+    let mut world = forgetful(3);
+    pass_a_month(&mut world);
+    let (mut notices, key) = (world.notices().clone(), key("service", 99).public());
+    let (network, root) = (world.network(), world.cast().root());
+    notices.amend_root(network, root, |n| n.service = Some(RoleKey { epoch: 1, key })).unwrap();
+    world.announce(&notices);
+    world.run_for(secs(60));
+    let client = world.add_client();
+    assert_eq!(world.locate(client, ANYWHERE).map(drop), Ok(()));
+}
