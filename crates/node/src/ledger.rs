@@ -99,7 +99,7 @@ impl TrafficLedger {
             tokio::select! {
                 _ = &mut done => break,
                 Ok(()) = controls.changed() => {}
-                () = self.meter.until(|books| books.allowance.used() >= self.write_at) => {}
+                () = self.meter.until(|books| books.allowance.used() >= self.write_at), if !self.is_failing => {}
             }
             let limit = controls.borrow().monthly_traffic;
             self.follow(Timestamp::now(), limit).await;
@@ -128,8 +128,11 @@ impl TrafficLedger {
             let this_run = used - self.month.as_ref().map_or(0, |(_, before)| *before);
             let lease = this_run.clamp(LEASE_BYTES.0, LEASE_BYTES.1);
             self.write(if limit.is_some() { lease } else { 0 }).await;
+            // A restart would forget what was used on such credit. The next look at the controls tries again.
+            if self.is_failing && limit.is_some() {
+                return;
+            }
             self.write_at = used + lease / 2;
-            // Also if the disk has failed: the limit then holds for as long as the process lives.
             self.meter.update(|books| books.credit = books.allowance.usable().min(used + lease));
         }
     }
@@ -139,13 +142,18 @@ impl TrafficLedger {
         let month = Month { used: month.used + lease, ..month };
         self.months.extend(self.month.clone().map(|(name, _)| (name, month)));
         let json = serde_json::to_vec_pretty(&self.months).expect("its keys are strings");
+        let compact = serde_json::to_vec(&self.months).expect("its keys are strings");
         let path = self.dir.join(FILE);
         // Not by way of `tmp`, which is emptied whenever the node goes back on the network.
-        let write =
-            move || sectionstore_store::replace(&path.with_extension("new"), &path, &[&json]);
+        let write = move || {
+            sectionstore_store::replace(&path.with_extension("new"), &path, &[&json])
+                .or_else(|error| sectionstore_store::overwrite(&path, &compact).or(Err(error)))
+        };
         let error = blocking(write).await.err();
         if let Some(error) = error.as_ref().filter(|_| !self.is_failing) {
-            warn!("cannot write {FILE}, so a restart would forget some traffic: {error}");
+            warn!(
+                "cannot write {FILE}, so under a monthly limit the node will stall until it can: {error}"
+            );
         }
         self.is_failing = error.is_some();
     }
@@ -198,5 +206,31 @@ mod tests {
         assert_eq!(used_at("1970-01-01T00:00", 1).await, 1);
         assert_eq!(used_at("2001-01-31T23:59", 20).await, 720);
         assert_eq!(used_at("2001-02-01T00:00", 5).await, 5);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn on_a_full_disk_the_file_stays_ahead_of_the_credit() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut ledger, now) =
+            (TrafficLedger::open(dir.path().into(), LIMIT).await.unwrap(), Timestamp::now());
+        let mut spend_on_a_full_disk = async || {
+            std::os::unix::fs::symlink("/dev/full", dir.path().join("traffic.new")).unwrap();
+            let spent = ledger.meter.look(|books| books.credit);
+            ledger
+                .meter
+                .update(|books| books.allowance.count(None, spent - books.allowance.used()));
+            ledger.follow(now, LIMIT).await;
+            (spent, ledger.meter.look(|books| books.credit))
+        };
+        let (spent, credit) = spend_on_a_full_disk().await;
+        assert!(spent < credit && credit <= Month::all(dir.path()).unwrap()[&calendar(now).0].used);
+
+        // Now it cannot even be written in place.
+        fs::remove_file(dir.path().join(FILE)).unwrap();
+        let (spent, credit) = spend_on_a_full_disk().await;
+        assert_eq!(spent, credit);
+        ledger.follow(now, LIMIT).await;
+        assert!(ledger.meter.look(|books| books.credit) > spent);
     }
 }

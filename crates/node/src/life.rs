@@ -7,6 +7,7 @@
 
 use std::future::pending;
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use sectionstore_net::{BindError, Meter};
@@ -72,7 +73,13 @@ pub async fn run_tapped<T: Tap>(
 ) -> Result<(), Error> {
     memory::use_one_arena();
     memory::keep_some_free();
-    let (store, given) = (open(&config).await?, config.clone());
+    let mut stop = pin!(stop);
+    let store = tokio::select! {
+        biased;
+        store = open_first(&config) => store?,
+        () = &mut stop => return Ok(()),
+    };
+    let given = config.clone();
     let first = blocking(move || Controls::at_start(&given)).await.map_err(Error::Limit)?;
     let ledger = TrafficLedger::open(config.dir.clone(), first.monthly_traffic);
     let ledger = ledger.await.map_err(Error::Ledger)?;
@@ -100,6 +107,19 @@ async fn set_control(
     when.await;
     controls.send_modify(change);
     pending().await
+}
+
+/// A node that was set up before waits for room, as it would if it were running.
+async fn open_first(config: &Config) -> Result<Store, StoreError> {
+    loop {
+        match open(config).await {
+            Err(why @ StoreError::Full(_)) if Store::is_set_up(&config.dir) => {
+                warn!("the node waits for its disk: {why}");
+                sleep(AFTER_A_FAILURE).await;
+            }
+            opened => return opened,
+        }
+    }
 }
 
 async fn open(config: &Config) -> Result<Store, StoreError> {
@@ -144,7 +164,7 @@ impl Life<'_> {
             last = match run.await {
                 Ok((Exit::ForNow, status)) => status,
                 Ok((Exit::ForGood, _)) => break,
-                Err(Error::Store(error @ StoreError::Io(..))) => {
+                Err(Error::Store(error @ (StoreError::Io(..) | StoreError::Full(_)))) => {
                     warn!("the node's disk has failed, and will be tried again: {error}");
                     let is_stopped = self.controls.wait_for(|controls| controls.stop);
                     timeout(AFTER_A_FAILURE, is_stopped).await.ok();

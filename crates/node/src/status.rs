@@ -144,9 +144,15 @@ impl Status {
     }
 
     /// Replaces the file atomically. It is not synced, as a restart writes it anew.
+    ///
+    /// Commands find the process through this file, so on a full disk it is written in place. Without
+    /// its indentation it fits.
     fn write(&self, dir: &Path) -> io::Result<()> {
         let temporary = dir.join("tmp").join(FILE);
-        fs::write(&temporary, serde_json::to_vec_pretty(self)?)?;
+        if let Err(error) = fs::write(&temporary, serde_json::to_vec_pretty(self)?) {
+            let compact = serde_json::to_vec(self)?;
+            return sectionstore_store::overwrite(&dir.join(FILE), &compact).or(Err(error));
+        }
         fs::rename(temporary, dir.join(FILE))
     }
 }

@@ -18,6 +18,16 @@ pub fn replace(temporary: &Path, path: &Path, parts: &[&[u8]]) -> io::Result<()>
     write().or_else(|error| remove(temporary).and(Err(error)))
 }
 
+/// Writes `text` over the file at `path`, with spaces for the rest of it. On most file systems that
+/// needs no room. It is for when [`replace`] has found none, as a reader may see half of it.
+pub fn overwrite(path: &Path, text: &[u8]) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    let mut padded = text.to_vec();
+    padded.resize(text.len().max(file.metadata()?.len() as usize), b' ');
+    file.write_all(&padded)?;
+    file.sync_data()
+}
+
 /// Which file is at `path`.
 pub fn id(path: &Path) -> io::Result<sectionstore_os::FileId> {
     fs::metadata(path).map(|file| sectionstore_os::file_id(&file))

@@ -117,8 +117,10 @@ impl Store {
             return Err(StoreError::OtherTicket(dir.into()));
         }
         ticket.notices = Notices::newest(&self.network, [&own.notices, &ticket.notices]).brief();
-        *own = ticket;
-        self.journal.set_identity(&self.identity)
+        if std::mem::replace(own, ticket) == *own {
+            return Ok(());
+        }
+        unless_full(self.journal.set_identity(&self.identity), "the ticket")
     }
 
     /// Gives the owner's word that the node in `dir` has not run since this copy of its folder was
@@ -153,8 +155,20 @@ impl Store {
 
     /// Remembers the port, so that the node can be found there after a restart.
     pub fn remember_port(&mut self, port: u16) -> Result<(), StoreError> {
-        if self.port()? == Some(port) { Ok(()) } else { self.journal.set_port(port) }
+        if self.port()? == Some(port) {
+            return Ok(());
+        }
+        unless_full(self.journal.set_port(port), "its port")
     }
+}
+
+/// A node can do without remembering `what`, and one that does not run cannot make room.
+fn unless_full(written: Result<(), StoreError>, what: &str) -> Result<(), StoreError> {
+    if let Err(error @ StoreError::Full(_)) = &written {
+        tracing::warn!("the node cannot remember {what}: {error}");
+        return Ok(());
+    }
+    written
 }
 
 fn fresh_key() -> SecretKey {

@@ -25,7 +25,7 @@ mod mark;
 
 pub use chunks::{Chunks, free_bytes};
 pub use error::StoreError;
-pub use files::replace;
+pub use files::{overwrite, replace};
 pub use folder::{Condition, Store};
 pub use journal::JournalFile;
 pub use sectionstore_os::sync_parent;

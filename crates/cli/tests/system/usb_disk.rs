@@ -1,4 +1,4 @@
-//! A node on a disk that keeps no permissions, and that is pulled out while it runs.
+//! A node on a disk that keeps no permissions, and that is pulled out while it runs; and on one that is full.
 
 use std::fs;
 
@@ -62,5 +62,41 @@ fn a_node_runs_on_a_disk_without_permissions_and_carries_on_after_it_was_unplugg
     let after = has_all()?;
     assert!(["pid", "key", "capacity"].iter().all(|field| after[field] == before[field]));
     assert!(node.end(rustix::process::Signal::TERM)?.success());
+    Ok(())
+}
+
+/// A small file system at `disk`.
+struct Small<'a>(&'a Shell);
+
+impl Drop for Small<'_> {
+    fn drop(&mut self) {
+        self.0.script("umount -l disk").ok();
+    }
+}
+
+#[test]
+fn full_disk_hides_the_node() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 0")?;
+    let shell = Shell::of(&network);
+    shell.script("mkdir disk && mount -t tmpfs -o size=16m tmpfs disk")?;
+    let _small = Small(&shell);
+    let steward = network.dir().join("steward");
+    shell.write("invite", shell.run(&format!("steward invite --dir {}", steward.display()))?);
+    shell.write("ticket", network.dev()?.ticket);
+    let start = "node --dir disk/node --invite invite --ticket ticket --capacity 1GB --no-page";
+    let mut node = shell.spawn(start, "first.log");
+    wait_until("its admission", || Ok(network.map()?.adults().len() == 6))?;
+    // The journal's reserve pays for the first writes, and another program takes what is left of it.
+    for round in 0..8 {
+        drop(node);
+        shell.script("rm -f disk/node/tmp/*; cat /dev/zero >> disk/other || true")?;
+        node = shell.spawn(start, &format!("{round}.log"));
+        node.says("accepted")?;
+        // That is how `node leave` and the page find it too.
+        wait_until("`node status` to find it", || {
+            let status = shell.command("node status --dir disk/node --json").output()?.stdout;
+            Ok(serde_json::from_slice::<serde_json::Value>(&status)?["running"] == true)
+        })?;
+    }
     Ok(())
 }

@@ -1,0 +1,15 @@
+# A full disk hid the node
+
+**H7. Fixed.** On a disk that another program had filled, `node leave` found no node, a start could fail, and the month's traffic was forgotten.
+
+**How it showed.** After a restart on a full disk, `node leave` said that no node runs. Now and then a start with `--ticket` ended with "the disk is full". The traffic was found by reading.
+
+**The cause.** `status.json` and `traffic.json` were replaced by way of a new file, which needs room. So the first kept the last process's id, and the ledger gave credit that it had not written down.
+A start wrote the ticket each time, and gave up at the first error, where a running node waits.
+
+**The fix.** If there is no room for a new file, both are written over the old one, without indentation. Under a limit, the ledger gives no credit that is not on disk. An unchanged ticket is not written, a ticket or port that
+finds no room is used without being remembered, and a start that finds the disk full waits and says so.
+
+**The tests.** `full_disk_hides_the_node` and `on_a_full_disk_the_file_stays_ahead_of_the_credit`. No test makes the journal's own opening fail for lack of room.
+
+**What it cost.** On a full disk, a command may read half of a status. A full file system that copies on write takes not even that: commands do not find the node there, and one with a monthly limit stalls until there is room.
