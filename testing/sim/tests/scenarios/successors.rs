@@ -61,7 +61,13 @@ fn make_one_more_entry(world: &mut World, chunk: &Address) {
 /// One section, with so many rings of seven adults around a chunk. The closer are the older.
 fn rings(seed: u32, count: u8) -> (World, (Address, Chunk)) {
     let mut world = one_section(seed, 7, 20);
-    let chunk = world.new_chunk(1024);
+    // An older node among the rings might be an elder, which hears its own wish to leave.
+    let chunk = loop {
+        let chunk = world.new_chunk(1024);
+        if nodes_under(&world, Prefix::of(&chunk.0, 10 - count)).is_empty() {
+            break chunk;
+        }
+    };
     for ring in 0..count {
         surround(&mut world, &chunk.0, 9 - ring);
         world.calm_down();
