@@ -1,5 +1,6 @@
 //! Answers the requests that need the disk: reads, writes, proofs and fetches.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use crate::io::{Context, Origin};
 use crate::notice::Takedown;
 use crate::wire::custody::{self, MAX_PROOF_BYTES, Need};
 use crate::wire::{Receipt, Refusal, Response};
-use crate::{Address, Time};
+use crate::{Address, PublicKey, Time};
 
 /// Requests that wait for the disk. More would only wait longer, and the asker has other copies.
 const MAX_JOBS: usize = 128;
@@ -28,6 +29,11 @@ const JOBS_FOR_A_SOURCE: usize = 4;
 /// How much of its upload limit a node promises to repair in advance, unless one chunk is more.
 /// Each promised chunk waits in memory, and the puller may have an idler source.
 const MAX_BACKLOG: Duration = Duration::from_secs(2);
+/// Urgency is only a member's word. So one part in so many of the limit goes to members in turn,
+/// whatever others say of their needs: to those that need a holder's copy, and to the rest.
+const IN_TURN: (u32, u32) = (4, 16);
+/// A member that has not asked for this long has no turn.
+const TURN_LASTS: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct Server {
@@ -35,6 +41,8 @@ pub struct Server {
     /// Strangers have their own backlog, as one can claim any urgency and need not take the copy
     /// that it has asked for.
     strangers: Promises,
+    /// The members that have lately asked for copies, if there is an upload limit.
+    turns: BTreeMap<PublicKey, Turn>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,11 +54,19 @@ struct Promises {
     most_urgent: (Need, Time),
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Turn {
+    asked_at: Time,
+    is_spare: bool,
+    /// When it may have a copy that its need does not get it.
+    due: Time,
+}
+
 impl Server {
     pub fn new(upload: Option<u64>) -> Self {
         let never = Time::default();
         let none = Promises { upload, backlog_ends: never, most_urgent: (Need::Spare, never) };
-        Self { members: none, strangers: none }
+        Self { members: none, strangers: none, turns: BTreeMap::new() }
     }
 
     /// Answers at once, or gives the disk work. `place` is none while the node is no member.
@@ -157,15 +173,36 @@ impl Server {
             }
             RequestKind::Copy(need) => {
                 let len = storage.catalog.get(address).map_or(0, |known| known.len);
-                let promises = if cx.section.knows(&from.key) {
-                    &mut self.members
+                let is_promised = if cx.section.knows(&from.key) {
+                    self.promise_member(cx.now, from.key, len, *need)
                 } else {
-                    &mut self.strangers
+                    self.strangers.promise(cx.now, len, *need)
                 };
-                ensure(promises.promise(cx.now, len, *need), Refusal::Busy)?;
+                ensure(is_promised, Refusal::Busy)?;
                 Work::Check
             }
         }))
+    }
+
+    /// Whether to send a member a copy now, for its need or because it is its turn. Every copy
+    /// puts its next turn off, so those that are served for their need take none.
+    fn promise_member(&mut self, now: Time, member: PublicKey, len: u32, need: Need) -> bool {
+        let Some((sending, longest)) = self.members.times(len) else { return true };
+        self.turns.retain(|_, turn| now - turn.asked_at < TURN_LASTS);
+        let is_spare = need == Need::Spare;
+        let others =
+            self.turns.iter().filter(|(key, it)| **key != member && it.is_spare == is_spare);
+        let parts = if is_spare { IN_TURN.1 } else { IN_TURN.0 };
+        let wait = sending * parts * (1 + others.count() as u32);
+        let turn = Turn { asked_at: now, is_spare, due: now + wait };
+        let due = self.turns.get(&member).map_or(turn.due, |before| before.due);
+        let is_promised = self.members.promise(now, len, need)
+            || due <= now && self.members.add(now, sending, 2 * longest);
+        // It may catch up on a little, as it asks for small chunks less often than they are due.
+        let next = due.max(Time(now.0.saturating_sub(longest))) + wait;
+        let due = if is_promised { next.min(turn.due) } else { due };
+        self.turns.insert(member, Turn { due, ..turn });
+        is_promised
     }
 }
 
@@ -174,15 +211,24 @@ impl Promises {
     /// ranks them. While someone has lately asked for a chunk with fewer copies, this one is sent
     /// only if the uplink would otherwise be idle.
     fn promise(&mut self, now: Time, len: u32, need: Need) -> bool {
-        let Some(upload) = self.upload else { return true };
-        let sending = Duration::from_micros(u64::from(len) * 1_000_000 / upload.max(1));
-        let longest = MAX_BACKLOG.max(sending);
+        let Some((sending, longest)) = self.times(len) else { return true };
         let outranked = need > self.most_urgent.0 && now < self.most_urgent.1;
         if !outranked {
             self.most_urgent = (need, now + 2 * longest);
         }
-        let affordable =
-            self.backlog_ends - now <= if outranked { Duration::ZERO } else { longest };
+        self.add(now, sending, if outranked { Duration::ZERO } else { longest })
+    }
+
+    /// How long a chunk takes to send, and the longest backlog behind which it is promised. None
+    /// if there is no limit.
+    fn times(&self, len: u32) -> Option<(Duration, Duration)> {
+        let sending = Duration::from_micros(u64::from(len) * 1_000_000 / self.upload?.max(1));
+        Some((sending, MAX_BACKLOG.max(sending)))
+    }
+
+    /// Adds to the backlog, unless that is over `longest`.
+    fn add(&mut self, now: Time, sending: Duration, longest: Duration) -> bool {
+        let affordable = self.backlog_ends - now <= longest;
         if affordable {
             self.backlog_ends = self.backlog_ends.max(now) + sending;
         }

@@ -6,6 +6,7 @@ use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::{Change, Observation, State};
+use sectionstore_protocol::wire::custody::Need;
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Hash, Prefix, PublicKey, Radius, Time};
 use sectionstore_sim::liar::{Corrupter, Liar, Lies, Pretender, Refuser, Trickler};
@@ -392,4 +393,37 @@ fn one_neighbour_that_withholds_what_it_offers_does_not_keep_spares_waiting() {
     world.run_for(secs(1));
     world.write(client, chunk).unwrap();
     world.run_until("the spare has it", secs(5), |w| w.disk(spare).has(&address));
+}
+
+/// Every node has an upload limit. So many `liars`, which are members and no keepers of the chunk,
+/// keep asking each keeper for it, and say that no other copy is left. Then a holder fails.
+fn assert_is_copied_beside_false_urgency(liars: usize, spares: u8) {
+    let mut setup = Setup::new(72).one_section(4);
+    setup.params.spares = spares;
+    setup.limits.upload = Some(50_000);
+    let mut world = World::grown(setup, 12);
+    let address = world.stock(1, 64 << 10)[0];
+    let (order, keepers) = (nearest(&world, &address, 12), world.keepers(&address));
+    let fetch =
+        Request::from(custody::Request::Fetch { address, need: Need::Urgent { copies: 0 } });
+    world.kill(*order[..5].iter().find(|node| !world.is_elder(**node)).unwrap());
+    let fault = world.now();
+    while !world.is_repaired_since(fault) || !world.disk(order[keepers.len()]).has(&address) {
+        assert!(world.now() - fault < secs(600), "the next spare never gets its copy");
+        for liar in &order[12 - liars..] {
+            keepers.iter().for_each(|keeper| world.inject_call(*liar, *keeper, fetch.clone()));
+        }
+        world.run_for(millis(500));
+    }
+}
+
+#[test]
+fn one_member_that_claims_urgency_does_not_stop_repair() {
+    assert_is_copied_beside_false_urgency(1, 0);
+}
+
+#[test]
+fn three_members_that_claim_urgency_stop_neither_holders_nor_spares() {
+    assert_is_copied_beside_false_urgency(3, 0);
+    assert_is_copied_beside_false_urgency(3, 2);
 }
