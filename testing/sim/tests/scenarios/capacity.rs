@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::client::WriteError;
-use sectionstore_protocol::wire::{Reply, Request, custody};
+use sectionstore_protocol::history::Intent;
+use sectionstore_protocol::wire::{NoteBody, Reply, Request, custody};
 use sectionstore_protocol::{Address, Prefix, Radius};
 use sectionstore_sim::liar::{Liar, Lies, Pretender};
 use sectionstore_sim::{Envelope, HostId, Kind, Setup, World, millis, secs};
@@ -357,4 +358,39 @@ fn only_the_farthest_copies_are_deleted_and_only_when_room_is_needed() {
     world.run_for(secs(10));
     assert!((used * 91 / 100..=used * 92 / 100).contains(&world.disk(node).used_bytes()));
     assert!(before.starts_with(&ranks(&world)));
+}
+
+#[test]
+fn a_newcomer_with_the_least_radius_is_promoted_after_a_merge() {
+    let mut world = sides(Setup::new(37).sections(4, 9, 7), [10, 9]);
+    let (section, client) = (world.sections()[1].clone(), world.add_client());
+    let newcomer = world.add_node_under(section.prefix());
+    world.kill(newcomer);
+    // It has room for 20 chunks. These 60 stand for a section that has some thousand times that.
+    let around = Prefix::of(&world.address(newcomer), 10);
+    for _ in 0..60 {
+        let chunk = std::iter::repeat_with(|| world.new_chunk(16)).find(|c| around.covers(&c.0));
+        world.write(client, chunk.unwrap()).unwrap();
+    }
+    world.run_for(secs(60));
+    world.set_capacity(newcomer, 20 * footprint(16));
+    let asks = world.record(move |e| e.from == newcomer && e.is_member_request());
+    let late = world.drop_messages(move |e| e.from == newcomer && e.is_member_request());
+    world.restart(newcomer);
+    world.run_until("it asks for its promotion", secs(120), |_| asks.count() > 0);
+
+    let leavers = world.plain_adults(&section)[..3].to_vec();
+    see_off(&mut world, &leavers);
+    world.run_until("a merge", secs(120), |w| w.sections().len() == 1);
+    world.unfilter(late);
+    world.run_for(secs(3600));
+    let asked = asks.take().iter().rev().find_map(|e| match body(e)? {
+        NoteBody::MemberRequest(request) => Some(request.intent),
+        _ => None,
+    });
+    let least = Intent::Serve(Radius::least(root(&world).prefix()));
+    assert!(
+        world.is_adult(newcomer),
+        "an hour later it asks for {asked:?}, and the least is {least:?}"
+    );
 }

@@ -42,6 +42,10 @@ impl Resizer {
         let (signed, planned) = (neighbours.radius(), section.planned_copies(params));
         let mut load = self.measure(cx, &storage.catalog, neighbours, planned);
         let mut aim = neighbours.aim().max(signed);
+        // A merge widens the least radius that can be granted.
+        if !neighbours.is_adult() || aim > signed {
+            aim = aim.max(Radius::least(section.prefix()));
+        }
         // Four liars can invent any number of chunks. So an adult shrinks, and refuses publishers,
         // only once the copies that it really has come near to filling its disk.
         let ample = storage.room().at(Watermark::ShrinkTo);
