@@ -1,14 +1,14 @@
 //! A copy goes, by deletion or with a leaver, only when enough others are sure to keep theirs.
 //! Each test takes away one of the conditions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use sectionstore_protocol::Prefix;
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::disk::DiskOp;
 use sectionstore_protocol::wire::custody::Request;
+use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::liar::{Corrupter, Pretender};
-use sectionstore_sim::{Envelope, Fate, HostId, Kind, World, secs};
+use sectionstore_sim::{Envelope, Fate, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
 
@@ -154,4 +154,70 @@ fn a_leaver_sees_to_a_chunk_that_is_on_its_way_to_its_disk() {
     world.leave(leaver);
     world.run_for(secs(20));
     assert!(world.is_member(leaver) && is_owing(&world, leaver));
+}
+
+/// All adults in the order of `chunk`, the dead ones too.
+fn order(world: &World, chunk: &Address) -> Vec<HostId> {
+    let adults = world.sections()[0].closest(chunk, usize::MAX);
+    adults.iter().map(|(adult, _)| world.node_at(adult)).collect()
+}
+
+/// Without a quorum the first `dead` of a chunk's order die in turn, and stay members. The last
+/// spare then needs the room, and six running adults ahead of it have the chunk.
+fn assert_the_last_spare_deletes(dead: usize) {
+    let mut world = World::grown(Setup::new(1).one_section(7), 24);
+    let chunk = world.stock(1, 1000)[0];
+    world.drop_messages(|e| e.kind == Kind::Consensus);
+    let order = order(&world, &chunk);
+    for node in &order[..dead] {
+        world.kill(*node);
+        world.run_for(secs(90));
+    }
+    let keepers = &order[dead..dead + 7];
+    assert!(keepers.iter().all(|node| world.disk(*node).has(&chunk)), "the scenario needs this");
+
+    world.set_capacity(keepers[6], footprint(1000) - 1);
+    world.run_until("it is below its limit", secs(600), |w| !w.disk(keepers[6]).has(&chunk));
+}
+
+#[test]
+fn a_copy_is_deleted_behind_eleven_dead_adults() {
+    assert_the_last_spare_deletes(10);
+    assert_the_last_spare_deletes(11);
+}
+
+/// What that costs: a nearly full section loses its quorum and 19 of its 40 adults.
+#[test]
+fn no_chunk_stays_short_for_copies_that_could_be_deleted() {
+    let mut setup = Setup::new(1).one_section(7);
+    setup.params.spares = 4;
+    let mut world = World::grown(setup, 40);
+    let (chunks, size) = (world.stock(1000, 100), footprint(100));
+    // In chunks: 6, 8, 10 and 14 parts, which the nine copies of each fill to 90%.
+    let rooms = world.nodes().into_iter().zip([158, 210, 263, 368].into_iter().cycle());
+    let rooms = BTreeMap::from_iter(rooms);
+    rooms.iter().for_each(|(node, room)| world.set_capacity(*node, room * size));
+    world.run_for(secs(120));
+
+    let section = world.sections()[0].clone();
+    let (mut elders, mut adults) = (world.elders(&section), world.plain_adults(&section));
+    world.dice.shuffle(&mut adults);
+    world.dice.shuffle(&mut elders);
+    elders[..3].iter().chain(&adults[..16]).for_each(|node| world.kill(*node));
+    world.run_for(World::REPAIR_TIME);
+
+    // A copy may go if five running adults ahead of its node have the chunk.
+    let (running, mut must_keep, mut short) = (world.nodes(), BTreeMap::<_, u64>::new(), 0);
+    for chunk in &chunks {
+        let mut keepers = order(&world, chunk);
+        keepers.retain(|node| running.contains(node) && world.disk(*node).has(chunk));
+        keepers.iter().take(5).for_each(|node| *must_keep.entry(*node).or_default() += 1);
+        short += usize::from((1..5).contains(&keepers.len()));
+    }
+    let idle = must_keep.iter().filter(|(node, kept)| **kept * 100 < rooms[*node] * 90);
+    let idle = Vec::from_iter(idle.map(|(node, kept)| (*node, *kept * 100 / rooms[node])));
+    assert!(
+        short == 0 || idle.is_empty(),
+        "{short} chunks are short after 180 s, while these need only so many percent of their disks: {idle:?}"
+    );
 }
