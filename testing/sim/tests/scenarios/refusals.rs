@@ -427,3 +427,81 @@ fn three_members_that_claim_urgency_stop_neither_holders_nor_spares() {
     assert_is_copied_beside_false_urgency(3, 0);
     assert_is_copied_beside_false_urgency(3, 2);
 }
+
+/// A [`Pretender`] that gives this answer, or none, when a challenge asks whether it still lists a chunk.
+#[derive(Debug)]
+struct Evader(Option<Response>);
+
+impl Liar for Evader {
+    fn reply(&mut self, cx: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        match request {
+            Request::Custody(custody::Request::ListShare { prefix, .. }) if prefix.depth() > 32 => {
+                self.0.clone().map(|response| Reply { tip: cx.tip(), response })
+            }
+            _ => Pretender.reply(cx, request, reply),
+        }
+    }
+
+    fn keeps_chunks(&self) -> bool {
+        false
+    }
+}
+
+/// As in `s32_readers_get_right_bytes_and_five_true_copies_exist_beside_a_liar`.
+fn assert_is_stood_in_for(answer: Option<Response>) {
+    let mut setup = Setup::new(32).one_section(7);
+    setup.params.spares = 0;
+    let mut world = World::grown(setup, 20);
+    let chunks = world.stock(100, 1024);
+    world.corrupt(world.holders(&chunks[0])[0], Evader(answer));
+    world.await_repair();
+}
+
+#[test]
+fn a_holder_that_is_always_busy_when_challenged_is_stood_in_for() {
+    assert_is_stood_in_for(Some(Response::Refused(Refusal::Busy)));
+}
+
+#[test]
+fn a_holder_that_disowns_each_chunk_that_is_challenged_is_stood_in_for() {
+    assert_is_stood_in_for(Some(
+        custody::Response::List { chunks: Vec::new(), more: false }.into(),
+    ));
+}
+
+#[test]
+fn a_holder_that_answers_all_but_challenges_is_stood_in_for() {
+    assert_is_stood_in_for(None);
+}
+
+/// A [`Pretender`] that lists nothing, so that there is no claim to challenge.
+#[derive(Debug)]
+struct ClaimsNothing;
+
+impl Liar for ClaimsNothing {
+    fn reply(&mut self, cx: &mut Lies, request: &Request, mut reply: Reply) -> Option<Reply> {
+        match &mut reply.response {
+            Response::Custody(custody::Response::Digests { parts, .. }) => parts.fill(None),
+            Response::Custody(custody::Response::List { chunks, .. }) => chunks.clear(),
+            _ => {}
+        }
+        Pretender.reply(cx, request, reply)
+    }
+
+    fn keeps_chunks(&self) -> bool {
+        false
+    }
+}
+
+#[test]
+#[should_panic(expected = "is still missing on")]
+fn a_holder_that_claims_nothing_is_stood_in_for() {
+    let mut setup = Setup::new(32).one_section(7);
+    setup.params.spares = 0;
+    let mut world = World::grown(setup, 20);
+    let chunks = world.stock(100, 1024);
+    world.corrupt(world.holders(&chunks[0])[0], ClaimsNothing);
+    // All ask afresh who has what.
+    world.nodes().into_iter().for_each(|node| world.restart(node));
+    world.await_repair();
+}

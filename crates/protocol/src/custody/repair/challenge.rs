@@ -4,6 +4,9 @@
 //! fail it: its copy has rotted, or has been deleted since. But then it stops claiming the chunk.
 //! So a neighbour is *failing* only if it goes on listing the chunk, and then fails again.
 //! But no honest node sends wrong bytes. One that does is failing at once, and for some minutes.
+//!
+//! A neighbour may also make an *excuse*: it is too busy to list the chunk, does not answer, or
+//! takes that one claim back. It is then challenged again shortly, and cannot keep that up.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,7 +14,7 @@ use std::time::Duration;
 
 use crate::crypto::Nonces;
 use crate::custody::catalog::Catalog;
-use crate::custody::neighbours::Neighbours;
+use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::custody::proofs::sample;
 use crate::io::{CallId, CallResult, Context, said};
 use crate::share::Share;
@@ -30,12 +33,21 @@ const PENALTY: Duration = Duration::from_secs(180);
 /// Each adult that would stand in must catch a liar for itself, and gets only a few looks in the time to
 /// repair. With these, one that lies in every other answer passes a look once in 500 times.
 const EXTRA_SAMPLES: usize = 8;
+/// So many excuses, with no proof between them, are a failure. If an honest neighbour is that
+/// swamped, it does no harm to stand in for it.
+const EXCUSES: u8 = 3;
+/// The time after an excuse in which a load can pass, or a reconciliation find the true claims.
+const AGAIN_AFTER: Duration = Duration::from_secs(3);
+/// The list around a chunk is of one part in 4,096 of the section: about a kilobyte.
+const AROUND_BITS: u8 = 12;
 
 #[derive(Clone, Debug)]
 enum ChallengeStage {
     Read(Range<u32>),
     /// Since when.
     List(Time),
+    /// It has left the chunk out when asked about that alone. Does it list it among others?
+    ListAround,
     LastChance(Range<u32>, Duration),
     /// Only wrong bytes count here, or a lossy link would make many more look failing.
     Extra(Range<u32>),
@@ -48,11 +60,54 @@ struct Challenge {
     stage: ChallengeStage,
 }
 
-/// At most one for each neighbour, and [`EXTRA_SAMPLES`] beside it.
 #[derive(Clone, Debug, Default)]
-pub struct Challenges(BTreeMap<CallId, Challenge>);
+pub struct Challenges {
+    /// At most one for each neighbour, and [`EXTRA_SAMPLES`] beside it.
+    open: BTreeMap<CallId, Challenge>,
+    /// Each neighbour's excuses since its last proof.
+    excuses: BTreeMap<Address, u8>,
+    /// When to challenge whom again, and the chunk that it has not proved.
+    again: BTreeMap<Address, (Time, Address)>,
+}
 
 impl Challenges {
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.again.values().map(|(at, _)| *at).min()
+    }
+
+    /// Challenges those again whose last challenge has shown nothing: on the same chunk, if they
+    /// claim it still or anew.
+    pub fn send_due(
+        &mut self,
+        cx: &mut Context,
+        catalog: &Catalog,
+        neighbours: &mut Neighbours,
+        nonces: &mut Nonces,
+    ) {
+        self.excuses.retain(|address, _| neighbours.get(address).is_some_and(Neighbour::answers));
+        let due = Vec::from_iter(self.again.extract_if(.., |_, (at, _)| *at <= cx.now));
+        for (address, (_, chunk)) in due {
+            let Some(neighbour) = neighbours.get(&address).filter(|n| n.answers()) else {
+                continue;
+            };
+            if catalog.get(&chunk).is_some_and(|known| known.claims & neighbour.flag != 0) {
+                self.start(cx, catalog, neighbours, nonces, (address, chunk));
+            } else {
+                self.routine(cx, catalog, neighbours, nonces, address);
+            }
+        }
+    }
+
+    fn excuse(&mut self, now: Time, all: &mut Neighbours, neighbour: Address, chunk: Address) {
+        let excuses = self.excuses.entry(neighbour).or_default();
+        *excuses = excuses.saturating_add(1);
+        if *excuses < EXCUSES {
+            self.again.insert(neighbour, (now + AGAIN_AFTER, chunk));
+        } else {
+            all.note(&neighbour, |n| (n.fails_challenges, n.unproved) = (true, Some(chunk)));
+        }
+    }
+
     /// Challenges one of the neighbour's claims: the one that it could not prove, or any.
     pub fn routine(
         &mut self,
@@ -74,6 +129,7 @@ impl Challenges {
         if let Some((chunk, _)) = claimed.nth(nonces.rng().usize(..count.max(1))) {
             self.start(cx, catalog, neighbours, nonces, (address, *chunk));
         } else {
+            self.excuses.remove(&address);
             neighbours.note(&address, |neighbour| neighbour.fails_challenges = false);
         }
     }
@@ -115,7 +171,7 @@ impl Challenges {
     ) {
         let len = catalog.copy(&chunk).map_or(0, |known| known.len);
         // Looks at one that is full take no turns, so it could have samples pile up unanswered.
-        let open = self.0.values().filter(|it| it.neighbour == neighbour).count();
+        let open = self.open.values().filter(|it| it.neighbour == neighbour).count();
         for _ in open..EXTRA_SAMPLES {
             let stage = ChallengeStage::Extra(sample(nonces, len));
             self.ask(cx, neighbours, Challenge { neighbour, chunk, stage });
@@ -124,7 +180,8 @@ impl Challenges {
     }
 
     fn ask(&mut self, cx: &mut Context, neighbours: &Neighbours, challenge: Challenge) {
-        let mut open = self.0.values().filter(|it| !matches!(it.stage, ChallengeStage::Extra(_)));
+        let mut open =
+            self.open.values().filter(|it| !matches!(it.stage, ChallengeStage::Extra(_)));
         let under_way = open.any(|other| other.neighbour == challenge.neighbour);
         let Some(neighbour) = neighbours.get(&challenge.neighbour).filter(|_| !under_way) else {
             return;
@@ -135,20 +192,25 @@ impl Challenges {
             ChallengeStage::Read(range) | ChallengeStage::Extra(range) => {
                 (read(range), Duration::ZERO)
             }
-            ChallengeStage::List(_) => {
-                let prefix = Prefix::of(&address, Prefix::MAX_DEPTH);
+            stage @ (ChallengeStage::List(_) | ChallengeStage::ListAround) => {
+                let depth = match stage {
+                    ChallengeStage::List(_) => Prefix::MAX_DEPTH,
+                    _ => Prefix::MAX_DEPTH.min(cx.section.prefix().depth() + AROUND_BITS),
+                };
+                let prefix = Prefix::of(&address, depth);
                 let share = Share::new((address, Radius::UNLIMITED), prefix, [], 1);
                 (Request::ListShare { share, prefix, after: None }.into(), Duration::ZERO)
             }
             ChallengeStage::LastChance(range, slack) => (read(range), slack),
         };
-        self.0.insert(neighbour.call(cx, request, CHALLENGE_TIMEOUT + slack), challenge);
+        self.open.insert(neighbour.call(cx, request, CHALLENGE_TIMEOUT + slack), challenge);
     }
 
     pub fn callee(&self, id: CallId) -> Option<Address> {
-        self.0.get(&id).map(|challenge| challenge.neighbour)
+        self.open.get(&id).map(|challenge| challenge.neighbour)
     }
 
+    /// Says whether the neighbour has taken a claim back, so that others may be out of date too.
     pub fn handle_reply(
         &mut self,
         cx: &mut Context,
@@ -156,49 +218,71 @@ impl Challenges {
         neighbours: &mut Neighbours,
         nonces: &mut Nonces,
         (id, result): (CallId, CallResult),
-    ) {
+    ) -> bool {
         use wire::Response::{Custody, Refused, Slice};
-        let Some(Challenge { neighbour, chunk, stage }) = self.0.remove(&id) else { return };
-        let Some(flag) = neighbours.get(&neighbour).map(|neighbour| neighbour.flag) else { return };
-        let stage = match (stage, said(result)) {
+        let Some(Challenge { neighbour, chunk, stage }) = self.open.remove(&id) else {
+            return false;
+        };
+        let Some(flag) = neighbours.get(&neighbour).map(|n| n.flag) else { return false };
+        let ask = |stage| Challenge { neighbour, chunk, stage };
+        match (stage, said(result)) {
             (
                 ChallengeStage::Read(range)
                 | ChallengeStage::LastChance(range, _)
                 | ChallengeStage::Extra(range),
                 Ok(Slice(slice)),
             ) if slice.verify(chunk, &range).is_err() => {
-                return neighbours.note(&neighbour, |n| {
+                neighbours.note(&neighbour, |n| {
                     (n.fails_challenges, n.unproved) = (true, Some(chunk));
                     n.penalised_until = cx.now + PENALTY;
                 });
             }
-            (ChallengeStage::Extra(_), _) => return,
+            (ChallengeStage::Extra(_), _) => {}
             (ChallengeStage::Read(_) | ChallengeStage::LastChance(..), Ok(Slice(_))) => {
-                return neighbours.note(&neighbour, |n| {
+                self.excuses.remove(&neighbour);
+                neighbours.note(&neighbour, |n| {
                     if n.penalised_until <= cx.now {
                         (n.fails_challenges, n.unproved, n.proved_at) = (false, None, cx.now);
                     }
                 });
             }
-            (ChallengeStage::Read(_), _) => ChallengeStage::List(cx.now),
+            (ChallengeStage::Read(_), _) => {
+                self.ask(cx, neighbours, ask(ChallengeStage::List(cx.now)))
+            }
             (ChallengeStage::List(since), Ok(Custody(Response::List { chunks, .. }))) => {
                 let Some((_, claimed)) = chunks.into_iter().find(|listed| listed.0 == chunk) else {
+                    let had_claimed = catalog.get(&chunk).is_some_and(|it| it.claims & flag != 0);
                     catalog.disclaim(flag, &chunk);
-                    return neighbours
+                    neighbours
                         .note(&neighbour, |n| n.unproved = n.unproved.filter(|c| *c != chunk));
+                    if had_claimed {
+                        self.excuse(cx.now, neighbours, neighbour, chunk);
+                    } else {
+                        // Another member has named the chunk, and may have made it up.
+                        self.ask(cx, neighbours, ask(ChallengeStage::ListAround));
+                    }
+                    return had_claimed;
                 };
                 let range = sample(nonces, catalog.copy(&chunk).map_or(claimed, |known| known.len));
-                ChallengeStage::LastChance(range, (cx.now - since) * SLACK)
+                let stage = ChallengeStage::LastChance(range, (cx.now - since) * SLACK);
+                self.ask(cx, neighbours, ask(stage));
             }
-            // It is gone or swamped. That is for a probe to say, and the next anti-entropy round asks again.
-            (ChallengeStage::List(_), Err(_) | Ok(Refused(Refusal::Busy))) => {
-                return neighbours.note(&neighbour, |n| n.unproved = Some(chunk));
+            (ChallengeStage::ListAround, Ok(Custody(Response::List { chunks, .. })))
+                if chunks.iter().all(|listed| listed.0 != chunk) =>
+            {
+                self.again.insert(neighbour, (cx.now + AGAIN_AFTER, chunk));
+            }
+            // It may be swamped, or have just fetched the chunk. Whether it is gone is for a probe to say.
+            (ChallengeStage::List(_), Err(_) | Ok(Refused(Refusal::Busy)))
+            | (ChallengeStage::ListAround, _) => {
+                neighbours.note(&neighbour, |n| n.unproved = Some(chunk));
+                self.excuse(cx.now, neighbours, neighbour, chunk);
             }
             (ChallengeStage::List(_) | ChallengeStage::LastChance(..), _) => {
-                return neighbours
+                neighbours
                     .note(&neighbour, |n| (n.fails_challenges, n.unproved) = (true, Some(chunk)));
             }
-        };
-        self.ask(cx, neighbours, Challenge { neighbour, chunk, stage });
+        }
+        false
     }
 }

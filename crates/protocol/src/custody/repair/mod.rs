@@ -377,13 +377,10 @@ impl Repair {
             }
             self.set_dirty(cx.now);
         } else {
-            self.challenges.handle_reply(
-                cx,
-                &mut storage.catalog,
-                neighbours,
-                nonces,
-                (id, result),
-            );
+            let (catalog, reply) = (&mut storage.catalog, (id, result));
+            if self.challenges.handle_reply(cx, catalog, neighbours, nonces, reply) {
+                self.reconciliations.request(cx.now, callee);
+            }
         }
         None
     }
@@ -422,6 +419,7 @@ impl Repair {
         self.look_into_suspicions(cx, &storage.catalog);
         self.reconciliations.start_due(cx, &self.neighbours, &mut self.nonces);
         self.probes.send_due(cx, &self.neighbours);
+        self.challenges.send_due(cx, &storage.catalog, &mut self.neighbours, &mut self.nonces);
         self.offers.send_due(cx, &storage.catalog, &self.neighbours);
         // A node that has just returned waits a moment before it fetches, as others that returned
         // with it may be admitted next.
@@ -441,6 +439,7 @@ impl Repair {
             self.suspicions.poll_timeout(),
             self.reconciliations.poll_timeout(),
             self.probes.poll_timeout(),
+            self.challenges.poll_timeout(),
             self.offers.poll_timeout(),
             self.fetcher.poll_timeout().filter(|_| fetches),
         ])
