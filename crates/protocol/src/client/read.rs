@@ -3,7 +3,8 @@
 //! Bytes need no authority, as the address proves them. So a read goes at once to the copy that
 //! is expected to be fastest in the section as last seen, however stale that is. A miss moves on
 //! to the next copy, and so does a late answer, without giving up on it. When the holders and
-//! spares are used up, the read walks outward through the other members in XOR order.
+//! spares are used up, the read walks outward through the other members in XOR order. It asks
+//! only a few of those, unless some node has failed it, or knows that the chunk was saved.
 //!
 //! If all whom it has asked say "not here", and its map is fresh, it ends with "unavailable" at once.
 //! If some are silent or busy, it first makes a few more passes. It never says that a chunk does not
@@ -42,7 +43,7 @@ const SUSPICIOUS: usize = 2;
 const OUTWARD_WIDTH: usize = 4;
 /// If nobody has failed to answer, it asks a few members beyond the spares, and then so many former
 /// holders. That keeps a made-up link within 20 calls. A node that is missed even so hands its copy
-/// to the holders within seconds.
+/// to new holders within seconds, and old ones know that the chunk was saved.
 const FORMER_HOLDERS: usize = 4;
 
 /// Whether this pass has had the map refreshed. It does so at most once.
@@ -95,6 +96,8 @@ pub(super) struct Read {
     lacking: BTreeSet<PublicKey>,
     /// How many of them take no copies, so that one farther out stands in.
     stood_in_for: usize,
+    /// Whether one of them knows that the chunk was saved. Then the link is not made up.
+    is_saved: bool,
 }
 
 impl Read {
@@ -126,6 +129,7 @@ impl Read {
 
     /// Goes on without stripes. Those who have said "not here" are not asked again in this pass.
     fn begin_plain(&mut self, cx: &mut Cx) -> Option<Result<Bytes, ReadError>> {
+        self.is_saved = self.stripes.as_ref().is_some_and(|stripes| stripes.is_saved);
         let lacking = self.stripes.take().map(|stripes| stripes.lacking).unwrap_or_default();
         self.stood_in_for = lacking.values().filter(|takes_no_copies| **takes_no_copies).count();
         self.lacking = lacking.into_keys().collect();
@@ -208,6 +212,10 @@ impl Read {
             Ok(Reply { response: Response::Refused(Refusal::TakesNoCopies), .. }) => {
                 has_failed = false;
                 self.stood_in_for += usize::from(self.lacking.insert(sent.to));
+            }
+            Ok(Reply { response: Response::Refused(Refusal::LookFurther), .. }) => {
+                (has_failed, self.is_saved) = (false, true);
+                self.lacking.insert(sent.to);
             }
             Ok(Reply { response: Response::Refused(refusal), .. }) => {
                 speeds.refused(now, sent.to);
@@ -299,7 +307,7 @@ impl Read {
     /// returns has its disk.
     fn outward(&self, cx: &Cx, section: &Section) -> Vec<PublicKey> {
         let (keepers, mut members) = cx.members_in_order(section);
-        if self.pass.refresh != Refresh::Done || !self.has_failed(cx) {
+        if self.pass.refresh != Refresh::Done || !(self.is_saved || self.has_failed(cx)) {
             let near = members.len().min(keepers + self.stood_in_for + BEYOND);
             // Beyond the near members, only former holders are asked. A member probably was one if
             // it is older than all but one of those ahead of it.

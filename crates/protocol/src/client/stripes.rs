@@ -28,7 +28,8 @@ use super::speeds::{MIN_HEDGE, Rank, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
 use crate::io::{CallId, CallResult};
 use crate::network::HOLDERS;
-use crate::wire::{Refusal, Response};
+use crate::wire::Refusal::{LookFurther, TakesNoCopies};
+use crate::wire::Response;
 use crate::{PublicKey, Time};
 
 /// Stripes are cut at leaves, as a cut inside one would cost both stripes more bytes and hashes. A read
@@ -80,6 +81,8 @@ pub(super) struct Stripes {
     dropped: BTreeSet<PublicKey>,
     /// Those of them that have said that they have no copy, each with whether it takes no copies.
     pub lacking: BTreeMap<PublicKey, bool>,
+    /// Whether one of those knows that the chunk was saved.
+    pub is_saved: bool,
     /// What this read's deliveries have taken, and what they were expected to take.
     delivered: (Duration, Duration),
     blind_calls: Option<usize>,
@@ -106,6 +109,7 @@ impl Stripes {
             asks: BTreeMap::new(),
             dropped: BTreeSet::new(),
             lacking: BTreeMap::new(),
+            is_saved: false,
             delivered: Default::default(),
             blind_calls: None,
             gives_up_at: cx.shared.now,
@@ -242,9 +246,10 @@ impl Stripes {
         let (range, speeds) = (self.bytes_of(&ask.leaves), &mut cx.shared.speeds);
         match result.map(|reply| reply.response) {
             Err(_) => speeds.failed(now, sent.to),
-            Ok(absent @ (Response::Absent | Response::Refused(Refusal::TakesNoCopies))) => {
+            Ok(absent @ (Response::Absent | Response::Refused(TakesNoCopies | LookFurther))) => {
                 speeds.note_copy(sent.to, ask.place, false);
-                self.lacking.insert(sent.to, absent != Response::Absent);
+                self.lacking.insert(sent.to, absent == Response::Refused(TakesNoCopies));
+                self.is_saved |= absent == Response::Refused(LookFurther);
             }
             Ok(Response::Refused(_)) => speeds.refused(now, sent.to),
             Ok(response) => match response.verified(cx.op.address, Some(&range)) {

@@ -120,6 +120,14 @@ impl Catalog {
         Some(known.len)
     }
 
+    /// The node has had this chunk, and has no sound copy of it.
+    pub fn miss(&mut self, address: Address, len: u32) {
+        if self.get(&address).is_none() {
+            self.hold(address, len);
+            self.release(address);
+        }
+    }
+
     /// Notes that a neighbour has a chunk. False if there is no room to remember that.
     pub fn claim(&mut self, by: Flags, (address, len): (Address, u32)) -> bool {
         self.revision += 1;

@@ -79,7 +79,7 @@ impl Server {
     ) {
         match self.work_for(cx, storage, place, &question) {
             Ok(Some(work)) => storage.submit(cx, question.address, work, Purpose::Answer(question)),
-            Ok(None) => cx.out.reply(question.id, absent(cx, storage, &question.asks)),
+            Ok(None) => cx.out.reply(question.id, absent(cx, storage, &question)),
             Err(refusal) => cx.out.reply(question.id, Response::Refused(refusal)),
         }
     }
@@ -122,7 +122,8 @@ impl Server {
         } else if !writes && !expected {
             // If this node takes no copies, the next in the order stands in for it. This refusal
             // tells the reader to look one place further.
-            let is_replaced = storage.is_full() || place.is_some_and(Neighbours::is_leaving);
+            let is_replaced = (storage.is_full() || place.is_some_and(Neighbours::is_leaving))
+                && !storage.knows(address);
             ensure(!is_replaced || !matches!(asks, RequestKind::Read(_)), Refusal::TakesNoCopies)?;
             return Ok(None);
         }
@@ -263,7 +264,7 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
             custody::Response::Noted { full: storage.is_full() }.into()
         }
         (RequestKind::Receipt { .. }, Ok(Done::Free(free))) => lacks(cx, storage, free),
-        (asks, Err(DiskError::Missing | DiskError::Corrupt)) => absent(cx, storage, asks),
+        (_, Err(DiskError::Missing | DiskError::Corrupt)) => absent(cx, storage, question),
         (_, Err(DiskError::Full)) => Response::Refused(Refusal::Full),
         (_, Err(DiskError::Failed)) => Response::Refused(Refusal::DiskFailed),
         (asks, Ok(done)) => panic!("the disk answered {asks:?} with {done:?}"),
@@ -271,8 +272,10 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
     cx.out.reply(question.id, response);
 }
 
-fn absent(cx: &Context, storage: &Storage, asks: &RequestKind) -> Response {
+fn absent(cx: &Context, storage: &Storage, Question { address, asks, .. }: &Question) -> Response {
+    let is_saved = storage.knows(address) && storage.catalog.takedowns.of(address).is_none();
     match asks {
+        RequestKind::Read(_) if is_saved => Response::Refused(Refusal::LookFurther),
         RequestKind::Read(_) => Response::Absent,
         RequestKind::Receipt { .. } => lacks(cx, storage, u64::MAX),
         RequestKind::Proof(_)

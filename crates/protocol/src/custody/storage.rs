@@ -175,7 +175,10 @@ impl Storage {
 
     /// Takes over the copies that were set aside before this start.
     pub fn take_over_set_aside(&mut self, copies: Vec<(Address, u32)>) {
-        copies.into_iter().for_each(|(address, len)| self.aside.insert(address, len));
+        for (address, len) in copies {
+            self.aside.insert(address, len);
+            self.catalog.miss(address, len);
+        }
     }
 
     /// The copies that are set aside, with their lengths.
@@ -186,6 +189,11 @@ impl Storage {
     /// Whether a copy is set aside whose bytes are sound. One that fails is not read for every reader.
     pub fn is_legible_aside(&self, address: &Address) -> bool {
         self.aside.legible.contains(address)
+    }
+
+    /// Whether the node has had the chunk, or has heard of a copy.
+    pub fn knows(&self, address: &Address) -> bool {
+        self.catalog.get(address).is_some() || self.has_file(address)
     }
 
     /// Whether storing the chunk would replace a file, and so needs no room.
@@ -294,8 +302,7 @@ impl Storage {
     pub fn follow_notices(&mut self, cx: &mut Context) -> bool {
         let has_changed = self.catalog.takedowns.follow(cx.notices);
         if has_changed {
-            let is_here =
-                |chunk: &Address| self.catalog.get(chunk).is_some() || self.has_file(chunk);
+            let is_here = |chunk: &Address| self.knows(chunk);
             let purged = self.catalog.takedowns.all(Takedown::Purged).filter(is_here).collect();
             self.purge(cx, purged);
         }

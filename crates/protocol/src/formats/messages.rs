@@ -169,6 +169,7 @@ fn refusals() -> Vec<Refusal> {
         Refusal::TooSoon,
         Refusal::NoAnswer,
         Refusal::Purged,
+        Refusal::LookFurther,
     ];
     [&chunks.map(Refusal::Chunk)[..], &invalid.map(Refusal::Invalid), &others].concat()
 }

@@ -303,6 +303,8 @@ pub enum Refusal {
     NoAnswer,
     #[error("the chunk has been taken down")]
     Purged,
+    #[error("the node has no copy, but knows that the chunk was saved")]
+    LookFurther,
 }
 
 /// What members tell each other.

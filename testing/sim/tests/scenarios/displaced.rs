@@ -4,8 +4,9 @@ use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::{Change, State};
-use sectionstore_protocol::wire::Request;
+use sectionstore_protocol::wire::{Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Prefix};
+use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Envelope, FilterId, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
@@ -377,4 +378,88 @@ fn s44_an_extra_copy_far_from_the_holders_returns_when_all_nearer_ones_have_died
     assert_eq!(near.len(), 7);
     near.iter().for_each(|node| world.kill(*node));
     assert_returns(&mut world, address);
+}
+
+/// A chunk whose first keepers are far down its order now. Gives those too.
+///
+/// They have since been off for a night, as volunteers are, so their age does not mark them out.
+fn with_far_copies() -> (World, Address, Vec<HostId>) {
+    let mut world = one_section(44, 4, 20);
+    let (client, (chunk, bytes)) = (world.add_client(), world.new_chunk(1024));
+    let surround = |world: &mut World, bits| {
+        let near = Prefix::of(&chunk.flip(bits), bits + 1);
+        let added = Vec::from_iter((0..7).map(|_| add_ranked(world, near, false)));
+        world.calm_down();
+        added
+    };
+    let far = surround(&mut world, 8);
+    world.write(client, (chunk, bytes)).unwrap();
+    world.run_for(secs(5));
+    [10, 9].into_iter().for_each(|bits| _ = surround(&mut world, bits));
+    for node in &far {
+        remove(&mut world, &[*node]);
+        world.restart(*node);
+        world.calm_down();
+    }
+    // A node with one chunk asks about it in every step of its slow round. So give them some more.
+    for _ in 0..200 {
+        let other = chunk_under(&mut world, Prefix::of(&chunk.flip(8), 9));
+        world.write(client, other).unwrap();
+    }
+    world.run_for(secs(300));
+    (world, chunk, far)
+}
+
+fn rot_near_copies(world: &mut World, chunk: Address, far: &[HostId]) {
+    let mut near = world.keepers(&chunk);
+    near.retain(|node| !far.contains(node));
+    near.iter().for_each(|node| world.damage(*node, chunk));
+    for node in near {
+        world.ask(node, Request::Read { address: chunk, range: None }).unwrap();
+    }
+    assert!(world.keepers(&chunk).len() >= 5);
+}
+
+#[test]
+fn a_read_finds_copies_that_are_far_beyond_the_spares() {
+    let (mut world, chunk, far) = with_far_copies();
+    rot_near_copies(&mut world, chunk, &far);
+    assert_readable(&mut world, chunk);
+}
+
+#[test]
+fn holders_that_have_lost_a_chunk_get_it_from_far_copies_in_time() {
+    let (mut world, chunk, far) = with_far_copies();
+    rot_near_copies(&mut world, chunk, &far);
+    world.await_repair();
+}
+
+/// Says that it has whatever it is asked about.
+#[derive(Debug)]
+struct YesMan;
+
+impl Liar for YesMan {
+    fn reply(&mut self, _: &mut Lies, _: &Request, mut reply: Reply) -> Option<Reply> {
+        if let Response::Custody(custody::Response::Held(held)) = &mut reply.response {
+            held.fill(true);
+        }
+        Some(reply)
+    }
+
+    fn keeps_chunks(&self) -> bool {
+        false
+    }
+}
+
+/// Two honest holders say that they lack it, and are never sent it.
+#[test]
+fn three_lying_holders_do_not_keep_far_copies_from_the_other_two() {
+    let (mut world, chunk, far) = with_far_copies();
+    rot_near_copies(&mut world, chunk, &far);
+    world.holders(&chunk)[..3].iter().for_each(|node| world.corrupt(*node, YesMan));
+    // A restart has them ask about every extra copy.
+    far.iter().for_each(|node| world.restart(*node));
+    let honest = world.holders(&chunk).split_off(3);
+    let have_it = |w: &World| honest.iter().all(|node| w.disk(*node).has(&chunk));
+    world.run_until("the honest holders have it", World::REPAIR_TIME, have_it);
 }

@@ -78,6 +78,8 @@ pub struct Shortfall {
     pub wanted: u64,
     /// Those of which it knows fewer than five copies.
     pub short: u64,
+    /// Those that no neighbour in good standing can give.
+    pub sourceless: u64,
     /// Those that it has room for and can get.
     owed: u64,
     /// Whether some that it needs as a holder do not fit.
@@ -173,6 +175,7 @@ impl Fetcher {
             let is_unbacked = usize::from(copies) < RECEIPTS && sources & !self.stalled == 0;
             let copies = if is_unbacked { 0 } else { copies };
             self.shortfall.owed += u64::from(copies > 0 && fits);
+            self.shortfall.sourceless += u64::from(copies == 0 && fits);
             if sources == 0 {
                 continue;
             } else if !fits {

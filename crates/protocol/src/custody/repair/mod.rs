@@ -11,6 +11,7 @@
 //! | `probe` | whether it answers | `offer` | tells others what has come |
 //! | `challenge` | whether its claims are true | `resize` | the rule for the radius |
 //! | `scrub` | whether the node's own copies are sound | | |
+//! | `search` | who else has what no neighbour can give | | |
 //!
 //! `anti_entropy` picks whom to look at as a routine, and `suspicions` whom to look at on others' word.
 
@@ -22,6 +23,7 @@ mod probe;
 mod reconciliation;
 mod resize;
 mod scrub;
+mod search;
 mod suspicions;
 
 use std::time::Duration;
@@ -34,6 +36,7 @@ use probe::Probes;
 use reconciliation::{Reconciliations, ReplyEffect};
 use resize::Resizer;
 use scrub::Scrubber;
+use search::Search;
 use suspicions::Suspicions;
 
 use super::catalog::Catalog;
@@ -80,6 +83,7 @@ pub struct Repair {
     fetcher: Fetcher,
     offers: Offers,
     scrubber: Scrubber,
+    search: Search,
     resizer: Resizer,
     nonces: Nonces,
     anti_entropy: AntiEntropy,
@@ -108,6 +112,7 @@ impl Repair {
         Self {
             neighbours: Neighbours::new(cx),
             scrubber: Scrubber::new(Address(nonces.draw().0)),
+            search: Search::default(),
             resizer: Resizer::default(),
             reconciliations: Reconciliations::default(),
             probes: Probes::default(),
@@ -222,6 +227,19 @@ impl Repair {
         let spares =
             self.rejoin_grace.or(self.spare_delay).is_none() && !self.neighbours.is_leaving();
         self.fetcher.plan(storage, &self.neighbours, spares, &mut self.nonces.rng());
+        self.search.update(cx.now, self.fetcher.shortfall.sourceless);
+    }
+
+    /// Takes every adult into view for a while, and asks what it has.
+    fn search_section(&mut self, cx: &Context) {
+        for (&adult, _) in cx.section.adults() {
+            if self.neighbours.suspect(cx, adult)
+                && self.neighbours.get(&adult).is_some_and(|neighbour| neighbour.answers())
+                && !self.reconciliations.is_pending(&adult)
+            {
+                self.reconciliations.request(cx.now, adult);
+            }
+        }
     }
 
     fn plan_at(&self) -> Option<Time> {
@@ -416,6 +434,9 @@ impl Repair {
         } else if now.reached(self.plan_at()) {
             self.plan(cx, storage);
         }
+        if self.search.take_due(now) {
+            self.search_section(cx);
+        }
         self.look_into_suspicions(cx, &storage.catalog);
         self.reconciliations.start_due(cx, &self.neighbours, &mut self.nonces);
         self.probes.send_due(cx, &self.neighbours);
@@ -438,6 +459,7 @@ impl Repair {
             self.refresh_at(),
             self.suspicions.poll_timeout(),
             self.reconciliations.poll_timeout(),
+            self.search.poll_timeout(),
             self.probes.poll_timeout(),
             self.challenges.poll_timeout(),
             self.offers.poll_timeout(),
