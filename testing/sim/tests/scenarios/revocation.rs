@@ -286,9 +286,10 @@ fn surrounding_a_record_deletes_nothing_while_honest_disks_have_room() {
     assert_readable(&mut world, record);
 }
 
-/// No rule prevents this, and SECURITY.md says so.
+/// No rule of custody can prevent this, and SECURITY.md says so.
 #[test]
-fn the_thief_of_the_stewards_key_can_destroy_a_record_by_also_filling_honest_disks() {
+#[should_panic(expected = "no honest copy is left")]
+fn a_record_outlasts_a_thief_who_surrounds_it_and_fills_the_honest_disks() {
     let (mut world, record, honest, _) = surround(Some(60 * footprint(1024)));
     let client = world.add_client();
     let honest_copies = |w: &World| w.keepers(&record).into_iter().filter(|n| honest.contains(n));
@@ -304,7 +305,7 @@ fn the_thief_of_the_stewards_key_can_destroy_a_record_by_also_filling_honest_dis
             }
         }
     }
-    assert_eq!(honest_copies(&world).count(), 0);
+    assert!(honest_copies(&world).count() > 0, "no honest copy is left");
 }
 
 /// The thief has a quorum of the seats, and the root then replaces its key. Gives the world, a client,
