@@ -9,7 +9,7 @@ use sectionstore_protocol::history::Intent;
 use sectionstore_protocol::wire::{NoteBody, Reply, Request, custody};
 use sectionstore_protocol::{Address, Prefix, Radius};
 use sectionstore_sim::liar::{Liar, Lies, Pretender};
-use sectionstore_sim::{Envelope, HostId, Kind, Setup, World, millis, secs};
+use sectionstore_sim::{Envelope, Fate, HostId, Kind, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -393,4 +393,36 @@ fn a_newcomer_with_the_least_radius_is_promoted_after_a_merge() {
         world.is_adult(newcomer),
         "an hour later it asks for {asked:?}, and the least is {least:?}"
     );
+}
+
+#[test]
+#[should_panic(expected = "it is promoted with")]
+fn four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room() {
+    let mut world = one_section(49, 13, 20);
+    world.stock(200, 16);
+    let room = 10 * world.nodes().into_iter().map(|n| world.disk(n).used_bytes()).max().unwrap();
+    let node = add_ranked(&mut world, Prefix::ROOT, false);
+    world.set_capacity(node, room);
+    let address = world.address(node);
+    let liars = nearest(&world, &address, 4);
+    // The liars must be heard before it has its share.
+    world.filter(move |e| match e.from == node && e.is_fetch() {
+        true => Fate::Delay(millis(500)),
+        false => Fate::Deliver,
+    });
+    let made_up = (0..1000_u32).map(|n| {
+        let mut made_up = Address::of_chunk(&n.to_be_bytes());
+        made_up.0[0] = address.0[0];
+        (made_up, 1 << 20)
+    });
+    let request = Request::from(custody::Request::Offer { chunks: made_up.collect() });
+    for _ in 0..1200 {
+        liars.iter().for_each(|liar| world.inject_call(*liar, node, request.clone()));
+        world.run_for(millis(250));
+        if world.is_adult(node) {
+            let radius = radius(&world, node);
+            assert!(radius == Radius::UNLIMITED, "it is promoted with {radius:?}");
+        }
+    }
+    assert!(world.is_adult(node));
 }

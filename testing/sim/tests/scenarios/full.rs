@@ -1,8 +1,12 @@
 //! Repair among full disks, where nodes must stand in for each other and delete what they may.
 
-use sectionstore_protocol::Address;
-use sectionstore_protocol::chunk::footprint;
+use sectionstore_protocol::chunk::{Chunk, footprint};
+use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::wire::{Request, custody};
+use sectionstore_protocol::{Address, Hash};
 use sectionstore_sim::{HostId, Kind, Setup, World, secs};
+
+use crate::words::*;
 
 const LEN: usize = 16;
 
@@ -17,17 +21,17 @@ fn deletable(world: &World, node: HostId) -> usize {
 }
 
 /// Promise 5. A node that lacks chunks as a holder must delete what it may to make room for them.
-#[test]
-fn a_full_node_makes_room_for_the_chunks_that_it_lacks_within_three_minutes() {
+fn assert_full_nodes_make_room(seed: u32, loss: f64) {
     const NODES: usize = 16;
     /// The room on each disk.
     const FILES: usize = 60;
-    let mut world = World::grown(Setup::new(1).one_section(7), NODES);
+    let mut world = World::grown(Setup::new(seed).one_section(7), NODES);
     world.stock(NODES * FILES / 7 * 85 / 100, LEN);
     for node in world.nodes() {
         world.set_capacity(node, FILES as u64 * footprint(LEN as u32));
     }
     world.run_for(secs(600));
+    world.setup.conditions.loss = loss;
     let adults = world.plain_adults(&world.sections()[0]);
     for node in adults.into_iter().take(4) {
         world.kill(node);
@@ -42,6 +46,17 @@ fn a_full_node_makes_room_for_the_chunks_that_it_lacks_within_three_minutes() {
             "{node:?} still lacks {lacks} chunks, though it could delete {spare} of its {FILES} files"
         );
     }
+}
+
+#[test]
+fn a_full_node_makes_room_for_the_chunks_that_it_lacks_within_three_minutes() {
+    assert_full_nodes_make_room(1, 0.0);
+}
+
+#[test]
+#[should_panic(expected = "though it could delete")]
+fn a_few_lost_messages_do_not_keep_a_full_node_from_making_room() {
+    (1..=16).for_each(|seed| assert_full_nodes_make_room(seed, 0.05));
 }
 
 /// Of 60 adults, 24 die together with the quorum. Thirty of the others have disks at 84%, and six
@@ -80,8 +95,8 @@ fn so_they_do_with_two_spares() {
 
 /// Sixty adults with the default elders and spares, which publishers have filled. Gives the saved
 /// chunks, and the nodes in a random order.
-fn filled() -> (World, Vec<Address>, Vec<HostId>) {
-    let mut setup = Setup::new(2).one_section(19);
+fn filled(seed: u32) -> (World, Vec<Address>, Vec<HostId>) {
+    let mut setup = Setup::new(seed).one_section(19);
     setup.params.spares = 4;
     let mut world = World::grown(setup, 60);
     for (at, node) in world.nodes().into_iter().enumerate() {
@@ -109,11 +124,140 @@ fn filled() -> (World, Vec<Address>, Vec<HostId>) {
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn a_full_section_without_a_quorum_has_five_copies_in_time() {
-    let (mut world, _, nodes) = filled();
+    let (mut world, _, nodes) = filled(2);
     world.drop_messages(|e| e.kind == Kind::Consensus);
     for node in &nodes[..26] {
         world.kill(*node);
         world.run_for(secs(2));
     }
     world.await_repair();
+}
+
+/// The disks that are left have room for 6.2 copies of each chunk, and there is a quorum throughout.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+#[should_panic(expected = "are not on all of their holders")]
+fn every_holder_of_a_full_section_has_its_chunks_after_a_third_have_gone() {
+    for seed in 2..10 {
+        let (mut world, saved, nodes) = filled(seed);
+        nodes[..20].chunks(2).for_each(|pair| remove(&mut world, pair));
+        world.run_for(World::REPAIR_TIME);
+        let is_held = |chunk| world.holders(chunk).iter().all(|node| world.disk(*node).has(chunk));
+        let short = saved.iter().filter(|chunk| !is_held(chunk)).count();
+        assert_eq!(short, 0, "of {} chunks, so many are not on all of their holders", saved.len());
+    }
+}
+
+/// Three times, every disk gets a new size. Together they always have room for six copies of each chunk.
+fn assert_all_get_below_their_capacity(seed: u32) {
+    let mut setup = Setup::new(seed).one_section(7);
+    setup.params.spares = 4;
+    let mut world = World::grown(setup, 20);
+    let chunks = world.stock(300, 16);
+    let mut disks = Vec::new();
+    for _ in 0..3 {
+        let parts = Vec::from_iter(world.nodes().into_iter().map(|n| (n, world.dice.u64(1..=8))));
+        let (all, room) = (parts.iter().map(|it| it.1).sum::<u64>(), 6 * chunks.len() as u64);
+        disks = Vec::from_iter(parts.into_iter().map(|(node, part)| (node, room * part / all)));
+        disks.iter().for_each(|(node, room)| world.set_capacity(*node, room * footprint(16)));
+        world.run_for(secs(300));
+    }
+    world.run_for(secs(1500));
+    assert!(chunks.iter().all(|chunk| world.keepers(chunk).len() >= 5));
+    for (node, room) in disks {
+        let files = world.disk(node).files().count() as u64;
+        assert!(
+            files <= room,
+            "after half an hour {node:?} has {files} chunks, and room for {room}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "after half an hour")]
+fn all_get_below_their_capacity() {
+    (0..16).for_each(assert_all_get_below_their_capacity);
+}
+
+/// The disks that are left have room for ten copies of each saved chunk.
+#[test]
+#[should_panic(expected = "saved chunks are short")]
+fn chunks_of_failed_writes_do_not_keep_saved_ones_short_of_copies() {
+    let mut world = one_section(41, 4, 12);
+    let (saved, client) = (world.stock(60, LEN), world.add_client());
+    world.nodes().into_iter().for_each(|n| world.set_capacity(n, 100 * footprint(LEN as u32)));
+    world.locate(client, saved[0]).unwrap();
+    world.drop_messages(|e| matches!(e.kind, Kind::Consensus | Kind::Confirm));
+    for _ in 0..20 {
+        for write in [(); 10].map(|()| {
+            let chunk = world.new_chunk(LEN);
+            world.begin_write(client, chunk)
+        }) {
+            world.finish(write);
+            assert!(!world.succeeded(write));
+        }
+    }
+    for node in world.nodes().into_iter().take(6) {
+        world.kill(node);
+        world.run_for(World::REPAIR_TIME);
+    }
+    let short = saved.iter().filter(|chunk| world.keepers(chunk).len() < 5).count();
+    assert!(short == 0, "{short} of {} saved chunks are short", saved.len());
+}
+
+/// Fills a section until it refuses publishers, lets `publisher` act, and then stops two nodes, one after the other.
+/// Gives how many of the saved chunks are short of five copies ten minutes later.
+fn short_after(seed: u32, publisher: impl FnOnce(&mut World)) -> usize {
+    let mut world = one_section(seed, 4, 12);
+    for node in world.nodes() {
+        world.set_capacity(node, 100 * footprint(LEN as u32));
+    }
+    let (client, mut saved) = (world.add_client(), Vec::<Address>::new());
+    loop {
+        let chunk = world.new_chunk(LEN);
+        match (chunk.0, world.write(client, chunk)) {
+            (address, Ok(_)) => saved.push(address),
+            (_, Err(WriteError::Full)) => break,
+            (_, Err(other)) => panic!("{other}"),
+        }
+    }
+    world.await_repair();
+    publisher(&mut world);
+    for node in world.nodes().into_iter().take(2) {
+        world.kill(node);
+        world.run_for(secs(300));
+    }
+    saved.iter().filter(|chunk| world.keepers(chunk).len() < 5).count()
+}
+
+/// Sends 600 more chunks to each of their holders, without asking first whether four have room.
+fn short_after_sending(request: fn(Address, Chunk) -> Request) -> usize {
+    let send = |world: &mut World| {
+        for _ in 0..600 {
+            let (address, chunk) = world.new_chunk(LEN);
+            for holder in world.holders(&address) {
+                world.ask(holder, request(address, chunk.clone())).unwrap();
+            }
+        }
+    };
+    (41..49).map(|seed| short_after(seed, send)).find(|short| *short > 0).unwrap_or(0)
+}
+
+/// One holder with room takes the chunk, and repair copies it into the room that the others have kept.
+#[test]
+#[should_panic(expected = "saved chunks are short")]
+fn a_publisher_that_writes_to_single_holders_cannot_take_the_room_for_repair() {
+    let write =
+        |address, chunk| Request::Write { address, nonce: Hash([0; 32]), chunk: Some(chunk) };
+    assert_eq!(short_after_sending(write), 0, "saved chunks are short");
+}
+
+/// `Store` is for a node that hands a copy over, and may use that room. It is taken from anyone with a live grant.
+#[test]
+#[should_panic(expected = "saved chunks are short")]
+fn a_publisher_that_poses_as_a_node_cannot_take_the_room_for_repair() {
+    let store = |address, chunk| {
+        custody::Request::Store { address, chunk: Box::new(chunk), join: None }.into()
+    };
+    assert_eq!(short_after_sending(store), 0, "saved chunks are short");
 }

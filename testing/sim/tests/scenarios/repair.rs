@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::wire::{Request, Response, custody};
-use sectionstore_protocol::{Address, Prefix};
+use sectionstore_protocol::{Address, Params, Prefix};
 use sectionstore_sim::{Detail, Envelope, Fate, HostId, Kind, Setup, Storm, World, secs};
 
 use crate::words::*;
@@ -435,4 +435,15 @@ fn a_holder_whose_fetches_were_lost_for_long_has_its_chunks_soon_after_that_ends
         world.unfilter(lost);
         world.await_repair();
     }
+}
+
+/// A drop of 5% can take six neighbours. The few that are left of their neighbourhood must send gigabytes over home links.
+#[test]
+#[should_panic(expected = "is still missing on")]
+fn repair_is_in_time_after_six_neighbours_have_gone_at_once() {
+    let spares = Params::default().spares;
+    let (mut world, chunks) = Storm { nodes: 24, chunks_each: 3000, elders: 19, spares, ..STORM }
+        .world(26, Detail::Nothing);
+    nearest(&world, &chunks[0], 6).into_iter().for_each(|node| world.kill(node));
+    world.await_repair();
 }

@@ -1,20 +1,21 @@
 //! Writes whose holders fail, refuse, are full or cannot be reached.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::client::{WriteError, WriteOptions};
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::wire::{
-    Confirmation, Forwarded, Receipt, Refusal, Reply, Request, Response,
+    Confirmation, Forwarded, Receipt, Refusal, Reply, Request, Response, custody,
 };
-use sectionstore_protocol::{Address, PublicKey};
+use sectionstore_protocol::{Address, Hash, Prefix, PublicKey};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{
     Bandwidth, Envelope, Fate, HostId, Kind, Message, Setup, World, millis, secs,
 };
 
-use crate::words::{elders, one_section, root};
+use crate::words::{chunk_under, elders, one_section, root};
 
 /// Freezes so many elders of 16 nodes under 50 writes a second. Gives the time until they were
 /// removed, and when each write began and how long it took.
@@ -342,4 +343,78 @@ fn a_write_is_not_acknowledged_if_its_holders_die_as_their_last_receipts_leave()
     world.finish(write);
     let copies = copies(&world, &address);
     assert!(!world.succeeded(write) || copies >= 4, "it is acknowledged with {copies} copies");
+}
+
+fn refusal(cx: &Lies) -> Reply {
+    Reply { tip: cx.tip(), response: Response::Refused(Refusal::DiskFailed) }
+}
+
+/// Refuses every write with a nonce that a stranger has shown it, whoever brings it.
+#[derive(Debug, Default)]
+struct KnowsNonces(BTreeSet<Hash>);
+
+impl Liar for KnowsNonces {
+    fn hear(&mut self, cx: &mut Lies, from: PublicKey, message: &Message) -> Option<Reply> {
+        let Request::Write { nonce, .. } = message.request()? else { return None };
+        if !cx.section?.knows(&from) {
+            self.0.insert(*nonce);
+        }
+        self.0.contains(nonce).then(|| refusal(cx))
+    }
+}
+
+#[test]
+#[should_panic(expected = "the write is blocked for good")]
+fn two_holders_that_know_a_write_by_its_nonce_do_not_block_it() {
+    let mut world = one_section(32, 7, 20);
+    let (client, chunk, start) = (world.add_client(), world.new_chunk(1024), world.now());
+    for holder in &world.holders(&chunk.0)[1..3] {
+        world.corrupt(*holder, KnowsNonces::default());
+    }
+    while let Err(error) = world.write(client, chunk.clone()) {
+        assert!(world.now() - start < secs(900), "the write is blocked for good: {error}");
+    }
+}
+
+/// Refuses this chunk to everyone, elders too.
+#[derive(Debug)]
+struct RefusesOne(Address);
+
+impl Liar for RefusesOne {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        let Request::Write { address, .. } = message.request()? else { return None };
+        (*address == self.0).then(|| refusal(cx))
+    }
+}
+
+/// Each keeps complaining of the other about a chunk that it has. An elder that has cleared a holder
+/// hears no complaint of it for a minute, whatever the chunk.
+#[test]
+#[should_panic(expected = "the write is blocked for good")]
+fn two_holders_that_have_each_other_cleared_do_not_block_a_write() {
+    (32..44).for_each(write_beside_holders_with_alibis);
+}
+
+fn write_beside_holders_with_alibis(seed: u32) {
+    let mut world = one_section(seed, 7, 20);
+    let (client, chunk, start) = (world.add_client(), world.new_chunk(1024), world.now());
+    let liars = world.holders(&chunk.0)[1..3].to_vec();
+    let alibi = chunk_under(&mut world, Prefix::of(&chunk.0, 10));
+    world.write(client, alibi.clone()).unwrap();
+    liars.iter().for_each(|liar| world.corrupt(*liar, RefusesOne(chunk.0)));
+    let mut write = None;
+    while !write.is_some_and(|write| world.succeeded(write)) {
+        assert!(world.now() - start < secs(900), "the write is blocked for good");
+        for (liar, other) in [(liars[0], liars[1]), (liars[1], liars[0])] {
+            let complaint =
+                custody::Request::Complain { holder: world.address(other), chunk: alibi.0 };
+            for elder in elders(&world) {
+                world.inject_call(liar, elder, complaint.clone().into());
+            }
+        }
+        world.run_for(secs(1) / 4);
+        if write.is_none_or(|write| world.outcome(write).is_some() && !world.succeeded(write)) {
+            write = Some(world.begin_write(client, chunk.clone()));
+        }
+    }
 }
