@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use super::flags::{Flag, Flags};
 use crate::chunk::footprint;
 use crate::notice::Takedowns;
 use crate::wire::custody::{Digest, PAGE, Response};
@@ -16,11 +17,8 @@ const RESERVE: usize = 1024;
 /// A prefix is compared in 2^4 parts, so that one chunk in 30,000 is found in three steps.
 const PART_BITS: u8 = 4;
 
-/// A set of neighbours, one bit each.
-pub type Flags = u128;
-
 /// What is known of one chunk.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Known {
     /// The chunk's length. Until the chunk is held, this is only a neighbour's word.
     pub len: u32,
@@ -40,10 +38,10 @@ pub struct Catalog {
     /// A purged chunk is never in the catalog, and so is never listed, wanted or owed.
     pub takedowns: Takedowns,
     chunks: BTreeMap<Address, Known>,
-    /// Each with the bit of the neighbour that brought it here, if one has that is still in view.
-    missing: BTreeMap<Address, Option<u32>>,
+    /// Each with the neighbour that brought it here, if one has that is still in view.
+    missing: BTreeMap<Address, Option<Flag>>,
     /// How many of the missing chunks each has brought.
-    brought: BTreeMap<u32, usize>,
+    brought: BTreeMap<Flag, usize>,
     bytes: u64,
     revision: u64,
 }
@@ -97,7 +95,7 @@ impl Catalog {
 
     /// How many of those nobody claims.
     pub fn orphans(&self) -> usize {
-        self.missing().filter(|(_, known)| known.claims == 0).count()
+        self.missing().filter(|(_, known)| known.claims.is_empty()).count()
     }
 
     /// The chunk is durably on disk.
@@ -106,7 +104,7 @@ impl Catalog {
         let known = self.chunks.entry(address).or_default();
         self.bytes =
             self.bytes + footprint(len) - if known.held { footprint(known.len) } else { 0 };
-        *known = Known { len, held: true, confirmed: 0, claims: known.claims };
+        (known.len, known.held, known.confirmed) = (len, true, 0);
         self.free_place(&address);
     }
 
@@ -129,10 +127,10 @@ impl Catalog {
     }
 
     /// Notes that a neighbour has a chunk. False if there is no room to remember that.
-    pub fn claim(&mut self, by: Flags, (address, len): (Address, u32)) -> bool {
+    pub fn claim(&mut self, by: Flag, (address, len): (Address, u32)) -> bool {
         self.revision += 1;
         if let Some(known) = self.chunks.get_mut(&address) {
-            known.claims |= by;
+            known.claims.set(by, true);
             if !known.held {
                 // Keeps the least length that anyone claims, so that a liar cannot make a chunk
                 // seem too large to fetch.
@@ -140,8 +138,11 @@ impl Catalog {
             }
         } else if self.takedowns.is_purged(&address) {
             // The neighbour has not heard of the purge yet.
-        } else if self.take_place(by.trailing_zeros(), address) {
-            self.chunks.insert(address, Known { len, held: false, confirmed: 0, claims: by });
+        } else if self.take_place(by, address) {
+            self.chunks.insert(
+                address,
+                Known { len, held: false, confirmed: 0, claims: Flags::from_iter([by]) },
+            );
         } else {
             return false;
         }
@@ -150,7 +151,7 @@ impl Catalog {
 
     /// A neighbour may have as many places as are still free. So one that invents chunks gets half
     /// of them at most, and three leave an eighth. However many lie, the rest have their reserves.
-    fn take_place(&mut self, neighbour: u32, address: Address) -> bool {
+    fn take_place(&mut self, neighbour: Flag, address: Address) -> bool {
         let brought = self.brought.entry(neighbour).or_default();
         let has_room = *brought < MAX_MISSING.saturating_sub(self.missing.len()).max(RESERVE);
         if has_room {
@@ -168,31 +169,38 @@ impl Catalog {
 
     /// The neighbours `gone` are out of view, and their flags are free for others. If it is crowded,
     /// it forgets what they have brought, as that would count against nobody. Says if it has.
-    pub fn dismiss(&mut self, gone: Flags) -> bool {
-        self.disclaim_all(gone, Prefix::ROOT);
+    pub fn dismiss(&mut self, gone: &Flags) -> bool {
+        self.revision += 1;
+        self.chunks.values_mut().for_each(|known| known.claims = known.claims.without(gone));
         let mut theirs = Vec::new();
         for (address, by) in &mut self.missing {
-            theirs.extend(by.take_if(|by| gone >> *by & 1 == 1).map(|_| *address));
+            theirs.extend(by.take_if(|by| gone.has(*by)).map(|_| *address));
         }
-        self.brought.retain(|by, _| gone >> by & 1 == 0);
+        self.brought.retain(|by, _| !gone.has(*by));
         self.is_crowded() && self.forget(|address, _| theirs.binary_search(address).is_ok())
     }
 
-    pub fn disclaim(&mut self, by: Flags, address: &Address) {
-        self.revision += 1;
-        self.chunks.entry(*address).and_modify(|known| known.claims &= !by);
+    /// All neighbours are out of view.
+    pub fn dismiss_all(&mut self) {
+        let claimants = Flags::union(self.chunks.values().map(|known| &known.claims));
+        self.dismiss(&Flags::union([&claimants, &self.brought.keys().copied().collect()]));
     }
 
-    /// The neighbours `by` claim nothing under `prefix`.
-    pub fn disclaim_all(&mut self, by: Flags, prefix: Prefix) {
+    pub fn disclaim(&mut self, by: Flag, address: &Address) {
+        self.revision += 1;
+        self.chunks.entry(*address).and_modify(|known| known.claims.set(by, false));
+    }
+
+    /// The neighbour `by` claims nothing under `prefix`.
+    pub fn disclaim_all(&mut self, by: Flag, prefix: Prefix) {
         self.reclaim(by, prefix, |_, _| false);
     }
 
-    /// Sets anew which chunks under `prefix` the neighbours `by` claim.
-    pub fn reclaim(&mut self, by: Flags, prefix: Prefix, has: impl Fn(&Address, &Known) -> bool) {
+    /// Sets anew which chunks under `prefix` the neighbour `by` claims.
+    pub fn reclaim(&mut self, by: Flag, prefix: Prefix, has: impl Fn(&Address, &Known) -> bool) {
         self.revision += 1;
         for (address, known) in self.chunks.range_mut(prefix.range()) {
-            known.claims = if has(address, known) { known.claims | by } else { known.claims & !by };
+            known.claims.set(by, has(address, known));
         }
     }
 
@@ -214,8 +222,8 @@ impl Catalog {
     }
 
     /// If it is crowded, forgets the missing chunks that none of `trusted` claims. Says if it has.
-    pub fn shed(&mut self, trusted: Flags) -> bool {
-        self.is_crowded() && self.forget(|_, known| known.claims & trusted == 0)
+    pub fn shed(&mut self, trusted: &Flags) -> bool {
+        self.is_crowded() && self.forget(|_, known| known.claims.among(trusted).is_empty())
     }
 
     /// Forgets the missing chunks that are `unwanted`, and says if there were any.
@@ -272,7 +280,7 @@ mod tests {
             address[24..].copy_from_slice(&count.to_be_bytes());
             Address(address)
         });
-        made_up.take_while(|address| catalog.claim(1 << number, (*address, 1))).collect()
+        made_up.take_while(|address| catalog.claim(Flag(number.into()), (*address, 1))).collect()
     }
 
     #[test]
@@ -284,11 +292,14 @@ mod tests {
         assert_eq!(counts[19], RESERVE);
 
         // A place is free again once its chunk has come, and not once its claim is taken back.
-        catalog.disclaim_all(1 << 19, Prefix::ROOT);
+        catalog.disclaim_all(Flag(19), Prefix::ROOT);
         assert_eq!(flood(&mut catalog, 19), []);
         catalog.hold(taken[19][0], 1);
         assert_eq!(flood(&mut catalog, 19).len(), 1);
         // The next to have a flag does not pay for the last.
-        assert!(catalog.dismiss(1) && flood(&mut catalog, 0).len() > MAX_MISSING / 8);
+        assert!(
+            catalog.dismiss(&Flags::from_iter([Flag(0)]))
+                && flood(&mut catalog, 0).len() > MAX_MISSING / 8
+        );
     }
 }

@@ -99,10 +99,11 @@ impl Evictor {
                 && let Some((tip, mut candidates)) = peers.ahead(cx, &chunk, usize::MAX)
             {
                 // Without a quorum the dead stay in the order, and the copies are far behind them.
-                let claims = storage.catalog.get(&chunk).map_or(0, |known| known.claims);
+                let known = storage.catalog.get(&chunk);
+                let claims = |n: &Neighbour| known.is_some_and(|known| known.claims.has(n.flag));
                 let seen = |key: &_| place.and_then(|place| place.with_key(key)).map(|(_, n)| n);
                 candidates.retain(|key| seen(key).is_none_or(Neighbour::answers));
-                candidates.sort_by_key(|key| seen(key).is_none_or(|n| claims & n.flag == 0));
+                candidates.sort_by_key(|key| !seen(key).is_some_and(claims));
                 candidates.retain(|key| !peers.is_avoided(cx.now, key));
                 let tries = if candidates.len() < HOLDERS { 0 } else { MOST_ASKED };
                 let (needed, provers) = (HOLDERS, Vec::new());
@@ -156,7 +157,7 @@ fn farthest_last(
     let wants = place.map(Neighbours::wants);
     let held = storage.catalog.under(Prefix::ROOT, None).filter(|(_, known)| known.held);
     let damaged = storage.set_aside().keys().map(|chunk| (chunk, Known::default()));
-    let copies = held.map(|(chunk, known)| (chunk, *known)).chain(damaged);
+    let copies = held.map(|(chunk, known)| (chunk, known.clone())).chain(damaged);
     let mut chunks = Vec::from_iter(copies.filter_map(|(chunk, known)| {
         let wanted = wants.as_ref().and_then(|wants| wants(chunk, &known));
         let rank = || (wanted.is_none(), everything.rank(chunk).unwrap_or(usize::MAX));

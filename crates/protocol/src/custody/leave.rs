@@ -273,12 +273,12 @@ impl Leave {
         let is =
             |adult: &Address, test: fn(&Neighbour) -> bool| neighbours.get(adult).is_some_and(test);
         staying.retain(|(adult, _)| !is(adult, |n| n.fails_challenges));
-        // The reconciliations have shown who is worth asking, but only for the node's share, and
-        // unless the neighbours are too many to keep in view.
+        // The reconciliations have shown who is worth asking, but only for the node's share.
         let is_extra = !neighbours.is_keeper(&chunk);
-        let flags = storage.catalog.get(&chunk).map_or(0, |known| known.claims);
+        let flags =
+            storage.catalog.get(&chunk).map(|known| known.claims.clone()).unwrap_or_default();
         let claims = |(adult, _): &(Address, PublicKey)| {
-            neighbours.get(adult).is_none_or(|n| n.answers() && (is_extra || flags & n.flag != 0))
+            neighbours.get(adult).is_none_or(|n| n.answers() && (is_extra || flags.has(n.flag)))
         };
         let lacks_room = |it: &(Address, PublicKey)| is(&it.0, |n| n.full) && !claims(it);
         // At first it looks no farther than the spares, where a reader looks even if the full have got

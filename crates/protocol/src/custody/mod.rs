@@ -25,6 +25,7 @@
 
 mod catalog;
 mod evict;
+mod flags;
 mod handoff;
 mod inventory;
 mod leave;

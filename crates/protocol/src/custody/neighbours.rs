@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::catalog::{Catalog, Flags, Known};
-use crate::history::{Generation, Role};
+use super::catalog::{Catalog, Known};
+use super::flags::{Flag, Flags};
+use crate::history::{Generation, Role, State};
 use crate::io::{CallId, Context};
 use crate::share::{Place, Share, overlapping_adults};
 use crate::wire::Request;
@@ -14,14 +15,9 @@ use crate::{Address, Peer, Prefix, PublicKey, Radius, Time};
 
 /// How long an adult that is no neighbour is kept in view after someone has suspected it.
 pub const SUSPICION_LASTS: Duration = Duration::from_secs(90);
-/// The most neighbours. The rest of the table's 128 places are for those that others suspect.
-const MAX_CLOSE: usize = 112;
-/// How long an adult counts as leaving after it has been dropped from the table. It may have been
-/// restarted since, which cancels its leaving.
-const LEAVE_LASTS: Duration = Duration::from_secs(600);
-/// The most suspicions in one message: one for each place in the table, and the sender. With fewer,
+/// The most suspicions in one message: one for each member of the largest section. With fewer,
 /// the dead of a section without a quorum would take them all, and nobody would hear who is full.
-pub const MAX_SUSPICIONS: usize = Flags::BITS as usize + 1;
+pub const MAX_SUSPICIONS: usize = State::CROWDED_AT;
 
 /// An adult whose chunks and health this node tracks.
 #[derive(Clone, Debug)]
@@ -29,7 +25,7 @@ pub struct Neighbour {
     peer: Peer,
     radius: Radius,
     /// Its bit in the catalog.
-    pub flag: Flags,
+    pub flag: Flag,
     /// Whether it may want some of the chunks that this node wants.
     pub close: bool,
     /// Whether it has told all that it has in the share, since that last grew.
@@ -76,10 +72,6 @@ pub struct Neighbours {
     own: Address,
     copies: usize,
     table: BTreeMap<Address, Neighbour>,
-    /// The leaving adults that were dropped from the table for lack of space, and when. They must
-    /// not count as usable again. Otherwise, if more leave than fit the table, they would push out
-    /// the adults that stay, and none of them could ever finish leaving.
-    unseen_leavers: BTreeMap<Address, Time>,
     /// The generation that gave this node its radius as an adult, if it is one.
     adult_since: Option<Generation>,
     /// An adult's signed radius, or the one that a newcomer aims at.
@@ -106,7 +98,6 @@ impl Neighbours {
             own: cx.address,
             copies,
             table: BTreeMap::new(),
-            unseen_leavers: BTreeMap::new(),
             adult_since: None,
             radius,
             aim: radius,
@@ -130,13 +121,13 @@ impl Neighbours {
         self.iter().filter(|(_, neighbour)| neighbour.close && neighbour.answers())
     }
 
-    /// An adult that is not in view is taken to be usable, unless it was leaving.
+    /// An adult that is not in view is taken to be usable.
     pub fn is_usable(&self, adult: &Address) -> bool {
-        self.get(adult).is_none_or(Neighbour::takes_copies) && !self.is_leaver(adult)
+        self.get(adult).is_none_or(Neighbour::takes_copies)
     }
 
     pub fn is_leaver(&self, adult: &Address) -> bool {
-        self.get(adult).map_or_else(|| self.unseen_leavers.contains_key(adult), |n| n.leaving)
+        self.get(adult).is_some_and(|neighbour| neighbour.leaving)
     }
 
     pub fn with_key(&self, key: &PublicKey) -> Option<(&Address, &Neighbour)> {
@@ -144,12 +135,12 @@ impl Neighbours {
     }
 
     /// No flag for one that is not in view.
-    pub fn flag(&self, address: &Address) -> Flags {
-        self.get(address).map_or(0, |neighbour| neighbour.flag)
+    pub fn flag(&self, address: &Address) -> Option<Flag> {
+        self.get(address).map(|neighbour| neighbour.flag)
     }
 
     pub fn flags(&self, chosen: impl Fn(&Neighbour) -> bool) -> Flags {
-        self.table.values().filter(|n| chosen(n)).fold(0, |flags, n| flags | n.flag)
+        self.table.values().filter(|n| chosen(n)).map(|n| n.flag).collect()
     }
 
     /// Records something that has been found out about a neighbour.
@@ -161,7 +152,7 @@ impl Neighbours {
         self.dirty |= before != state(neighbour);
     }
 
-    /// Takes a suspected adult into view, if it still is an adult and there is room.
+    /// Takes a suspected adult into view, if it still is an adult.
     pub fn suspect(&mut self, cx: &Context, address: Address) -> bool {
         self.admit(cx, address).map(|suspected| suspected.suspected_at = Some(cx.now)).is_some()
     }
@@ -236,7 +227,7 @@ impl Neighbours {
         move |chunk, known| {
             let order = |(at, radius): Place| radius.order(&at, chunk);
             let usable = |(address, full): &&(&Address, &Neighbour)| {
-                (!full.heard || known.claims & full.flag != 0)
+                (!full.heard || known.claims.has(full.flag))
                     && order((**address, full.radius)) < order(own)
             };
             let rank = self.share.rank(chunk)? + full.iter().filter(usable).count();
@@ -264,11 +255,10 @@ impl Neighbours {
         };
         let orphans = catalog.orphans();
         self.dismiss(catalog, replaced);
-        self.unseen_leavers.retain(|a, at| cx.section.is_adult(a) && cx.now - *at < LEAVE_LASTS);
         // If the last known source of a missing chunk has gone, the others must be asked again: one
         // of them may have fetched it meanwhile.
         let has_moved = catalog.orphans() > orphans;
-        let has_forgotten = catalog.shed(self.flags(Neighbour::copies_count));
+        let has_forgotten = catalog.shed(&self.flags(Neighbour::copies_count));
         let grown = self.measure(cx, with_newcomers) || has_moved || has_forgotten;
         for (address, neighbour) in &mut self.table {
             neighbour.radius = cx.section.members[address].radius;
@@ -301,8 +291,8 @@ impl Neighbours {
         has_changed || self.share.may_exceed(&before)
     }
 
-    /// Decides who is kept in view. If they are too many for the table, the nearest come first,
-    /// and leavers last.
+    /// Decides who is kept in view. That can be every adult: one that is alone in its half of the
+    /// section shares chunks with all of the other half.
     fn choose(&mut self, cx: &Context, catalog: &mut Catalog) {
         let (mut takers, idle): (Vec<_>, Vec<_>) =
             cx.section.places().partition(|(adult, _)| self.is_usable(adult));
@@ -310,31 +300,26 @@ impl Neighbours {
         let mut close = overlapping_adults(&self.own, cx.section.prefix(), &takers, self.copies);
         // Those that take no copies stay in view, so that their recovery is noticed.
         close.extend(idle.into_iter().map(|(adult, _)| adult));
-        close.sort_unstable_by_key(|adult| (self.is_leaver(adult), adult.distance(&self.own)));
-        close.truncate(MAX_CLOSE);
+        close.sort_unstable_by_key(|adult| adult.distance(&self.own));
 
-        let owed = catalog.missing().fold(0, |flags, (_, known)| flags | known.claims);
-        let others = self.table.keys().filter(|adult| !close.contains(adult));
-        let is_crowded = others.count() + close.len() > Flags::BITS as usize;
-        let leavers = self.table.iter().filter(|(_, n)| n.leaving);
-        self.unseen_leavers.extend(leavers.map(|(address, _)| (*address, cx.now)));
+        let owed = Flags::union(catalog.missing().map(|(_, known)| &known.claims));
         self.dismiss(catalog, |address, n| {
             let suspected = n.suspected_at.is_some_and(|at| cx.now - at < SUSPICION_LASTS);
-            !(close.contains(address) || !is_crowded && (suspected || owed & n.flag != 0))
+            !(close.contains(address) || suspected || owed.has(n.flag))
         });
         for address in &close {
             self.admit(cx, *address);
         }
-        self.unseen_leavers.retain(|address, _| !self.table.contains_key(address));
         self.table.iter_mut().for_each(|(address, n)| n.close = close.contains(address));
     }
 
     fn admit(&mut self, cx: &Context, address: Address) -> Option<&mut Neighbour> {
         if address != self.own && !self.table.contains_key(&address) {
             let adult = cx.section.members.get(&address).filter(|m| m.role == Role::Adult)?;
+            let taken = self.flags(|_| true);
             let neighbour = Neighbour {
                 peer: cx.book.peer(adult.key),
-                flag: Flags::checked_shl(1, self.flags(|_| true).trailing_ones())?,
+                flag: (0..=u16::MAX).map(Flag).find(|flag| !taken.has(*flag))?,
                 radius: adult.radius,
                 close: false,
                 heard: false,
@@ -343,7 +328,7 @@ impl Neighbours {
                 penalised_until: cx.now,
                 unproved: None,
                 full: false,
-                leaving: self.unseen_leavers.remove(&address).is_some(),
+                leaving: false,
                 proved_at: cx.now,
                 suspected_at: None,
             };
@@ -354,9 +339,9 @@ impl Neighbours {
 
     fn dismiss(&mut self, catalog: &mut Catalog, goes: impl Fn(&Address, &Neighbour) -> bool) {
         let gone = self.table.extract_if(.., |address, neighbour| goes(address, neighbour));
-        let flags = gone.fold(0, |flags, (_, neighbour)| flags | neighbour.flag);
-        if flags != 0 {
-            self.dirty |= catalog.dismiss(flags);
+        let flags = Flags::from_iter(gone.map(|(_, neighbour)| neighbour.flag));
+        if !flags.is_empty() {
+            self.dirty |= catalog.dismiss(&flags);
         }
     }
 }

@@ -309,9 +309,9 @@ fn can_make_room(cx: &Context, storage: &Storage) -> bool {
 /// Whether this node knows of a chunk that it can get from no neighbour. No thief has made that one up,
 /// and whoever brings it may have the last copy.
 fn is_missed(storage: &Storage, place: Option<&Neighbours>, chunk: &Address) -> bool {
-    let usable = place.map_or(0, |place| place.flags(Neighbour::copies_count));
+    let usable = place.map(|place| place.flags(Neighbour::copies_count)).unwrap_or_default();
     let known = storage.catalog.get(chunk);
-    known.map_or(storage.has_file(chunk), |known| known.claims & usable == 0)
+    known.map_or(storage.has_file(chunk), |known| known.claims.among(&usable).is_empty())
 }
 
 /// Whether `from` is a member, or could be one of some section. One of another section, or one that

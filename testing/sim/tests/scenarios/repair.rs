@@ -447,3 +447,18 @@ fn repair_is_in_time_after_six_neighbours_have_gone_at_once() {
     nearest(&world, &chunks[0], 6).into_iter().for_each(|node| world.kill(node));
     world.await_repair();
 }
+
+/// The lone adult of one half is a holder of all of that half's chunks. Their other keepers are
+/// anywhere in the other half, also among the adults that are farthest from it.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn an_adult_that_is_alone_in_its_half_gets_chunks_that_only_far_adults_have() {
+    let mut world = World::new(Setup::new(74).one_section(4));
+    let home = Prefix::of(&world.address(world.nodes()[0]), 1);
+    fill(&mut world, home, 150);
+    world.calm_down();
+    world.stock(200, 16);
+    let lone = world.add_node_under(home.sibling().unwrap());
+    world.run_until("it is promoted", secs(180), |w| w.is_adult(lone));
+    world.await_repair();
+}

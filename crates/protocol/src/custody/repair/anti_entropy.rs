@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::crypto::Nonces;
-use crate::custody::catalog::{Catalog, Flags};
+use crate::custody::catalog::Catalog;
+use crate::custody::flags::Flags;
 use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::io::Context;
 use crate::network::RECEIPTS;
@@ -60,10 +61,10 @@ impl AntiEntropy {
     ) -> Vec<Address> {
         let mut sets = BTreeSet::new();
         sets.extend(
-            catalog.under(neighbours.share().prefix(), None).map(|(_, known)| known.claims),
+            catalog.under(neighbours.share().prefix(), None).map(|(_, known)| &known.claims),
         );
-        let claims = sets.iter().fold(0, |all, flags| all | flags);
-        let claimants = neighbours.within_reach().filter(|(_, n)| n.flag & claims != 0);
+        let claims = Flags::union(sets.iter().copied());
+        let claimants = neighbours.within_reach().filter(|(_, n)| claims.has(n.flag));
         let claimants: Vec<_> = claimants.map(|(address, _)| *address).collect();
         let this_turn = self.last.filter(|address| claimants.contains(address));
         let first = this_turn.or_else(|| nonces.rng().choice(claimants));
@@ -80,17 +81,17 @@ impl AntiEntropy {
 fn due_for_challenge(
     cx: &Context,
     neighbours: &Neighbours,
-    claims: &BTreeSet<Flags>,
+    claims: &BTreeSet<&Flags>,
 ) -> Vec<Address> {
     let is_challenger = |(subject, neighbour): &(&Address, &Neighbour)| {
-        let shared = claims.iter().filter(|flags| *flags & neighbour.flag != 0);
-        let partners = shared.fold(0, |all, flags| all | flags);
+        let shared = claims.iter().copied().filter(|flags| flags.has(neighbour.flag));
+        let partners = Flags::union(shared);
         let nearer = neighbours.iter().filter(|(other, n)| {
             let is_nearer =
                 other != subject && other.distance(subject) < cx.address.distance(subject);
-            is_nearer && n.copies_count() && partners & n.flag != 0
+            is_nearer && n.copies_count() && partners.has(n.flag)
         });
-        partners != 0 && nearer.count() < RECEIPTS
+        !partners.is_empty() && nearer.count() < RECEIPTS
     };
     let due =
         neighbours.iter().filter(|(_, n)| n.copies_count() && cx.now - n.proved_at >= PROOF_LASTS);

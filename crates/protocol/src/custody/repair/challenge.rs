@@ -90,7 +90,7 @@ impl Challenges {
             let Some(neighbour) = neighbours.get(&address).filter(|n| n.answers()) else {
                 continue;
             };
-            if catalog.get(&chunk).is_some_and(|known| known.claims & neighbour.flag != 0) {
+            if catalog.get(&chunk).is_some_and(|known| known.claims.has(neighbour.flag)) {
                 self.start(cx, catalog, neighbours, nonces, (address, chunk));
             } else {
                 self.routine(cx, catalog, neighbours, nonces, address);
@@ -124,7 +124,7 @@ impl Challenges {
             return self.suspect(cx, neighbours, address, chunk);
         }
         let known = catalog.under(neighbours.share().prefix(), None);
-        let mut claimed = known.filter(|(_, known)| known.claims & neighbour.flag != 0);
+        let mut claimed = known.filter(|(_, known)| known.claims.has(neighbour.flag));
         let count = claimed.clone().count();
         if let Some((chunk, _)) = claimed.nth(nonces.rng().usize(..count.max(1))) {
             self.start(cx, catalog, neighbours, nonces, (address, *chunk));
@@ -251,7 +251,7 @@ impl Challenges {
             }
             (ChallengeStage::List(since), Ok(Custody(Response::List { chunks, .. }))) => {
                 let Some((_, claimed)) = chunks.into_iter().find(|listed| listed.0 == chunk) else {
-                    let had_claimed = catalog.get(&chunk).is_some_and(|it| it.claims & flag != 0);
+                    let had_claimed = catalog.get(&chunk).is_some_and(|it| it.claims.has(flag));
                     catalog.disclaim(flag, &chunk);
                     neighbours
                         .note(&neighbour, |n| n.unproved = n.unproved.filter(|c| *c != chunk));

@@ -15,7 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::chunk::footprint;
-use crate::custody::catalog::{Catalog, Flags, Known};
+use crate::custody::catalog::{Catalog, Known};
+use crate::custody::flags::Flags;
 use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::custody::storage::{Purpose, Storage, Work};
 use crate::io::{CallId, CallResult, Context, said};
@@ -49,7 +50,7 @@ const DISK_REST: Duration = Duration::from_secs(30);
 const LONGEST_DISK_REST: u32 = 10;
 
 /// Chunks that are equally pressing and have the same sources. The most pressing sorts first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Group {
     spare: bool,
     /// How many neighbours whose copies count have these chunks. It is zero if the only sources
@@ -59,6 +60,10 @@ struct Group {
     /// Whether they may take the room of a holder's copies. Those for a larger radius may, although
     /// they are as little pressing as spares.
     as_holder: bool,
+}
+
+fn copies_in(claims: &Flags) -> u8 {
+    claims.count().try_into().unwrap_or(u8::MAX)
 }
 
 #[derive(Clone, Debug)]
@@ -122,7 +127,7 @@ impl Fetcher {
             usual: Duration::from_secs((params.chunk_bytes() * WINDOW) as u64 / rate.max(1)),
             resting: BTreeMap::new(),
             owing: BTreeMap::new(),
-            stalled: 0,
+            stalled: Flags::default(),
             chunk_bytes: params.chunk_bytes() as u64,
             paused_until: None,
             pauses: 0,
@@ -162,7 +167,7 @@ impl Fetcher {
         self.shortfall = Shortfall::default();
         for (chunk, known) in storage.catalog.missing() {
             let Some(rank) = wants(chunk, known) else { continue };
-            let (spare, copies) = (rank >= HOLDERS, (known.claims & sound).count_ones() as u8);
+            let (spare, copies) = (rank >= HOLDERS, copies_in(&known.claims.among(&sound)));
             let room = if spare { room.for_spares() } else { room.free() };
             let fits = footprint(self.len(known) as u32) <= room;
             if spare && !(spares && fits) {
@@ -171,12 +176,13 @@ impl Fetcher {
             }
             self.shortfall.wanted += 1;
             self.shortfall.short += u64::from(usize::from(copies) < HOLDERS);
-            let sources = known.claims & if copies > 0 { willing } else { answering };
-            let is_unbacked = usize::from(copies) < RECEIPTS && sources & !self.stalled == 0;
+            let sources = known.claims.among(if copies > 0 { &willing } else { &answering });
+            let is_unbacked =
+                usize::from(copies) < RECEIPTS && sources.without(&self.stalled).is_empty();
             let copies = if is_unbacked { 0 } else { copies };
             self.shortfall.owed += u64::from(copies > 0 && fits);
             self.shortfall.sourceless += u64::from(copies == 0 && fits);
-            if sources == 0 {
+            if sources.is_empty() {
                 continue;
             } else if !fits {
                 self.shortfall.lacks_room |= copies > 0;
@@ -216,7 +222,7 @@ impl Fetcher {
         self.owing.retain(|source, _| neighbours.get(source).is_some());
         let stalled = self.owing.iter().filter(|(_, since)| cx.now - **since >= STALLED_AFTER);
         let stalled = stalled.filter_map(|(source, _)| neighbours.get(source));
-        self.stalled = stalled.fold(0, |flags, source| flags | source.flag);
+        self.stalled = stalled.map(|source| source.flag).collect();
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -252,11 +258,11 @@ impl Fetcher {
     }
 
     fn send(&mut self, cx: &mut Context, all: &Neighbours, to: &Neighbour, transfer: ChunkFetch) {
-        let ChunkFetch { chunk: address, group, source, timeout, .. } = transfer;
+        let ChunkFetch { chunk: address, ref group, source, timeout, .. } = transfer;
         // The need is counted from all sources, and not from `group.copies`. That is zero for a
         // source that looks stalled, which may only be because it is busy with last copies. We
         // would then get ahead of those.
-        let urgent = Need::Urgent { copies: group.sources.count_ones() as u8 };
+        let urgent = Need::Urgent { copies: copies_in(&group.sources) };
         let need = if group.spare || !all.is_adult() { Need::Spare } else { urgent };
         self.owing.entry(source).or_insert(cx.now);
         self.transfers.insert(to.call(cx, Request::Fetch { address, need }, timeout), transfer);
@@ -267,7 +273,7 @@ impl Fetcher {
         let is_due = |t: &&ChunkFetch| !t.group.spare && cx.now - t.began >= STALLED_AFTER;
         let oldest = self.transfers.values().find(is_due).filter(|_| self.next_hedge <= cx.now);
         let Some(oldest) = oldest.cloned() else { return };
-        let sources = neighbours.iter().filter(|(_, n)| oldest.group.sources & n.flag != 0);
+        let sources = neighbours.iter().filter(|(_, n)| oldest.group.sources.has(n.flag));
         if let Some((&source, to)) = sources.min_by_key(|it| Some(*it.0) <= self.hedged_with) {
             (self.next_hedge, self.hedged_with) = (cx.now + HEDGE_WITHIN, Some(source));
             let (began, timeout) = (cx.now, HEDGE_WITHIN);
@@ -294,7 +300,7 @@ impl Fetcher {
         // Spares may wait long on a busy link, so they never take a place that a holder's copy needs.
         // But they do not wait for a single source: it has places enough, and it may be lying.
         let pressing = self.queue.keys().filter(|group| !group.spare && group.copies > 0);
-        let pressed = pressing.fold(0, |all, group| all | group.sources).count_ones() > 1;
+        let pressed = Flags::union(pressing.map(|group| &group.sources)).count() > 1;
         let groups = self.queue.keys().filter(|group| !(group.spare && pressed));
         let in_flight = self.transfers.len() + self.storing.len();
         let affordable = |group: &&Group| match (self.pauses, group.spare) {
@@ -308,10 +314,10 @@ impl Fetcher {
                 from.filter(|transfer| transfer.group.spare <= group.spare).count()
             };
             let sources = neighbours.iter().filter(|(address, neighbour)| {
-                group.sources & neighbour.flag != 0 && !self.resting.contains_key(address)
+                group.sources.has(neighbour.flag) && !self.resting.contains_key(address)
             });
             let (source, neighbour) = sources.min_by_key(|(address, _)| load(address))?;
-            (load(source) < WINDOW).then_some((*group, *source, neighbour))
+            (load(source) < WINDOW).then(|| (group.clone(), *source, neighbour))
         })
     }
 
@@ -355,7 +361,9 @@ impl Fetcher {
             _ if is_hedge => return Ok(()),
             Ok(wire::Response::Refused(Refusal::Busy)) => (REST.0.max(self.usual / 8), Ok(())),
             Ok(wire::Response::Custody(Response::Missing)) => {
-                storage.catalog.disclaim(neighbours.flag(&source), &address);
+                if let Some(flag) = neighbours.flag(&source) {
+                    storage.catalog.disclaim(flag, &address);
+                }
                 return Err(address);
             }
             Ok(_) => (REST.1, Err(address)),

@@ -107,7 +107,7 @@ impl Repair {
     /// `rate` is the lower of the node's transfer limits.
     pub fn new(cx: &Context, storage: &mut Storage, rate: Option<u64>, mut nonces: Nonces) -> Self {
         // The flags of an earlier membership mean nothing now.
-        storage.catalog.dismiss(!0);
+        storage.catalog.dismiss_all();
         let returned = storage.catalog.usage().0 > 0;
         Self {
             neighbours: Neighbours::new(cx),

@@ -99,7 +99,7 @@ impl Offers {
                 let Some(neighbour) = neighbours.get(&address).filter(|n| n.copies_count()) else {
                     continue;
                 };
-                let has = known.claims & neighbour.flag != 0;
+                let has = known.claims.has(neighbour.flag);
                 if others > 0 && (written || !has) {
                     offers.entry(address).or_default().push((chunk, known.len));
                 }

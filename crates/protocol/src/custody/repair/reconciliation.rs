@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::crypto::Nonces;
-use crate::custody::catalog::{Catalog, Flags, Known, parts};
+use crate::custody::catalog::{Catalog, Known, parts};
+use crate::custody::flags::Flag;
 use crate::custody::neighbours::Neighbours;
 use crate::io::{CallId, CallResult, Context, back_off};
 use crate::share::Share;
@@ -162,7 +163,9 @@ impl Reconciliations {
             // it has nothing, so that is what we record, and it cannot keep a newcomer waiting. It
             // is also marked as failing, on a chunk that does not exist and that it can therefore
             // never prove.
-            catalog.disclaim_all(neighbours.flag(&from), Prefix::ROOT);
+            if let Some(flag) = neighbours.flag(&from) {
+                catalog.disclaim_all(flag, Prefix::ROOT);
+            }
             neighbours.note(&from, |n| {
                 (n.heard, n.fails_challenges, n.unproved) = (true, true, Some(from))
             });
@@ -256,7 +259,7 @@ impl Pass {
     fn compare(
         &mut self,
         catalog: &mut Catalog,
-        neighbour: (Flags, &Share),
+        neighbour: (Flag, &Share),
         prefix: Prefix,
         digests: Vec<Option<Digest>>,
     ) {
@@ -283,12 +286,11 @@ impl Pass {
     fn guess(
         &self,
         catalog: &mut Catalog,
-        (flag, assigned_share): (Flags, &Share),
+        (flag, assigned_share): (Flag, &Share),
         part: Prefix,
         theirs: Option<Digest>,
     ) -> Result<(), u32> {
-        let believed =
-            |a: &Address, known: &Known| known.claims & flag != 0 && self.share.covers(a);
+        let believed = |a: &Address, known: &Known| known.claims.has(flag) && self.share.covers(a);
         let before = catalog.digest(&self.salt, part, believed);
         if theirs == before {
             return Ok(());

@@ -107,7 +107,7 @@ impl Resizer {
 
 /// Whether a chunk's room is to be counted. Liars must not make a node shrink by inventing chunks.
 fn is_real(known: &Known) -> bool {
-    known.held || known.claims.count_ones() as usize >= RECEIPTS
+    known.held || known.claims.count() >= RECEIPTS
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -182,6 +182,9 @@ fn has_successors(
 ) -> bool {
     let first = cx.section.closest(chunk, HOLDERS + 1);
     let is_holder = known.held && first.iter().take(HOLDERS).any(|(a, _)| *a == cx.address);
-    let claimants = first.iter().filter(|(adult, _)| known.claims & neighbours.flag(adult) != 0);
+    let claimants = first
+        .iter()
+        .filter_map(|(adult, _)| neighbours.flag(adult))
+        .filter(|flag| known.claims.has(*flag));
     !is_holder || claimants.count() >= RECEIPTS
 }
