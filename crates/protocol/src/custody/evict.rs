@@ -4,6 +4,7 @@
 //! The one exception to "only to make room" is a chunk of another section, which a split has left
 //! here. No reader would look for it here, so it goes as soon as it has its five proofs.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::catalog::Known;
@@ -23,6 +24,8 @@ const REST: (Duration, Duration) = (Duration::from_millis(250), Duration::from_s
 /// After this many failures in a row a pass goes on to the next rank, as those ahead probably lack
 /// the rest of this one too. If it ended there, the farthest copies could block all the others.
 const MAX_FAILURES: u32 = 64;
+/// An attempt that takes this long has probably lost a message. It stays open, but nothing waits for it.
+const LATE: Duration = Duration::from_secs(2);
 
 /// The priority for deleting: whether a copy is an extra one, and how many adults are ahead of this
 /// node. The first part is needed because a node that stands in for others is far down the order
@@ -35,6 +38,8 @@ pub struct Evictor {
     /// The copies that this pass has yet to try. It takes them from the end.
     todo: Vec<(EvictionRank, Address)>,
     proofs: CopyProofs,
+    /// The open attempts that are not late yet: when each will be, and the room that it would free.
+    awaited: BTreeMap<Address, (Time, u64)>,
     /// The rank that the pass has come to, and its failures in a row there.
     rank: EvictionRank,
     failures: u32,
@@ -73,7 +78,9 @@ impl Evictor {
         place: Option<&Neighbours>,
         (peers, nonces): (&mut Provers, &mut Nonces),
     ) -> Option<Time> {
-        let is_idle = |this: &Self| this.todo.is_empty() && this.proofs.open().is_empty();
+        self.awaited
+            .retain(|chunk, (late, _)| cx.now < *late && self.proofs.open().contains_key(chunk));
+        let is_idle = |this: &Self| this.todo.is_empty() && this.awaited.is_empty();
         let is_due = storage.is_overfull() || storage.catalog.holds_beyond(cx.section.prefix());
         if is_due && is_idle(self) && self.rests_until <= cx.now {
             self.todo = farthest_last(cx, storage, place, nonces);
@@ -83,7 +90,7 @@ impl Evictor {
         while self.proofs.has_room()
             && let Some((rank, chunk)) = self.todo.last().copied()
         {
-            let freeing = self.proofs.open().values().map(|attempt| footprint(attempt.len)).sum();
+            let freeing = self.awaited.values().map(|(_, bytes)| bytes).sum();
             if cx.section.prefix().covers(&chunk) && storage.excess() <= freeing {
                 self.todo.retain(|_| freeing > 0);
                 break;
@@ -103,15 +110,23 @@ impl Evictor {
                 let claims = |n: &Neighbour| known.is_some_and(|known| known.claims.has(n.flag));
                 let seen = |key: &_| place.and_then(|place| place.with_key(key)).map(|(_, n)| n);
                 candidates.retain(|key| seen(key).is_none_or(Neighbour::answers));
-                candidates.sort_by_key(|key| !seen(key).is_some_and(claims));
-                candidates.retain(|key| !peers.is_avoided(cx.now, key));
+                // One that has just failed a call may only have lost a message, and without it there
+                // may be no five. So it is asked last, if it claims the chunk.
+                let is_needed = |key: &_| seen(key).is_some_and(claims);
+                candidates.retain(|key| !peers.is_avoided(cx.now, key) || is_needed(key));
+                candidates.sort_by_key(|key| {
+                    (!seen(key).is_some_and(claims), peers.is_avoided(cx.now, key))
+                });
                 let tries = if candidates.len() < HOLDERS { 0 } else { MOST_ASKED };
                 let (needed, provers) = (HOLDERS, Vec::new());
                 let attempt = Attempt { chunk, len, tip, candidates, tries, needed, provers };
-                self.proofs.pursue(cx, (peers, nonces), attempt);
+                if self.proofs.pursue(cx, (peers, nonces), attempt).is_none() {
+                    self.awaited.insert(chunk, (cx.now + LATE, footprint(len)));
+                }
             }
         }
-        (is_due && is_idle(self)).then_some(self.rests_until)
+        let late = self.awaited.values().map(|(late, _)| *late).min();
+        (is_due && is_idle(self)).then_some(self.rests_until).or(late)
     }
 
     pub fn handle_reply(

@@ -1,5 +1,7 @@
 //! Repair among full disks, where nodes must stand in for each other and delete what they may.
 
+use std::collections::BTreeMap;
+
 use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::wire::{Request, custody};
@@ -20,11 +22,12 @@ fn deletable(world: &World, node: HostId) -> usize {
     files.count()
 }
 
-/// Promise 5. A node that lacks chunks as a holder must delete what it may to make room for them.
-fn assert_full_nodes_make_room(seed: u32, loss: f64) {
+/// The room on each disk of [`nearly_full_after_deaths`].
+const FILES: usize = 60;
+
+/// A nearly full section that has just lost four adults, and loses this part of its messages.
+fn nearly_full_after_deaths(seed: u32, loss: f64) -> World {
     const NODES: usize = 16;
-    /// The room on each disk.
-    const FILES: usize = 60;
     let mut world = World::grown(Setup::new(seed).one_section(7), NODES);
     world.stock(NODES * FILES / 7 * 85 / 100, LEN);
     for node in world.nodes() {
@@ -37,6 +40,12 @@ fn assert_full_nodes_make_room(seed: u32, loss: f64) {
         world.kill(node);
         world.run_for(secs(10));
     }
+    world
+}
+
+/// Promise 5. A node that lacks chunks as a holder must delete what it may to make room for them.
+fn assert_full_nodes_make_room(seed: u32, loss: f64) {
+    let mut world = nearly_full_after_deaths(seed, loss);
     world.run_for(secs(180));
     for node in world.nodes() {
         let lacks = world.node(node).expect("it runs").custody().wanted;
@@ -56,7 +65,32 @@ fn a_full_node_makes_room_for_the_chunks_that_it_lacks_within_three_minutes() {
 #[test]
 #[should_panic(expected = "though it could delete")]
 fn a_few_lost_messages_do_not_keep_a_full_node_from_making_room() {
-    (1..=16).for_each(|seed| assert_full_nodes_make_room(seed, 0.05));
+    (1..=40).for_each(|seed| assert_full_nodes_make_room(seed, 0.05));
+}
+
+/// Each run's longest stall was 70 s on average, when one lost proof shut its prover out for 20 s.
+#[test]
+fn lost_proofs_do_not_stop_a_full_node_from_deleting() {
+    let mut longest_stalls = Vec::new();
+    for seed in 1..=12 {
+        let (mut world, mut stalls) = (nearly_full_after_deaths(seed, 0.05), BTreeMap::new());
+        let mut longest = 0;
+        for _ in 0..180 {
+            world.run_for(secs(1));
+            for node in world.nodes() {
+                let stats = world.node(node).expect("it runs").custody();
+                let (deleted, seconds) = stalls.entry(node).or_insert((0, 0));
+                let is_stalled = stats.wanted > 0
+                    && stats.chunks == FILES as u64
+                    && stats.deleted == *deleted
+                    && deletable(&world, node) >= FILES / 10;
+                (*deleted, *seconds) = (stats.deleted, if is_stalled { *seconds + 1 } else { 0 });
+                longest = longest.max(*seconds);
+            }
+        }
+        longest_stalls.push(longest);
+    }
+    assert!(longest_stalls.iter().sum::<u32>() < 12 * 40, "{longest_stalls:?}");
 }
 
 /// Of 60 adults, 24 die together with the quorum. Thirty of the others have disks at 84%, and six
