@@ -12,4 +12,7 @@ hears no complaint of it for a minute, whatever the chunk.
 **What is left to try.** An overdue write goes through every elder, and an elder whose forwarded write is refused makes its inquiry with that address and that nonce, even of a holder that is cleared.
 Then either an honest elder brings the receipt, or all honest elders convict.
 
+By reading, that is not enough, so it was not built. An inquiry bears with "busy" for over a minute, which is longer than a write lasts. So the liars could sign each nonce just after its write has given up.
+A write must also keep its nonce from one try to the next, and a late receipt must do for its second look.
+
 **Cost.** Nothing has changed.
