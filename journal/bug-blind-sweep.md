@@ -17,6 +17,6 @@ Promise 5 passed over every node whose disk was full, even if it could have dele
 
 The stricter judge at once found [the last stayers](bug-last-stayers.md) and [the old news of full disks](bug-old-news-of-full-disks.md).
 
-**Tests.** The plant `leavers-hand-nothing-over`, which the sweep must catch, and the unit tests in `check/copies.rs`.
+**Tests.** The plant `leavers-hand-nothing-over`, which the sweep must catch (10 of its first 24 seeds do), and the unit tests in `check/copies.rs`.
 
 **Cost.** None to the product.

@@ -12,6 +12,8 @@ Still open: in a network that was founded with fewer than two spares, two or thr
 | All but three of the next keepers are full. | The leaver looked no farther than the spares. | After the same 180 s, those who stand in for the full count. | `a_leaver_goes_although_all_but_three_of_the_next_keepers_are_full` |
 | By reading: a holder in another section shows a generation that does not exist. | The next lookup had to reach the last generation that anyone had shown. | It need only get past the one that was asked about. | `a_false_generation_does_not_keep_the_next_lookup_from_finding_the_true_one` |
 
+The first cause needs no liar. In one simulated run six of seven keepers left, and the seventh was busy with readers. It was the only source that anyone asked, and after ten minutes no leaver had gone.
+
 Silent holders in another section were thought to keep a leaver too. `three_silent_holders_in_another_section_do_not_keep_a_leaver_for_good` passes with the old rule and with the new.
 
 A trial fix counted its 180 s from the request to leave. But honest holders can take hours to fetch a leaver's share, and liars among the spares could then have let it go. So the time runs only while
