@@ -102,8 +102,10 @@ fn the_removal_of_a_healthy_node_is_caught() {
 /// The removal is right when it is proposed, and the elders who have locked on it must finish it.
 #[test]
 fn a_removal_is_judged_as_of_its_first_proposal_even_if_a_liar_made_that() {
-    let mut world = one_section(8, 4, 12);
-    elders(&world).into_iter().for_each(|elder| world.corrupt(elder, Pretender));
+    let mut world = one_section(8, 13, 20);
+    // The next proposers lie about chunks. Were they a quorum, no member would count as healthy.
+    let (sitting, turn) = (elders(&world), root(&world).generation as usize);
+    (turn..turn + 8).for_each(|seat| world.corrupt(sitting[seat % 13], Pretender));
     let victim = adults(&world)[0];
     let undecided =
         world.drop_messages(|e| votes(e).iter().any(|it| it.vote.kind == VoteKind::Precommit));
