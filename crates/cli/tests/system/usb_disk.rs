@@ -90,6 +90,10 @@ fn full_disk_hides_the_node() -> Result<()> {
     for round in 0..8 {
         drop(node);
         shell.script("rm -f disk/node/tmp/*; cat /dev/zero >> disk/other || true")?;
+        // A start may free a few blocks by luck. The last one finds no room for a new file even then.
+        if round == 7 {
+            shell.script("mount -t tmpfs -o nr_inodes=1 tmpfs disk/node/tmp")?;
+        }
         node = shell.spawn(start, &format!("{round}.log"));
         node.says("accepted")?;
         // That is how `node leave` and the page find it too.
