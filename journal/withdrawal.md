@@ -17,7 +17,7 @@ read has failed, and then says why. Gateways ask every 3 s, since their caches w
 copies proved, and that a copy left in the other half of a split cannot get the proofs on which it would be deleted.
 
 **The last whole list counts.** A notice comes seconds before its list. Failing open would expose all earlier withdrawals at each new one, and failing closed would stop all
-reads. The last whole list is stored with the notices, so a restart changes nothing.
+reads. The last whole list is stored with the notices, so a restart changes nothing. A node that has never had it [gets it through its section](bug-nodes-serve-what-is-taken-down.md).
 
 **That holds for a replaced key too.** At first its list went at once, as it may be a thief's. That lifted the true withdrawals as well, and a reader got such a record in two of six runs of `upkeep.py`.
 Now the thief's list lasts until the new key's is there, which is seconds longer. The root's notice names that list too, or whoever passed it on without the new key's notice could lift everything.

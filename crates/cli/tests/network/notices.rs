@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use sectionstore_lab::{Address, wait_for, wait_until};
 use sectionstore_protocol::chunk::Chunk;
-use sectionstore_protocol::notice::{StewardKey, StewardNotice};
+use sectionstore_protocol::notice::{List, StewardKey, StewardNotice};
 use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::testing::steward_notice;
 use sectionstore_protocol::{Grant, Network, Notices, Prefix, Ticket, codec};
@@ -313,6 +313,45 @@ fn nodes_that_join_while_a_list_is_nowhere_take_writes_and_refuse_what_was_revok
     shell.write("scan", "a page of the census");
     shell.run("put scan")?;
     wait_until("the same refusal", is_revoked)
+}
+
+/// The second withdrawal is signed but not handed over, as when the command is killed. Its notice gets
+/// in by a ticket, without its list.
+#[test]
+fn withdrawn_served_by_new_nodes() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, ticket) = (Shell::of(&network), network.dev()?.ticket);
+    shell.script(&format!("ln -s {}/steward steward", network.dir().display()))?;
+    let [first, other] = ["first", "other"].map(|file| {
+        shell.write(file, file);
+        shell.run(&format!("put {file}")).unwrap()
+    });
+    shell.run(&format!("steward withdraw {first} --yes"))?;
+    let mut later: Ticket = shell.script("cat steward/ticket")?.parse()?;
+    let id = Network::new(later.genesis.clone())?;
+    let nowhere = List::new([sectionstore_protocol::Address::of_chunk(b"first").0, [7; 32]]).0;
+    let key: StewardKey = codec::from_word("stewardkey", &shell.script("cat steward/key")?)?;
+    // A node that joins now goes through an entry, so the section has adopted all that came before.
+    let _before = join(&shell, "before", &shell.run("steward invite")?);
+    await_adults(&shell, &ticket, 6)?;
+    later.notices.amend_steward(&id, &key.secret, |notice| notice.withdrawn = nowhere)?;
+    wait_until("the later notice", || {
+        shell.run(&format!("status --ticket {later}"))?;
+        let fresh: Ticket = Shell::of(&network).run("status --fresh-ticket")?.parse()?;
+        Ok(fresh.notices.versions() == later.notices.versions())
+    })?;
+
+    // These become all of the first record's holders.
+    let around = Prefix::of(&Address::of(b"first").to_string().parse()?, 12);
+    let invites = shell.run(&format!("steward invite --count 5 --section /{around}"))?;
+    let new = ["a", "b", "c", "d", "e"].iter().zip(invites.lines());
+    let _new = Vec::from_iter(new.map(|(name, invite)| join(&shell, name, invite)));
+    await_adults(&shell, &ticket, 11)?;
+    let copies = format!("find ?/chunks -name {}", Address::of(b"first"));
+    wait_until("their copies", || Ok(shell.script(&copies)?.lines().count() == 5))?;
+    assert!(Shell::of(&network).run(&format!("get {first} -o -")).is_err(), "it is served");
+    assert_eq!(shell.run(&format!("get {other} -o -"))?, "other");
+    Ok(())
 }
 
 #[test]

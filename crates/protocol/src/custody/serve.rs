@@ -99,6 +99,12 @@ impl Server {
             // bytes. Members still get all three, to challenge and to repair. A reader hears only
             // "not here": it could not take one node's word for the reason.
             Some(_) if !writes && !may_read_withdrawn(cx, from) => return Ok(None),
+            None if !writes && !may_read_withdrawn(cx, from) => {
+                let may_have = cx.notices.lets_readers_have(address, &cx.section.notices);
+                if !may_have.ok_or(Refusal::Busy)? {
+                    return Ok(None);
+                }
+            }
             _ => {}
         }
         if writes {

@@ -46,12 +46,14 @@ impl Revocations {
     }
 }
 
-/// The notices that the section should adopt, if any. Notices that revoke nothing new are not worth
-/// an entry. Nor are they adopted before this node has their whole lists: every admission needs a
-/// proof from those, so adopting a list that nobody has would stop all admissions.
+/// The notices that the section should adopt, if any. Notices that revoke and take down nothing new are
+/// not worth an entry. Nor are they adopted before this node has their whole lists: every admission needs
+/// a proof from the revocations, and no member serves readers without the takedowns. But a list of
+/// takedowns that nobody has must not hold up a revocation.
 pub fn due_notices(cx: &Context) -> Option<Notices> {
     let (newest, adopted) = (cx.notices, &cx.section.notices);
-    let is_due = newest.revokes_otherwise(adopted)
+    let takes_down = || newest.takes_down_otherwise(adopted) && newest.has_takedown_lists();
+    let is_due = (newest.revokes_otherwise(adopted) || takes_down())
         && newest.versions().is_ahead_of(adopted.versions())
         && newest.has_revocations();
     is_due.then(|| newest.brief())

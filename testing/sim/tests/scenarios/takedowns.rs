@@ -40,6 +40,20 @@ fn ways_to_read(world: &mut World, node: HostId, address: Address) -> usize {
     answers.len() - answers.iter().filter(is_refusal).count()
 }
 
+/// What `node` answers a reader who is on its side of every partition.
+fn read_beside(world: &mut World, node: HostId, address: Address) -> Response {
+    world.ask(node, Request::Read { address, range: None }).unwrap().response
+}
+
+/// Drops all that passes between `side` and the other nodes. Readers still reach both.
+fn cut_off(world: &mut World, side: Vec<HostId>) {
+    let nodes = world.nodes();
+    world.drop_messages(move |it| {
+        let are_nodes = nodes.contains(&it.from) && nodes.contains(&it.to);
+        are_nodes && side.contains(&it.from) != side.contains(&it.to)
+    });
+}
+
 fn has_blamed_a_holder(world: &World) -> bool {
     world.history().decisions().iter().any(|decision| match decision.change() {
         Change::Batch(batch) => {
@@ -245,4 +259,60 @@ fn one_elder_cannot_have_a_version_decided_whose_record_is_withdrawn() {
     world.run_for(secs(180));
     let is_closed = !root(&world).names.is_empty() && world.read(client, record).is_err();
     assert!(!is_closed, "no reader gets past the name's head");
+}
+
+/// The node has missed a withdrawal, and the list of the next one is nowhere.
+#[test]
+fn a_node_that_lacks_the_adopted_list_serves_no_reader_until_it_has_that() {
+    let mut world = one_section(53, 4, 8);
+    let client = world.add_client();
+    let chunks = world.save(client, 3);
+    world.settle();
+    let (sitting, mut others) = (elders(&world), world.nodes());
+    let has_all = |node: &HostId| chunks[..2].iter().all(|chunk| world.disk(*node).has(chunk));
+    let late = *others.iter().find(|node| !sitting.contains(node) && has_all(node)).unwrap();
+    others.retain(|node| *node != late);
+    let first = withdrawing(&world, Notices::default(), &chunks[..1]);
+    tell(&mut world, &others, &first);
+    world.run_for(secs(10));
+    let nowhere = withdrawing(&world, first.clone(), &[chunks[0], chunks[2]]).brief();
+    let nodes = world.nodes();
+    tell(&mut world, &nodes, &nowhere);
+    world.run_for(secs(10));
+    for chunk in &chunks[..2] {
+        assert_eq!(read_beside(&mut world, late, *chunk), Response::Refused(Refusal::Busy));
+    }
+    assert!(world.read(client, chunks[1]).is_ok(), "the others go on serving");
+
+    // Its transport gets the piece from any member.
+    world.hand_notices(late, &first);
+    assert_eq!([0, 1].map(|at| ways_to_read(&mut world, late, chunks[at])), [0, 4]);
+}
+
+/// Cuts so many keepers of a chunk off, has it withdrawn, and gives their answers 21 s later.
+fn answers_of_cut_off_keepers(count: usize) -> Vec<Response> {
+    let mut world = one_section(54, 7, 12);
+    let client = world.add_client();
+    let chunk = world.save(client, 1)[0];
+    world.settle();
+    let (side, mut rest) = (world.holders(&chunk)[..count].to_vec(), world.nodes());
+    rest.retain(|node| !side.contains(node));
+    cut_off(&mut world, side.clone());
+    let notices = withdrawing(&world, Notices::default(), &[chunk]);
+    tell(&mut world, &rest, &notices);
+    world.run_for(secs(21));
+    Vec::from_iter(side.iter().map(|node| read_beside(&mut world, *node, chunk)))
+}
+
+#[test]
+fn a_keeper_that_has_heard_from_no_node_for_20_s_serves_no_reader() {
+    assert_eq!(answers_of_cut_off_keepers(1), [Response::Refused(Refusal::Busy)]);
+}
+
+/// They cannot tell that from a section whose other members have died, which must go on serving.
+#[test]
+#[should_panic(expected = "a withdrawn chunk is served")]
+fn keepers_that_are_cut_off_together_serve_nothing_withdrawn() {
+    let is_served = |answer: &Response| matches!(answer, Response::Whole(_));
+    assert!(!answers_of_cut_off_keepers(5).iter().any(is_served), "a withdrawn chunk is served");
 }

@@ -1,0 +1,27 @@
+# Nodes served withdrawn and purged records
+
+**W10. Partly fixed.** A node served a withdrawn or purged record between two lists, while it lacked a list, and while it was cut off.
+
+Still open: nodes that are cut off together, and a gateway that reaches only such nodes, go on serving a record that was withdrawn meanwhile. Expected to fail: `keepers_that_are_cut_off_together_serve_nothing_withdrawn`.
+
+**How it showed.** In outside reviews, a node that had slept through a purge and a later withdrawal gave the purged record while the purge's list was on its way. After a `steward withdraw` that was killed,
+nodes that joined served all that had been withdrawn before. A keeper that was cut off together with a reader served the record after 21 s.
+
+**Cause.** A node went by the last lists that it had whole, however old or empty. Nobody could pass an older list on, as only the newest is asked for.
+
+**Fix.**
+
+- The old list of withdrawals stays until the newest list of purges is whole, as a later one leaves out what is purged. Meanwhile the newest counts too.
+- A section adopts the lists of takedowns as it does revocations, once an elder has them whole. Its members keep and fetch those. While the newest lists are incomplete, a node also refuses what the adopted
+  ones have, and answers a stranger "busy" if it lacks the piece that would tell. Refusing whenever the *newest* list is missing would be simpler, but one killed command would then close the whole archive.
+- A member that has heard from no member, and had no probe answered, for 20 s answers "busy" to a stranger's read, proof or fetch. The only member of a section does not, nor a node that has started alone on its owner's word (`node vouch`).
+
+**Why the rest is open.** Nodes that hear each other and nobody else see just what they would if the others had died, and a section without a quorum must go on serving. No message reaches them in
+either case, so no rule can serve in one and refuse in the other. A notice that the steward had to renew every few seconds would choose to refuse in both, and needs that key online.
+
+**Tests.** `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way`, `a_node_that_lacks_the_adopted_list_serves_no_reader_until_it_has_that`, `withdrawn_served_by_new_nodes`,
+`a_keeper_that_has_heard_from_no_node_for_20_s_serves_no_reader`.
+
+**Cost.** One entry in each section for each withdrawal or purge, and up to 32 MiB more of lists on a node until that is decided. The last running node of a network serves no reader after 20 s, unless its owner vouches for it.
+A revocation is adopted even if its notice names a list of takedowns that nobody has, and nodes then serve no reader until the list comes. So a thief of the steward's key can stop all reads until
+the root replaces the key, where he could hide 524,000 chunks.
