@@ -19,5 +19,5 @@ The guide's own steps for a stolen grant did the same. A `restore` while the com
 
 **Cost.** A purge reads the manifests of all versions, those that they share once. To purge what a thief's version has, the steward must withdraw that version too.
 
-**What no look can see,** by reading. A version may be decided after the last look. `restore` reaches only what earlier versions have spared, and `put` and `cp` refuse withdrawn chunks. That leaves
-a `put` that saved a chunk before it was withdrawn, and publishes after the last look. Only the publisher can notice that, by checking the lists again before it announces.
+**After the last look** a version may still be decided. `restore` reaches only what earlier versions have spared, and `put` and `cp` refuse withdrawn chunks. But a long `put` knew only the lists
+of its start. It now asks for them again just before it announces its version, and reads its own manifests if they have grown (`a_put_publishes_nothing_that_was_purged_while_it_ran`).

@@ -141,6 +141,9 @@ impl Publishing {
                 None => self.confirm(&edit, &old, change).await?,
                 Some(summary) => summary,
             };
+            if let CollectionChange::Put { link, .. } = change {
+                client.ensure_still_saved(link, writer.1).await.context("not published")?;
+            }
             match client.publish(writer, newest.as_ref(), &edit).await {
                 Err(Error::Overtaken { number, .. }) => {
                     note(format_args!(

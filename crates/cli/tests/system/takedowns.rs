@@ -8,7 +8,7 @@ use sectionstore_lab::{Address, Network, wait_until};
 
 use crate::BINARY;
 use crate::guide::Guide;
-use crate::shell::Shell;
+use crate::shell::{Job, Shell};
 
 /// The collection `letters`, of two bags, in its second version.
 struct Archive {
@@ -186,6 +186,37 @@ fn what_another_copy_of_the_stewards_folder_has_withdrawn_is_not_purged() -> Res
     wait_until("the record", || Ok(shell.run(&format!("get {cited} -o back")).is_ok()))
 }
 
+/// Runs a command in a terminal. "Yes" is typed once there is a file `go`, and then it prints "ended".
+fn until_it_asks(shell: &Shell, line: &str) -> Result<Job> {
+    let types_yes = "timeout 600 sh -c 'until [ -e go ]; do sleep 0.1; done; echo yes'";
+    let line = format!("{types_yes} | script -qec 'sectionstore {line}' /dev/null || true");
+    let job = shell.start(shell.bash(&format!("{line}; echo; echo ended")), "log");
+    job.says("Type yes")?;
+    Ok(job)
+}
+
+/// A stranger's folder has a scan that a long `put` has saved too, but not yet published.
+#[test]
+fn a_put_publishes_nothing_that_was_purged_while_it_ran() -> Result<()> {
+    let archive = Archive::new()?;
+    let shell = &archive.shell;
+    shell.script("mkdir new; head -c 3000 /dev/urandom > new/scan")?;
+    // So that it removes enough to ask.
+    shell.script("mkdir many; touch many/{a..z}")?;
+    shell.run("put many --into letters/many --grant grant")?;
+    let put = until_it_asks(shell, "put new --into letters --grant grant")?;
+    shell.script("cp -r new junk; echo bad > junk/bad")?;
+    shell.run(&format!("steward withdraw {} --yes", shell.run("put junk")?))?;
+    assert!(shell.run("steward purge 1 --yes")?.contains("deletes 3 chunks"));
+    let scan = archive.chunks("new/scan")?;
+    wait_until("no copy", || Ok(archive.network.census()?.chunks().is_disjoint(&scan)))?;
+    shell.write("go", "");
+    put.says("ended")?;
+    assert_eq!(shell.run("log letters")?.lines().count(), 3, "a version lacks its scan");
+    assert_eq!(put.count("taken down"), 1);
+    Ok(())
+}
+
 /// The command waits for "yes" as long as the steward likes.
 #[test]
 fn purge_races_a_version() -> Result<()> {
@@ -195,10 +226,7 @@ fn purge_races_a_version() -> Result<()> {
     shell.script("echo bad > draft/bad")?;
     let draft = shell.run("put draft")?;
     shell.run(&format!("steward withdraw {draft} --yes"))?;
-    let types_yes = "timeout 600 sh -c 'until [ -e go ]; do sleep 0.1; done; echo yes'";
-    let purge = format!("{types_yes} | script -qec 'sectionstore steward purge 1' /dev/null");
-    let purge = shell.start(shell.bash(&format!("{purge} || true; echo; echo ended")), "log");
-    purge.says("Type yes")?;
+    let purge = until_it_asks(shell, "steward purge 1")?;
     // As by a `put --into` that had sent these chunks before they were withdrawn.
     let grant = shell.run("steward grant --name drafts")?;
     crate::crafted::publish(network, &grant, "drafts", &saved.parse()?)?;
