@@ -19,6 +19,9 @@ nodes that joined served all that had been withdrawn before. A keeper that was c
 **Why the rest is open.** Nodes that hear each other and nobody else see just what they would if the others had died, and a section without a quorum must go on serving. No message reaches them in
 either case, so no rule can serve in one and refuse in the other. A notice that the steward had to renew every few seconds would choose to refuse in both, and needs that key online.
 
+The outside check's run `purged` no longer gets the record from a node that wakes on a link of 20 KB/s. As before, readers fill that link so that the purge's list of 96 KB has not come after 20 s, and
+the check counts the copy that is then still on its disk. It is gone by the next count.
+
 **Tests.** `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way`, `a_node_that_lacks_the_adopted_list_serves_no_reader_until_it_has_that`, `withdrawn_served_by_new_nodes`,
 `a_keeper_that_has_heard_from_no_node_for_20_s_serves_no_reader`.
 
