@@ -15,6 +15,8 @@ nodes that joined served all that had been withdrawn before. A keeper that was c
 - A section adopts the lists of takedowns as it does revocations, once an elder has them whole. Its members keep and fetch those. While the newest lists are incomplete, a node also refuses what the adopted
   ones have, and answers a stranger "busy" if it lacks the piece that would tell. Refusing whenever the *newest* list is missing would be simpler, but one killed command would then close the whole archive.
 - A member that has heard from no member, and had no probe answered, for 20 s answers "busy" to a stranger's read, proof or fetch. The only member of a section does not, nor a node that has started alone on its owner's word (`node vouch`).
+  At first only the probes counted, and two survivors that were not neighbours both stopped serving. So after 9 s of silence a node asks the member that it heard last, and after 40 s
+  the others in turn (`node/touch.rs`). Asking those at once made a starved node dial 38 of 60 members in half a minute. Now it dials one more every few seconds from then on. Two such survivors may so serve nobody for a few minutes.
 
 **Why the rest is open.** Nodes that hear each other and nobody else see just what they would if the others had died, and a section without a quorum must go on serving. No message reaches them in
 either case, so no rule can serve in one and refuse in the other. A notice that the steward had to renew every few seconds would choose to refuse in both, and needs that key online.
@@ -23,7 +25,7 @@ The outside check's run `purged` no longer gets the record from a node that wake
 the check counts the copy that is then still on its disk. It is gone by the next count.
 
 **Tests.** `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way`, `a_node_that_lacks_the_adopted_list_serves_no_reader_until_it_has_that`, `withdrawn_served_by_new_nodes`,
-`a_keeper_that_has_heard_from_no_node_for_20_s_serves_no_reader`.
+`a_keeper_that_has_heard_from_no_node_for_20_s_serves_no_reader`, `the_last_two_nodes_of_a_section_get_in_touch_and_go_on_serving`.
 
 **Cost.** One entry in each section for each withdrawal or purge, and up to 32 MiB more of lists on a node until that is decided. The last running node of a network serves no reader after 20 s, unless its owner vouches for it.
 A revocation is adopted even if its notice names a list of takedowns that nobody has, and nodes then serve no reader until the list comes. So a thief of the steward's key can stop all reads until

@@ -1,7 +1,5 @@
 //! What others ask of a node or tell it, and which of its parts takes each.
 
-use std::time::Duration;
-
 use super::Node;
 use super::directory::contacts_of;
 use crate::history::{Intent, MemberRequest};
@@ -9,14 +7,9 @@ use crate::io::{Origin, RequestId};
 use crate::wire::{Call, Note, NoteBody, Refusal, Request, Response, custody, fitting};
 use crate::{PublicKey, Time};
 
-/// A takedown is promised to hold within this time, so a member that has heard from no node for so long
-/// may have missed one. Others probe it every four seconds, and it probes them.
-const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(20);
-
 impl Node {
     /// Takes a request, which gets exactly one reply, now or later.
     pub fn handle_request(&mut self, now: Time, id: RequestId, from: Origin, call: Call) {
-        self.hear(now, &from.key);
         self.handle_tip(now, from.key, call.known);
         if let Some(response) = self.serve(now, id, from, call.request) {
             self.chain.out.reply(id, response);
@@ -128,22 +121,13 @@ impl Node {
         }
     }
 
-    fn hear(&mut self, now: Time, from: &PublicKey) {
-        if *from != self.chain.key() && self.chain.section.knows(from) {
-            self.heard_at = Some(now);
-        }
-    }
-
     /// A member that asks has been heard by then, so this never refuses it a repair.
     fn is_out_of_touch(&self, now: Time) -> bool {
-        self.heard_at.is_some_and(|heard| now - heard >= OUT_OF_TOUCH_AFTER)
-            && self.chain.is_member()
-            && self.chain.section.members.len() > 1
+        self.touch.is_lost(now) && self.chain.is_member() && self.chain.section.members.len() > 1
     }
 
     /// Takes a one-way message.
     pub fn handle_note(&mut self, now: Time, from: PublicKey, note: Note) {
-        self.hear(now, &from);
         let (tip, own) = (note.tip, self.chain.section.tip());
         match note.body {
             NoteBody::Ahead => {}

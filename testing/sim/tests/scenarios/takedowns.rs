@@ -266,11 +266,12 @@ fn one_elder_cannot_have_a_version_decided_whose_record_is_withdrawn() {
 fn a_node_that_lacks_the_adopted_list_serves_no_reader_until_it_has_that() {
     let mut world = one_section(53, 4, 8);
     let client = world.add_client();
-    let chunks = world.save(client, 3);
+    let mut chunks = world.save(client, 40);
     world.settle();
     let (sitting, mut others) = (elders(&world), world.nodes());
-    let has_all = |node: &HostId| chunks[..2].iter().all(|chunk| world.disk(*node).has(chunk));
-    let late = *others.iter().find(|node| !sitting.contains(node) && has_all(node)).unwrap();
+    let plain = others.iter().copied().filter(|node| !sitting.contains(node));
+    let late = plain.max_by_key(|node| world.disk(*node).files().count()).unwrap();
+    chunks.retain(|chunk| world.disk(late).has(chunk));
     others.retain(|node| *node != late);
     let first = withdrawing(&world, Notices::default(), &chunks[..1]);
     tell(&mut world, &others, &first);
@@ -315,4 +316,20 @@ fn a_keeper_that_has_heard_from_no_node_for_20_s_serves_no_reader() {
 fn keepers_that_are_cut_off_together_serve_nothing_withdrawn() {
     let is_served = |answer: &Response| matches!(answer, Response::Whole(_));
     assert!(!answers_of_cut_off_keepers(5).iter().any(is_served), "a withdrawn chunk is served");
+}
+
+/// Neither is among those that the other probes, so they must look for each other.
+#[test]
+fn the_last_two_nodes_of_a_section_get_in_touch_and_go_on_serving() {
+    let mut world = one_section(55, 4, 30);
+    world.stock(100, 1024);
+    let ring = Vec::from_iter(root(&world).members.keys().map(|address| world.node_at(address)));
+    let pair = [ring[0], ring[15]];
+    ring.iter().filter(|node| !pair.contains(node)).for_each(|node| world.kill(*node));
+    world.run_for(secs(200));
+    for node in pair.repeat(10) {
+        let (address, _) = world.disk(node).files().next().unwrap();
+        assert!(matches!(read_beside(&mut world, node, address), Response::Whole(_)));
+        world.run_for(secs(3));
+    }
 }
