@@ -16,6 +16,10 @@ use crate::{Client, Edit, Error, FileLink, Flaw, Link, Publisher, Reader, Refere
 /// For a record of a few hundred bytes, over a new connection.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A gateway passes a version off as the newest for at most this long after it has asked a quorum.
+/// So one that was decided this long ago is known to every gateway that says what is newest.
+pub const GATEWAY_LAG: Duration = Duration::from_secs(5);
+
 /// One state of a named collection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CollectionVersion {

@@ -1,7 +1,8 @@
-//! Following names in the background, so that no reader waits for a quorum.
+//! Following names in the background, so that no reader of what exists waits for a quorum.
 //!
 //! Every two seconds the gateway has the sections of its names confirmed. A version is *current* for
 //! five seconds from the start of such a round, and only a current one is passed off as the newest.
+//! That a name or a version does not exist is said only after a round that began after the request.
 //!
 //! What has been seen is ordered by its section's generation, so a name never goes backwards in the
 //! history. Its number falls only if a re-founding has undone versions.
@@ -21,15 +22,15 @@ use sectionstore_protocol::map::Map;
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::{Address, Prefix};
 use tokio::sync::{Semaphore, watch};
-use tokio::time::{Instant, interval, timeout};
+use tokio::time::{Instant, interval, timeout, timeout_at};
 use tracing::warn;
 
 use crate::deny::DenyList;
 use crate::place::Location;
 use crate::problem::Problem;
 
-/// The most that the newest version may lag.
-const CURRENT_FOR: Duration = Duration::from_secs(5);
+/// The most that the newest version may lag. Publishers wait so long before they announce one.
+const CURRENT_FOR: Duration = sectionstore_client::GATEWAY_LAG;
 /// Leaves a round three seconds, which is enough for one that meets an entry.
 const CONFIRM_EVERY: Duration = Duration::from_secs(2);
 /// How soon a section is taken up once it is wanted.
@@ -63,6 +64,8 @@ pub(crate) struct Names {
     /// By the record of the version from which they were found, as a re-founding may start a new chain.
     earlier: Cache<(Address, u64), CollectionVersion>,
     lookups: Semaphore,
+    /// Tells of each confirmation.
+    rounds: watch::Sender<()>,
 }
 
 #[derive(Default)]
@@ -100,8 +103,8 @@ struct FreshNames {
 pub(crate) struct Latest {
     /// The last version that it has seen.
     pub version: Option<CollectionVersion>,
-    /// Whether a quorum has lately said that there is none after that.
-    pub is_current: bool,
+    /// If a quorum has lately said that there is none after that: when it was asked.
+    pub confirmed: Option<Instant>,
 }
 
 /// Where a request's path starts.
@@ -129,6 +132,7 @@ impl Names {
             moved: watch::Sender::new(link),
             earlier: Cache::new(EARLIER_VERSIONS),
             lookups: Semaphore::new(LOOKUPS_AT_ONCE),
+            rounds: watch::Sender::default(),
         }
     }
 
@@ -151,8 +155,9 @@ impl Names {
                         seen.may_be_after(confirmed.generation.saturating_add(1), confirmed.began)
                     }))
         };
-        let is_current = state.confirmed.iter().any(confirms);
-        Latest { version: seen.map(|seen| seen.version.clone()), is_current }
+        let confirmed =
+            state.confirmed.iter().filter(|it| confirms(*it)).map(|(_, it)| it.began).max();
+        Latest { version: seen.map(|seen| seen.version.clone()), confirmed }
     }
 
     /// Finds the link that `asked` starts at. It may wait for records, and for one node's map.
@@ -184,20 +189,26 @@ impl Names {
     ) -> Result<(CollectionVersion, bool), Error> {
         let reaches =
             |latest: &Latest| latest.version.as_ref().is_some_and(|v| v.number() >= number);
+        let (asked, mut rounds) = (Instant::now(), self.rounds.subscribe());
         let mut latest = self.latest(name);
         // Its publisher may be looking at it a moment after it was decided.
         if !reaches(&latest)
             && let Ok(_turn) = self.lookups.try_acquire()
         {
-            let asked = Instant::now();
             let locate = self.client.locate(name.address(self.client.network()));
             if let Ok(Ok(section)) = timeout(FETCH_WITHIN, locate).await {
                 self.take(&section, asked).await;
             }
             latest = self.latest(name);
         }
+        // Without a quorum it ceases to be current, so this ends within CURRENT_FOR.
+        while let Some(began) = latest.confirmed.filter(|began| *began < asked && !reaches(&latest))
+        {
+            timeout_at(began + CURRENT_FOR, rounds.changed()).await.ok();
+            latest = self.latest(name);
+        }
         let (name, seen) = (name.clone(), latest.version.as_ref().map(CollectionVersion::number));
-        match (reaches(&latest), latest.is_current, latest.version) {
+        match (reaches(&latest), latest.confirmed.is_some(), latest.version) {
             (true, is_current, Some(version)) => Ok((version, is_current)),
             (_, false, _) => Err(Error::Unconfirmed { name, seen }),
             (_, true, Some(version)) => {
@@ -334,6 +345,7 @@ impl Names {
         began: Instant,
     ) {
         self.state().confirmed.insert(prefix, FreshNames { began, generation, heads });
+        self.rounds.send_replace(());
     }
 
     pub fn collection_name(&self) -> Option<&Name> {

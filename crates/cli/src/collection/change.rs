@@ -10,7 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::{
-    Client, CollectionVersion, Edit, Error, Grant, Link, Name, Publisher, Reader, Reference, Root,
+    Client, CollectionVersion, Edit, Error, GATEWAY_LAG, Grant, Link, Name, Publisher, Reader,
+    Reference, Root,
 };
 use sectionstore_protocol::names::Head;
 use serde_json::json;
@@ -33,6 +34,9 @@ pub struct Publishing {
     /// Give up once no chunk has been saved for this long
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     patience: u64,
+    /// Announce a version before every gateway knows of it. For tests that need many versions quickly
+    #[arg(long, hide = true)]
+    no_wait: bool,
     #[command(flatten)]
     pub access: Access,
     #[command(flatten)]
@@ -87,6 +91,9 @@ impl Publishing {
             let base = client.standing(name).await?.head;
             let change = prepare(client, &publisher).await?;
             let done = self.publish(client, (&grant, &publisher), (name, base), &change).await?;
+            if !self.no_wait {
+                outwait_gateways().await;
+            }
             Ok((done, client.stats().await?.written_bytes))
         };
         let ((version, summary), sent) = self.access.run(publish).await?;
@@ -204,6 +211,12 @@ impl Publishing {
         ensure!(answer.trim() == "yes", "not published, as you have not typed yes");
         Ok(summary)
     }
+}
+
+/// Comes between a version's decision and its announcement. Any round in which a quorum has confirmed
+/// an earlier version began before that decision, so afterwards no gateway goes by such a round.
+pub async fn outwait_gateways() {
+    sleep(GATEWAY_LAG).await;
 }
 
 impl CollectionChange {

@@ -144,7 +144,11 @@ pub struct BringBack {
 
 impl BringBack {
     pub async fn run(self, console: Console) -> Result<()> {
-        let bring_back = async |client: &Client| Ok(client.bring_back(self.record).await?);
+        let bring_back = async |client: &Client| {
+            let version = client.bring_back(self.record).await?;
+            change::outwait_gateways().await;
+            Ok(version)
+        };
         let version = self.access.run(bring_back).await?;
         console.report(&json!(show::ListedVersion::new(&version)), version.root())
     }

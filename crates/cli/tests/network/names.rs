@@ -146,8 +146,9 @@ fn s49_two_publishers_move_one_name_while_its_section_splits() -> Result<()> {
                 break;
             }
             for path in [format!("own/{who}{round}"), "shared".to_owned()] {
-                let line =
-                    format!("echo {who}{round} | sectionstore put - --into sample/{path} --json");
+                let line = format!(
+                    "echo {who}{round} | sectionstore put - --into sample/{path} --json --no-wait"
+                );
                 let output = shell.bash(&line).output()?;
                 let said = String::from_utf8(output.stderr)?;
                 told += said.matches("Another publisher was first").count();
@@ -203,6 +204,21 @@ fn s49_two_publishers_move_one_name_while_its_section_splits() -> Result<()> {
         assert!(name.is_none_or(|name| own.split_whitespace().any(|word| word == name)), "{path}");
     }
     shell.run("get sample -o copy").map(drop)
+}
+
+#[test]
+fn new_version_gives_404() -> Result<()> {
+    let network = start("--nodes 7 --elders 4");
+    let shell = Shell::of(&network);
+    for number in 2..5 {
+        shell.script(&format!("echo -n {number} | sectionstore put - --into sample/page"))?;
+        // The bare name first, as asking for the number makes the gateway look it up.
+        for root in ["sample".to_owned(), format!("sample@{number}")] {
+            let found = fetch(&network, &shell, &format!("/c/{root}/page"))?;
+            assert!(found == (200, number.to_string()) || found.0 == 307, "{root}: {found:?}");
+        }
+    }
+    Ok(())
 }
 
 /// One publisher is still sending while another publishes. A pipe makes that order certain.

@@ -71,6 +71,24 @@ async fn without_a_quorum_nothing_is_passed_off_as_the_newest_or_as_absent() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_version_is_called_absent_only_by_a_round_that_began_after_the_request() {
+    let site = Site::new(64, 64).await;
+    let link = folder(&site, &[("a", "one")]).await;
+    let late = ["/c/maps@2/a", "/c/maps@3/a", "/c/new/a", "/c/none/a"];
+    site.publish("maps", &link);
+    sleep(Duration::from_millis(1)).await;
+    let next_round = async {
+        sleep(Duration::from_secs(3)).await;
+        ["maps", "new"].map(|name| site.publish(name, &link))
+    };
+    // More than may look the name up at once.
+    let (answers, _) = tokio::join!(join_all([late; 8].map(|it| statuses(&site, it))), next_round);
+    assert_eq!(answers, [[200, 404, 200, 404]; 8]);
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(statuses(&site, ["/c/maps@3/a", "/c/none/a"]).await, [503; 2], "no round follows");
+}
+
+#[tokio::test(start_paused = true)]
 async fn after_a_re_founding_a_number_leads_to_the_version_that_the_history_has() {
     let site = Site::new(64, 64).await;
     let first = site.publish("maps", &folder(&site, &[("a", "one")]).await);

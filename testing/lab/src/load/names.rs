@@ -178,7 +178,7 @@ impl Names {
         due: bool,
     ) -> bool {
         let (name, start) = (NAMES[at], now());
-        let line = format!("{line} --grant {name} --yes --patience 20");
+        let line = format!("{line} --grant {name} --yes --patience 20 --no-wait");
         let (result, said) = self.command(&line, limit).await;
         let refusals = ["not published:", "not found", "exists already", "into itself"];
         let end = match result {

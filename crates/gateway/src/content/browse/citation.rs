@@ -37,7 +37,8 @@ impl PageRequest<'_> {
         let Some(version) = self.version else { return html! {} };
         let latest = self.content.shared.names.latest(version.name());
         let Some(later) = latest.version.filter(|later| later.number() > version.number()) else {
-            let is_confirmed = latest.is_current || matches!(self.root, Root::Name(_, None));
+            let is_confirmed =
+                latest.confirmed.is_some() || matches!(self.root, Root::Name(_, None));
             return html! { @if !is_confirmed { p .note {
                 "This is version " (version.number()) ". The network cannot confirm just now that there is no later one."
             } } };
