@@ -25,6 +25,9 @@ pub(crate) enum Tree {
 pub(crate) struct FileIdentity {
     bytes: u64,
     modified: Option<SystemTime>,
+    /// A tool that rewrites a file may put its time of modification back, but not this. The inode
+    /// would add nothing, and on some disks it changes by itself.
+    changed: Option<(i64, i64)>,
     /// Whoever swaps a file for a link to someone else's can copy the rest, but not this.
     owner: Option<u32>,
 }
@@ -34,6 +37,7 @@ impl FileIdentity {
         Self {
             bytes: file.len(),
             modified: file.modified().ok(),
+            changed: sectionstore_os::changed(file),
             owner: sectionstore_os::owner(file),
         }
     }
@@ -132,11 +136,15 @@ fn cut_file(
     loop {
         let mut chunk = vec![0; left.min(shape.chunk_bytes as u64) as usize];
         let read = file.read_exact(&mut chunk);
+        let beyond = if left == 0 { file.read(&mut [0]) } else { Ok(0) };
         if FileIdentity::of(&file.metadata().map_err(Error::at(path))?) != listed {
             return Err(Error::Changed(path.to_owned()));
         }
         read.map_err(Error::at(path))?;
-        if left == 0 {
+        if beyond.map_err(Error::at(path))? > 0 {
+            let reason = "has more bytes than its listed length: save a copy of it";
+            return Err(Error::Unsavable { path: path.to_owned(), reason });
+        } else if left == 0 {
             return builder.finish(emit);
         }
         left -= chunk.len() as u64;

@@ -45,6 +45,11 @@ pub fn number(file: &Metadata) -> Option<u64> {
     Some(file.ino())
 }
 
+/// When a file's content or attributes last changed, where the system keeps a time that no tool can set.
+pub fn changed(file: &Metadata) -> Option<(i64, i64)> {
+    Some((file.ctime(), file.ctime_nsec()))
+}
+
 /// What changes when a file does, or who may read it. Tools set the time of modification at will.
 pub fn revision(file: &Metadata) -> impl PartialEq + Send + use<> {
     (file.ino(), file.len(), file.ctime(), file.ctime_nsec())

@@ -196,3 +196,30 @@ async fn a_file_that_is_swapped_for_a_link_during_put_gives_nothing_away() {
     assert!(matches!(memory.publisher().put(&folder, meddle).await, Err(Error::Changed(_))));
     assert_eq!(memory.state().sent_bytes, 0);
 }
+
+#[cfg(unix)]
+#[tokio::test]
+async fn put_saves_torn_file() {
+    let (memory, dir) = (Memory::new(KIB), tempdir().unwrap());
+    let path = dir.path().join("file");
+    fs::write(&path, random(1000 * KIB)).unwrap();
+    let modified = fs::metadata(&path).unwrap().modified().unwrap();
+    let meddle = |progress: crate::TransferProgress| {
+        if progress.done_bytes == KIB as u64 {
+            // The kernel's clock for files ticks only every few milliseconds.
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            let mut file = fs::File::options().write(true).open(&path).unwrap();
+            std::io::Write::write_all(&mut file, &vec![7; 1000 * KIB]).unwrap();
+            file.set_modified(modified).unwrap();
+        }
+    };
+    let put = memory.publisher().put(&path, meddle).await;
+    assert!(matches!(put, Err(Error::Changed(_))), "{put:?}");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn put_trusts_listed_length() {
+    let put = Memory::new(KIB).publisher().put(Path::new("/proc/version"), |_| {}).await;
+    assert!(matches!(put, Err(Error::Unsavable { .. })), "{put:?}");
+}

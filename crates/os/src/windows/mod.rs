@@ -102,6 +102,11 @@ pub fn number(_: &Metadata) -> Option<u64> {
     None
 }
 
+/// When a file's content or attributes last changed, where the system keeps a time that no tool can set.
+pub fn changed(_: &Metadata) -> Option<(i64, i64)> {
+    None
+}
+
 /// What changes when a file does.
 pub fn revision(file: &Metadata) -> impl PartialEq + Send + use<> {
     (file.creation_time(), file.len(), file.last_write_time())
