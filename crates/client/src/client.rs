@@ -22,7 +22,7 @@ use sectionstore_protocol::lookup::{Directions, LookupError};
 use sectionstore_protocol::map::{Fork, Map};
 use sectionstore_protocol::names::{Head, StampedVersion};
 use sectionstore_protocol::release::Outdated;
-use sectionstore_protocol::wire::{Call, Reply};
+use sectionstore_protocol::wire::{Call, Reply, custody};
 use sectionstore_protocol::{
     Address, Grant, Network, Notices, Peer, Prefix, PublicKey, SecretKey, Ticket, Time,
 };
@@ -46,6 +46,10 @@ const CONFIRMATIONS_AT_ONCE: usize = 32;
 const CONFIRMATION_TURN: Duration = Duration::from_secs(2);
 /// One live peer is enough. With half of the nodes gone, one ticket in 256 has none.
 const TICKET_PEERS: usize = 8;
+/// So many are asked, to find those.
+const TICKET_CANDIDATES: usize = 4 * TICKET_PEERS;
+/// For a small call over a new connection.
+const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The network as far as it answers. The two parts together tile the address space.
 #[derive(Debug)]
@@ -340,7 +344,7 @@ impl Client {
     pub(crate) async fn some_adults(&self) -> Result<(Vec<Peer>, Error), Error> {
         // A section that does not answer must not keep a notice from the rest.
         let mut scanned = self.scan_network().await?;
-        let mut peers = self.spread_of(&scanned.sections).await?;
+        let mut peers = self.spread_of(&scanned.sections, TICKET_PEERS).await?;
         if peers.is_empty() {
             // Under a false or voided checkpoint a new client gets no map, and a notice may be the cure.
             peers = self.directions().await?.peers;
@@ -359,21 +363,29 @@ impl Client {
         self.look(|driver| driver.machine.stats()).await
     }
 
-    /// A ticket that names adults of today, from all over the address space.
+    /// A ticket that names adults who have just answered, from all over the address space.
     pub async fn ticket(&self) -> Result<Ticket, Error> {
-        let peers = self.spread_of(&self.sections().await?).await?;
+        // A section that has no quorum keeps its dead members.
+        let candidates = self.spread_of(&self.sections().await?, TICKET_CANDIDATES).await?;
+        let answers = join_all(candidates.into_iter().map(|peer| async move {
+            let call = Call { known: Tip::default(), request: custody::Request::Stock.into() };
+            self.call_peer(peer.clone(), call, CANDIDATE_TIMEOUT).await.ok().map(|_| peer)
+        }));
+        let peers = spread(&Vec::from_iter(answers.await.into_iter().flatten()), TICKET_PEERS);
+        if peers.is_empty() {
+            return Err(Error::Lookup(LookupError::NoAnswer));
+        }
         let notices = self.notices().await?.brief();
         Ok(Ticket { genesis: self.network.genesis().clone(), peers, notices })
     }
 
-    /// A few adults of `sections`, evenly spread.
-    async fn spread_of(&self, sections: &[Section]) -> Result<Vec<Peer>, Error> {
+    /// At most so many adults of `sections`, evenly spread.
+    async fn spread_of(&self, sections: &[Section], most: usize) -> Result<Vec<Peer>, Error> {
         let book = self.book().await?;
         let adults: Vec<Peer> = (sections.iter().flat_map(|section| section.adults()))
             .filter_map(|(_, member)| Some(book.get(&member.key)?.peer.clone()))
             .collect();
-        let count = adults.len().min(TICKET_PEERS);
-        Ok((0..count).map(|i| adults[i * adults.len() / count].clone()).collect())
+        Ok(spread(&adults, most))
     }
 
     /// Calls one node of the map. Nothing in the reply is verified but who sent it.
@@ -514,6 +526,12 @@ impl Sink for StampingClient {
             (machine.map().anchor(&address).0, machine.held_up_by(&address))
         }))
     }
+}
+
+/// At most so many of `peers`, at even steps.
+fn spread(peers: &[Peer], most: usize) -> Vec<Peer> {
+    let count = peers.len().min(most);
+    (0..count).map(|i| peers[i * peers.len() / count].clone()).collect()
 }
 
 pub(crate) fn entropy() -> Result<[u8; 32], Error> {

@@ -21,6 +21,10 @@ pub(crate) enum Problem {
     Client(#[from] Error),
     #[error("the range starts beyond the end of the file, which has {0} bytes")]
     Range(u64),
+    #[error("what is here now does not have the tag in If-Match: fetch all of it again")]
+    Changed,
+    #[error("an upload in HTTP/1.0 needs the header Content-Length")]
+    NoLength,
     #[error("uploads need this gateway's token, in the header \"Authorization: Bearer TOKEN\"")]
     Token,
     #[error("a section's prefix is made of 0 and 1")]
@@ -59,6 +63,8 @@ impl Problem {
             Self::Denied | Self::Client(Error::TakenDown(_)) => {
                 StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS
             }
+            Self::Changed => StatusCode::PRECONDITION_FAILED,
+            Self::NoLength => StatusCode::LENGTH_REQUIRED,
             Self::Token => StatusCode::UNAUTHORIZED,
             Self::ReadOnly => StatusCode::FORBIDDEN,
             Self::Client(_) | Self::Busy | Self::Late | Self::CutOff | Self::Unwalked => {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, post};
 use futures_util::TryStreamExt;
@@ -60,6 +60,12 @@ impl Uploader {
     ) -> Result<Response, Problem> {
         let source = request.extensions.get().copied().unwrap_or(Source::of(None));
         self.token.check(source, &request.headers).await?;
+        // Its sender may mean the body to end with the connection, but the server takes it to have none.
+        if request.version < Version::HTTP_11
+            && !request.headers.contains_key(header::CONTENT_LENGTH)
+        {
+            return Err(Problem::NoLength);
+        }
         let length = body.size_hint().upper().unwrap_or(u64::MAX);
         let _lease = self.budget.lease(length.min(MOST_HELD_BYTES)).await?;
         let mut input = TimeoutReader::new(StreamReader::new(

@@ -121,6 +121,7 @@ fn name(item: &InventoryItem) -> String {
     match item.link {
         Link::Folder(_) => format!("{}/", item.path),
         Link::File(_) if item.path.is_empty() => "-".to_owned(),
+        Link::File(_) if item.path == "-" => "./-".to_owned(),
         Link::File(_) => item.path.clone(),
     }
 }

@@ -106,3 +106,25 @@ fn status_shows_what_it_can_reach_and_names_the_rest() -> Result<()> {
     assert!(String::from_utf8(output.stderr)?.contains(&format!("lacks /{}:", dead.prefix)));
     Ok(())
 }
+
+#[test]
+fn the_checksums_of_a_folder_with_a_file_named_as_standard_input_can_be_checked() -> Result<()> {
+    let network = start("--nodes 5 --elders 1");
+    let shell = Shell::of(&network);
+    let link = shell.script("mkdir box; echo dash > box/-; sectionstore put box")?;
+    network.await_repair("every copy", || shell.run(&format!("audit {link} --sha256 sums")))?;
+    shell.script("cd box; sha256sum -c ../sums").map(drop)
+}
+
+#[test]
+fn a_fresh_ticket_names_only_nodes_that_answer() -> Result<()> {
+    let network = start("--nodes 7 --elders 4");
+    let shell = Shell::of(&network);
+    // Without a quorum, nobody can remove them.
+    for elder in network.settle()?.elders().iter().take(2) {
+        network.kill(&network.node(elder)?)?;
+    }
+    let ticket: sectionstore_protocol::Ticket = shell.run("status --fresh-ticket")?.parse()?;
+    assert_eq!(ticket.peers.len(), 5);
+    Ok(())
+}

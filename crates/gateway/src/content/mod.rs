@@ -133,9 +133,13 @@ impl Content {
         let format = matches!(link, Link::Folder(_))
             .then(|| (ListingFormat::accepted(headers).mime(), Gzip::accepted(headers).is_some()));
         let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format)));
+        let is_tagged = matches!(link, Link::File(_)) || deny.is_empty();
+        if !is_as_demanded(headers, is_tagged.then_some(&*etag)) {
+            return Err(Problem::Changed);
+        }
         let mut response = match &link {
             // What a listing leaves out changes with the deny list, so it has no lasting tag.
-            Link::Folder(folder) if !deny.is_empty() => {
+            Link::Folder(folder) if !is_tagged => {
                 let listing = self.folder(folder, admitted, whole_path, headers).await?;
                 return Ok(([(header::CACHE_CONTROL, "no-store")], listing).into_response());
             }
@@ -165,6 +169,7 @@ impl Content {
     ) -> Result<Response, Problem> {
         let path = &place.path;
         let asked = text(&request.headers, header::RANGE)
+            .filter(|_| request.method == Method::GET)
             .filter(|_| text(&request.headers, header::IF_RANGE).is_none_or(|tag| tag == etag));
         let part = asked.map_or(Ok(None), |asked| range::select(asked, file.bytes()))?;
         let Range { start, end } = part.clone().unwrap_or(0..file.bytes());
@@ -296,6 +301,13 @@ fn redirect(to: &Reference, request: &Parts) -> Response {
 
 fn source(request: &Parts) -> io::Source {
     request.extensions.get().copied().unwrap_or(io::Source::of(None))
+}
+
+/// Whether `If-Match` allows an answer with this tag, or with none. A weak tag matches nothing.
+fn is_as_demanded(headers: &HeaderMap, etag: Option<&str>) -> bool {
+    let lists = headers.get_all(header::IF_MATCH).iter().filter_map(|list| list.to_str().ok());
+    let mut tags = lists.flat_map(|list| list.split(',')).map(str::trim);
+    !headers.contains_key(header::IF_MATCH) || tags.any(|tag| tag == "*" || Some(tag) == etag)
 }
 
 fn has_tag(headers: &HeaderMap, etag: &str) -> bool {

@@ -17,6 +17,8 @@ fn parse(header: &str, bytes: u64) -> Option<Range<u64>> {
     let (_, spec) =
         header.split_once('=').filter(|(unit, _)| unit.eq_ignore_ascii_case("bytes"))?;
     match spec.trim().split_once('-')? {
+        // The end of an empty file is all of it, which no `Content-Range` can say.
+        ("", suffix) if bytes == 0 && number(suffix)? > 0 => None,
         ("", suffix) => Some(bytes.saturating_sub(number(suffix)?)..bytes),
         (first, "") => Some(number(first)?..bytes),
         (first, last) => {
@@ -52,6 +54,7 @@ mod tests {
         {
             assert_eq!(select(header, 100).unwrap(), None, "{header}");
         }
+        assert_eq!(select("bytes=-5", 0).unwrap(), None);
         for (header, bytes) in [("bytes=100-", 100), ("bytes=-0", 100), ("bytes=0-0", 0)] {
             assert!(matches!(select(header, bytes), Err(Problem::Range(_))), "{header}");
         }

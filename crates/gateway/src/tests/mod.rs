@@ -326,6 +326,25 @@ async fn a_listing_that_is_cut_short_does_not_look_whole_in_http_1_0() {
 }
 
 #[tokio::test]
+async fn an_upload_in_http_1_0_needs_a_length() {
+    let site = Site::new(0, 64).await;
+    for (length, status) in [("", "411"), ("Content-Length: 6\r\n", "201")] {
+        let request =
+            format!("POST /upload HTTP/1.0\r\nAuthorization: Bearer secret\r\n{length}\r\nrecord");
+        let answer = String::from_utf8(rest(site.send(request.as_bytes()).await).await).unwrap();
+        assert_eq!(answer.split(' ').nth(1), Some(status), "{answer}");
+    }
+}
+
+#[tokio::test]
+async fn a_head_ignores_its_range() {
+    let site = Site::new(0, 64).await;
+    let line = format!("HEAD {}", site.save(b"record").await);
+    let head = site.ask(&line, &[("range", "bytes=1-2")], b"").await;
+    assert_eq!((head.status().as_u16(), header(&head, "content-length")), (200, "6"));
+}
+
+#[tokio::test]
 async fn an_uploader_that_does_not_wait_still_hears_the_refusal() {
     let head = format!("POST /upload HTTP/1.1\r\nHost: x\r\nContent-Length: {}\r\n\r\n", 16 * MIB);
     let answer =

@@ -50,6 +50,20 @@ async fn the_newest_version_is_revalidated_and_a_numbered_one_is_immutable() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn if_match_ignored() {
+    let site = Site::new(64, 64).await;
+    site.publish("maps", &folder(&site, &[("a", "one")]).await);
+    let etag = header(&site.get("/c/maps/a", &[]).await, "etag").to_owned();
+    let resume = async |tags: &str| {
+        site.get("/c/maps/a", &[("range", "bytes=1-"), ("if-match", tags)]).await.status()
+    };
+    assert_eq!(resume(&format!("\"other\", {etag}")).await, 206);
+    assert_eq!(resume(&format!("W/{etag}")).await, 412);
+    site.publish("maps", &folder(&site, &[("a", "two")]).await);
+    assert_eq!([resume(&etag).await, resume("*").await], [412, 206]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn without_a_quorum_nothing_is_passed_off_as_the_newest_or_as_absent() {
     let site = Site::new(64, 64).await;
     let first = site.publish("maps", &folder(&site, &[("a", "one")]).await);
