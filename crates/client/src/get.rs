@@ -2,13 +2,13 @@
 //!
 //! A file grows under a hidden name beside its own, and is renamed once all of it is verified and
 //! synced. There is no record of progress to trust: a later run hashes what it finds, under either
-//! name, and fetches the rest.
+//! name, and fetches the rest. What a run for another link has left under hidden names is removed.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::TryStreamExt;
 use sectionstore_os::{FileExt, names};
@@ -25,12 +25,14 @@ use crate::{Error, FileLink, Flaw, Link, Reader, TransferProgress, scan};
 
 /// The disk that an entry is reckoned to take beside its bytes, as an empty folder takes a block.
 const ENTRY_BYTES: u64 = 4096;
+/// What a hidden name has before and after its hex digits, of which there are at least 16.
+const PARTIAL: (&str, &str) = (".sectionstore-", ".part");
 
 impl Reader {
     /// Fetches `link`, so that `target` is that file or folder. Run it again to resume.
     ///
     /// A file appears under its name only when it is whole, and then replaces any other file of
-    /// that name. What else a folder holds is left alone. Nothing is written through a symbolic
+    /// that name. What else a folder holds is left alone, but for the half files of earlier runs. Nothing is written through a symbolic
     /// link within a target folder, nor over anything but a plain file. It fails on a disk that
     /// takes two of the names for one, as those do that ignore case. On Windows, the names that it
     /// forbids are [escaped](sectionstore_os::names).
@@ -54,6 +56,7 @@ impl Reader {
             meter: ProgressCounter::new(link.bytes(), &progress),
             names: Mutex::new(RequiredPaths::new(target)),
             left_out: Mutex::default(),
+            leftovers: Mutex::default(),
         };
         // A link that leads nowhere should leave nothing behind.
         if let Link::Folder(folder) = link {
@@ -61,7 +64,18 @@ impl Reader {
         }
         let (root, target) = (link.clone(), target.to_owned());
         let job = blocking(move || first_job(root, target)).await?;
+        match &job {
+            GetJob::Run(folder, ..) => get.note_leftovers(folder, PARTIAL.0.into()).await?,
+            // What lies beside a single file may be another command's, and may not be listable.
+            GetJob::Entry(path, Link::File(_), _) => {
+                let folder = path.parent().unwrap_or(path);
+                get.note_leftovers(folder, start_of_hidden_name(path)).await.ok();
+            }
+            GetJob::Entry(..) => {}
+        }
         walk(vec![job], |job| get.work_or_leave_out(job)).await?;
+        let leftovers = std::mem::take(&mut *get.leftovers());
+        blocking(move || leftovers.iter().try_for_each(|path| remove_leftover(path))).await?;
         let names = get.names.into_inner().expect("nothing panics under this lock");
         let left_out = get.left_out.into_inner().expect("nothing panics under this lock");
         let mut left_out = blocking(|| names.check(&left_out).map(|()| left_out)).await?;
@@ -104,9 +118,24 @@ struct Get<'a> {
     meter: ProgressCounter<'a>,
     names: Mutex<RequiredPaths>,
     left_out: Mutex<BTreeSet<PathBuf>>,
+    /// The half files that were there before. Those that this run does not finish are removed.
+    leftovers: Mutex<BTreeSet<PathBuf>>,
 }
 
 impl Get<'_> {
+    /// Notes the half files in `folder` whose names begin with `start`.
+    async fn note_leftovers(&self, folder: &Path, start: String) -> Result<(), Error> {
+        let folder = folder.to_owned();
+        let found =
+            blocking(move || half_files(&folder, &start).map_err(Error::at(&folder))).await?;
+        self.leftovers().extend(found);
+        Ok(())
+    }
+
+    fn leftovers(&self) -> MutexGuard<'_, BTreeSet<PathBuf>> {
+        self.leftovers.lock().expect("nothing panics under this lock")
+    }
+
     /// An old version can never be changed, so one record that is taken down must not cost all the others.
     async fn work_or_leave_out(&self, job: GetJob) -> Result<Vec<GetJob>, Error> {
         let (GetJob::Entry(path, ..) | GetJob::Run(path, ..)) = &job;
@@ -129,7 +158,10 @@ impl Get<'_> {
                 Err(Error::Flawed(folder.page, Flaw::TooDeep))
             }
             GetJob::Entry(path, Link::Folder(folder), nesting) => {
-                let path = blocking(|| make_folder(&path).map(|()| path)).await?;
+                let (is_new, path) = blocking(|| Ok((make_folder(&path)?, path))).await?;
+                if !is_new {
+                    self.note_leftovers(&path, PARTIAL.0.into()).await?;
+                }
                 Ok(vec![GetJob::Run(path, Run::whole(folder), nesting)])
             }
             GetJob::Run(folder, run, nesting) => Ok(match self.reader.page(&run).await? {
@@ -140,6 +172,8 @@ impl Get<'_> {
                     for entry in &mut entries {
                         let unfit = || Error::Flawed(run.link.page, Flaw::Name(entry.name.clone()));
                         entry.name = names::to_disk(entry.name.clone()).ok_or_else(unfit)?;
+                        // A folder may have been saved with a half file in it.
+                        self.leftovers().remove(&folder.join(&entry.name));
                     }
                     let mut names = self.names.lock().expect("nothing panics under this lock");
                     names.add(&folder, &entries)?;
@@ -157,7 +191,8 @@ impl Get<'_> {
         let shape = self.reader.shape();
         // No entry can have this name too, as the root's hash would have to contain itself.
         let name = Hash::of("partial file", &(self.root, path.file_name()));
-        let hidden = path.with_file_name(format!(".sectionstore-{name:.16}.part"));
+        let hidden =
+            path.with_file_name(format!("{}{name:.16}{}", start_of_hidden_name(&path), PARTIAL.1));
 
         let room = self.window.admit(link.bytes).await;
         let wanted = link.clone();
@@ -249,12 +284,45 @@ fn plain_file_bytes(path: &Path) -> Result<Option<u64>, Error> {
     }
 }
 
-fn make_folder(path: &Path) -> Result<(), Error> {
+/// All hidden names for `path` begin so, whatever the link.
+fn start_of_hidden_name(path: &Path) -> String {
+    format!("{}{:.8}", PARTIAL.0, Hash::of("partial file's name", &path.file_name()))
+}
+
+fn half_files(folder: &Path, start: &str) -> io::Result<Vec<PathBuf>> {
+    let is_hidden = |name: &str| {
+        let digits = name.strip_prefix(PARTIAL.0).and_then(|rest| rest.strip_suffix(PARTIAL.1));
+        name.starts_with(start)
+            && digits.is_some_and(|it| it.len() >= 16 && it.bytes().all(|b| b.is_ascii_hexdigit()))
+    };
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(is_hidden) && entry.file_type()?.is_file() {
+            found.push(entry.path());
+        }
+    }
+    Ok(found)
+}
+
+/// It is gone if this run has finished it.
+fn remove_leftover(path: &Path) -> Result<(), Error> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.map_err(Error::at(path)),
+    }
+}
+
+/// Says whether it is new.
+fn make_folder(path: &Path) -> Result<bool, Error> {
     match fs::create_dir(path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
             let found = fs::symlink_metadata(path).map_err(Error::at(path))?;
-            found.is_dir().then_some(()).ok_or_else(|| Error::InTheWay(path.to_owned(), "folder"))
+            found
+                .is_dir()
+                .then_some(false)
+                .ok_or_else(|| Error::InTheWay(path.to_owned(), "folder"))
         }
-        made => made.map_err(Error::at(path)),
+        made => made.map(|()| true).map_err(Error::at(path)),
     }
 }

@@ -214,3 +214,31 @@ async fn a_chunk_that_many_files_have_is_saved_once() {
     let state = memory.state();
     assert_eq!(state.writes, state.chunks.len());
 }
+
+#[tokio::test]
+async fn resumed_get_leaves_part_files() {
+    let (film, named_so) = (random(3 * KIB), ".sectionstore-0123456789abcdef.part");
+    // The whole folder, one with the film at its top, and the film alone.
+    for path in ["", "data", "data/film"] {
+        let (memory, from, to) = (Memory::new(KIB), tempdir().unwrap(), tempdir().unwrap());
+        fs::create_dir(from.path().join("data")).unwrap();
+        let get = async |film: &[u8]| {
+            fs::write(from.path().join("data/film"), film).unwrap();
+            let (root, reader) =
+                (memory.publisher().put(from.path(), |_| {}).await?, memory.reader());
+            let last = Address::of_chunk(&random(3 * KIB)[2 * KIB..]);
+            let reader = reader.with_window(KIB).with_filter(move |chunk| {
+                (chunk != last).then_some(()).ok_or(Error::Unavailable(chunk))
+            });
+            reader.get(&reader.resolve(&root, path).await?, &to.path().join(path), |_| {}).await
+        };
+        get(&film).await.unwrap_err();
+        assert_eq!(fs::read_dir(to.path().join("data")).unwrap().count(), 1, "the half file");
+        // An entry stays, whatever its name, and so does the half of some other single file.
+        for side in [&from, &to] {
+            fs::write(side.path().join("data").join(named_so), "no leftover").unwrap();
+        }
+        get(b"another cut").await.unwrap();
+        assert_eq!(contents(to.path()), contents(from.path()), "{path}");
+    }
+}
