@@ -1,6 +1,7 @@
 //! What differs between two folders. Whatever they share is passed over unread.
 
 use std::cmp::{Ordering, Reverse};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::folder::{MAX_NESTING, Page, Run};
 use crate::reader::walk;
@@ -28,21 +29,40 @@ enum DiffItem {
     Entry(FolderEntry),
 }
 
+/// A few chunks can stand for millions of differences, or of folders that differ only in their pages.
+struct Allowance {
+    most: u64,
+    spent: AtomicU64,
+}
+
+impl Allowance {
+    /// For one page that is read, or one difference. A long path counts several times, as it may be kept.
+    fn spend(&self, path: &str) -> Result<(), Error> {
+        let cost = 1 + path.len() as u64 / 256;
+        let fits = self.spent.fetch_add(cost, Relaxed) + cost <= self.most;
+        fits.then_some(()).ok_or(Error::TooDifferent(self.most))
+    }
+}
+
 impl Reader {
-    /// Tells `found` of every difference, in no order.
+    /// Tells `found` of every difference, in no order. It fails once those and the pages that it has
+    /// read are more than `most`.
     pub async fn diff(
         &self,
         old: &Link,
         new: &Link,
+        most: u64,
         found: &(dyn Fn(Difference) + Sync),
     ) -> Result<(), Error> {
         let top = compare(String::new(), [Some(old.clone()), Some(new.clone())], 0, found);
-        walk(Vec::from_iter(top), |job| self.diff_folders(job, found)).await
+        let allowance = &Allowance { most, spent: AtomicU64::new(0) };
+        walk(Vec::from_iter(top), |job| self.diff_folders(job, allowance, found)).await
     }
 
     async fn diff_folders(
         &self,
         (path, folders, nesting): DiffJob,
+        allowance: &Allowance,
         found: &(dyn Fn(Difference) + Sync),
     ) -> Result<Vec<DiffJob>, Error> {
         if nesting == MAX_NESTING {
@@ -67,7 +87,12 @@ impl Reader {
             if let Some(name) = a.as_ref().or(b.as_ref()).map(|entry| &entry.name) {
                 let path = [&*path, if path.is_empty() { "" } else { "/" }, name].concat();
                 let links = [a, b].map(|entry| Some(entry?.link));
+                if links[0] != links[1] {
+                    allowance.spend(&path)?;
+                }
                 jobs.extend(compare(path, links, nesting + 1, found));
+            } else {
+                allowance.spend("")?;
             }
         }
     }

@@ -48,6 +48,8 @@ pub enum Error {
     Overtaken { name: Name, number: u64 },
     #[error("the version is not published, as {0}")]
     NotPublished(PublishError),
+    #[error("the two differ in over {0} files and pages of folders")]
+    TooDifferent(u64),
     #[error("this grant is for no name: ask the steward for one that is")]
     NamelessGrant,
     #[error("cannot change {path:?}, as it {reason}")]

@@ -163,6 +163,11 @@ pub(crate) fn take_page(
     emit: Emit,
 ) -> Result<(String, FolderLink), Error> {
     let end = page_end(entries, |entry| &entry.name, Manifest::room(chunk_bytes));
+    // Readers accept a page that is a little fuller than this makes one.
+    if let (0, Some(entry)) = (end, entries.first()) {
+        let reason = "has a link that is too long for a page: remove it first";
+        return Err(Error::BadPath { path: entry.name.clone(), reason });
+    }
     emit_page(&Manifest::Entries(entries.drain(..end).collect()), emit)
 }
 

@@ -108,8 +108,9 @@ pub struct Resolved {
 impl Reader {
     /// The version whose chunk is at `address`. It counts only if a certified state leads there.
     pub async fn version(&self, address: Address) -> Result<CollectionVersion, Error> {
-        let record = codec::decode(&self.source.read_manifest(address).await?);
-        record.map(CollectionVersion::new).map_err(|_| Error::Flawed(address, Flaw::Malformed))
+        let record = codec::decode::<names::Version>(&self.source.read_manifest(address).await?);
+        let record = record.ok().filter(|record| record.number > 0);
+        record.map(CollectionVersion::new).ok_or(Error::Flawed(address, Flaw::Malformed))
     }
 
     /// Version `number` of the same name as `later`, in as many reads as that has binary digits.

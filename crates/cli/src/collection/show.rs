@@ -16,6 +16,7 @@ use serde_json::json;
 use super::summary::{Summary, line, printable, size};
 use crate::access::Access;
 use crate::console::{Console, note};
+use crate::transfer::MAX_FILES;
 
 const RECORDS_AT_ONCE: usize = 32;
 
@@ -158,6 +159,9 @@ pub struct Diff {
     first: Reference,
     /// What to compare it with
     second: Option<Reference>,
+    /// Give up if the two differ in more files and pages of folders than this
+    #[arg(long, value_name = "N", env = "SECTIONSTORE_MAX_FILES", default_value_t = MAX_FILES)]
+    max_files: u64,
     #[command(flatten)]
     access: Access,
 }
@@ -181,7 +185,12 @@ impl Diff {
                     bail!("a link has no earlier version: give something to compare it with")
                 }
             };
-            reader.diff(&old, &new, &add).await?;
+            match reader.diff(&old, &new, self.max_files, &add).await {
+                Err(cause @ Error::TooDifferent(_)) => {
+                    bail!("{cause}: if you expect so many, give a greater --max-files")
+                }
+                compared => compared?,
+            }
             Ok(found.into_inner().expect("nothing panics under this lock"))
         };
         let (mut found, mut summary) = (self.access.run(diff).await?, Summary::default());

@@ -12,6 +12,8 @@ use crate::console::count;
 
 /// The differences that are named. `diff` has them all.
 const SHOWN: usize = 20;
+/// Ends the comparison of crafted folders. An added or removed folder is one, whatever it holds.
+const MOST_DIFFERENCES: u64 = 2_000_000;
 /// A removal of so many files and folders is large in any collection.
 const MANY_ENTRIES: u64 = 100;
 /// So is one of this many, if they are a tenth of the collection.
@@ -43,7 +45,7 @@ impl Summary {
         let summary = Mutex::new(Self::default());
         let add =
             |difference| summary.lock().expect("nothing panics under this lock").add(&difference);
-        reader.diff(old, new, &add).await?;
+        reader.diff(old, new, MOST_DIFFERENCES, &add).await?;
         Ok(summary.into_inner().expect("nothing panics under this lock"))
     }
 

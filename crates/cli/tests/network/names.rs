@@ -259,3 +259,15 @@ fn of_two_who_make_the_same_change_with_one_grant_only_one_publishes_it() -> Res
     }
     Ok(())
 }
+
+#[test]
+fn bring_back_aborts() -> Result<()> {
+    let network = start("--nodes 5 --elders 1");
+    let shell = Shell::of(&network);
+    // This reads as version 0 of a name.
+    let record = [&b"\x06sample"[..], &[0; 4 + 32 + 64 + 64]].concat();
+    shell.write("record", &record);
+    shell.run("put record")?;
+    shell.refuses(&format!("bring-back {}", Address::of(&record)), "no well-formed");
+    Ok(())
+}

@@ -22,7 +22,7 @@ async fn commit(memory: &Arc<Memory>, edit: &Edit) {
 
 async fn differences(memory: &Arc<Memory>, old: &Link, new: &Link) -> Vec<Difference> {
     let found = Mutex::new(Vec::new());
-    memory.reader().diff(old, new, &|d| found.lock().unwrap().push(d)).await.unwrap();
+    memory.reader().diff(old, new, u64::MAX, &|d| found.lock().unwrap().push(d)).await.unwrap();
     let mut found = found.into_inner().unwrap();
     found.sort_by(|a, b| a.path.cmp(&b.path));
     found

@@ -148,3 +148,37 @@ async fn a_few_chunks_that_stand_for_a_vast_tree_are_refused_at_once() {
     assert!(read(&memory, &longest, u64::MAX - 1..u64::MAX).await.is_err());
     assert!(matches!(refusal(&memory, Link::File(longest)).await, Error::NoRoom { .. }));
 }
+
+#[tokio::test]
+async fn edit_spins_on_oversized_entry() {
+    let memory = Memory::new(MIB);
+    let large = Link::File(FileLink { bytes: 1, top: vec![Address([0; 32]); 1023] });
+    let root = Link::Folder(page(&memory, &[("large", &large)]));
+    let mut edit = crate::Edit::new(&memory.reader(), Some(&root));
+    let letter = Link::File(save(&memory, b"a letter").await);
+    for name in ["a", "z"] {
+        let refusal = edit.set(name, Some(letter.clone())).await;
+        assert!(
+            matches!(&refusal, Err(Error::BadPath { path, .. }) if path == "large"),
+            "{refusal:?}"
+        );
+    }
+    edit.set("large", None).await.unwrap();
+    edit.set("a", Some(letter)).await.unwrap();
+}
+
+#[tokio::test]
+async fn diff_never_ends() {
+    let memory = Memory::new(KIB);
+    let double = |half| page(&memory, &[("a", &Link::Folder(half)), ("b", &Link::Folder(half))]);
+    let vast = |bottom| Link::Folder((0..60).fold(bottom, |half, _| double(half)));
+    let [one, two] = [b"one", b"two"].map(|bytes| Address::of_chunk(bytes));
+    let [one, two] = [one, two].map(|chunk| Link::File(FileLink { bytes: 3, top: vec![chunk] }));
+    let bottom = page(&memory, &[("a", &one)]);
+    // The second has the same files in other pages, so no difference would ever be found.
+    for other in [page(&memory, &[("a", &two)]), index(&memory, &[("a", bottom)])] {
+        let go_on = |_| assert!(memory.state().reads < 1_000_000, "it goes on and on");
+        let ended = memory.reader().diff(&vast(bottom), &vast(other), 50_000, &go_on).await;
+        assert!(matches!(ended, Err(Error::TooDifferent(50_000))), "{ended:?}");
+    }
+}
