@@ -214,3 +214,18 @@ fn a_put_and_a_get_that_were_killed_resume() -> Result<()> {
     assert_eq!(fs::read_dir(shell.path("out"))?.count(), 1);
     Ok(())
 }
+
+#[test]
+fn put_waits_for_a_dead_network() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    // This leaves a map.
+    shell.run("status")?;
+    shell.write("file", "a record");
+    network.nodes()?.iter().try_for_each(|node| network.pause(node))?;
+    // Had it waited its patience out, it would give another reason.
+    let said = shell.run("put file --patience 90").unwrap_err().to_string();
+    assert!(said.contains("error: not saved: no node of the network answers"), "{said}");
+    assert!(said.matches("waiting for").count() <= 2, "{said}");
+    Ok(())
+}

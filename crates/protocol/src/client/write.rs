@@ -92,7 +92,10 @@ pub(super) struct Write {
     /// Whether a lookup has been asked for since the timer last fired.
     refreshed: bool,
     looking: bool,
-    last_lookup: Result<(), LookupError>,
+    /// None until one has ended.
+    last_lookup: Option<Result<(), LookupError>>,
+    /// Whether any of its calls has been answered.
+    was_answered: bool,
     tries: u32,
     retry_at: Time,
 }
@@ -111,7 +114,8 @@ impl Write {
             progressed: Duration::ZERO,
             refreshed: false,
             looking: false,
-            last_lookup: Err(LookupError::NoAnswer),
+            last_lookup: None,
+            was_answered: false,
             tries: 0,
             retry_at: Time::default(),
         }
@@ -140,7 +144,7 @@ impl Write {
             }
             OpInput::Start | OpInput::Wake => self.retry(cx)?,
             OpInput::Reply(id, result) => self.handle_reply(cx, id, result)?,
-            OpInput::Refreshed(result) => (self.looking, self.last_lookup) = (false, result),
+            OpInput::Refreshed(result) => (self.looking, self.last_lookup) = (false, Some(result)),
             OpInput::Confirmed(confirmed) => {
                 let receipts = self.confirming.take();
                 if let Some(proof) = confirmed.zip(receipts).and_then(|(c, r)| self.proof(c, r)) {
@@ -237,6 +241,7 @@ impl Write {
             self.attempts.remove(&id).expect("every call is an attempt");
         let (needed, holder) = (self.footprint(), self.holders.entry(key).or_default());
         let response = result.ok().map(|reply| reply.response);
+        self.was_answered |= response.is_some();
         match response {
             Some(_) => cx.shared.credits.heard(now, callee),
             None => cx.shared.speeds.failed(now, callee),
@@ -453,9 +458,13 @@ impl Write {
 
     /// Why the chunk is not saved yet.
     fn obstacle(&self, map: &Map) -> WriteError {
-        let address = &self.receipt.address;
+        let (address, offline) = (&self.receipt.address, Err(LookupError::NoAnswer));
+        // That the map has the section shows nothing, as it may be from an earlier run.
+        if !self.was_answered && self.last_lookup == Some(offline) {
+            return WriteError::Lookup(LookupError::NoAnswer);
+        }
         let Some(section) = writable(map, address) else {
-            return match (self.last_lookup, map.section(address)) {
+            return match (self.last_lookup.unwrap_or(offline), map.section(address)) {
                 (Err(error), _) => WriteError::Lookup(error),
                 (Ok(()), None) => WriteError::Lookup(LookupError::NoRoute),
                 (Ok(()), Some(section)) if section.sealed => WriteError::Sealed,
