@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use sectionstore_net::{Incoming, Reports};
-use sectionstore_protocol::client::{Client as Machine, OpId, OpOutcome};
+use sectionstore_protocol::client::{Client as Machine, OpId, OpOutcome, Saved};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, Progress};
 use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::notice::Takedowns;
@@ -54,7 +54,8 @@ pub(crate) struct Driver {
     map_file: Option<MapFile>,
     saved_proof_bytes: u64,
     has_unsaved_notices: bool,
-    saving: JoinSet<()>,
+    /// Gives what has been saved, which has other processes' alarms too.
+    saving: JoinSet<Saved>,
     closing: bool,
 }
 
@@ -101,6 +102,10 @@ impl Driver {
                 Ok(()) = self.notices.changed() => self.follow_notices(),
                 Some(answer) = self.asking.join_next() => {
                     self.follow_directions(answer.expect("asking does not panic"));
+                }
+                Some(saved) = self.saving.join_next() => {
+                    // It fails only as the runtime ends.
+                    saved.iter().for_each(|saved| self.machine.take_alarms(saved));
                 }
                 Some((id, progress)) = self.reports.1.recv() => {
                     self.machine.handle_progress(self.now(), id, progress);
@@ -245,7 +250,6 @@ impl Driver {
 
     /// Starts to save the map if it may have changed, unless the last save is still under way.
     fn save(&mut self) {
-        self.saving.try_join_next();
         let proof_bytes = self.machine.stats().proof_bytes;
         if let Some(file) = self.map_file.clone()
             && (proof_bytes != self.saved_proof_bytes || self.has_unsaved_notices)
@@ -253,7 +257,7 @@ impl Driver {
         {
             (self.saved_proof_bytes, self.has_unsaved_notices) = (proof_bytes, false);
             let saved = self.machine.saved();
-            self.saving.spawn_blocking(move || file.save(&saved));
+            self.saving.spawn_blocking(move || file.save(saved));
         }
     }
 

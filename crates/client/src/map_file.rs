@@ -1,26 +1,38 @@
 //! A network's verified map on disk: a checksum, a format version and the map.
 //!
-//! The file is replaced atomically, so clients may share it. One that cannot be used is ignored,
-//! and the client starts from its ticket instead.
+//! Clients may share it. It is replaced atomically, and only by a map that has been merged with it, so
+//! none undoes another's alarm, or goes back behind it. One that cannot be used is ignored, and the
+//! client starts from its ticket instead.
 
+use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use sectionstore_protocol::client::Saved;
 use sectionstore_protocol::{Address, Network, codec};
 use tracing::warn;
 
 const VERSION: u8 = 5;
+/// The process that has the lock may be stopped, and must not hold up every command.
+const LOCK_WITHIN: Duration = Duration::from_secs(5);
+/// With the lock, the first does.
+const ATTEMPTS: usize = 8;
 
 #[derive(Clone)]
 pub(crate) struct MapFile {
+    network: Network,
     dir: PathBuf,
     path: PathBuf,
 }
 
 impl MapFile {
     pub fn new(dir: &Path, network: &Network) -> Self {
-        Self { dir: dir.to_owned(), path: dir.join(format!("{}.map", network.id())) }
+        Self {
+            network: network.clone(),
+            dir: dir.to_owned(),
+            path: dir.join(format!("{}.map", network.id())),
+        }
     }
 
     pub fn load(&self) -> Option<Saved> {
@@ -34,21 +46,48 @@ impl MapFile {
         None
     }
 
-    /// Failing costs the next run only time, so it is no more than a warning.
-    pub fn save(&self, saved: &Saved) {
-        if let Err(error) = self.replace(&codec::encode(&(VERSION, saved))) {
+    /// Gives `saved` with what other clients have saved. Failing costs the next run only time as a rule,
+    /// so it is no more than a warning.
+    pub fn save(&self, mut saved: Saved) -> Saved {
+        if let Err(error) = self.merge_and_replace(&mut saved) {
             warn!("cannot save the map as {:?}: {error}", self.path);
         }
+        saved
     }
 
-    fn replace(&self, body: &[u8]) -> io::Result<()> {
+    fn merge_and_replace(&self, saved: &mut Saved) -> io::Result<()> {
         std::fs::create_dir_all(&self.dir)?;
-        let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
-        file.write_all(&Address::of_chunk(body).0)?;
-        file.write_all(body)?;
-        file.as_file().sync_data()?;
-        file.persist(&self.path)?;
-        Ok(())
+        let _lock = self.lock();
+        for _ in 0..ATTEMPTS {
+            let found = std::fs::read(&self.path).ok();
+            if let Some(other) = found.as_deref().and_then(decode) {
+                saved.merge(&self.network, other);
+            }
+            let body = codec::encode(&(VERSION, &*saved));
+            let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
+            file.write_all(&Address::of_chunk(&body).0)?;
+            file.write_all(&body)?;
+            file.as_file().sync_data()?;
+            // Another may have gone on without the lock.
+            if std::fs::read(&self.path).ok() == found {
+                file.persist(&self.path)?;
+                return Ok(());
+            }
+        }
+        Err(io::Error::other("other programs keep changing it"))
+    }
+
+    /// None if it cannot be had, as on a disk without locks.
+    fn lock(&self) -> Option<File> {
+        let (file, began) = (File::create(self.path.with_extension("lock")).ok()?, Instant::now());
+        loop {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) if began.elapsed() < LOCK_WITHIN => {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+                result => return result.ok().map(|()| file),
+            }
+        }
     }
 }
 
@@ -64,10 +103,40 @@ fn decode(bytes: &[u8]) -> Option<Saved> {
 #[cfg(test)]
 mod tests {
     use sectionstore_protocol::client::Client;
+    use sectionstore_protocol::contact::Book;
+    use sectionstore_protocol::history::{Change, Section};
+    use sectionstore_protocol::map::Map;
     use sectionstore_protocol::testing::Cast;
-    use sectionstore_protocol::{Params, Time};
+    use sectionstore_protocol::{Notices, Params, Time};
 
     use super::*;
+
+    #[test]
+    fn fork_alarm_overwritten() {
+        let (mut cast, dir) = (Cast::new(Params::default()), tempfile::tempdir().unwrap());
+        let (network, ticket) = (cast.network.clone(), cast.ticket());
+        let (file, genesis) = (MapFile::new(dir.path(), &network), Section::genesis(&network));
+        let start = |saved| Client::new(Time::default(), network.clone(), &ticket, saved, [0; 32]);
+        let having_seen = |sections: &[&Section]| {
+            let mut map = Map::new(&network);
+            sections.iter().for_each(|section| map.adopt(section).unwrap_or_default());
+            let saved = (network.id(), map, Book::default(), Notices::default());
+            start(Some(codec::decode(&codec::encode(&saved)).unwrap()))
+        };
+        let (one, other) = (cast.grow(&genesis, 1..2).1, cast.grow(&genesis, 2..3).1);
+        let later = cast.decide(&one, Change::empty()).1.remove(0);
+        let (mut gateway, status) = (having_seen(&[&one]), having_seen(&[&one, &other]));
+        assert_eq!([&gateway, &status].map(|client| client.map().forks().count()), [0, 1]);
+
+        file.save(status.saved());
+        file.save(having_seen(&[&one, &later]).saved());
+        let merged = file.save(gateway.saved());
+        let next = start(file.load());
+        assert_eq!(next.map().forks().count(), 1, "the alarm is gone");
+        assert_eq!(next.map().section(&Address([0; 32])), Some(&later));
+        gateway.take_alarms(&merged);
+        assert_eq!(gateway.map().forks().count(), 1);
+    }
 
     #[test]
     fn a_map_is_loaded_only_if_no_byte_has_changed() {
@@ -77,7 +146,7 @@ mod tests {
 
         let ticket = cast.ticket();
         let saved = Client::new(Time::default(), cast.network, &ticket, None, [0; 32]).saved();
-        file.save(&saved);
+        file.save(saved.clone());
         assert_eq!(codec::encode(&file.load().unwrap()), codec::encode(&saved));
 
         let bytes = std::fs::read(&file.path).unwrap();

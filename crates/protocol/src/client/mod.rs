@@ -56,6 +56,30 @@ pub struct Saved {
     notices: Notices,
 }
 
+impl Saved {
+    /// Adds what an `other` client of this machine has saved: its alarms, and whatever it has that is later.
+    pub fn merge(&mut self, network: &Network, mut other: Self) {
+        if !other.is_for(network) {
+            return;
+        }
+        self.notices.merge(network, &other.notices);
+        for map in [&mut self.map, &mut other.map] {
+            map.handle_notices(&self.notices);
+            map.recheck(None);
+        }
+        self.map.merge(&other.map);
+        let sections = self.map.anchors().values().filter_map(|anchor| anchor.last_seen.as_ref());
+        let members = sections.flat_map(|section| section.members.values());
+        for contact in members.filter_map(|member| other.book.get(&member.key)) {
+            self.book.learn(network, contact.clone());
+        }
+    }
+
+    fn is_for(&self, network: &Network) -> bool {
+        self.network == network.id() && tiles(Prefix::ROOT, self.map.anchors().keys().copied())
+    }
+}
+
 /// A client. After any other call, drain every `poll_*`.
 #[derive(Debug)]
 pub struct Client {
@@ -76,11 +100,7 @@ impl Client {
         saved: Option<Saved>,
         seed: [u8; 32],
     ) -> Self {
-        let sound = |saved: &Saved| {
-            saved.network == network.id()
-                && tiles(Prefix::ROOT, saved.map.anchors().keys().copied())
-        };
-        let saved = saved.filter(sound);
+        let saved = saved.filter(|saved| saved.is_for(&network));
         let mut notices = saved.as_ref().map(|saved| saved.notices.clone()).unwrap_or_default();
         notices.merge(&network, &ticket.notices);
         let (mut map, book) = saved
@@ -276,6 +296,11 @@ impl Client {
             book: self.book().clone(),
             notices: self.notices.clone(),
         }
+    }
+
+    /// Raises the alarms that other clients of this machine have [added](Saved::merge) to what this one has saved.
+    pub fn take_alarms(&mut self, saved: &Saved) {
+        self.shared.resolver.map_mut().take_alarms(&saved.map);
     }
 
     /// What the client has done so far.

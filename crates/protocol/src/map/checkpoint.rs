@@ -179,7 +179,7 @@ impl Map {
         self.end_of(&header.authority).map(|end| end.entry)
     }
 
-    fn is_cleared(&self, header: &Header) -> bool {
+    pub(super) fn is_cleared(&self, header: &Header) -> bool {
         self.ended_by(header).is_some_and(|entry| self.from_notices.cleared.contains(&entry))
     }
 
@@ -187,7 +187,7 @@ impl Map {
         self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation + LONG_AGO)
     }
 
-    fn needs_recheck(&self, anchor: &Anchor) -> bool {
+    pub(super) fn needs_recheck(&self, anchor: &Anchor) -> bool {
         let epochs = anchor.epoch.zip(self.from_notices.checkpoint.as_ref());
         epochs.is_some_and(|(own, (newest, _))| own < *newest)
     }

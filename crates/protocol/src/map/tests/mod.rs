@@ -3,6 +3,7 @@
 mod checkpoints;
 mod forks;
 mod lookups;
+mod merges;
 mod proofs;
 mod refounding;
 mod refusals;
