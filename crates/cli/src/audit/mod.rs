@@ -42,7 +42,7 @@ pub struct Args {
     /// The nodes' --keep-entries
     #[arg(long, value_name = "N", hide = true)]
     nodes_keep: Option<u32>,
-    /// Take each node's word for its copies, and do not ask it to prove each one
+    /// Take each node's word for its copies, and do not ask it to check and prove each one
     #[arg(long, conflicts_with = "histories_only")]
     quick: bool,
     /// Also read every byte under the link, and write its files' checksums for `sha256sum -c`
@@ -55,6 +55,8 @@ pub struct Args {
 #[derive(Serialize)]
 struct Json<'a> {
     sound: bool,
+    /// Whether copies were counted on their nodes' word.
+    quick: bool,
     unconfirmed: &'a Unconfirmed,
     histories: Option<Value>,
     copies: Option<Value>,
@@ -113,6 +115,7 @@ impl Args {
         }
         let json = Json {
             sound: verdict.is_ok(),
+            quick: self.quick,
             unconfirmed: &unconfirmed,
             histories: histories.as_ref().map(histories_json),
             copies: copies.as_ref().map(copies_json),
@@ -124,6 +127,9 @@ impl Args {
             files.as_ref().map(FixityReport::text),
         ];
         let mut text = String::from_iter(parts.into_iter().flatten());
+        if self.quick {
+            text += "\nQUICK: the copies were not checked, so damaged ones have been counted too";
+        }
         if let Some(warning) = unconfirmed.warning() {
             text = format!("UNCONFIRMED: {warning}\n{text}");
         }

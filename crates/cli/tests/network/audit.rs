@@ -2,12 +2,12 @@
 
 use anyhow::Result;
 use sectionstore_client::Link;
-use sectionstore_lab::Address;
+use sectionstore_lab::{Address, wait_until};
 use serde_json::{Value, json};
 
 use crate::shell::Shell;
 use crate::start;
-use crate::transfer::{destroy, random};
+use crate::transfer::{destroy, random, rot};
 
 #[test]
 #[ignore = "slow: .ci/run runs it"]
@@ -126,5 +126,35 @@ fn a_fresh_ticket_names_only_nodes_that_answer() -> Result<()> {
     }
     let ticket: sectionstore_protocol::Ticket = shell.run("status --fresh-ticket")?.parse()?;
     assert_eq!(ticket.peers.len(), 5);
+    Ok(())
+}
+
+/// A proof of one leaf misses one wrong byte in such a chunk 63 times in 64.
+#[test]
+fn fixity_passes_unreadable_files() -> Result<()> {
+    let network = start("--nodes 7 --elders 4");
+    let (shell, scans) = (Shell::of(&network), [1, 2, 3].map(|less| random((1 << 20) - less)));
+    std::fs::create_dir(shell.path("box"))?;
+    for (name, scan) in ["rotten", "sound", "withdrawn"].iter().zip(&scans) {
+        shell.write(&format!("box/{name}"), scan);
+    }
+    let (link, steward) = (shell.run("put box")?, network.dir().join("steward"));
+    let withdrawn = shell.run("put box/withdrawn")?;
+    shell.run(&format!("steward withdraw {withdrawn} --yes --dir {}", steward.display()))?;
+    wait_until("the withdrawal", || {
+        Ok(shell
+            .run(&format!("get {withdrawn} -o -"))
+            .is_err_and(|it| it.to_string().contains("taken down")))
+    })?;
+    network.await_repair("every copy", || shell.run(&format!("audit {link}")))?;
+    for scan in [&scans[0], &scans[2]] {
+        assert_eq!(rot(&network, scan)?(), 0);
+    }
+    let output = shell.command(&format!("audit {link} --json")).output()?;
+    let report: Value = serde_json::from_slice(&output.stdout)?;
+    let states = Vec::from_iter(report["files"].as_array().unwrap().iter().map(|it| &it["state"]));
+    assert_eq!(json!(states), json!(["sound", "missing", "sound", "missing"]));
+    assert_eq!(output.status.code(), Some(1));
+    assert!(shell.run(&format!("audit {link}/sound --quick"))?.contains("QUICK"));
     Ok(())
 }

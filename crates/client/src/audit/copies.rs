@@ -1,21 +1,28 @@
 //! Counting copies.
 //!
-//! Every member lists its chunks, and then proves each one with a range that it could not
-//! foresee. A holder is also asked for the chunks that only others listed, so that a write which
-//! lands between two listings raises no alarm. A chunk that nobody lists is found missing only if
-//! the scope names it. Every list is held in memory, so a very large archive is audited link by link.
+//! Every member lists its chunks. For each one it then checks all of its copy, shows the stamp, and
+//! proves a range that it could not foresee. The check finds any damage at an honest member, and the
+//! proof is for one that lies. A holder is also asked for the chunks that only others listed, so that
+//! a write which lands between two listings raises no alarm. A chunk that nobody lists is found
+//! missing only if the scope names it. Every list is held in memory, so a very large archive is
+//! audited link by link.
 //!
-//! Nodes prove no withdrawn chunk to a stranger, so for those their word counts. Purged ones are left out.
+//! No one member is believed about a chunk's length, nor that a chunk exists. One that takes far
+//! longer than all the others counts as silent.
+//!
+//! Nodes prove no withdrawn chunk to a stranger, so for those their check counts. Purged ones are left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Request, Response, custody};
-use sectionstore_protocol::{Address, Params, Prefix, PublicKey};
+use sectionstore_protocol::{Address, Network, Params, Prefix, PublicKey};
+use tokio::time::{Instant, timeout_at};
 
 use super::{NODES_AT_ONCE, Nodes};
 
@@ -25,13 +32,18 @@ const FEW: usize = 16;
 const MAX_LISTED: usize = 1 << 22;
 /// Hides the round trips, and leaves the node's disk to its readers.
 const PROOFS_AT_ONCE: usize = 4;
+/// In each step, the last members are waited for this long, and [`SLOWER`] times what the others have taken.
+const GRACE: Duration = Duration::from_secs(180);
+const SLOWER: u32 = 8;
+/// And this long for each copy that others bear out. An uplink of 1 Mbit/s takes a third of it.
+const TIME_FOR_A_COPY: Duration = Duration::from_secs(1);
 
 /// What to count.
 #[derive(Clone, Debug)]
 pub struct CountScope {
     /// These chunks, or else all that any member has.
     pub chunks: Option<BTreeSet<Address>>,
-    /// Whether a copy counts only once it is proved.
+    /// Whether a copy counts only once it is checked and proved.
     pub proved: bool,
 }
 
@@ -48,7 +60,7 @@ pub struct Copies {
     pub missing_spares: usize,
     /// Copies on nodes that are neither holders nor spares. Nor does that.
     pub surplus: usize,
-    /// The members that stopped answering. Their copies do not count.
+    /// The members that stopped answering, or took far too long. Their copies do not count.
     pub silent: Vec<Address>,
 }
 
@@ -63,66 +75,116 @@ pub struct UnderReplicated {
     pub lacking: Vec<Address>,
 }
 
-/// One member's copies, with their lengths.
-struct Holdings<'a> {
-    section: &'a Section,
-    key: PublicKey,
-    /// None once it has failed to answer.
-    chunks: Option<BTreeMap<Address, u32>>,
-}
+/// The copies of each member that has answered.
+type Holdings = BTreeMap<Address, BTreeSet<Address>>;
 
 pub(super) async fn count(
     nodes: &impl Nodes,
-    params: &Params,
+    network: &Network,
     sections: &[Section],
     (scope, takedowns): (&CountScope, &Takedowns),
 ) -> Copies {
-    let members =
-        sections.iter().flat_map(|section| section.members.iter().map(move |m| (section, m)));
-    let mut all_holdings: BTreeMap<Address, Holdings> = stream::iter(members)
-        .map(async |(section, (address, member))| {
-            let mut chunks = list(nodes, section, member.key, scope).await;
-            chunks.iter_mut().for_each(|chunks| chunks.retain(|c, _| !takedowns.is_purged(c)));
-            (*address, Holdings { section, key: member.key, chunks })
-        })
-        .buffer_unordered(NODES_AT_ONCE)
-        .collect()
-        .await;
+    let members = sections.iter().flat_map(|section| {
+        section.members.iter().map(move |(address, member)| (*address, (section, member.key)))
+    });
+    let (members, mut pace) = (BTreeMap::from_iter(members), Pace::default());
+    let lists =
+        members.iter().map(|(at, (section, key))| (*at, 0, list(nodes, section, *key, scope)));
+    let mut holdings = pace.finish(lists.collect()).await;
+    holdings.values_mut().for_each(|listed| listed.retain(|chunk| !takedowns.is_purged(chunk)));
 
-    let named = scope.chunks.iter().flatten().map(|chunk| (*chunk, 0));
-    let mut lengths: BTreeMap<Address, u32> = named.collect();
-    lengths.retain(|chunk, _| !takedowns.is_purged(chunk));
-    lengths.extend(all_holdings.values().filter_map(|holdings| holdings.chunks.as_ref()).flatten());
-    let mut unlisted = BTreeMap::<Address, Vec<_>>::new();
-    for (chunk, len) in &lengths {
+    // One member's list may be made up. What it alone has counts once it has shown the stamp.
+    let mut chunks = scope.chunks.clone().unwrap_or_else(|| listed_twice(&holdings));
+    chunks.retain(|chunk| !takedowns.is_purged(chunk));
+    let check = |member: Address, mut counted: BTreeSet<Address>, doubted: Vec<Address>| {
+        let (section, key) = members[&member];
+        let copy = MemberCheck { nodes, network, takedowns, section, key };
+        async move {
+            counted.extend(copy.sound_among(doubted).await?);
+            Some(counted)
+        }
+    };
+    let checks = holdings.into_iter().map(|(member, mut listed)| {
+        let own = listed.range(members[&member].0.prefix().range());
+        let borne_out = own.filter(|chunk| chunks.contains(chunk)).count();
+        let doubted = listed.extract_if(.., |chunk| scope.proved || !chunks.contains(chunk));
+        let doubted = Vec::from_iter(doubted);
+        (member, borne_out, check(member, listed, doubted))
+    });
+    let holdings = pace.finish(checks.collect()).await;
+    chunks.extend(holdings.values().flatten());
+
+    let mut lacked = BTreeMap::<Address, Vec<Address>>::new();
+    for chunk in &chunks {
         for holder in keepers(sections, chunk, HOLDERS) {
-            if !all_holdings[&holder].has(chunk) {
-                unlisted.entry(holder).or_default().push((*chunk, *len));
+            if holdings.get(&holder).is_some_and(|counted| !counted.contains(chunk)) {
+                lacked.entry(holder).or_default().push(*chunk);
             }
         }
     }
-    let must_prove = &|chunk: &Address| scope.proved && takedowns.of(chunk).is_none();
-    stream::iter(&mut all_holdings)
-        .for_each_concurrent(NODES_AT_ONCE, |(address, holdings)| {
-            let unlisted = unlisted.remove(address).unwrap_or_default();
-            async { holdings.chunks = holdings.confirm(nodes, unlisted, must_prove).await }
-        })
-        .await;
-    tally(params, sections, lengths.into_keys(), &all_holdings)
+    let checks = holdings.into_iter().map(|(member, counted)| {
+        let lacked = lacked.remove(&member).unwrap_or_default();
+        (member, lacked.len(), check(member, counted, lacked))
+    });
+    let holdings = pace.finish(checks.collect()).await;
+    let silent = members.into_keys().filter(|member| !holdings.contains_key(member)).collect();
+    Copies { silent, ..tally(network.params(), sections, chunks, &holdings) }
 }
 
 pub(super) async fn stored(nodes: &impl Nodes, sections: &[Section]) -> Vec<Address> {
     let (all, mut stored) = (&CountScope { chunks: None, proved: false }, Vec::new());
     for section in sections {
-        let lists = section.members.values().map(|member| list(nodes, section, member.key, all));
-        let (mut lists, mut own) =
-            (stream::iter(lists).buffer_unordered(NODES_AT_ONCE), BTreeSet::new());
-        while let Some(listed) = lists.next().await {
-            own.extend(listed.into_iter().flat_map(BTreeMap::into_keys));
-        }
+        let members = section.members.iter();
+        let lists = members.map(|(at, member)| (*at, 0, list(nodes, section, member.key, all)));
+        let lists = Pace::default().finish(lists.collect()).await;
+        let own = BTreeSet::from_iter(lists.into_values().flatten());
         stored.extend(own.range(section.prefix().range()));
     }
     stored
+}
+
+fn listed_twice(holdings: &Holdings) -> BTreeSet<Address> {
+    let mut once = BTreeSet::new();
+    holdings.values().flatten().filter(|chunk| !once.insert(*chunk)).copied().collect()
+}
+
+/// Keeps a member that answers each call just in time from holding an audit up for days. No fixed
+/// limit would do, as the archive may be of any size, and the auditor's own link may be what is slow.
+#[derive(Default)]
+struct Pace {
+    /// What the steps so far have taken, without the waits for their last members.
+    spent: Duration,
+}
+
+impl Pace {
+    /// Runs one step. Each member comes with the number of copies that it has good reason to spend time on.
+    async fn finish(
+        &mut self,
+        work: Vec<(Address, usize, impl Future<Output = Option<BTreeSet<Address>>>)>,
+    ) -> Holdings {
+        let mut left =
+            BTreeMap::from_iter(work.iter().map(|(member, copies, _)| (*member, *copies)));
+        let last = (1 + left.len() / 100).min(left.len() / 2);
+        let mut running = stream::iter(work)
+            .map(async |(member, _, work)| (member, work.await))
+            .buffer_unordered(NODES_AT_ONCE);
+        let (began, mut deadline, mut holdings) = (Instant::now(), None, Holdings::new());
+        loop {
+            if left.len() == last {
+                self.spent += began.elapsed();
+                let copies = left.values().max().map_or(0, |copies| *copies as u32);
+                deadline =
+                    Some(Instant::now() + GRACE + SLOWER * self.spent + copies * TIME_FOR_A_COPY);
+            }
+            let next = match deadline {
+                Some(deadline) => timeout_at(deadline, running.next()).await.unwrap_or_default(),
+                None => running.next().await,
+            };
+            let Some((member, copies)) = next else { return holdings };
+            left.remove(&member);
+            holdings.extend(copies.map(|copies| (member, copies)));
+        }
+    }
 }
 
 /// The `count` adults of its section that are closest to `chunk`.
@@ -137,7 +199,7 @@ async fn list(
     section: &Section,
     key: PublicKey,
     scope: &CountScope,
-) -> Option<BTreeMap<Address, u32>> {
+) -> Option<BTreeSet<Address>> {
     let mut prefixes = vec![Prefix::ROOT];
     if let Some(chunks) = &scope.chunks {
         let own = chunks.range(section.prefix().range());
@@ -145,7 +207,7 @@ async fn list(
             prefixes = own.map(|chunk| Prefix::of(chunk, Prefix::MAX_DEPTH)).collect();
         }
     }
-    let mut listed = BTreeMap::new();
+    let mut listed = BTreeSet::new();
     for prefix in prefixes {
         let mut after = None;
         for _ in 0..MAX_LISTED / custody::PAGE {
@@ -155,10 +217,17 @@ async fn list(
             else {
                 return None;
             };
-            after = chunks.last().map(|(chunk, _)| *chunk);
-            listed.extend(chunks.into_iter().take(custody::PAGE).filter(|(chunk, _)| {
-                scope.chunks.as_ref().is_none_or(|named| named.contains(chunk))
-            }));
+            let last = chunks.last().map(|(chunk, _)| *chunk);
+            if more && last <= after {
+                return None;
+            }
+            after = last;
+            let chunks = chunks.into_iter().take(custody::PAGE).map(|(chunk, _)| chunk);
+            listed.extend(
+                chunks.filter(|chunk| {
+                    scope.chunks.as_ref().is_none_or(|named| named.contains(chunk))
+                }),
+            );
             if !more {
                 break;
             }
@@ -167,60 +236,71 @@ async fn list(
     Some(listed)
 }
 
-impl Holdings<'_> {
-    fn has(&self, chunk: &Address) -> bool {
-        self.chunks.as_ref().is_some_and(|chunks| chunks.contains_key(chunk))
-    }
+/// Has one member check its copies. Each method gives none if it stops answering.
+struct MemberCheck<'a, N> {
+    nodes: &'a N,
+    network: &'a Network,
+    takedowns: &'a Takedowns,
+    section: &'a Section,
+    key: PublicKey,
+}
 
-    /// The member's copies that count. One of `unproved` counts only if the member proves it. One
-    /// that it has listed counts on its word, unless `must_prove` picks it.
-    async fn confirm(
-        &mut self,
-        nodes: &impl Nodes,
-        mut unproved: Vec<(Address, u32)>,
-        must_prove: &impl Fn(&Address) -> bool,
-    ) -> Option<BTreeMap<Address, u32>> {
-        let mut counted = self.chunks.take()?;
-        unproved.extend(counted.extract_if(.., |chunk, _| must_prove(chunk)));
-        let mut proofs = stream::iter(unproved)
-            .map(async |(chunk, len)| Some((chunk, len, self.proves(nodes, chunk, len).await?)))
+impl<N: Nodes> MemberCheck<'_, N> {
+    async fn sound_among(&self, chunks: Vec<Address>) -> Option<Vec<Address>> {
+        let mut checks = stream::iter(chunks)
+            .map(async |chunk| Some(self.is_sound(chunk).await?.then_some(chunk)))
             .buffer_unordered(PROOFS_AT_ONCE);
-        while let Some(answer) = proofs.next().await {
-            let (chunk, len, proved) = answer?;
-            counted.extend(proved.then_some((chunk, len)));
+        let mut sound = Vec::new();
+        while let Some(checked) = checks.next().await {
+            sound.extend(checked?);
         }
-        Some(counted)
+        Some(sound)
     }
 
-    async fn proves(&self, nodes: &impl Nodes, address: Address, len: u32) -> Option<bool> {
-        let start = RandomState::new().hash_one(address) as u32 % len.max(1);
-        let range = start..start + 1;
-        let request = Request::Custody(custody::Request::Prove { address, range: range.clone() });
-        let response = nodes.ask(self.section, self.key, request).await?;
-        Some(matches!(response, Response::Custody(custody::Response::Proof(slice))
-            if slice.verify(address, &range).is_ok()))
+    async fn is_sound(&self, address: Address) -> Option<bool> {
+        // A node gives the stamp only once it has hashed all of its copy.
+        let is_checked = matches!(self.ask(custody::Request::Stamp { address }).await?,
+            Response::Custody(custody::Response::Stamp(stamp)) if stamp.verify(self.network, address));
+        if !is_checked || self.takedowns.of(&address).is_some() {
+            return Some(is_checked);
+        }
+        // A byte beyond the end proves the length, and then one is drawn below that.
+        let mut below = self.network.params().chunk_bytes() as u32;
+        loop {
+            let start = RandomState::new().hash_one(address) as u32 % below;
+            let range = start..start + 1;
+            let request = custody::Request::Prove { address, range: range.clone() };
+            let Response::Custody(custody::Response::Proof(slice)) = self.ask(request).await?
+            else {
+                return Some(false);
+            };
+            match slice.verify(address, &range) {
+                Ok(bytes) if bytes.is_empty() && (1..=start).contains(&slice.chunk_len) => {
+                    below = slice.chunk_len
+                }
+                verdict => return Some(verdict.is_ok()),
+            }
+        }
+    }
+
+    async fn ask(&self, request: custody::Request) -> Option<Response> {
+        self.nodes.ask(self.section, self.key, request.into()).await
     }
 }
 
 fn tally(
     params: &Params,
     sections: &[Section],
-    chunks: impl Iterator<Item = Address>,
-    all_holdings: &BTreeMap<Address, Holdings>,
+    chunks: BTreeSet<Address>,
+    holdings: &Holdings,
 ) -> Copies {
-    let mut counts: BTreeMap<Address, usize> = chunks.map(|chunk| (chunk, 0)).collect();
-    for (chunk, _) in
-        all_holdings.values().filter_map(|holdings| holdings.chunks.as_ref()).flatten()
-    {
-        *counts.entry(*chunk).or_default() += 1;
-    }
-    let silent = all_holdings.iter().filter(|(_, holdings)| holdings.chunks.is_none());
-    let silent = silent.map(|(address, _)| *address).collect();
-    let mut found = Copies { chunks: counts.len(), silent, ..Copies::default() };
+    let mut counts = BTreeMap::from_iter(chunks.into_iter().map(|chunk| (chunk, 0)));
+    holdings.values().flatten().for_each(|chunk| *counts.entry(*chunk).or_default() += 1);
+    let mut found = Copies { chunks: counts.len(), ..Copies::default() };
     for (chunk, copies) in counts {
         let keepers = keepers(sections, &chunk, params.copies());
         let (holders, spares) = keepers.split_at(keepers.len().min(HOLDERS));
-        let lacks = |node: &&Address| !all_holdings[*node].has(&chunk);
+        let lacks = |node: &&Address| !holdings.get(*node).is_some_and(|own| own.contains(&chunk));
         let lacking: Vec<_> = holders.iter().filter(lacks).copied().collect();
         let missing_spares = spares.iter().filter(lacks).count();
         *found.chunks_by_copies.entry(copies).or_default() += 1;

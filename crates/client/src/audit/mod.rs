@@ -51,7 +51,7 @@ pub async fn histories(client: &Client, records: &Records) -> Result<Histories, 
 pub async fn copies(client: &Client, scope: &CountScope) -> Result<Copies, Error> {
     let sections = client.sections().await?;
     let takedowns = client.fresh_takedowns().await?;
-    Ok(copies::count(client, client.network().params(), &sections, (scope, &takedowns)).await)
+    Ok(copies::count(client, client.network(), &sections, (scope, &takedowns)).await)
 }
 
 /// Every chunk that some member says it has.

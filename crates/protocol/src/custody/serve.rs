@@ -95,6 +95,8 @@ impl Server {
         let writes = matches!(asks, RequestKind::Receipt { .. } | RequestKind::Keep(..));
         match storage.catalog.takedowns.of(address) {
             Some(Takedown::Purged) if writes => return Err(Refusal::Purged),
+            // An audit may have a withdrawn copy checked, as a stamp gives no byte away.
+            Some(Takedown::Withdrawn) if matches!(asks, RequestKind::Stamp) => {}
             // A withdrawn chunk is refused for proofs and fetches too, as those also give away its
             // bytes. Members still get all three, to challenge and to repair. A reader hears only
             // "not here": it could not take one node's word for the reason.

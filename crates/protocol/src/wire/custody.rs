@@ -52,7 +52,7 @@ pub enum Request {
     Has { chunks: Vec<Address> },
     /// What does the node have, and lack? Gives [`Response::Stock`].
     Stock,
-    /// Under whose grant was this copy stored? Gives [`Response::Stamp`] or [`Response::Missing`].
+    /// Under whose grant was this copy stored? The node first checks all of it, which audits rely on. Gives [`Response::Stamp`] or [`Response::Missing`].
     Stamp { address: Address },
 }
 

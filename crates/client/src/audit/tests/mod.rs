@@ -9,6 +9,7 @@ use sectionstore_protocol::{Address, Params, Prefix};
 
 use super::*;
 
+mod liars;
 mod resuming;
 
 /// How many entries nodes keep.
@@ -270,6 +271,10 @@ async fn a_gap_in_the_address_space_is_found() {
     assert_eq!(story.audit(&heads[..1]).await.fault, Some(HistoryFault::Untiled));
 }
 
+fn stamp(story: &Story, address: Address) -> custody::Response {
+    custody::Response::Stamp(story.cast.grant().stamp(&story.cast.network, address).into())
+}
+
 /// What one node does with the one chunk that there is.
 #[derive(Clone, Copy, PartialEq)]
 enum Keeps {
@@ -294,7 +299,12 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
             Some(*kept.get(rank).unwrap_or(&Keeps::Nothing)).filter(|k| *k != Keeps::Silence)?;
         let Request::Custody(request) = request else { unreachable!() };
         Some(Response::Custody(match request {
-            custody::Request::Prove { .. } if keeps == Keeps::Nothing => custody::Response::Missing,
+            custody::Request::Prove { .. } | custody::Request::Stamp { .. }
+                if keeps == Keeps::Nothing =>
+            {
+                custody::Response::Missing
+            }
+            custody::Request::Stamp { address } => stamp(&story, address),
             custody::Request::Prove { range, .. } => {
                 let data = if keeps == Keeps::Claim { &other[..] } else { &bytes[..] };
                 let slice =
@@ -310,8 +320,7 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
     let scope = CountScope { chunks: named.then(|| BTreeSet::from([chunk])), proved };
     let sections = std::slice::from_ref(&root);
     let copies =
-        copies::count(&members, story.cast.network.params(), sections, (&scope, &<_>::default()))
-            .await;
+        copies::count(&members, &story.cast.network, sections, (&scope, &<_>::default())).await;
     (copies, closest.iter().map(|(address, _)| *address).collect())
 }
 
