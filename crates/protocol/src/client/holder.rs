@@ -45,7 +45,7 @@ pub(super) struct Holder {
     pub signature: Option<Signature>,
     /// Whether waiting is unlikely to get a receipt from it directly.
     pub needs_forwarder: bool,
-    /// Whether it has said that it lacks room, and has given no receipt since.
+    /// Whether it has said itself that it lacks room, and has given no receipt since.
     pub was_full: bool,
     /// Whether it has said itself that the grant is revoked.
     pub says_revoked: bool,
@@ -92,10 +92,14 @@ impl Holder {
             self.was_busy = matches!(response, Some(Response::Refused(Busy)));
             self.says_revoked |= response == Some(&Response::Refused(Refusal::Chunk(Revoked)));
         }
+        let is_full = matches!(
+            response,
+            Some(Response::Refused(Full) | Response::Lacks { makes_room: false, .. })
+        );
+        // A forwarder could say it of every holder, and so end a write that others would pass on.
+        self.was_full |= is_full && way == Way::Direct;
         match response {
-            Some(Response::Refused(Full) | Response::Lacks { makes_room: false, .. }) => {
-                (self.was_full, self.needs_forwarder) = (true, true);
-            }
+            _ if is_full => self.needs_forwarder = true,
             // These pass by themselves, and going round them would only add to an overload.
             Some(Response::Refused(Busy | Starting | NotResponsible) | Response::Lacks { .. })
             | None => {}

@@ -295,3 +295,31 @@ fn a_publisher_that_poses_as_a_node_cannot_take_the_room_for_repair() {
     };
     assert_eq!(short_after_sending(store), 0, "saved chunks are short");
 }
+
+/// A write that fails for full disks ends a `put`, and tells its user to add nodes. So that must not
+/// be said of what passes by itself. Few writes meet such a moment, so this looks in several sections.
+#[test]
+#[should_panic(expected = "was refused for full disks, and saved a minute later")]
+fn a_write_is_refused_for_full_disks_only_if_they_stay_full() {
+    for seed in 0..40 {
+        let mut world = World::grown(Setup::new(seed).one_section(4), 20 + seed as usize % 3);
+        let mut nodes = world.plain_adults(&world.sections()[0]);
+        nodes.extend(world.elders(&world.sections()[0]));
+        nodes[7..].iter().for_each(|small| world.set_capacity(*small, 100 * footprint(LEN as u32)));
+        let client = world.add_client();
+        for number in 0..600 {
+            if number == 400 - seed {
+                world.run_for(secs(300));
+                nodes[..2].iter().for_each(|large| world.kill(*large));
+            }
+            let chunk = world.new_chunk(LEN);
+            if world.write(client, chunk.clone()).err() == Some(WriteError::Full) {
+                world.run_for(secs(60));
+                assert!(
+                    world.write(client, chunk).is_err(),
+                    "write {number} in section {seed} was refused for full disks, and saved a minute later"
+                );
+            }
+        }
+    }
+}

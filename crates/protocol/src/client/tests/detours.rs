@@ -97,3 +97,19 @@ fn no_bytes_go_out_until_four_holders_have_room() {
         assert_eq!((result.map(drop), world.copies.len()), (expected, copies), "{full} are full");
     }
 }
+
+#[test]
+fn a_forwarders_word_does_not_make_a_holder_full() {
+    let mut world = World::new(8);
+    let out_of_reach = Vec::from_iter(world.holders()[..2].iter().map(|(_, key)| *key));
+    let result = world.write(|world, node, request| match request {
+        // No honest forwarder is drawn at first.
+        Request::Forward { .. } if world.now.0.as_secs() < 20 => {
+            world.reply(Response::Refused(Refusal::Full))
+        }
+        Request::Forward { to, request } => world.honest(to, request.into()),
+        Request::Write { .. } if out_of_reach.contains(&node) => None,
+        request => world.honest(node, request),
+    });
+    assert_eq!(result.map(drop), Ok(()));
+}
