@@ -1,6 +1,8 @@
 # `audit` passed records that had no sound copy
 
-**W5. Fixed.** `audit` and the fixity report called files sound of which every copy was damaged.
+**W5. Partly fixed.** `audit` and the fixity report called files sound of which every copy was damaged.
+
+Still open: `audit` without a link or a name passes although a record is gone from every node, so audit each collection by its name too. Expected to fail: `an_audit_without_a_link_notices_a_lost_record`.
 
 **How it showed.** One byte was flipped in all copies of three files of 1 MiB. `get` failed for each, and the report said `sound` or `short`. It also passed a withdrawn record whose copies were all rotten.
 
@@ -9,7 +11,8 @@
 **Fix.** Before the proof, the audit asks for the copy's stamp, which a node gives only once it has hashed the whole copy. Nodes now give a stranger the stamp of a withdrawn chunk too, as it has none of its bytes.
 `--quick` says in its text and its JSON that it has checked nothing.
 
-Without a link, an audit still knows only the chunks that some node lists. So a record that is gone from all nodes shows only in the audit of a link or a name that has it.
+**What is left to try.** Without a link, an audit still knows only the chunks that some node lists, and the outside check's `audit` scenario fails for that. This has had no attempt yet.
+The audit could add the chunks under every name, within the bounds of a takedown's walk, and nodes could list what they have lost or set aside. A record that is under no name, and that all nodes have forgotten, nobody can miss.
 
 **Test.** `fixity_passes_unreadable_files`.
 

@@ -158,3 +158,18 @@ fn fixity_passes_unreadable_files() -> Result<()> {
     assert!(shell.run(&format!("audit {link}/sound --quick"))?.contains("QUICK"));
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the audit passes although a record of a collection is on no node")]
+fn an_audit_without_a_link_notices_a_lost_record() {
+    let passes = || -> Result<bool> {
+        let network = start("--nodes 5 --elders 1");
+        let shell = Shell::of(&network);
+        shell.script("echo -n lost | sectionstore put - --into sample/lost --no-wait")?;
+        network.await_repair("every copy", || shell.run("audit"))?;
+        destroy(&network, &[Address::of(b"lost")].into())?;
+        // The first audit makes the nodes notice, and from then on none lists the chunk.
+        Ok((0..3).any(|_| shell.run("audit").is_ok()))
+    };
+    assert!(!passes().unwrap(), "the audit passes although a record of a collection is on no node");
+}
