@@ -1,11 +1,11 @@
 # `put` said that the disks were full when they were not
 
-**W17. Partly fixed.** `put` ended with "the disks are full" on a forwarder's word, and still does for disks that are full only for a moment.
+**W17. Partly fixed.** `put` ended with "the disks are full" on a forwarder's word, and still does for disks that are full only because of an outage.
 
-Still open: just after a section has lost some of its few large disks, `put` can end with "the disks are full", although it would succeed a minute later. Expected to fail: `a_write_is_refused_for_full_disks_only_if_they_stay_full`.
+Still open: during or just after an outage of a section's few large disks, `put` can end with "the disks are full", although it would succeed some minutes later. Expected to fail: `a_write_is_refused_for_full_disks_only_if_they_stay_full`.
 
 **How it showed.** Both were found by reading, and now have tests. One forwarder that answered "full" for two holders ended a write after 3 s. In the simulator, with seven large disks among 20, of which two had just died,
-a write was refused for full disks and saved a minute later, with no node added.
+a write was refused for full disks and saved a minute later, with no node added. That took a rare seed, so the test uses the plainer case in which the large disks come back.
 
 **Cause.** A write took any "full" for the holder's own, also one that came through a forwarder. In the second case the holders say it themselves, and at that moment they have no room. We have not traced what frees it.
 

@@ -297,29 +297,33 @@ fn a_publisher_that_poses_as_a_node_cannot_take_the_room_for_repair() {
 }
 
 /// A write that fails for full disks ends a `put`, and tells its user to add nodes. So that must not
-/// be said of what passes by itself. Few writes meet such a moment, so this looks in several sections.
+/// be said while the nodes that have room are only away for some minutes.
 #[test]
-#[should_panic(expected = "was refused for full disks, and saved a minute later")]
+#[should_panic(expected = "was refused for full disks, and saved once the outage was over")]
 fn a_write_is_refused_for_full_disks_only_if_they_stay_full() {
-    for seed in 0..40 {
-        let mut world = World::grown(Setup::new(seed).one_section(4), 20 + seed as usize % 3);
-        let mut nodes = world.plain_adults(&world.sections()[0]);
-        nodes.extend(world.elders(&world.sections()[0]));
-        nodes[7..].iter().for_each(|small| world.set_capacity(*small, 100 * footprint(LEN as u32)));
-        let client = world.add_client();
-        for number in 0..600 {
-            if number == 400 - seed {
-                world.run_for(secs(300));
-                nodes[..2].iter().for_each(|large| world.kill(*large));
-            }
-            let chunk = world.new_chunk(LEN);
-            if world.write(client, chunk.clone()).err() == Some(WriteError::Full) {
-                world.run_for(secs(60));
-                assert!(
-                    world.write(client, chunk).is_err(),
-                    "write {number} in section {seed} was refused for full disks, and saved a minute later"
-                );
-            }
-        }
+    let mut world = World::grown(Setup::new(3).one_section(4), 20);
+    let mut nodes = world.plain_adults(&world.sections()[0]);
+    nodes.extend(world.elders(&world.sections()[0]));
+    nodes[8..].iter().for_each(|small| world.set_capacity(*small, 100 * footprint(LEN as u32)));
+    let client = world.add_client();
+    let write_many = |world: &mut World, count: usize| {
+        let chunks = Vec::from_iter((0..count).map(|_| world.new_chunk(LEN)));
+        let is_refused = |chunk: &(Address, Chunk)| {
+            world.write(client, chunk.clone()).err() == Some(WriteError::Full)
+        };
+        Vec::from_iter(chunks.into_iter().filter(is_refused).take(20))
+    };
+    write_many(&mut world, 300);
+    world.run_for(secs(300));
+    nodes[..5].chunks(2).for_each(|large| remove(&mut world, large));
+    let refused = write_many(&mut world, 300);
+    nodes[..5].iter().for_each(|large| world.restart(*large));
+    world.run_for(World::REPAIR_TIME);
+    for chunk in refused {
+        let is_saved = world.write(client, chunk).is_ok();
+        assert!(
+            !is_saved,
+            "a write was refused for full disks, and saved once the outage was over"
+        );
     }
 }
