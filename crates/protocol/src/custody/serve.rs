@@ -281,7 +281,9 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
 }
 
 fn absent(cx: &Context, storage: &Storage, Question { address, asks, .. }: &Question) -> Response {
-    let is_saved = storage.knows(address) && storage.catalog.takedowns.of(address).is_none();
+    let is_saved = storage.knows(address)
+        && storage.catalog.takedowns.of(address).is_none()
+        && cx.notices.lets_readers_have(address, &cx.section.notices) != Some(false);
     match asks {
         RequestKind::Read(_) if is_saved => Response::Refused(Refusal::LookFurther),
         RequestKind::Read(_) => Response::Absent,
