@@ -416,7 +416,8 @@ def stolen(net):
         net.put('thief', small(net, ''), grant='thief', patience=5)
         time.sleep(5)
         net.phase('the root replaces the key')
-        act = surely(lambda: net.steward('undo', 'replace-key', 'steward', '--overrule', files=[hidden['file']]))
+        flag = '--lift' if '--lift' in net.must('steward', 'replace-key', '--help') else '--overrule'  # 9196d54 has no --lift.
+        act = surely(lambda: net.steward('undo', 'replace-key', 'steward', flag, files=[hidden['file']]))
         net.note('steward', **{**act, 'kind': 'revoke', 'grant': 'thief', 'files': [], 'chunks': []})
         time.sleep(21)
         for gateway in net.gateways:
