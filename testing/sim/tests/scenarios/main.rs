@@ -19,6 +19,7 @@ mod found;
 mod full;
 mod handovers;
 mod leaving;
+mod lone_liars;
 mod maps;
 mod names;
 mod nights;

@@ -3,7 +3,7 @@
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::zone::Block;
 use sectionstore_protocol::{Hash, Notices, Zone};
-use sectionstore_sim::{HostId, Setup, World};
+use sectionstore_sim::{Direction, HostId, Setup, World, secs};
 
 use crate::words::*;
 
@@ -82,5 +82,25 @@ fn a_table_that_never_arrives_keeps_nobody_out() {
     world.announce(&table(&world).brief());
     for customer in grow(&mut world) {
         assert!(world.is_adult(customer) && matches!(zone_of(&world, customer), Zone::V6(_)));
+    }
+}
+
+/// Five zones of twelve adults each, so that no zone needs more than four of the 19 seats.
+#[test]
+#[should_panic(expected = "seats, and all stops")]
+fn a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder() {
+    for seed in 1..=12 {
+        let mut world = World::grown(Setup { zones: 5, ..Setup::new(seed).one_section(19) }, 60);
+        let sitting = elders(&world);
+        let seats = |zone: &u16| sitting.iter().filter(|e| world.zone(**e) == Some(*zone)).count();
+        let zone = (0..5).max_by_key(seats);
+        let seats = seats(&zone.unwrap());
+        let mut cut = world.nodes();
+        cut.retain(|node| world.zone(*node) == zone);
+        let dead = *sitting.iter().find(|elder| !cut.contains(elder)).unwrap();
+        world.partition(&cut, Direction::Both);
+        world.kill(dead);
+        world.run_for(secs(120));
+        assert!(!world.is_member(dead), "seed {seed}: the zone had {seats} seats, and all stops");
     }
 }

@@ -2,7 +2,7 @@
 
 use super::lookups::look_up;
 use super::*;
-use crate::history::{Ancestry, Draft};
+use crate::history::{Ancestry, Authority, Draft};
 
 const ROOT: Prefix = Prefix::ROOT;
 
@@ -115,4 +115,39 @@ fn a_fork_from_one_side_of_a_merged_section_raises_the_alarm_only_for_that_side(
     let (result, map) = look_up(past.map(), &fork, ROOT.last());
     assert_eq!(result, Err(LookupError::Fork));
     assert!(map.is_forked(&ROOT.last()) && !map.is_forked(&ROOT.first()));
+}
+
+#[test]
+#[should_panic(expected = "shown the longer, and shown the shorter")]
+fn a_fork_raises_the_alarm_however_far_apart_its_branches_are() {
+    let mut past = Past::new();
+    let mut fork = past.clone();
+    fork.grow(ROOT);
+    (0..Ancestry::LENGTH + 8).for_each(|_| past.idle(ROOT));
+    let verdicts = [(&fork, &past), (&past, &fork)]
+        .map(|(known, shown)| look_up(known.map(), shown, ROOT.first()).0);
+    assert_eq!(verdicts, [Err(LookupError::Fork); 2], "shown the longer, and shown the shorter");
+}
+
+#[test]
+#[should_panic(expected = "the lookup gave Ok(())")]
+fn a_captured_section_cannot_absorb_a_sibling_that_has_not_sealed() {
+    let (mut past, [zero, one]) = (Past::new(), ["0", "1"].map(prefix));
+    past.split(ROOT);
+    past.idle(one);
+    // The liars make a real merge in private, with an invented sibling that has their own keys.
+    let mut lie = past.clone();
+    let (mut sibling, own) = (past.sections[&one].clone(), &past.sections[&zero].authority);
+    let seats = Authority { prefix: one, ..Authority::clone(own) };
+    let state = Arc::make_mut(&mut sibling.state);
+    (state.authority, state.generation) = (seats.into(), state.generation + 1000);
+    lie.sections.insert(one, sibling);
+    lie.merge(ROOT);
+
+    let (verdict, map) = look_up(past.map(), &lie, ROOT.last());
+    assert_eq!(
+        map.section(&ROOT.last()),
+        Some(&past.sections[&one]),
+        "the lookup gave {verdict:?}"
+    );
 }

@@ -1,0 +1,74 @@
+//! What one elder, sitting or retired, must not get away with.
+
+use sectionstore_protocol::Radius;
+use sectionstore_protocol::consensus::Message as Consensus;
+use sectionstore_protocol::history::{Batch, Change, Intent, MemberRequest, Section};
+use sectionstore_protocol::map::Correction;
+use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, Response};
+use sectionstore_sim::liar::{Liar, Lies, Refuser};
+use sectionstore_sim::{Message, Setup, secs};
+
+use crate::words::*;
+
+#[test]
+#[should_panic(expected = "it is an adult again within 5 s")]
+fn one_elder_cannot_undo_a_demotion() {
+    let mut world = one_section(1, 7, 16);
+    let (client, refuser) = (world.add_client(), adults(&world)[0]);
+    world.corrupt(refuser, Refuser);
+    world.save(client, 64);
+    world.run_until("it is demoted", secs(180), |w| !w.is_adult(refuser));
+
+    let (section, address, network) = (root(&world), world.address(refuser), world.network());
+    let (since, intent) = (section.members[&address].since, Intent::Serve(Radius::UNLIMITED));
+    let request = MemberRequest::new(network, world.secret_key(refuser), address, since, intent);
+    let batch = Batch { member_requests: vec![request], ..Batch::default() };
+    let Ok(draft) = section.draft(network, Change::Batch(batch).into()) else { return };
+    let note = Note { tip: section.tip(), body: NoteBody::Consensus(Consensus::Work(draft)) };
+    let sitting = elders(&world);
+    sitting[1..].iter().for_each(|to| world.inject(sitting[0], *to, Message::Note(note.clone())));
+    world.run_for(secs(5));
+    assert!(!world.is_adult(refuser), "it is an adult again within 5 s, and should wait for 60");
+}
+
+/// Answers every lookup with this proof.
+#[derive(Debug)]
+struct Impostor(Correction);
+
+impl Liar for Impostor {
+    fn reply(&mut self, _: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        let response = Response::Map(self.0.clone());
+        Some(if matches!(request, Request::Map { .. }) {
+            Reply { response, ..reply }
+        } else {
+            reply
+        })
+    }
+}
+
+#[test]
+#[should_panic(expected = "writes to /0 and /1")]
+fn the_founders_key_alone_stops_no_writes_once_its_term_has_ended() {
+    let mut world = sides(Setup::new(46).sections(4, 8, 7), [10, 10]);
+    let (founder, publisher) = (world.nodes()[0], world.add_client());
+    world.save(publisher, 8);
+
+    // Another first handover, which only the founder's key has signed.
+    let mut cast = world.cast().clone();
+    let (_, grown) = cast.grow(&Section::genesis(world.network()), 9000..9010);
+    let (handover, next) = cast.decide(&grown, cast.succession(&grown).unwrap());
+    let (steps, section) =
+        (vec![handover.certified], cast.decide(&next[0], Change::empty()).1.pop());
+    world.corrupt(founder, Impostor(Correction { steps, section, contacts: vec![] }));
+    // Each lookup asks some member of the section, and so in the end the founder.
+    for _ in 0..1000 {
+        _ = world.locate(publisher, world.address(founder));
+    }
+    world.reform(founder);
+
+    let writes = ["0", "1"].map(|side| {
+        let chunk = chunk_under(&mut world, prefix(side));
+        world.write(publisher, chunk).map(drop)
+    });
+    assert_eq!(writes, [Ok(()), Ok(())], "writes to /0 and /1");
+}
