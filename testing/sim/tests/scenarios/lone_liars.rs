@@ -1,12 +1,16 @@
 //! What one elder, sitting or retired, must not get away with.
 
+use std::time::Duration;
+
 use sectionstore_protocol::Radius;
 use sectionstore_protocol::consensus::Message as Consensus;
-use sectionstore_protocol::history::{Batch, Change, Intent, MemberRequest, Section};
+use sectionstore_protocol::history::{
+    Batch, Change, Intent, MemberRequest, Section, SignedVote, Vote, VoteKind,
+};
 use sectionstore_protocol::map::Correction;
 use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, Response};
 use sectionstore_sim::liar::{Liar, Lies, Refuser};
-use sectionstore_sim::{Message, Setup, secs};
+use sectionstore_sim::{Kind, Message, Setup, secs};
 
 use crate::words::*;
 
@@ -71,4 +75,62 @@ fn the_founders_key_alone_stops_no_writes_once_its_term_has_ended() {
         world.write(publisher, chunk).map(drop)
     });
     assert_eq!(writes, [Ok(()), Ok(())], "writes to /0 and /1");
+}
+
+/// Its lie is told by hand.
+#[derive(Debug)]
+struct TwoFaced;
+
+impl Liar for TwoFaced {}
+
+/// The witness gets one prevote, and the others another. Then it is apart for so many entries,
+/// and for `longer` after them.
+fn is_banned_after(entries: usize, longer: Duration) -> bool {
+    let mut world = one_section(52, 7, 12);
+    world.run_for(secs(10));
+    let (section, sitting, client) = (root(&world), elders(&world), world.add_client());
+    let (liar, witness) = (sitting[0], sitting[1]);
+    world.corrupt(liar, TwoFaced);
+    let versions = vec![world.cast().version("other", None, "link")];
+    let change = Change::Batch(Batch { versions, ..Batch::default() });
+    let draft = section.draft(world.network(), change.into()).unwrap();
+    let value = Some(draft.header.hash());
+    let vote = Vote { slot: section.slot(), round: 0, kind: VoteKind::Prevote, value };
+    let vote = SignedVote::new(world.network(), world.secret_key(liar), vote);
+    let apart = world.drop_messages(move |e| e.from == witness && e.kind != Kind::Ping);
+    for message in [Consensus::Work(draft), Consensus::Votes(vec![vote])] {
+        let note = Note { tip: section.tip(), body: NoteBody::Consensus(message) };
+        world.inject(liar, witness, Message::Note(note));
+    }
+    world.run_for(secs(1));
+    let deaf = world.drop_messages(move |e| e.to == witness && e.kind != Kind::Ping);
+    for number in 0..entries {
+        let version = world.cast().version(&format!("name-{number}"), None, "link");
+        let generation = root(&world).generation;
+        world.begin_publish(client, version);
+        world.run_until("an entry", secs(10), |w| root(w).generation > generation);
+    }
+    assert!(world.is_elder(witness));
+    world.run_for(longer);
+    world.unfilter(apart);
+    world.run_for(secs(3));
+    world.unfilter(deaf);
+    world.run_for(secs(120));
+    root(&world).banned.contains(&world.address(liar))
+}
+
+#[test]
+fn an_elder_that_votes_twice_is_banned_however_late_the_witness_is_heard() {
+    assert_eq!(
+        [4, 17].map(|entries| is_banned_after(entries, Duration::ZERO)),
+        [true; 2],
+        "banned after 4 and after 17 entries"
+    );
+}
+
+/// It has lost its seat by then, and nobody remembers the other vote.
+#[test]
+#[should_panic(expected = "the liar is not banned")]
+fn an_elder_that_votes_twice_is_banned_if_the_witness_is_heard_after_an_hour() {
+    assert!(is_banned_after(17, secs(3600)), "the liar is not banned");
 }

@@ -9,21 +9,27 @@
 //!   prevotes of some slots back.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use super::ballots::{Ballots, is_far, voters};
 use super::log::Log;
-use crate::PublicKey;
 use crate::consensus::Message;
 use crate::history::{Equivocation, SignedVote, Slot, Vote};
 use crate::io::Context;
+use crate::{PublicKey, Time};
 
 /// Hours of a real section's history, and seconds of the busiest, for 42 KB with 13 elders.
 const SLOTS_KEPT: usize = 16;
+/// More are kept while they are this young. A witness that is apart from a busy section for longer has
+/// lost its seat, and its votes are not heard.
+const KEPT_FOR: Duration = Duration::from_secs(600);
+/// But no more than these, which take 4 MB with 19 elders.
+const MOST_SLOTS: usize = 1024;
 
-/// Each slot's votes with the precommit that decided it, the latest first.
+/// Each slot's votes with the precommit that decided it, and when. The latest come first.
 #[derive(Default)]
 pub struct RecentVotes {
-    slots: VecDeque<(Ballots, Vote)>,
+    slots: VecDeque<(Ballots, Vote, Time)>,
     evidence: Vec<Equivocation>,
 }
 
@@ -45,17 +51,18 @@ impl RecentVotes {
         self.evidence.extend(ballots.take_evidence());
         pass_on(cx, log, decision, ballots.of_round(decision.round));
         let missing = ballots.missing();
-        if let Some((older, _)) = self.slots.front_mut() {
+        if let Some((older, ..)) = self.slots.front_mut() {
             older.keep_only_prevotes();
         }
-        self.slots.truncate(SLOTS_KEPT - 1);
-        self.slots.push_front((ballots, decision));
+        self.slots.push_front((ballots, decision, cx.now));
+        let young = self.slots.partition_point(|(.., ended)| cx.now - *ended < KEPT_FOR);
+        self.slots.truncate(young.clamp(SLOTS_KEPT, MOST_SLOTS));
         missing
     }
 
     /// Whether `slot` is among those kept.
     pub fn has(&self, slot: Slot) -> bool {
-        self.slots.iter().any(|(ballots, _)| ballots.slot == slot)
+        self.slots.iter().any(|(ballots, ..)| ballots.slot == slot)
     }
 
     /// Takes late votes, and gives the elders who are thus shown to have voted in the latest slot.
@@ -66,7 +73,7 @@ impl RecentVotes {
         from: PublicKey,
         votes: &[SignedVote],
     ) -> BTreeSet<PublicKey> {
-        for (age, (ballots, decision)) in self.slots.iter_mut().enumerate() {
+        for (age, (ballots, decision, _)) in self.slots.iter_mut().enumerate() {
             let near = votes.iter().all(|signed| !is_far(signed.vote.round, decision.round));
             if near && ballots.verify(cx.network, votes) {
                 let new: Vec<_> = votes.iter().filter(|vote| ballots.add(**vote)).collect();

@@ -567,8 +567,8 @@ fn an_elder_that_has_only_caught_up_finds_nobody_silent() {
 }
 
 #[test]
-fn two_prevotes_still_meet_15_entries_later() {
-    for (entries, caught) in [(16, 1), (17, 0)] {
+fn two_prevotes_still_meet_15_entries_or_ten_minutes_later() {
+    for (entries, seconds, caught) in [(16, 60, 1), (17, 60, 0), (60, 10, 1), (61, 10, 0)] {
         let mut solo = Solo::new();
         let draft = solo.draft(0);
         solo.hear_votes([1], 0, Prevote, Some(&draft));
@@ -576,6 +576,7 @@ fn two_prevotes_still_meet_15_entries_later() {
         for number in 0..entries {
             let draft = solo.draft(number);
             solo.follow(draft);
+            solo.wait(seconds * 1000);
         }
         solo.hear(0, Message::Votes(late));
         assert_eq!(solo.accused().len(), caught);
