@@ -685,3 +685,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `s49_two_publishers…` (real processes), and the lab's load on names | Their commands get the hidden `--no-wait`. A command now waits 5 s before it announces a version (W8), which would have thinned out their races. With the flag, their pace and their judges are as before. | not yet reviewed |
 | The made-up nodes in `audit::tests` (`count`) | They also answer the request for a stamp, which an audit now makes before each proof (W5). The one with other bytes gives it too, so the proof must still find it out. The assertions are unchanged. | not yet reviewed |
 | `two_prevotes_still_meet_15_entries_later`, now `…15_entries_or_ten_minutes_later` | It asserted that a double vote is missed after 17 entries in no time, which was bug P16. Those two cases now have a minute between entries, and two more try the limit of ten minutes. | not yet reviewed |
+| `s47_one_command_restarts_two_sections…` | It re-founds two stopped siblings, which the command cannot tell from bug W1 and now refuses. Its command line has gained `--unmerged`. Nothing else has changed. | not yet reviewed |

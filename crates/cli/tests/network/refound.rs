@@ -5,6 +5,7 @@ use std::time::Instant;
 use anyhow::Result;
 use sectionstore_lab::{Content, Network, Node, wait_for, wait_for_repair, wait_until};
 use sectionstore_protocol::Ticket;
+use sectionstore_protocol::history::JUMP;
 
 use crate::shell::Shell;
 use crate::start;
@@ -108,7 +109,8 @@ fn s47_one_command_restarts_two_sections_and_every_chunk_that_is_left_is_repaire
             names += &format!(" {name}");
         }
     }
-    let line = format!("steward refound --all --yes {steward} --fresh{names}");
+    // Both siblings have stopped, so only the staff can know that they have not merged.
+    let line = format!("steward refound --all --unmerged --yes {steward} --fresh{names}");
     wait_for("consent", || shell.run(&line))?;
 
     let (refounded, more) = (Instant::now(), Content::series(2, 20, 1000));
@@ -149,4 +151,50 @@ fn refound_seats_revoked_nodes() -> Result<()> {
     let adults = wait_for("the new section", || network.map())?.adults();
     assert!(adults.len() == 4 && !elders.iter().any(|elder| adults.contains(elder)), "{adults:?}");
     Ok(())
+}
+
+/// Some members are off while their section merges, and all others are off when they come back.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn refound_after_a_merge() -> Result<()> {
+    let network = start("--nodes 20 --elders 4 --split-at 9 --merge-at 7 --refound-after 5");
+    while network.settle()?.sections.len() < 2 {
+        network.add(2)?;
+    }
+    let (shell, map) = (Shell::of(&network), network.settle()?);
+    let side = map.sections.iter().max_by_key(|section| section.prefix.to_string()).unwrap();
+    let parent = side.prefix.to_string();
+    let parent = &parent[..parent.len() - 1];
+    let plain = side.adults.iter().filter(|adult| !side.elders.contains(adult));
+    let few = plain.take(5.max(side.adults.len() - 6)).map(|adult| network.node(adult));
+    let few = few.collect::<Result<Vec<_>>>()?;
+    few.iter().try_for_each(|node| network.kill(node))?;
+    wait_until("the merge", || Ok(network.map()?.sections.len() < map.sections.len()))?;
+    network.settle()?;
+    let rest = network.nodes()?;
+    rest.iter().try_for_each(|node| network.kill(node))?;
+    network.restart(&few)?;
+    let named = || Ok(network.dev()?.ticket.parse::<Ticket>()?.peers.len() == few.len());
+    wait_until("the ticket to name the few", named)?;
+
+    let (steward, ticket) = (network.dir().join("steward"), network.dev()?.ticket);
+    let line = |prefix: &str| {
+        format!("steward refound /{prefix} --yes --dir {} --ticket {ticket}", steward.display())
+    };
+    let advice = format!("name /{parent} instead");
+    wait_until(&advice, || {
+        let refused = shell.run(&line(&side.prefix.to_string())).expect_err("it is re-founded");
+        Ok(refused.to_string().contains(&advice))
+    })?;
+    wait_for("consent", || shell.run(&line("")))?;
+
+    // The others yield, and every address has one owner.
+    network.restart(&rest)?;
+    let (addresses, all) = (network.addresses()?, network.nodes()?);
+    assert_eq!(addresses.len(), few.len() + rest.len());
+    wait_until("every node to follow the re-founding", || {
+        let generations = all.iter().map(|node| Ok(node.status()?["generation"].as_u64()));
+        Ok(generations.collect::<Result<Vec<_>>>()?.iter().all(|at| *at >= Some(JUMP)))
+    })?;
+    network.settle().map(drop)
 }

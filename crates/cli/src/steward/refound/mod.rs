@@ -56,6 +56,10 @@ pub struct Args {
     /// run with --refound-after 0
     #[arg(long)]
     force: bool,
+    /// Go on although a section may have merged with its sibling among the absent nodes. If it has, and
+    /// they return, two sections will own its addresses
+    #[arg(long)]
+    unmerged: bool,
     #[command(flatten)]
     folder: StewardDir,
     #[command(flatten)]
@@ -126,8 +130,12 @@ impl Args {
         let overlap = |(at, one): (usize, &Prefix)| prefixes[..at].iter().any(|p| p.overlaps(*one));
         ensure!(!prefixes.iter().enumerate().any(overlap), "name each section only once");
         let gatherer = &gatherer;
-        let plans =
-            stream::iter(prefixes).map(async |prefix| (prefix, gatherer.plan(prefix).await));
+        let checked = |plan: Plan<RefoundingProposal>| match self.unmerged {
+            true => Ok(plan),
+            false => gatherer.check_unmerged(&plan.what).map(|()| plan),
+        };
+        let plans = stream::iter(prefixes)
+            .map(async |prefix| (prefix, gatherer.plan(prefix).await.and_then(checked)));
         Ok(plans.buffered(SECTIONS_AT_ONCE).collect().await)
     }
 

@@ -191,3 +191,18 @@ fn captured_elders_cannot_count_past_the_re_founding_that_would_replace_them() {
     forged.as_mut().unwrap().number = 2;
     assert_eq!(claim(2 * JUMP, forged), unapproved);
 }
+
+/// The command refuses such a re-founding if it can tell. If it is signed all the same, both sections go on.
+#[test]
+#[should_panic(expected = "the merged section does not yield")]
+fn a_merged_section_yields_to_a_re_founding_of_one_of_its_sides() {
+    let mut past = Past::new();
+    past.split(ROOT);
+    let mut apart = past.clone();
+    apart.refound(prefix("1"), 1);
+    past.merge(ROOT);
+    let (mut map, address) = (past.map(), ROOT.last());
+    apart.show(&mut map, prefix("1")).ok();
+    let yields = map.is_forked(&address) || map.section(&address) != Some(&past.sections[&ROOT]);
+    assert!(yields, "the merged section does not yield");
+}
