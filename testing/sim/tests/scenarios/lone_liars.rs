@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use sectionstore_protocol::Radius;
 use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{
     Batch, Change, Intent, MemberRequest, Section, SignedVote, Vote, VoteKind,
 };
 use sectionstore_protocol::map::Correction;
 use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, Response};
+use sectionstore_protocol::{Prefix, Radius};
 use sectionstore_sim::liar::{Liar, Lies, Refuser};
 use sectionstore_sim::{Kind, Message, Setup, secs};
 
@@ -20,7 +20,12 @@ fn one_elder_cannot_undo_a_demotion() {
     let mut world = one_section(1, 7, 16);
     let (client, refuser) = (world.add_client(), adults(&world)[0]);
     world.corrupt(refuser, Refuser);
-    world.save(client, 64);
+    // It is the closest holder of each of these.
+    for _ in 0..16 {
+        let near = Prefix::of(&world.address(refuser), 8);
+        let chunk = chunk_under(&mut world, near);
+        world.write(client, chunk).unwrap();
+    }
     world.run_until("it is demoted", secs(180), |w| !w.is_adult(refuser));
 
     let (section, address, network) = (root(&world), world.address(refuser), world.network());
