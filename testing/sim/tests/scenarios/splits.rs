@@ -359,8 +359,8 @@ fn nodes_that_have_outlived_their_section_do_not_hide_it() {
 
 /// A section whose split is due and held up, with all but one of a quorum of its elders in the
 /// half that it gives.
-fn about_to_split(seed: u32) -> Option<(World, Prefix, FilterId)> {
-    let mut world = sides(Setup::new(seed).sections(7, 12, 9), [11, 12]);
+fn about_to_split(draw: u16) -> Option<(World, Prefix, FilterId)> {
+    let mut world = sides(redrawn(Setup::new(1).sections(7, 12, 9), draw), [11, 12]);
     let held = world.drop_messages(|e| e.kind == Kind::Ready);
     add_ranked(&mut world, prefix("0"), false);
     let params = world.setup.params;
@@ -375,7 +375,7 @@ fn about_to_split(seed: u32) -> Option<(World, Prefix, FilterId)> {
 /// One elder is at fault. It alone gets all precommits for the split, shows the state of its own
 /// child to that child's members, gives the entry to nobody, and goes.
 fn a_child_learns_of_its_split(delay: Duration) {
-    let (mut world, stranded, held) = (1..).find_map(about_to_split).unwrap();
+    let (mut world, stranded, held) = (1..50).find_map(about_to_split).unwrap();
     let (before, other) = (root(&world), stranded.sibling().unwrap());
     let mut unaware: Vec<HostId> = elders(&world);
     unaware.retain(|elder| other.covers(&world.address(*elder)));

@@ -223,3 +223,10 @@ pub fn displaced_copies(seed: u32) -> (World, Address, Vec<HostId>, Vec<HostId>)
     assert_eq!(world.keepers(&chunk).len(), 10);
     (world, chunk, old, new)
 }
+
+/// `setup` with other addresses for each `draw` from 1 on, even if `SIM_SEED` has fixed the seed.
+pub fn redrawn(mut setup: Setup, draw: u16) -> Setup {
+    // The parameters are part of the network's id, and that of every address.
+    setup.params.chunk_kib += draw;
+    setup
+}

@@ -89,8 +89,9 @@ fn a_table_that_never_arrives_keeps_nobody_out() {
 #[test]
 #[should_panic(expected = "seats, and all stops")]
 fn a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder() {
-    for seed in 1..=12 {
-        let mut world = World::grown(Setup { zones: 5, ..Setup::new(seed).one_section(19) }, 60);
+    for draw in 1..=12 {
+        let mut world =
+            World::grown(redrawn(Setup { zones: 5, ..Setup::new(1).one_section(19) }, draw), 60);
         let sitting = elders(&world);
         let seats = |zone: &u16| sitting.iter().filter(|e| world.zone(**e) == Some(*zone)).count();
         let zone = (0..5).max_by_key(seats);
@@ -101,6 +102,6 @@ fn a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder() {
         world.partition(&cut, Direction::Both);
         world.kill(dead);
         world.run_for(secs(120));
-        assert!(!world.is_member(dead), "seed {seed}: the zone had {seats} seats, and all stops");
+        assert!(!world.is_member(dead), "the zone had {seats} seats, and all stops");
     }
 }
