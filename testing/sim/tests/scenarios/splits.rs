@@ -379,6 +379,9 @@ fn a_child_learns_of_its_split(delay: Duration) {
     let (before, other) = (root(&world), stranded.sibling().unwrap());
     let mut unaware: Vec<HostId> = elders(&world);
     unaware.retain(|elder| other.covers(&world.address(*elder)));
+    // The first proposer must take part, as no later round could begin without the decider's precommit.
+    let proposer = elders(&world)[before.generation as usize % before.authority.seats.len()];
+    unaware.sort_by_key(|elder| *elder == proposer);
     let decider = unaware.pop().unwrap();
     assert_eq!(unaware.len(), 2);
 
