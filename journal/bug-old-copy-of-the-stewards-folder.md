@@ -2,7 +2,7 @@
 
 **S4. Partly fixed.** Commands that ran from a backup silently undid revocations, withdrawals, purges and a change of key.
 
-Still open: if an old copy of the steward's folder has signed without `--ticket`, using its ticket or its new invites can lift later revocations, withdrawals and purges, so run `steward announce` first, which refuses that. Expected to fail: `the_ticket_of_a_backup_that_has_signed_offline_lifts_no_revocation`.
+Still open: if an old copy of the steward's folder has signed without `--ticket`, using its ticket or its new invites can lift later revocations and withdrawals, or put a key that it has replaced in the place of a later change of key, so run `steward announce` first, which refuses that. Expected to fail: `the_ticket_of_a_backup_that_has_signed_offline_lifts_no_revocation`.
 
 **How it showed.** In five ways: root commands that were signed offline from a backup and then announced; the same for the steward's notice; a ledger that was restored by itself;
 `withdraw --overrule`; and `replace-key steward` from a backup. By reading, a power cut could also bring back a replaced file.
@@ -14,15 +14,24 @@ folder's notices in order to see the network's.
 - Every command asks the network with a client that passes no notice on, and works out what its own would undo (`steward/undone.rs`). It never undoes a purge or a change of key.
 - `--overrule` now keeps what the network revokes and withdraws. Only the new `--lift` ends that. `replace-key steward` shows the difference, and demands one of the two.
 - `revoke` adds to the folder's own notice, and not only to the ledger.
-- Root notices are ordered by the epochs that they name, and only then by number. So no number brings a replaced key back, also by a ticket. It is a total order, so nodes agree whichever they hear first.
+- Root notices are ordered by their count of purges, then by the epochs that they name, and only then by number. So no number undoes a purge or brings a replaced key back, also by a ticket. It is a total order, so nodes agree whichever they hear first.
 - `secret::replace` syncs the folder.
 
 **What is left.** A ticket carries its folder's notices, and nodes take the higher number from anyone. Leaving notices that were signed offline out of the ticket would close that, but that is how
 `steward relays` reaches nodes which need a relay to be reached at all. A full fix has each notice name its parent, which changes the format and how nodes choose. It was not tried.
-In the same way, the ticket of a backup that has replaced a key offline outranks a root notice with a later purge, whatever their numbers.
+In the same way, the ticket of a backup that has replaced the steward's key offline outranks a later change of the service's key, of the contacts or of the least protocol, whatever their numbers.
+By reading, so does the ticket of a copy whose purge was signed but never delivered, over a key that another copy replaces afterwards.
 
 **Tests.** `root_notice_rolled_back`, `revocations_lost`, `replace_key_from_backup`, `no_number_of_the_roots_brings_a_replaced_key_back`, and
 `the_stewards_folder_is_synced_after_each_file_that_is_replaced`, which reads the system calls. No real power cut was made.
 
 **Cost.** Each signing command scans the network once more, and waits up to 2 s longer each time that a node which it asks is dead. After a theft, `replace-key steward` needs `--lift` if the thief has revoked or withdrawn
-anything. No stored format has changed, but a root notice's version has, once a key is replaced.
+anything. A root notice has one more field, and its version has changed.
+
+## The attack
+
+The first order went by epochs alone, and that was a new bug: a backup that had replaced a key offline outranked every later purge. A root notice now counts its purges, and those come first. That is sound because
+`purge` cannot run offline, and builds on the network's notice. So nothing that a backup signs offline undoes a purge any more (`nothing_that_a_backup_signs_offline_undoes_a_purge`, and `root_notice_rolled_back` on real nodes).
+
+Two more were found. When two copies had each named a key for one epoch, a party kept the losing key's notice if it had heard that first (`a_notice_goes_with_its_key_although_the_epoch_stays`).
+And one quick liar cut the wait for the other nodes' notices to 2 s. That now takes more than a third of those asked (`quick_liars_do_not_hide_what_slow_nodes_have…`), so a command waits up to 10 s where two thirds are dead.

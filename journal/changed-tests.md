@@ -686,3 +686,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The made-up nodes in `audit::tests` (`count`) | They also answer the request for a stamp, which an audit now makes before each proof (W5). The one with other bytes gives it too, so the proof must still find it out. The assertions are unchanged. | not yet reviewed |
 | `two_prevotes_still_meet_15_entries_later`, now `…15_entries_or_ten_minutes_later` | It asserted that a double vote is missed after 17 entries in no time, which was bug P16. Those two cases now have a minute between entries, and two more try the limit of ten minutes. | not yet reviewed |
 | `s47_one_command_restarts_two_sections…` | It re-founds two stopped siblings, which the command cannot tell from bug W1 and now refuses. Its command line has gained `--unmerged`. Nothing else has changed. | not yet reviewed |
+| `root_notice_rolled_back` | Seven commands from a backup had to be refused with "undo a purge". A notice with more purges is now the later one. So the two `announce`s must be refused as too old, also from a backup that has replaced a key, and the five that sign must succeed and keep the purge. The purged bytes must still be refused at the end. | not yet reviewed |

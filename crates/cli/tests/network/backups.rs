@@ -75,18 +75,33 @@ fn root_notice_rolled_back() -> Result<()> {
     shell.run(&format!("steward withdraw {illegal} --yes"))?;
     shell.run("steward purge 1 --yes")?;
     outnumber_root(&shell)?;
-    for line in [
-        "announce backup/notice --lift",
-        "announce backup/notice --ticket backup/ticket",
-        "contacts --none --dir backup --overrule",
-        "withdraw --again --dir backup --overrule --yes",
-        "withdraw --again --dir backup --overrule --yes --ticket backup/ticket",
-        "replace-key steward --dir backup --lift --yes",
-        "replace-key service --dir backup --yes",
-    ] {
-        assert!(says(&shell, &format!("steward {line}"), "undo a purge"), "{line}");
+    shell.script("cp -a backup old; cp -a backup rekeyed")?;
+    offline(&shell, "steward replace-key steward --dir rekeyed --yes")?;
+    for dir in ["backup", "rekeyed"] {
+        for flag in ["--lift".to_owned(), format!("--ticket {dir}/ticket")] {
+            let line = format!("steward announce {dir}/notice {flag}");
+            assert!(says(&shell, &line, "later notice"), "{line}");
+        }
+        shell.run(&format!("status --ticket {dir}/ticket"))?;
     }
     await_notices_of(&shell, "steward")?;
+
+    // With a ticket, each builds on the network's notice.
+    let purged = notices_in(&shell, "steward")?.root().purged.clone();
+    for line in [
+        "contacts --none --overrule",
+        "withdraw --again --overrule --yes",
+        "withdraw --again --overrule --yes --ticket backup/ticket",
+        "replace-key steward --lift --yes",
+        "replace-key service --yes",
+    ] {
+        shell.script("rm -r backup; cp -a old backup")?;
+        shell.run(&format!("steward {line} --dir backup"))?;
+        let own = notices_in(&shell, "backup")?;
+        assert_eq!(own.root().purged, purged, "{line}");
+        let fresh = || anyhow::Ok(shell.run("status --fresh-ticket")?.parse::<Ticket>()?.notices);
+        wait_until("the root's notice", || Ok(fresh()?.root() == own.root()))?;
+    }
     assert!(says(&shell, "put illegal --grant ada", "taken down"));
     Ok(())
 }

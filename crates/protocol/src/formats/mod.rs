@@ -116,6 +116,7 @@ fn notices(cast: &Cast, section: &Section) -> Notices {
         withdrawn: list([3; 32]),
         cleared: vec![NONCE],
         least_protocol: FIRST_PROTOCOL,
+        purges: 1,
     };
     notices.amend_root(network, cast.root(), |notice| *notice = roots).unwrap();
     let stewards = StewardNotice {

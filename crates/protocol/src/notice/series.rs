@@ -56,6 +56,8 @@ pub struct RootNotice {
     /// What is withdrawn until the steward's key above has signed a notice. Otherwise whoever passed this
     /// notice on without that one would lift every withdrawal. Its pieces come with that one.
     pub withdrawn: List,
+    /// How often `purged` has changed. [`Notices::amend_root`](super::Notices::amend_root) counts it.
+    pub purges: u32,
 }
 
 impl RootNotice {
@@ -70,11 +72,13 @@ impl Series for RootNotice {
         (self.contacts.len() <= Self::MAX_CONTACTS).then_some(()).ok_or(BadNotice::Contacts)
     }
 
-    /// The epochs that it names, the steward's first. An old copy of the steward's folder can sign any
-    /// number, and must not bring a stolen key back by that.
+    /// An old copy of the steward's folder can sign any number, and must not undo a purge or bring a
+    /// stolen key back by that. Purges count first: keys can be replaced offline, but a purge is always
+    /// built on the network's notice, and so names its keys too. Then come the steward's and the
+    /// service's epochs. Where a count no longer fits, the number decides.
     fn rank(&self) -> Option<Epoch> {
-        let epoch = |key: Option<RoleKey>| key.map_or(0, |key| key.epoch.min(0xffff));
-        Some(epoch(self.steward) << 16 | epoch(self.service))
+        let epoch = |key: Option<RoleKey>| key.map_or(0, |key| key.epoch.min(0xff));
+        Some(self.purges.min(0xffff) << 16 | epoch(self.steward) << 8 | epoch(self.service))
     }
 
     fn lists(&self) -> Vec<&List> {

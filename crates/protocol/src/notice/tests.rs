@@ -191,3 +191,40 @@ fn no_number_of_the_roots_brings_a_replaced_key_back() {
         assert_eq!(Notices::newest(network, [&backup, &newest]), newest);
     }
 }
+
+#[test]
+fn nothing_that_a_backup_signs_offline_undoes_a_purge() {
+    let cast = Cast::new(Params::default());
+    let (network, root, mut newest) = (&cast.network, cast.root(), Notices::default());
+    for purges in 1..=2 {
+        let mut backup = newest.clone();
+        let (list, _) = List::new((1..=purges).map(|number| [number; 32]));
+        newest.amend_root(network, root, |n| n.purged = list).unwrap();
+        for epoch in 1..=3 {
+            let new = Some(RoleKey { epoch, key: key("new", epoch).public() });
+            backup.amend_root(network, root, |n| (n.steward, n.service) = (new, new)).unwrap();
+            assert!(Notices::newest(network, [&newest, &backup]) == newest, "a purge is undone");
+            assert_eq!(Notices::newest(network, [&backup, &newest]), newest);
+        }
+    }
+}
+
+/// Two copies of the steward's folder have each replaced the key, and so both name epoch 1.
+#[test]
+fn a_notice_goes_with_its_key_although_the_epoch_stays() {
+    let cast = Cast::new(Params::default());
+    let network = &cast.network;
+    let [loser, winner] = [1, 2].map(|copy| {
+        let (mut notices, new) = (Notices::default(), key("new", copy));
+        let named = Some(RoleKey { epoch: 1, key: new.public() });
+        let name = |n: &mut RootNotice| (n.steward, n.service) = (named, named);
+        (0..copy).for_each(|_| notices.amend_root(network, cast.root(), name).unwrap());
+        for _ in copy..3 {
+            notices.amend_steward(network, &new, |_| {}).unwrap();
+            notices.amend_service(network, &new, |_| {}).unwrap();
+        }
+        notices
+    });
+    assert_eq!(Notices::newest(network, [&winner, &loser]), winner);
+    assert!(Notices::newest(network, [&loser, &winner]) == winner, "a void notice is kept");
+}
