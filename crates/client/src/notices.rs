@@ -16,7 +16,7 @@ use crate::{Client, Error};
 
 /// For a notice or a piece of a list, over a new connection.
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// How long the others may take once one node has answered. That one may be behind, and some are dead.
+/// How long the others may take once more than a third have answered. Those may be behind, and some are dead.
 const GRACE: Duration = Duration::from_secs(2);
 
 impl Client {
@@ -29,17 +29,11 @@ impl Client {
 
     /// The same of `peers`.
     pub async fn notices_of(&self, peers: &[Peer]) -> Option<Notices> {
-        let (blank, mut notices, mut sources) = (Notices::default(), Notices::default(), vec![]);
+        let blank = Notices::default();
         let ask = async |peer| Some((peer, self.given_by(peer, &blank).await?));
-        let mut asks = FuturesUnordered::from_iter(peers.iter().map(ask));
-        let mut deadline = Instant::now() + TIMEOUT;
-        while let Ok(Some(answer)) = timeout_at(deadline, asks.next()).await {
-            if let Some((peer, given)) = answer {
-                notices.merge(self.network(), &given);
-                sources.push(peer);
-                deadline = deadline.min(Instant::now() + GRACE);
-            }
-        }
+        let (sources, given): (Vec<_>, Vec<_>) =
+            answers(peers.iter().map(ask).collect()).await.into_iter().unzip();
+        let mut notices = Notices::newest(self.network(), &given);
         for source in &sources {
             while !notices.client_lacks().is_empty()
                 && let Some(given) = self.given_by(source, &notices).await
@@ -57,5 +51,34 @@ impl Client {
             Response::Notices(theirs) => Some(theirs.gives),
             _ => None,
         }
+    }
+}
+
+/// Those that come in time. The quickest may be a liar's, so a few do not cut the wait short.
+async fn answers<T>(mut asks: FuturesUnordered<impl Future<Output = Option<T>>>) -> Vec<T> {
+    let (few, mut answers, mut deadline) = (asks.len() / 3, Vec::new(), Instant::now() + TIMEOUT);
+    while let Ok(Some(answer)) = timeout_at(deadline, asks.next()).await {
+        answers.extend(answer);
+        if answers.len() > few {
+            deadline = deadline.min(Instant::now() + GRACE);
+        }
+    }
+    answers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn quick_liars_do_not_hide_what_slow_nodes_have_and_the_dead_are_not_waited_for() {
+        let after = async |secs| {
+            tokio::time::sleep(Duration::from_secs(secs)).await;
+            Some(secs)
+        };
+        let began = Instant::now();
+        let asks = [0, 0, 5, 5, 6, 60, 60].map(after);
+        assert_eq!(answers(asks.into_iter().collect()).await, [0, 0, 5, 5, 6]);
+        assert!(began.elapsed() < TIMEOUT);
     }
 }
