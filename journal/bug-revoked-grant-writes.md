@@ -17,9 +17,17 @@ entry that adopted the revocation. And a write asks without its stamp first, whi
 with 24 nodes. The wait for dead peers is the one way that we found in which it can fail, and `a_list_is_not_held_up_by_peers_that_have_fallen_silent` shows that.
 
 **What is left.** A stamp has no time, so a member's new chunk is byte for byte a hand-over of a last copy, which promise 1 demands be taken. A fix needs evidence from before the revocation: a signed list of
-the grant's chunks that stay, or the write's proof stored with each chunk. Both change formats, and neither was tried. By reading, a lying elder can also propose a revoked grant's version until its section has
-adopted the revocation, as honest elders vote for any valid entry.
+the grant's chunks that stay, or the write's proof stored with each chunk. Both change formats, and neither was tried.
 
 **Tests.** `revoked_grant_without_quorum`, `a_grant_that_was_revoked_while_there_was_no_quorum_stores_no_chunk` and `…_publishes_no_version`.
 
 **Cost.** A holder that falsely says "revoked" is demoted after about a minute, and not 16 s, like one that says "busy". A list takes one more round trip.
+
+## The attack
+
+Honest elders voted for any valid entry, so one lying elder could get a revoked grant's version in before its section had adopted the revocation. With no liar, an elder proposed a draft that it had been handed
+before the revocation. An elder now ignores a new proposal with a join or version that its newest notices revoke, as if that were lost, and drops such work. It still votes for one that a quorum has backed in an
+earlier round, as others may be locked on it. So a version that was being decided as the revocation came can still appear. Such a round ends by its timeout, which costs a second or two.
+The tests are `a_liars_proposal_under_a_revoked_grant_or_invite_gets_no_vote…` and `an_elder_does_not_propose_work_that_has_been_revoked_since`. They drive one voter, and no whole section was run with such a liar.
+
+By reading, a member that answers the greeting and then stalls holds a node's list up for 10 s, after which the next is asked. Strangers are not asked while a member is connected.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::history::{Observation, Section};
+use crate::history::{Change, Draft, Observation, Section};
 use crate::io::Context;
 use crate::notice::{Credential, Notices};
 use crate::{Address, Time};
@@ -68,6 +68,13 @@ pub fn is_live(cx: &Context, credential: Credential) -> Option<bool> {
 /// its parent, so one that waited for a quorum would otherwise get in with the entry that adopts those.
 pub fn is_welcome(cx: &Context, credential: Credential) -> Option<bool> {
     if cx.notices.has_revoked(credential) { Some(false) } else { is_live(cx, credential) }
+}
+
+/// Whether `draft` has a join or a version that the newest notices revoke. It may be valid all the same.
+pub fn is_unwelcome(cx: &Context, draft: &Draft) -> bool {
+    let Change::Batch(batch) = &*draft.change else { return false };
+    let mut credentials = cx.section.credentials(cx.network, batch).into_iter();
+    credentials.any(|(credential, must_be_live)| must_be_live && cx.notices.has_revoked(credential))
 }
 
 fn is_revoked(cx: &Context, section: &Section, address: &Address) -> bool {

@@ -15,6 +15,7 @@ use super::inbox::{Forgotten, Inbox};
 use super::log::Log;
 use crate::consensus::{Input, Logged, Message, RoundStep};
 use crate::elder::Stall;
+use crate::elder::revocations::is_unwelcome;
 use crate::history::{Change, Draft, SignedVote, Slot, VoteKind};
 use crate::io::{Context, earliest};
 use crate::{PublicKey, Time};
@@ -177,6 +178,7 @@ impl Height {
 
     /// Starts the height with `draft`, or proposes it.
     pub fn offer(&mut self, cx: &mut Context, log: &mut Log, draft: Option<Draft>) {
+        self.inbox.work.take_if(|work| is_unwelcome(cx, work));
         if let HeightPhase::Asleep(alarm) = &mut self.phase {
             *alarm = Alarm::Off;
             draft.iter().for_each(|draft| self.inbox.adopt(draft));

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use super::ballots::{Ballots, is_far, voters};
 use super::malachite::Proposers;
 use crate::consensus::{Input, Message, Proposal};
+use crate::elder::revocations::is_unwelcome;
 use crate::history::{Change, Draft, Seat, Section, SignedVote, Vote, VoteKind};
 use crate::io::Context;
 use crate::{PublicKey, Signature};
@@ -127,6 +128,12 @@ impl Inbox {
             && draft.change.hash() == draft.header.change
             && cx.network.verify(proposer, &proposal.statement(), &signature)
         {
+            // Elders hear of a revocation at different times, so it cannot make a draft invalid. This
+            // is as if the proposal were lost. The engine votes for one with a valid round only if it
+            // has seen a quorum back it there, and then others may be locked on it.
+            if valid_round.is_none() && is_unwelcome(cx, draft) {
+                return;
+            }
             seen.push(signature);
             let valid = self.judge(cx, draft);
             self.backlog.push_back(Input::Proposal { proposal, valid });

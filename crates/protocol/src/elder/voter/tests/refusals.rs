@@ -7,8 +7,9 @@ use crate::disk::DiskError;
 use crate::elder::voter::inbox::Inbox;
 use crate::elder::voter::{EARLY_PER_ELDER, Voter};
 use crate::history::VoteKind::{Precommit, Prevote};
-use crate::history::{Change, Draft, SignedVote, Slot, Tip, Vote};
+use crate::history::{Batch, Change, Draft, SignedVote, Slot, Tip, Vote};
 use crate::io::{CallId, DiskId};
+use crate::notice::List;
 use crate::testing::assert_tamper_proof;
 use crate::wire::{Refusal, Request, Response};
 
@@ -118,6 +119,59 @@ fn a_repeated_or_third_proposal_for_a_round_is_dropped() {
     });
     let kept = [0, 2].map(|at| Input::Proposal { proposal: proposals[at].clone(), valid: true });
     assert_eq!(admitted(&mut solo, proposals.map(Message::Proposal)), kept);
+}
+
+/// A version and a join, both valid by the section's own notices.
+fn drafts_to_revoke(solo: &mut Solo) -> [Draft; 2] {
+    let versions = vec![solo.cast.version("maps", None, "the thief's link")];
+    let change = Change::Batch(Batch { versions, ..Batch::default() });
+    [solo.section.draft(&solo.cast.network, change.into()).unwrap(), solo.draft(0)]
+}
+
+fn hear_of_revocation(solo: &mut Solo) {
+    let Solo { cast, notices, .. } = solo;
+    let (list, pieces) = List::new([cast.grant().credential().item, cast.address(100).0]);
+    notices.amend_steward(&cast.network, &cast.steward().secret, |n| n.revoked = list).unwrap();
+    notices.add_pieces(&pieces);
+}
+
+#[test]
+fn a_liars_proposal_under_a_revoked_grant_or_invite_gets_no_vote_unless_a_quorum_has_backed_it() {
+    for at in 0..2 {
+        let mut solo = Solo::new();
+        let draft = drafts_to_revoke(&mut solo)[at].clone();
+        let value = Some(Some(draft.header.hash()));
+        hear_of_revocation(&mut solo);
+        solo.hear_proposal(0, None, &draft);
+        assert_ne!(solo.voted(0, Prevote), value, "it votes for what is revoked");
+
+        // Nor does it help to claim that the draft was backed in an earlier round.
+        solo.hear_votes(0..3, 1, Prevote, None);
+        solo.hear_proposal(1, Some(0), &draft);
+        assert_ne!(solo.voted(1, Prevote), value, "it votes for what is revoked");
+
+        // If it was, others may be locked on it, and the section must not stop.
+        solo.hear_votes(0..5, 0, Prevote, Some(&draft));
+        solo.hear_votes(3..6, 2, Prevote, None);
+        solo.hear_proposal(2, Some(0), &draft);
+        assert_eq!(solo.voted(2, Prevote), value);
+    }
+}
+
+#[test]
+fn an_elder_does_not_propose_work_that_has_been_revoked_since() {
+    let mut solo = Solo::new();
+    let [draft, _] = drafts_to_revoke(&mut solo);
+    solo.hear(1, Message::Work(draft.clone()));
+    hear_of_revocation(&mut solo);
+    solo.hear_votes(0..3, OWN as u32, Prevote, None);
+    solo.act(|voter, cx| voter.offer(cx, None));
+    solo.wait(0);
+    let proposed = solo.sent.iter().find_map(|message| match message {
+        Message::Proposal(proposal) => Some(&proposal.draft),
+        _ => None,
+    });
+    assert!(*proposed.unwrap() != draft, "it proposes what is revoked");
 }
 
 /// A draft whose header follows from its change, and whose evidence is forged.

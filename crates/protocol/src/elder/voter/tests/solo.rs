@@ -12,7 +12,7 @@ use crate::history::{Batch, Change, Draft, Section, SignedVote, Tip, Vote, VoteK
 use crate::io::{CallId, Context, DiskId, NetOp, Outbox, RequestId};
 use crate::testing::{Cast, key};
 use crate::wire::{Note, NoteBody, Reply, Request, Response};
-use crate::{Hash, PublicKey, SecretKey, Time};
+use crate::{Hash, Notices, PublicKey, SecretKey, Time};
 
 /// The voter's own number. Elders are numbered in the order in which they propose the first entry.
 pub const OWN: usize = 6;
@@ -23,6 +23,8 @@ pub const STRANGER: usize = 7;
 pub struct Solo {
     pub cast: Cast,
     pub section: Section,
+    /// The newest that it has heard of.
+    pub notices: Notices,
     pub voter: Option<Voter>,
     /// What is on its disk for this slot.
     pub log: Vec<Logged>,
@@ -49,6 +51,7 @@ impl Solo {
         let mut solo = Self {
             cast,
             section,
+            notices: Notices::default(),
             voter,
             log,
             sent,
@@ -231,7 +234,7 @@ impl Solo {
                 address,
                 section,
                 book,
-                notices: &Default::default(),
+                notices: &self.notices,
                 out,
             },
         );
