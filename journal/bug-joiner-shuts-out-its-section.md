@@ -38,3 +38,9 @@ The script that first showed the bug passes too.
 
 Strangers can make a node spend 4 MB more in an hour, which is less than it costs when idle. One that has done so leaves the node as it was before the fix for that hour. An adult of
 another section that is handed a chunk can draw on the allowance as a neighbour can, while that connection lasts. It still gets no more chunks than a reader.
+
+## The attack
+
+The bug came back in a network with large lists. A joiner fetches the table of zones and the lists of takedowns from strangers, and 8 MB of those used up the 4 MB, after which it closed its connections as before.
+Each notice or piece that is new to the node now adds 160 kB to that hour's 4 MB (`Allowance::excuse_news`). Only the network's own keys can make those. The test is `nor_those_from_whom_it_fetches_the_stewards_lists`,
+between two transports. The simulator's meter does not have this rule.

@@ -95,6 +95,14 @@ impl Meter {
         is_excused
     }
 
+    /// See [`Allowance::excuse_news`].
+    pub(crate) fn excuse_news(&self) {
+        self.0.send_if_modified(|books| {
+            books.allowance.excuse_news();
+            false
+        });
+    }
+
     /// Whether a stranger may be sent so many `bytes` of a chunk.
     pub(crate) fn give(&self, source: Source, bytes: u64) -> bool {
         let mut is_given = false;

@@ -37,6 +37,8 @@ const LEAST_FOR_A_SOURCE: u64 = 16 * 31 * 24;
 /// sources. An admission takes under a tenth of it. It is less than an idle node costs in that time,
 /// so a stranger gains little by having the node dial it.
 const DIALLED_BYTES: u64 = 4_000_000;
+/// The largest piece of a list, with what it takes to ask for it and to send it.
+const NEWS_BYTES: u64 = 160_000;
 /// Further sources in one hour count as one.
 const MAX_SOURCES: usize = 4096;
 
@@ -73,6 +75,8 @@ struct Hour {
     promised: u64,
     /// Of [`DIALLED_BYTES`].
     dialled: u64,
+    /// What [`Allowance::excuse_news`] has added to those.
+    news: u64,
     accounts: BTreeMap<Source, Account>,
 }
 
@@ -141,7 +145,13 @@ impl Allowance {
     /// stranger can have a node dial it, by claiming a later generation, so there is a limit.
     pub fn excuse_dialled(&mut self, bytes: u64) -> bool {
         self.hour.dialled = self.hour.dialled.saturating_add(bytes);
-        self.hour.dialled <= DIALLED_BYTES
+        self.hour.dialled <= DIALLED_BYTES + self.hour.news
+    }
+
+    /// Raises that limit, as a peer has given a notice or a piece of a list that the node lacked. A joiner
+    /// fetches megabytes of those from strangers, and no stranger can make up more.
+    pub fn excuse_news(&mut self) {
+        self.hour.news += NEWS_BYTES;
     }
 
     /// Whether a stranger may be sent so many `bytes` of a chunk. If so, they are set aside for it.

@@ -188,7 +188,9 @@ async fn call(shared: &Arc<Shared>, peer: &Peer, ours: Swap) -> Option<Swap> {
     let call = Call { known: Default::default(), request: Request::Notices(ours.into()) };
     match outbound::call(shared.clone(), peer.clone(), call, TIMEOUT, None).await {
         Ok(Reply { response: Response::Notices(theirs), .. }) => {
-            shared.relays.learn(&theirs.gives);
+            if shared.relays.learn(&theirs.gives) {
+                shared.config.meter.excuse_news();
+            }
             Some(*theirs)
         }
         other => {

@@ -3,10 +3,12 @@
 use std::time::{Duration, Instant};
 
 use sectionstore_net::Config;
-use sectionstore_protocol::Peer;
 use sectionstore_protocol::allowance::{Allowance, LEAST_BYTES};
 use sectionstore_protocol::io::NetOp;
+use sectionstore_protocol::notice::List;
+use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::wire::{Request, custody};
+use sectionstore_protocol::{Hash, Notices, Params, Peer};
 
 use crate::party::*;
 
@@ -105,6 +107,26 @@ async fn calls_until_closed(node: &mut Party, to: &Peer, request: Request) -> us
 #[tokio::test]
 async fn a_low_allowance_does_not_shut_out_those_whom_the_node_asks_the_way() {
     let (mut node, other) = (low_node(LEAST_BYTES).await, Party::node(1).await.serve());
+    assert_eq!(calls_until_closed(&mut node, &other, read(50_000)).await, 16);
+}
+
+/// A table of zones is megabytes, and a joiner fetches it before it knows any member.
+#[tokio::test]
+async fn nor_those_from_whom_it_fetches_the_stewards_lists() {
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (list, pieces) = List::new((0..250_000u32).map(|n| Hash::of("item", &n.to_le_bytes()).0));
+    notices.amend_steward(&cast.network, &cast.steward().secret, |n| n.zones = list).unwrap();
+    notices.add_pieces(&pieces);
+    let mut node = low_node(LEAST_BYTES).await;
+    node.transport.learn(&notices.brief());
+    let other = Party::new(Config { notices, ..config(1) }).await.serve();
+    node.ping(&other).await;
+    until(|| {
+        node.transport.read_meter();
+        let is_whole = node.transport.notices().borrow().missing().next().is_none();
+        is_whole || node.transport.stats().connections == 0
+    })
+    .await;
     assert_eq!(calls_until_closed(&mut node, &other, read(50_000)).await, 16);
 }
 
