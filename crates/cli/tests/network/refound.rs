@@ -18,6 +18,25 @@ fn behead(network: &Network) -> Result<Vec<Node>> {
     Ok(dead)
 }
 
+/// Grows a small network into the sections /0 and /1, with `each` adults in both. Random addresses can
+/// fall so unevenly that one half splits again as soon as the root has.
+fn grow_halves(network: &Network, each: usize) -> Result<()> {
+    let (shell, steward) = (Shell::of(network), network.dir().join("steward"));
+    let (present, mut invites) = (network.addresses()?, String::new());
+    for half in ["0", "1"] {
+        let count = each - present.iter().filter(|address| address.starts_with(half)).count();
+        let line =
+            format!("steward invite --section /{half} -n {count} --dir {}", steward.display());
+        invites += &format!("{}\n", shell.run(&line)?.trim());
+    }
+    // `dev` gives each node the invite that it finds under its index.
+    for (index, invite) in (present.len()..).zip(invites.lines()) {
+        std::fs::write(network.dir().join(format!("invites/{index}")), invite)?;
+    }
+    network.add(2 * each - present.len())?;
+    wait_until("the split", || Ok(network.settle()?.sections.len() == 2))
+}
+
 /// Every run must be refused. The reason can lag by a quorum check.
 fn await_refusal(shell: &Shell, line: &str, reason: &str) -> Result<()> {
     wait_until(reason, || Ok(shell.refuses(line, "").contains(reason)))
@@ -73,10 +92,8 @@ fn refound_keeps_every_chunk_and_old_elders_who_return_yield() -> Result<()> {
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn s47_one_command_restarts_two_sections_and_every_chunk_that_is_left_is_repaired() -> Result<()> {
-    let network = start("--nodes 24 --elders 4 --split-at 10 --merge-at 7 --refound-after 10");
-    while network.settle()?.sections.len() < 2 {
-        network.add(2)?;
-    }
+    let network = start("--nodes 8 --elders 4 --split-at 10 --merge-at 7 --refound-after 10");
+    grow_halves(&network, 12)?;
     let (shell, gateway) = (Shell::of(&network), network.gateway()?);
     let mut saved = gateway.save_all(&Content::series(1, 60, 1000))?;
     let (map, founder) = (network.settle()?, network.nodes()?[0].address);
@@ -157,16 +174,14 @@ fn refound_seats_revoked_nodes() -> Result<()> {
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn refound_after_a_merge() -> Result<()> {
-    let network = start("--nodes 20 --elders 4 --split-at 9 --merge-at 7 --refound-after 5");
-    while network.settle()?.sections.len() < 2 {
-        network.add(2)?;
-    }
+    let network = start("--nodes 8 --elders 4 --split-at 9 --merge-at 7 --refound-after 5");
+    grow_halves(&network, 10)?;
     let (shell, map) = (Shell::of(&network), network.settle()?);
     let side = map.sections.iter().max_by_key(|section| section.prefix.to_string()).unwrap();
     let parent = side.prefix.to_string();
     let parent = &parent[..parent.len() - 1];
     let plain = side.adults.iter().filter(|adult| !side.elders.contains(adult));
-    let few = plain.take(5.max(side.adults.len() - 6)).map(|adult| network.node(adult));
+    let few = plain.take(5).map(|adult| network.node(adult));
     let few = few.collect::<Result<Vec<_>>>()?;
     few.iter().try_for_each(|node| network.kill(node))?;
     wait_until("the merge", || Ok(network.map()?.sections.len() < map.sections.len()))?;
