@@ -124,3 +124,36 @@ fn a_page_of_large_entries_fits_a_message() {
     let response = world.ask(node, request).unwrap().response;
     assert!(matches!(response, Response::Entries(page) if page.len() == 1));
 }
+
+/// The liar has the elders lock on a large and valid entry. Each in turn must then send it to all others,
+/// which takes its uplink several seconds.
+#[test]
+fn one_elder_cannot_stop_a_section_on_slow_links_with_a_large_entry() {
+    let mut world = one_section(1, 19, 25);
+    world.run_for(secs(10));
+    let (section, mut honest) = (root(&world), elders(&world));
+    let liar = honest.remove(section.generation as usize % honest.len());
+    // 4 Mbit/s up.
+    let slow = Bandwidth { up: 500_000, ..Bandwidth::HOME };
+    world.nodes().into_iter().for_each(|node| world.set_bandwidth(node, slow));
+    world.set_bandwidth(liar, Bandwidth::UNLIMITED);
+    world.restart_from(liar, world.disk(liar).clone());
+    world.kill(liar);
+
+    let (network, key) = (world.network().clone(), world.secret_key(liar).clone());
+    let version = |number| world.cast().version(&format!("name-{number}"), None, &"x".repeat(500));
+    let batch =
+        Batch { versions: (0..Batch::MAX_CHANGES).map(version).collect(), ..Batch::default() };
+    let draft = section.draft(&network, Change::Batch(batch).into()).unwrap();
+    let (slot, value) = (section.slot(), Some(draft.header.hash()));
+    let prevote = Vote { slot, round: 0, kind: VoteKind::Prevote, value };
+    let prevote = Consensus::Votes(vec![SignedVote::new(&network, &key, prevote)]);
+    for message in [Consensus::Proposal(Proposal::new(&network, &key, 0, draft)), prevote] {
+        let note = Note { tip: section.tip(), body: NoteBody::Consensus(message) };
+        for &elder in &honest[..section.authority.quorum() - 1] {
+            world.inject(liar, elder, Message::Note(note.clone()));
+        }
+    }
+    let joiner = world.add_node();
+    world.run_until("18 honest elders admit a node", secs(300), |world| world.is_member(joiner));
+}

@@ -18,7 +18,7 @@ use crate::elder::Stall;
 use crate::elder::revocations::is_unwelcome;
 use crate::history::{Change, Draft, SignedVote, Slot, VoteKind};
 use crate::io::{Context, earliest};
-use crate::{PublicKey, Time};
+use crate::{PublicKey, Time, codec};
 
 /// The pause after each entry. In it the waiting confirmations get signed, and changes gather into
 /// a batch.
@@ -36,6 +36,9 @@ const TICK: Duration = Duration::from_secs(1);
 const TICKS_PER_PACE: u32 = 10;
 /// ...up to this. A section may be without its quorum for days.
 const SLOWEST_TICK: Duration = Duration::from_secs(5);
+/// How much of its uplink an elder spends on sending one message to the others again: 1 Mbit/s. If copies
+/// of a large draft came faster than the link carries them, they would share it and none would ever arrive.
+const RESENT_BYTES_PER_TICK: usize = 125_000;
 /// A height takes a second or two, even with a few dead proposers. The owner hears of a longer one.
 const STALLED_AFTER: Duration = Duration::from_secs(15);
 
@@ -376,13 +379,17 @@ impl Height {
             return;
         }
         let Inbox { ballots, work, callers, .. } = &self.inbox;
-        if let Some(work) = work {
-            log.send(cx, Message::Work(work.clone()), |key| !callers.contains(key));
+        let (ticks, seats) = (running.ticks as usize, cx.section.authority.seats.len());
+        let is_due = |message: &Message| {
+            ticks.is_multiple_of(1 + codec::encoded_len(message) * seats / RESENT_BYTES_PER_TICK)
+        };
+        if let Some(work) = work.clone().map(Message::Work).filter(is_due) {
+            log.send(cx, work, |key| !callers.contains(key));
         }
         let votes: Vec<_> = ballots.of_round(running.engine.round()).copied().collect();
         // Whoever has voted for a value has entered the round, and has the proposal.
         let informed = voters(votes.iter().filter(|signed| signed.vote.value.is_some()));
-        for message in &running.published {
+        for message in running.published.iter().filter(|message| is_due(message)) {
             log.send(cx, message.clone(), |key| !informed.contains(key));
         }
         if !votes.is_empty() {
