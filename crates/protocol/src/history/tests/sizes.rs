@@ -65,3 +65,45 @@ fn the_largest_state_fits_a_message_with_the_contacts_of_its_elders_and_adults()
     // With its two notices, it can also be sealed and absorbed.
     assert!(codec::encoded_len(&section) + 32 * 1024 < Change::MAX_BYTES);
 }
+
+/// Each side is as large as admissions let it become. It takes thousands of invites.
+#[test]
+#[should_panic(expected = "the merged state does not fit a message")]
+fn two_crowded_sections_merge_into_a_state_that_fits_a_message() {
+    let (cast, root) = grown(SMALL, 30);
+    let [zero, one] = split(&cast, &root).map(|mut side| {
+        let (prefix, since) = (side.prefix(), side.generation);
+        let state = std::sync::Arc::make_mut(&mut side.state);
+        let addresses = (0u32..).map(|n| Address(Hash::of("address", &n).0));
+        let mut addresses = addresses.filter(|address| prefix.covers(address));
+        let key = |address: Address| PublicKey(address.0);
+        for address in addresses.by_ref().take(State::CROWDED_AT - state.members.len()) {
+            let member = Member::new(key(address), Role::Newcomer, since, Zone::Unknown);
+            state.members.insert(address, member);
+        }
+        let departed = addresses.take(State::JOIN_WINDOW as usize * Batch::MAX_CHANGES / 2);
+        let departure = |address| Departure { generation: since, address, key: key(address) };
+        state.departures.extend(departed.map(departure));
+        let head = cast.version("a", None, "").version.head();
+        let names = (0..).map(|n| format!("{n:040}").parse::<crate::Name>().unwrap());
+        let names = names.filter(|name| prefix.covers(&name.address(&cast.network)));
+        state.names.extend(names.take(crate::names::MAX_NAMES / 2).map(|name| (name, head)));
+        side
+    });
+    let zero = prepare_merge(&cast, &zero);
+    let merged = next(&cast, &zero, absorb(&cast, &zero, &seal(&cast, &one)));
+    let bytes = codec::encoded_len(&merged);
+    assert!(bytes <= MAX_CONTROL_BYTES, "the merged state does not fit a message: {bytes} bytes");
+}
+
+/// Otherwise any elder could make an entry of 115 KB out of nothing.
+#[test]
+fn an_entry_has_no_more_proofs_than_its_invites_and_grants_can_need() {
+    let (cast, section) = grown(SMALL, 5);
+    let junk: crate::notice::ListProof = codec::decode(&[0; 65]).unwrap();
+    let verdicts = [2, 3, Batch::MAX_PROOFS].map(|count| {
+        let (versions, proofs) = (vec![cast.version("a", None, "")], vec![junk.clone(); count]);
+        judge(&cast, &section, Change::Batch(Batch { versions, proofs, ..Batch::default() }))
+    });
+    assert_eq!(verdicts, [Ok(()), Err(Invalid::BadBatch), Err(Invalid::BadBatch)]);
+}
