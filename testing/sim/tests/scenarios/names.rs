@@ -322,3 +322,68 @@ fn versions_come_back_although_their_name_has_moved_on() {
         "the acknowledged version 2 is not in its name's history"
     );
 }
+
+/// A section decides two versions of a name, and `later` entries that concern another.
+/// It is then cut off, is replaced by fresh nodes that know nothing of it, and comes back.
+fn returns_to_a_section_without_names(later: usize) {
+    let mut world = World::new(Setup { keep_entries: 16, ..Setup::new(9).sections(4, 8, 7) });
+    ["0", "1"].into_iter().for_each(|bits| fill(&mut world, prefix(bits), 10));
+    world.calm_down();
+    let (client, name, mut chain) = (world.add_client(), name_under(&world, prefix("1")), vec![]);
+    (0..2).for_each(|_| publish(&mut world, client, &name, &mut chain));
+    let covers =
+        |it: &String| prefix("1").covers(&it.parse::<Name>().unwrap().address(world.network()));
+    let (other, mut others) = ((0..).map(|n| format!("plans-{n}")).find(covers).unwrap(), vec![]);
+    (0..later).for_each(|_| publish(&mut world, client, &other, &mut others));
+
+    let lost = world.history().section(&prefix("1").first()).clone();
+    let away = world.members(&lost);
+    world.partition(&away, Direction::Both);
+    replace(&mut world, &lost);
+    world.run_for(secs(300));
+    world.heal();
+    world.run_until("they join again", secs(900), |w| away.iter().all(|node| w.is_member(*node)));
+    world.run_for(secs(600));
+    assert_eq!(head(&mut world, &name), Some(chain[1].version.head()), "the name is not back");
+}
+
+#[test]
+fn a_name_comes_back_with_a_whole_section_that_was_replaced() {
+    returns_to_a_section_without_names(2);
+}
+
+/// The nodes have the name's head in their old state, but look for versions only in their entries.
+#[test]
+#[should_panic(expected = "the name is not back")]
+fn a_name_comes_back_although_its_versions_are_older_than_the_entries_that_are_kept() {
+    returns_to_a_section_without_names(24);
+}
+
+/// Each half has some of the old nodes.
+#[test]
+fn versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile() {
+    let mut world = sides(Setup::new(3).sections(4, 9, 7), [8, 8]);
+    let (client, section) = (world.add_client(), root(&world));
+    let mut survivors = adults(&world);
+    survivors.truncate(4);
+    let away: Vec<_> = world.nodes().into_iter().filter(|n| !survivors.contains(n)).collect();
+    world.partition(&[&away[..], &[client]].concat(), Direction::Both);
+    await_removal(&mut world, &survivors);
+    let names = ["0", "1"].map(|side| {
+        let (name, mut chain) = (name_under(&world, prefix(side)), Vec::new());
+        (0..2).for_each(|_| publish(&mut world, client, &name, &mut chain));
+        (name, chain[1].version.head())
+    });
+    let entry = approve(&mut world, &section, &survivors);
+    deliver(&mut world, entry, survivors[0]);
+    let unheard = world.drop_messages(|e| matches!(e.message.request(), Some(Request::Publish(_))));
+    world.heal();
+    world.calm_down();
+    ["0", "1"].into_iter().for_each(|bits| fill(&mut world, prefix(bits), 10));
+    world.run_until("a split", secs(600), |world| world.sections().len() == 2);
+    world.unfilter(unheard);
+    world.run_for(secs(1800));
+    for (name, newest) in names {
+        assert_eq!(head(&mut world, &name), Some(newest));
+    }
+}

@@ -374,7 +374,7 @@ fn about_to_split(draw: u16) -> Option<(World, Prefix, FilterId)> {
 
 /// One elder is at fault. It alone gets all precommits for the split, shows the state of its own
 /// child to that child's members, gives the entry to nobody, and goes.
-fn a_child_learns_of_its_split(delay: Duration) {
+fn a_child_learns_of_its_split(delay: Duration, restarts: bool) {
     let (mut world, stranded, held) = (1..50).find_map(about_to_split).unwrap();
     let (before, other) = (root(&world), stranded.sibling().unwrap());
     let mut unaware: Vec<HostId> = elders(&world);
@@ -396,6 +396,13 @@ fn a_child_learns_of_its_split(delay: Duration) {
     let informed = nodes_under(&world, other);
     world.run_until("one child knows", secs(30), |w| informed.iter().all(|n| w.is_up_to_date(*n)));
     world.kill(decider);
+    if restarts {
+        world
+            .nodes()
+            .into_iter()
+            .filter(|node| *node != decider)
+            .for_each(|node| world.restart(node));
+    }
     world.unfilter(faults);
     world.filter(move |_| Fate::Delay(delay));
 
@@ -417,11 +424,17 @@ fn a_child_learns_of_its_split(delay: Duration) {
 
 #[test]
 fn a_child_learns_of_its_split_although_the_only_elder_that_had_the_entry_is_gone() {
-    a_child_learns_of_its_split(Duration::ZERO);
+    a_child_learns_of_its_split(Duration::ZERO, false);
 }
 
 /// The answer from the other child then comes while the node is looking its own section up.
 #[test]
 fn a_child_learns_of_such_a_split_over_slow_links_too() {
-    a_child_learns_of_its_split(millis(150));
+    a_child_learns_of_its_split(millis(150), false);
+}
+
+/// The draft is then only in the elders' logs.
+#[test]
+fn a_child_learns_of_such_a_split_although_every_node_restarts() {
+    a_child_learns_of_its_split(Duration::ZERO, true);
 }
