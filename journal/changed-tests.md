@@ -658,7 +658,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The checker's Placement (J3) | It no longer excuses a node at its capacity in a section without a quorum, which hid 610 chunks with four copies. Only stricter, with a doctored record ([journal](bug-checker-excused-crammed-disks.md)). | not yet reviewed |
 | The checker's Survival (J4) | A chunk may be missing from one census if four holders failed in one window, some by being off and not all for a night, and the first census after their return has it. The old rule failed what promise 1 allows. Five doctored records ([journal](bug-checker-failed-sound-runs.md)). | not yet reviewed |
 | The checker's Durability and Quorum, for certificates (J4) | The votes must be older than the acceptance by the node that gave the certificate, and the observer prefers the first node to accept. The old rule dated one node's certificate by another's acceptance. Two doctored records ([journal](bug-checker-failed-sound-runs.md)). | not yet reviewed |
-| `versions_that_a_re_founding_has_undone_are_brought_back_one_by_one` | It asserted that the versions stay undone when their nodes come back, which was bug L12. Those nodes now stay away, and the rest is as it was. | not yet reviewed |
+| `versions_that_a_re_founding_has_undone_are_brought_back_one_by_one` | It asserted that the versions stay undone when their nodes come back, which was bug L12. Those nodes now stay away, and the rest is as it was. | Sound. The old assertion was the bug. Bringing versions back by hand is judged as before, and the case with the nodes back has tests of its own. |
 | `testing/promises`: the recorder's leavers | A node whose `node leave` gave up, and that then left and ended by itself, is now recorded as gone. It was taken to be running, so a calm lasted its full 200 s, and the judge could overrate a quorum. | not yet reviewed |
 | `testing/promises`: the doctor's record for B7 | It was missed when nodes were still leaving in the clean record, as that puts the three minutes off. The doctor now takes those out. The judge is unchanged. | not yet reviewed |
 | `testing/promises`: B1 and the logs, among liars | New with the scenario `liars`, whose first run failed without it: a liar counts as having a copy, since its receipt cannot be checked. What a liar logs, and its ending, do not count. A run without liars is judged as before. | not yet reviewed |
@@ -684,6 +684,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_purged_chunk_is_not_refused_between_a_later_withdrawal_and_the_purges_list` | It asserted W10's gap as if it were right. `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way` takes the same steps and more, and demands a refusal at each. | not yet reviewed |
 | `s49_two_publishers…` (real processes), and the lab's load on names | Their commands get the hidden `--no-wait`. A command now waits 5 s before it announces a version (W8), which would have thinned out their races. With the flag, their pace and their judges are as before. | not yet reviewed |
 | The made-up nodes in `audit::tests` (`count`) | They also answer the request for a stamp, which an audit now makes before each proof (W5). The one with other bytes gives it too, so the proof must still find it out. The assertions are unchanged. | not yet reviewed |
-| `two_prevotes_still_meet_15_entries_later`, now `…15_entries_or_ten_minutes_later` | It asserted that a double vote is missed after 17 entries in no time, which was bug P16. Those two cases now have a minute between entries, and two more try the limit of ten minutes. | not yet reviewed |
-| `s47_one_command_restarts_two_sections…` | It re-founds two stopped siblings, which the command cannot tell from bug W1 and now refuses. Its command line has gained `--unmerged`. Nothing else has changed. | not yet reviewed |
+| `two_prevotes_still_meet_15_entries_later`, now `…15_entries_or_ten_minutes_later` | It asserted that a double vote is missed after 17 entries in no time, which was bug P16. Those two cases now have a minute between entries, and two more try the limit of ten minutes. | Sound, and stricter: it pins both limits from both sides. |
+| `s47_one_command_restarts_two_sections…` | It re-founds two stopped siblings, which the command cannot tell from bug W1 and now refuses. Its command line has gained `--unmerged`. Nothing else has changed. | Sound. It is still one command, and no assertion changed. `refound_after_a_merge` demands the refusal without the flag. |
 | `root_notice_rolled_back` | Seven commands from a backup had to be refused with "undo a purge". A notice with more purges is now the later one. So the two `announce`s must be refused as too old, also from a backup that has replaced a key, and the five that sign must succeed and keep the purge. The purged bytes must still be refused at the end. | not yet reviewed |
+| The set-ups of `s47_one_command…` and `refound_after_a_merge` | They added nodes at random until the root split. Now and then one half was so large that it split again, and s47 then waited in vain for a third section to die. Each half now gets the same number, which makes the 24 and 20 nodes that they began with. No assertion or limit changed. | not yet reviewed |
