@@ -1,6 +1,7 @@
 //! Serves a node's or a relay's figures to Prometheus, if its owner asks for that.
 
 use std::io;
+use std::io::ErrorKind::{ConnectionAborted, ConnectionReset};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -98,6 +99,8 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok(accepted) => return accepted,
+            // That concerns one connection, and a stranger can cause it at will.
+            Err(error) if matches!(error.kind(), ConnectionAborted | ConnectionReset) => continue,
             Err(error) => warn!("cannot accept an HTTP connection: {error}"),
         }
         sleep(LONGEST_VISIT).await;

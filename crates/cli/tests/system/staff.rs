@@ -10,6 +10,7 @@ use serde_json::Value;
 
 use crate::guide::Guide;
 use crate::internet::{Internet, Machine, Nat};
+use crate::shell::{Shell, free_port};
 use crate::village::Host;
 
 /// With the founder, seven elders and one more: five adults are left when the quorum is lost.
@@ -187,7 +188,7 @@ fn kill_three_elders(office: &Machine, nodes: &mut Vec<Host>) -> Result<()> {
 /// A rename survives a loss of power only once its folder is synced.
 #[test]
 fn the_stewards_folder_is_synced_after_each_file_that_is_replaced() -> Result<()> {
-    let shell = crate::shell::Shell::new();
+    let shell = Shell::new();
     shell.run("steward init --address 127.0.0.1:9")?;
     let trace = "strace -f -y -o trace -e trace=fsync,rename,renameat,renameat2";
     shell.script(&format!("{trace} sectionstore steward replace-key steward --yes"))?;
@@ -197,4 +198,19 @@ fn the_stewards_folder_is_synced_after_each_file_that_is_replaced() -> Result<()
     assert_eq!(renames.len(), 3, "{calls:#?}");
     assert!(renames.iter().all(|pair| pair[1].contains("/steward>")), "{calls:#?}");
     Ok(())
+}
+
+/// macOS and Windows fail to accept a connection that a stranger has already reset. Linux is made to here.
+#[test]
+fn aborted_connections_do_not_silence_a_stable_contact() -> Result<()> {
+    let (shell, address) = (Shell::new(), format!("127.0.0.1:{}", free_port()));
+    shell.run(&format!("steward init --address {address}"))?;
+    let aborts = "-e trace=accept4 -e inject=accept4:error=ECONNABORTED:when=1..10";
+    let node = format!("sectionstore node --dir founder --listen {address} --stable-contact");
+    let line = format!("exec strace -D -f -o calls {aborts} {node} --no-page");
+    let _node = shell.start(shell.bash(&line), "log");
+    wait_for("its port", || Ok(std::net::TcpStream::connect(&address)?))?;
+    // Five seconds for each of those would be fifty.
+    shell.script(&format!("curl -s -m 30 -o /dev/null http://{address}/"))?;
+    shell.script("grep -q INJECTED calls").map(drop)
 }
