@@ -142,6 +142,7 @@ fn s47_one_command_restarts_two_sections_and_every_chunk_that_is_left_is_repaire
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn refound_seats_revoked_nodes() -> Result<()> {
     let network = start("--nodes 8 --elders 4 --gateways 0 --refound-after 10");
     let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
