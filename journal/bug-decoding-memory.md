@@ -17,3 +17,8 @@ read might then be unreadable together. A notice whose content nobody would take
 sockets takes five times. The simulator does not decode messages, so it does not meet these limits.
 
 **Cost.** None for honest parties, and no format has changed.
+
+## The attack
+
+By reading only, beside a run of its test on a real node. No honest message meets the limits on digests, own votes or shares. An honest report could pass eight short observations only if sections at eight
+or more depths of one branch all asked for a merge at once, which takes a tree far more lopsided than random addresses make. A list of reports with one observation each takes about ten times its bytes. No fuzzer was run.

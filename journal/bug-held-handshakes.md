@@ -13,3 +13,7 @@ and so are all relayed members.
 ([floods](bug-stolen-keys-and-many-sources.md)).
 
 **Cost.** When all places are taken, an honest handshake from a crowded address can be cut short, and is then begun again.
+
+## The attack
+
+Its test passed five times at once on a loaded machine. By reading, a source cannot displace one that holds no more than itself, and a forged address cannot displace a proved one's only place. Nothing was found beyond the limits above.

@@ -10,3 +10,7 @@ Signing also refuses a node that the folder's own notice revokes, as that may ha
 **Test.** `refound_seats_revoked_nodes`.
 
 **Cost.** Gathering takes up to 3 s longer if some of those asked are dead.
+
+## The attack
+
+The script that first showed it passes. By reading, a node that withholds the list cannot get itself seated: gathering stops without the list, and signing asks the folder's own. It takes `--force` and an old folder together to seat one.

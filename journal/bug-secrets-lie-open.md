@@ -14,3 +14,7 @@ secret too, and shows nothing.
 **Tests.** `init_leaves_root_key`, and `page_secret_in_arguments` with a real browser.
 
 **Cost.** A browser in a sandbox may not be allowed to read the file. The address is printed as before. Only Chromium on Linux was tried.
+
+## The attack
+
+Both scripts that first showed it pass. By reading, the path that other sites may open still needs the secret, and changes nothing. No browser in a sandbox was tried.

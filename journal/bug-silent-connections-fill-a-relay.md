@@ -12,3 +12,7 @@
 **Test.** `relay_keeps_silent_connections`.
 
 **Cost.** Two files for each connection that is not yet a guest's. One address can hold 256 files so, and many addresses still add up.
+
+## The attack
+
+The script that first showed it passes. By reading, each way out of `http::visit` either hands the connection to the count of guests or closes it, and gives its place back. Nothing was found.

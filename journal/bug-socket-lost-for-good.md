@@ -11,3 +11,7 @@
 **Limits.** On `[::]` only the IPv4 socket is watched, as the IPv6 one is optional. While the address itself is away, a node that is alone in its network still says that it is healthy.
 
 **Cost.** Three system calls in 5 s. A look that falls within iroh's own rebinding costs a replacement, which is a pause of about a second.
+
+## The attack
+
+The script that first showed it passes. By reading, the look uses the port that was bound, also where any port was asked for, and is skipped during a replacement. Nothing was found. Only Linux was tried.

@@ -12,3 +12,7 @@ newest notice is its own. Two copies that sign within the same second or so can 
 **Test.** `withdrawal_reported_but_lost`.
 
 **Cost.** One more scan of the network for each of these commands.
+
+## The attack
+
+The script that first showed it passes. By reading, the look before storing could be cut short by one quick liar, which is [mended](bug-old-copy-of-the-stewards-folder.md#the-attack). Nothing else was found.

@@ -646,11 +646,11 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 
 | test | change, and why | verdict |
 |---|---|---|
-| `eight_sources_that_send_rubbish…` | It asserted a bug as if it were right. What holds is now `a_few_sources_of_rubbish…`, and what does not is in two expected failures. | not yet reviewed |
-| The simulator's meter (`count_traffic`) | It follows the transport's new rule for a node's own calls. | not yet reviewed |
-| `a_write_says_what_stops_it` | On 2 of 20 seeds one of its two full holders had a spare copy, rightly deleted it, and took the write. It now draws a chunk whose first two holders have none. It passes seeds 101 to 120. | not yet reviewed |
-| `with_any_tenth_of_all_nodes_run_low…`, `nor_if_that_tenth…` | The two nodes that die were chosen by their distance from one chunk. On 6 and 1 of 20 seeds they shared too little with the low nodes, and on 3 one was a chunk's only keeper that was not low. They are now those that share the most, short of that. Both pass seeds 101 to 130. | not yet reviewed |
-| `s49_two_publishers…` | It once ended before the two had raced. They now go on until they have, for 100 more rounds at most. Every round is judged as before. | not yet reviewed |
+| `eight_sources_that_send_rubbish…` | It asserted a bug as if it were right. What holds is now `a_few_sources_of_rubbish…`, and what does not is in two expected failures. | Sound. The three counts and the month with two sources are demanded as before, and the rest was the bug. |
+| The simulator's meter (`count_traffic`) | It follows the transport's new rule for a node's own calls. | Sound. It is a model and no judge, and excuses no more than the transport does. |
+| `a_write_says_what_stops_it` | On 2 of 20 seeds one of its two full holders had a spare copy, rightly deleted it, and took the write. It now draws a chunk whose first two holders have none. It passes seeds 101 to 120. | Sound. A holder that can make room is not full. The assertion is the same, and it passed six more seeds. |
+| `with_any_tenth_of_all_nodes_run_low…`, `nor_if_that_tenth…` | The two nodes that die were chosen by their distance from one chunk. On 6 and 1 of 20 seeds they shared too little with the low nodes, and on 3 one was a chunk's only keeper that was not low. They are now those that share the most, short of that. Both pass seeds 101 to 130. | Sound, and no easier: the low nodes have more to repair. A chunk whose running keepers are all low is refused to readers by design. No assertion changed. |
+| `s49_two_publishers…` | It once ended before the two had raced. They now go on until they have, for 100 more rounds at most. Every round is judged as before. | Sound, by reading. It still fails if there was no race, and only adds rounds. |
 | `skipped_chunks_are_not_written_and_the_link_is_the_same` | Removed with `Publisher::skipping`, which was the bug (L6). `a_link_is_put_again_only_if_each_of_its_chunks_is_acknowledged` stands in its place. | not yet reviewed |
 | The simulator's judge: `check/copies.rs`, `world/settle.rs`, `load.rs` | Stricter, as it was blind to leavers and excused every full disk ([J1](bug-blind-sweep.md)). Its unit tests were rewritten with it. | not yet reviewed |
 | The simulator's judge of removals, `world/watch.rs` | A valid draft is judged when it is first proposed, also if a liar proposes it. It raised a false alarm ([J4](bug-removal-judged-late.md)). | not yet reviewed |
@@ -669,10 +669,10 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_leaver_does_not_leave_an_extra_copy_to_three_that_may_all_lie` | It cuts two holders off from `Prove` as well as from `Has`, as a leaver now needs proofs of its extra copies ([L1](bug-leavers-in-a-cycle.md)). It demands the same. | not yet reviewed |
 | `the_last_member_of_a_side_notices…`, `a_seal_outlives_elders_that_had_left…` | Their set-ups had leavers drain a section below five adults, which was the bug [L8](bug-drained-section.md). The elders still leave, and the other adults fail. They demand the same. | not yet reviewed |
 | `a_batch_of_more_than_128_changes_is_refused` | Its section has ten adults where it had eight, as its batch takes five away and five must remain ([L8](bug-drained-section.md)). | not yet reviewed |
-| `s48_the_root_undoes_false_relays…`, and `replace_steward` in `upkeep.py` | `replace-key steward` now needs `--lift` to end a thief's withdrawal. The test also checks that it is refused without. | not yet reviewed |
-| `a_member_can_still_hand_on…`, `a_used_invite_lets_a_thief…`, `a_section_that_the_thief_has_captured…`, `a_replaced_key_can_still…`, `s48_a_false_checkpoint_misleads…` | Each asserted a bug as if it were right. That assertion is now an expected failure of its own, and the rest of each test stays. The thief of an invite gets its 120 s in full. `s48` still needs a misled reader, in order to show the cure. | not yet reviewed |
-| `a_wrong_key_or_notice_is_refused…`, and the staff's guide in `system/staff.rs` | The root key is now in `steward.root-key`. Only the path has changed. | not yet reviewed |
-| the dialogue in `system/joining.rs` | The browser is given a file that leads to the page, so the test looks for the address in that file. | not yet reviewed |
+| `s48_the_root_undoes_false_relays…`, and `replace_steward` in `upkeep.py` | `replace-key steward` now needs `--lift` to end a thief's withdrawal. The test also checks that it is refused without. | Sound, and stricter by the refusal. `upkeep.py` was read and not run. |
+| `a_member_can_still_hand_on…`, `a_used_invite_lets_a_thief…`, `a_section_that_the_thief_has_captured…`, `a_replaced_key_can_still…`, `s48_a_false_checkpoint_misleads…` | Each asserted a bug as if it were right. That assertion is now an expected failure of its own, and the rest of each test stays. The thief of an invite gets its 120 s in full. `s48` still needs a misled reader, in order to show the cure. | Sound. Every assertion that was right is kept. The simulator's expected failures failed as stated on six more seeds. |
+| `a_wrong_key_or_notice_is_refused…`, and the staff's guide in `system/staff.rs` | The root key is now in `steward.root-key`. Only the path has changed. | Sound. |
+| the dialogue in `system/joining.rs` | The browser is given a file that leads to the page, so the test looks for the address in that file. | Sound, by reading. `page_secret_in_arguments` follows that file in a browser. |
 | `testing/promises`: D1 and D6 | Whether a section had a quorum to remove its dead is now asked just before the last census, and not up to its end. `drained` starts its dead elders in the same millisecond, and so failed for a section that had had no quorum. The rule gains its first doctored record. | not yet reviewed |
 | `two_founders_with_one_key_fork…`, the twins of `years.rs`, `a_node_starts_from_the_committed_folder…`, the staff's guide, and the lab's founder | Each starts a copy of a lone elder's folder, which no longer votes. Their set-up now runs `node vouch` on it. No assertion changed. | not yet reviewed |
 | The sweep's fault "old disk" | Every other node now notices that its journal is a copy. It counts among the f as before, and the dice are the same. | not yet reviewed |
