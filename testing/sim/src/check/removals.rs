@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sectionstore_protocol::history::{Change, Observation, Section};
-use sectionstore_protocol::{PublicKey, Time};
+use sectionstore_protocol::notice::{Credential, List, ListProof};
+use sectionstore_protocol::{Notices, PublicKey, Time};
 
 use super::promised::is_supermajority;
 use super::{Verdict, Violation, ensure};
@@ -42,10 +43,11 @@ impl RemovalEvidence<'_> {
                 let violation = Violation::HealthyRemoved(self.host(key).id, *observation);
                 ensure(!self.is_healthy(key, section), violation)?;
             } else if let Observation::Revoked(address) = observation {
-                let (root, steward) = (section.notices.root(), section.notices.steward());
-                let revokes = root.steward.is_some() || !steward.revoked.pieces().is_empty();
-                let host = self.host(&section.members[address].key);
-                ensure(revokes, Violation::HealthyRemoved(host.id, *observation))?;
+                let member = &section.members[address];
+                let host = self.host(&member.key);
+                let invite = Credential::invite(member.epoch, *address);
+                let is_revoked = is_revoked(&section.notices, invite, &batch.proofs);
+                ensure(is_revoked, Violation::HealthyRemoved(host.id, *observation))?;
             }
         }
         Ok(())
@@ -69,5 +71,34 @@ impl RemovalEvidence<'_> {
 
     fn host(&self, key: &PublicKey) -> &Host {
         &self.hosts[self.by_key[key].index()]
+    }
+}
+
+/// Whether `proofs` show that the steward has revoked this very invite, or that the root has replaced
+/// its key and not kept it.
+fn is_revoked(notices: &Notices, invite: Credential, proofs: &[ListProof]) -> bool {
+    let is_on = |list: &List| list.contains(&invite.item, proofs);
+    let is_replaced = notices.root().steward.is_some_and(|key| invite.epoch < key.epoch);
+    is_on(&notices.steward().revoked) == Some(true)
+        || is_replaced && is_on(&notices.root().kept) == Some(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::Params;
+    use sectionstore_protocol::testing::Cast;
+
+    use super::*;
+
+    #[test]
+    fn the_revocation_of_one_invite_excuses_no_other_removal() {
+        let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+        let [revoked, live] = [1, 2].map(|node| Credential::invite(0, cast.address(node)));
+        let (list, pieces) = List::new([revoked.item]);
+        let steward = &cast.steward().secret;
+        notices.amend_steward(&cast.network, steward, |notice| notice.revoked = list).unwrap();
+        notices.add_pieces(&pieces);
+        assert!(is_revoked(&notices, revoked, &notices.proofs(revoked, &notices)));
+        assert!(!is_revoked(&notices, live, &notices.proofs(live, &notices)));
     }
 }

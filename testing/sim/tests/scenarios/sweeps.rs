@@ -1,10 +1,13 @@
 //! Random runs. `sim sweep` runs many more.
 
+use std::collections::BTreeMap;
+
+use sectionstore_protocol::client::OpOutcome;
 use sectionstore_protocol::crypto::Ed25519;
-use sectionstore_protocol::wire::NoteBody;
+use sectionstore_protocol::wire::{NoteBody, Request};
 use sectionstore_sim::liar::{NeverReady, Silent};
 use sectionstore_sim::{
-    Batch, Detail, Load, Scale, Setup, Tally, World, chaos, exodus, millis, secs,
+    Batch, Detail, Fate, Load, Scale, Setup, Tally, World, chaos, exodus, millis, secs,
 };
 
 use crate::words::*;
@@ -87,6 +90,24 @@ fn every_chunk_returns_after_whole_neighbourhoods_have_come_and_gone() {
         let tally = batch.run(0..4, move |seed| run(seed, Detail::Nothing));
         assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
     }
+}
+
+/// Any loss of messages, however rare, earns each read and write three tries.
+#[test]
+#[should_panic(expected = "the sweep passes a calm network in which writes fail")]
+fn the_sweep_demands_that_a_calm_network_takes_a_write_at_once() {
+    let mut world = one_section(1, 4, 8);
+    world.setup.conditions.loss = f64::MIN_POSITIVE;
+    let mut first_nonces = BTreeMap::new();
+    let mut is_first = move |address, nonce| *first_nonces.entry(address).or_insert(nonce) == nonce;
+    world.filter(move |e| match e.message.request() {
+        Some(&Request::Write { address, nonce, .. }) if is_first(address, nonce) => Fate::Drop,
+        Some(Request::Forward { .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    Load::new(&mut world, 1).demand_service(&mut world);
+    let has_failed = world.outcomes().any(|outcome| matches!(outcome, OpOutcome::Written(Err(_))));
+    assert!(!has_failed, "the sweep passes a calm network in which writes fail");
 }
 
 /// Has one promotion make both a split and a handover due, and holds the "ready" that both need
