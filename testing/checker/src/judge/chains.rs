@@ -229,6 +229,12 @@ fn check_certificate(
     let before = facts.first_accepted.get(&slot.parent);
     let (Some(before), Some(end)) = (before, facts.certified(&hash)) else { return };
     let start = before.start.saturating_sub(LAG_MS).max(asked_for(facts, &entry.change));
+    check_first_quorum(
+        facts,
+        parent,
+        Span { start, end: facts.first_accepted[&hash].end },
+        violate,
+    );
     let voting = Span { start, end };
     for fault in facts.throughout(voting) {
         let hit = signers.iter().filter(|signer| fault.nodes.contains(signer)).count();
@@ -240,6 +246,28 @@ fn check_certificate(
                 violate(Check::Durability, "an elder voted for it while no sync returned".into());
             }
             _ => {}
+        }
+    }
+}
+
+/// The record may have a later certificate than the one by which the entry was first accepted. But
+/// some quorum must have been able to vote during `voting`, which ends with that acceptance.
+fn check_first_quorum(
+    facts: &Facts,
+    parent: &Section,
+    voting: Span,
+    violate: &mut impl FnMut(Check, String),
+) {
+    let faults = |kind| facts.throughout(voting).filter(move |fault| fault.kind == kind);
+    let mut able = Vec::from_iter(parent.seats.iter().map(|(elder, _)| elder));
+    able.retain(|elder| !faults(Kind::StalledDisk).any(|stall| stall.nodes.contains(elder)));
+    if able.len() < parent.quorum() {
+        return violate(Check::Durability, "it was accepted while no quorum could sync".into());
+    }
+    for partition in faults(Kind::Partition) {
+        let inside = able.iter().filter(|elder| partition.nodes.contains(elder)).count();
+        if inside.max(able.len() - inside) < parent.quorum() {
+            violate(Check::Quorum, "it was accepted while no side had a quorum".into());
         }
     }
 }

@@ -103,19 +103,31 @@ pub fn copies(facts: &Facts, census: &Census) -> HashMap<Address, usize> {
     copies
 }
 
-/// Whether the census before `write` shows that its holders cannot give four receipts. Small disks are
-/// always nearly full of extra copies, so the section's disks must be so together too.
+/// Whether the census before `write` shows that its holders cannot give four receipts, and that the
+/// section's disks are full together too. Extra copies do not count, as a node must delete those.
 pub fn lacks_room(facts: &Facts, chains: &Chains, write: &Written) -> bool {
     let (chunk, time) = (content::address(write.seed), write.span.start);
     let census = facts.censuses.values().rfind(|census| census.span.start < time);
+    let Some(census) = census else { return false };
+    let (sections, keepers) = (chains.at(time), facts.network.params().copies());
+    let is_extra = |node: &Address, chunk: &Address| {
+        let section = sections.iter().find(|section| section.prefix.covers(chunk));
+        let order = section.into_iter().flat_map(|section| section.order(chunk));
+        let ahead = order.take_while(|adult| adult != node).filter_map(|a| census.disks.get(&a));
+        ahead.filter(|disk| disk.sound.contains(chunk)).count() >= keepers
+    };
+    // A census has no chunk's length, so this takes them to be equal.
+    let needed = |(node, disk): (&Address, &Disk)| {
+        let extra = disk.sound.iter().filter(|chunk| is_extra(node, chunk)).count();
+        disk.used - disk.used * extra as u64 / disk.sound.len().max(1) as u64
+    };
     let are_full = |nodes: &[Address]| {
-        let disks = nodes.iter().filter_map(|node| census?.disks.get(node));
-        let capacity: Option<u64> = disks.clone().map(|disk| disk.capacity).sum();
-        let used: u64 = disks.map(|disk| disk.used).sum();
+        let disks = nodes.iter().filter_map(|node| census.disks.get_key_value(node));
+        let capacity: Option<u64> = disks.clone().map(|(_, disk)| disk.capacity).sum();
+        let used: u64 = disks.map(needed).sum();
         capacity.is_some_and(|most| most > 0 && used >= most / 100 * FULL_PERCENT)
     };
-    let mut sections = chains.at(time).into_iter().filter(|section| section.prefix.covers(&chunk));
-    sections.any(|section| {
+    sections.iter().filter(|section| section.prefix.covers(&chunk)).any(|section| {
         let adults = section.order(&chunk);
         let full_holders = adults.chunks(1).take(HOLDERS).filter(|holder| are_full(holder));
         full_holders.count() > HOLDERS - RECEIPTS && are_full(&adults)

@@ -1,6 +1,7 @@
 //! Short runs of the checker on real processes. The first one's record is doctored in one way for each
 //! check, to show that each can fail. And three short plans for a fleet.
 
+mod made_up;
 mod names;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -218,7 +219,7 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
 const INNOCENT: &[(Check, &str, Doctor)] = &[
     (Check::Survival, "", |events| sleepers(events, Kind::Replace, ALL, true)),
     (Check::Durability, "voted for it", |events| late(events, Kind::StalledDisk, 3)),
-    (Check::Quorum, "", |events| late(events, Kind::Partition, 3)),
+    (Check::Quorum, "both sides", |events| late(events, Kind::Partition, 3)),
 ];
 
 #[test]
