@@ -15,3 +15,7 @@ So **`full` fails until a full section without a quorum can repair** (P3 and P10
 **The test.** `a_run_under_faults_keeps_the_promises_and_no_doctored_record_does` has a record in which a node at its capacity lacks a chunk, in a section without a quorum.
 
 **The cost.** None to the system. A run in which the saved chunks truly do not fit five times now fails too, as promise 5 makes no exception for that.
+
+## The attack
+
+A reviewer read the change, which only removes an excuse, and judged the old record again, with the same 1,308 violations.

@@ -2,6 +2,8 @@
 
 **J4. Fixed.** The checker took chunks on sleeping nodes for lost, and dated an elder's vote by another node's certificate.
 
+For `nights` only the mechanism is proved, and its old record still fails.
+
 Both showed at 9196d54, in the runs `full` (seed 27012) and `nights` (seed 27011). The simulator's part of J4 is apart from this.
 
 ## Chunks on nodes that were off
@@ -33,7 +35,7 @@ correct node makes just the record that the old rule condemned. **That this is w
 detail, and judged again, that old record still fails.
 
 **The new rule** (`Facts::certified`). The observer records who gave each entry, and the votes must be older than *that* node's acceptance. The observer also asks the first node to have accepted the entry,
-and prefers its answer. For that node's certificate the rule is the old one, to the millisecond. If the giver has logged no acceptance, or has lost its disk since, the time of the fetch counts.
+and prefers its answer. For that node's certificate the rule is the old one, unless it has logged the acceptance a second time. If the giver has logged no acceptance, or has lost its disk since, the time of the fetch counts.
 
 **A fix that was not taken.** The review proposed the time of the fetch for all entries. That would pass a vote from a stalled disk whenever the stall ends before the fetch, up to seconds later.
 Two doctored records, of a stall and of a partition, are that very case, and must be caught. Two more, in which the giver accepts after the fault, must pass.
@@ -43,3 +45,11 @@ Two doctored records, of a stall and of a partition, are that very case, and mus
 **What is left.** A node may accept a generation from a proof, and fetch the entry later with a younger certificate. If such a node gives it, the rule can still accuse wrongly. It cannot excuse wrongly for that.
 
 **The test** of both is `a_run_under_faults_keeps_the_promises_and_no_doctored_record_does`. **The cost** is one more call by the observer for each entry, and a new event in the record.
+
+## The attack
+
+A reviewer judged both old records again. `full` has no violation of Survival, and `nights` still has its one of Durability. By reading, the rule for sleepers excuses no loss.
+
+The rule for certificates was weaker than the old one. If a node that accepted late gave the certificate, an entry passed that had been accepted while half of the elders were stalled, or on a side without a quorum.
+Now some quorum must also have been able to vote before the *first* acceptance (`an_entry_that_no_quorum_can_have_made…`). The old record of `nights` meets that.
+One vote from a stalled disk can still pass, if there was a quorum without it, the first node did not give its certificate, and the giver accepted after the stall.

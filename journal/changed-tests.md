@@ -655,13 +655,13 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The simulator's judge: `check/copies.rs`, `world/settle.rs`, `load.rs` | Stricter, as it was blind to leavers and excused every full disk ([J1](bug-blind-sweep.md)). Its unit tests were rewritten with it. | not yet reviewed |
 | The simulator's judge of removals, `world/watch.rs` | A valid draft is judged when it is first proposed, also if a liar proposes it. It raised a false alarm ([J4](bug-removal-judged-late.md)). | not yet reviewed |
 | `a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails`, now `…only_adults_that_were_to_stay_fail` | Its set-up was the bug [L7](bug-last-stayers.md): leavers that go with one copy left. Five stay now, and all five fail. What it demands is the same. | not yet reviewed |
-| The checker's Placement (J3) | It no longer excuses a node at its capacity in a section without a quorum, which hid 610 chunks with four copies. Only stricter, with a doctored record ([journal](bug-checker-excused-crammed-disks.md)). | not yet reviewed |
-| The checker's Survival (J4) | A chunk may be missing from one census if four holders failed in one window, some by being off and not all for a night, and the first census after their return has it. The old rule failed what promise 1 allows. Five doctored records ([journal](bug-checker-failed-sound-runs.md)). | not yet reviewed |
-| The checker's Durability and Quorum, for certificates (J4) | The votes must be older than the acceptance by the node that gave the certificate, and the observer prefers the first node to accept. The old rule dated one node's certificate by another's acceptance. Two doctored records ([journal](bug-checker-failed-sound-runs.md)). | not yet reviewed |
 | `versions_that_a_re_founding_has_undone_are_brought_back_one_by_one` | It asserted that the versions stay undone when their nodes come back, which was bug L12. Those nodes now stay away, and the rest is as it was. | Sound. The old assertion was the bug. Bringing versions back by hand is judged as before, and the case with the nodes back has tests of its own. |
-| `testing/promises`: the recorder's leavers | A node whose `node leave` gave up, and that then left and ended by itself, is now recorded as gone. It was taken to be running, so a calm lasted its full 200 s, and the judge could overrate a quorum. | not yet reviewed |
-| `testing/promises`: the doctor's record for B7 | It was missed when nodes were still leaving in the clean record, as that puts the three minutes off. The doctor now takes those out. The judge is unchanged. | not yet reviewed |
-| `testing/promises`: B1 and the logs, among liars | New with the scenario `liars`, whose first run failed without it: a liar counts as having a copy, since its receipt cannot be checked. What a liar logs, and its ending, do not count. A run without liars is judged as before. | not yet reviewed |
+| The checker's Placement (J3) | It no longer excuses a node at its capacity in a section without a quorum, which hid 610 chunks with four copies. Only stricter, with a doctored record ([journal](bug-checker-excused-crammed-disks.md)). | Only stricter. The old record of `full` was judged again, and has the 1,308 violations. |
+| The checker's Survival (J4) | A chunk may be missing from one census if four holders failed in one window, some by being off and not all for a night, and the first census after their return has it. The old rule failed what promise 1 allows. Five doctored records ([journal](bug-checker-failed-sound-runs.md)). | The old rule was wrong, and by reading the new one excuses no loss. It shares the old rule's long repair windows ([X5](bug-judges-excuse-too-much.md)). |
+| The checker's Durability and Quorum, for certificates (J4) | The votes must be older than the acceptance by the node that gave the certificate, and the observer prefers the first node to accept. The old rule dated one node's certificate by another's acceptance. Two doctored records ([journal](bug-checker-failed-sound-runs.md)). | The old rule was wrong, but the new one was weaker: with a late certificate, it passed an entry that no quorum can have made. That is mended. It is still weaker for a single early vote, if the first node does not give its certificate. The old record of `nights` still fails. |
+| `testing/promises`: the recorder's leavers | A node whose `node leave` gave up, and that then left and ended by itself, is now recorded as gone. It was taken to be running, so a calm lasted its full 200 s, and the judge could overrate a quorum. | Right, and stricter, as that folder no longer counts. It did not count the copies that such a leaver left behind (D22), and now does. |
+| `testing/promises`: the doctor's record for B7 | It was missed when nodes were still leaving in the clean record, as that puts the three minutes off. The doctor now takes those out. The judge is unchanged. | Right. But what it had missed was a real gap: a leaver that went over 20 s into a calm of 200 s left B7 unjudged. That is mended in the recorder. |
+| `testing/promises`: B1 and the logs, among liars | New with the scenario `liars`, whose first run failed without it: a liar counts as having a copy, since its receipt cannot be checked. What a liar logs, and its ending, do not count. A run without liars is judged as before. | The old rule was wrong, but the new one was far weaker: six liars of any kind made up the four copies of any chunk, and a liar's panic passed. Five doctored records got past it. Made strict again. |
 | `a_gateway_that_was_killed_serves_from_its_disk_while_no_node_runs`, now `…_what_no_node_has` | It demanded what W10 forbids: records served by a gateway that hears from no node. At the point where it killed the nodes, it now deletes every copy of all eight chunks. So the bytes can still come only from the cache. The rest is unchanged. | not yet reviewed |
 | `a_gateway_serves_from_the_committed_cache_while_no_node_runs`, now `…_what_no_node_has` | The same. The committed node runs, with all its chunks deleted, and the gateway must have fetched no byte. | not yet reviewed |
 | `a_line_holds_before_it_has_been_followed` | It demanded 200 for a file beside a line that had not been followed, which is W13: that file may be a copy of the denied one. It now demands 503 then, and 200 once the line is followed. | not yet reviewed |
@@ -673,7 +673,10 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_member_can_still_hand_on…`, `a_used_invite_lets_a_thief…`, `a_section_that_the_thief_has_captured…`, `a_replaced_key_can_still…`, `s48_a_false_checkpoint_misleads…` | Each asserted a bug as if it were right. That assertion is now an expected failure of its own, and the rest of each test stays. The thief of an invite gets its 120 s in full. `s48` still needs a misled reader, in order to show the cure. | Sound. Every assertion that was right is kept. The simulator's expected failures failed as stated on six more seeds. |
 | `a_wrong_key_or_notice_is_refused…`, and the staff's guide in `system/staff.rs` | The root key is now in `steward.root-key`. Only the path has changed. | Sound. |
 | the dialogue in `system/joining.rs` | The browser is given a file that leads to the page, so the test looks for the address in that file. | Sound, by reading. `page_secret_in_arguments` follows that file in a browser. |
-| `testing/promises`: D1 and D6 | Whether a section had a quorum to remove its dead is now asked just before the last census, and not up to its end. `drained` starts its dead elders in the same millisecond, and so failed for a section that had had no quorum. The rule gains its first doctored record. | not yet reviewed |
+| `testing/promises`: D1 and D6 | Whether a section had a quorum to remove its dead is now asked just before the last census, and not up to its end. `drained` starts its dead elders in the same millisecond, and so failed for a section that had had no quorum. The rule gains its first doctored record. | As strict. Both rules let one section's lost quorum excuse all the others, which is mended. |
+| `testing/promises`: liars, D1 and D6, and the length of a calm | Only a holder whose present lie gives false receipts counts as a copy, and a liar may end only for its ban. A lost quorum excuses only its own section. A calm that does not settle lasts 200 s from its last leaver. Six more doctored records, which the judge had missed. | not yet reviewed |
+| The checker's Durability and Quorum, at the first acceptance | Some quorum must have been able to vote by then, whichever certificate the record has. An innocent record in `a_run_under_faults…` forbade any violation of Quorum, and now only the one about signers, as its partition can also cut an earlier term of two or three elders. | not yet reviewed |
+| The checker's `lacks_room`, and the simulator's judge of revocations | Only stricter ([X4 and X10](bug-judges-excuse-too-much.md)). | not yet reviewed |
 | `two_founders_with_one_key_fork…`, the twins of `years.rs`, `a_node_starts_from_the_committed_folder…`, the staff's guide, and the lab's founder | Each starts a copy of a lone elder's folder, which no longer votes. Their set-up now runs `node vouch` on it. No assertion changed. | not yet reviewed |
 | The sweep's fault "old disk" | Every other node now notices that its journal is a copy. It counts among the f as before, and the dice are the same. | not yet reviewed |
 | `a_book_refuses_a_contact_that_is_forged_or_no_newer` | It demanded that the first of two contacts with one version stays, which was the bug. Now the one with the greater signature does, and the other is refused. | not yet reviewed |
