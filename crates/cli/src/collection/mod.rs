@@ -124,11 +124,13 @@ impl Restore {
         let Root::Name(name, Some(_)) = &from.root else {
             bail!("say which version to go back to, as in NAME@3: `log NAME` lists them")
         };
-        let restore = async |client: &Client, _: &_| {
-            Ok(CollectionChange::Restore {
-                link: client.resolve(&from).await?.link,
-                path: from.path.clone(),
-            })
+        let restore = async |client: &Client, publisher: &Publisher| {
+            let (link, path) = (client.resolve(&from).await?.link, from.path.clone());
+            let current = Reference::new(Root::Name(name.clone(), None), &path);
+            let current = client.resolve(&current).await.ok().map(|found| found.link);
+            let progress = show_progress("checking");
+            publisher.put_back(&client.reader(), &link, current.as_ref(), progress).await?;
+            Ok(CollectionChange::Restore { link, path })
         };
         publishing.run(console, name, restore).await
     }

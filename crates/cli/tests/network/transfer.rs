@@ -179,6 +179,25 @@ fn cp_publishes_no_link_with_a_chunk_that_is_on_no_node() -> Result<()> {
 }
 
 #[test]
+fn restore_brings_back_no_record_with_a_chunk_that_is_on_no_node() -> Result<()> {
+    let network = start("--nodes 5 --elders 1");
+    let shell = Shell::of(&network);
+    let change = |line: &str| shell.run(&format!("{line} --no-wait"));
+    shell.script("mkdir -p box/inner; echo -n lost > box/inner/letter; echo -n map > box/map")?;
+    change("put box --into sample/box")?;
+    change("rm sample/box/inner")?;
+    change("rm sample/box/map")?;
+    let lost = [Address::of(b"lost")].into();
+    network.await_copies(&lost, 5)?;
+    destroy(&network, &lost)?;
+    let refusal = change("restore sample@2").expect_err("a version with a lost chunk is published");
+    assert!(refusal.to_string().contains("no node has chunk"), "{refusal}");
+    change("restore sample@3")?;
+    shell.run("put box")?;
+    change("restore sample@2").map(drop)
+}
+
+#[test]
 #[ignore = "slow: .ci/run runs it"]
 fn a_put_and_a_get_that_were_killed_resume() -> Result<()> {
     const CHUNK: usize = 64 * 1024;

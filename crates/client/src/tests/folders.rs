@@ -108,6 +108,34 @@ async fn a_link_is_put_again_only_if_each_of_its_chunks_is_acknowledged() {
     }
 }
 
+#[tokio::test]
+async fn what_is_put_back_is_what_the_current_version_lacks() {
+    let (memory, dir) = (Memory::new(KIB), tempdir().unwrap());
+    let write = |path: &str, bytes| {
+        fs::create_dir_all(dir.path().join(path).parent().unwrap()).unwrap();
+        fs::write(dir.path().join(path), random(bytes)).unwrap();
+    };
+    (0..60).for_each(|n| write(&format!("{}/{n}", ["kept", "changed"][n % 2]), 100 * n + 1));
+    let put =
+        async |memory: &Arc<Memory>| memory.publisher().put(dir.path(), |_| {}).await.unwrap();
+    let (later, elsewhere) = (Memory::new(KIB), Memory::new(KIB));
+    let (current, _) = (put(&memory).await, put(&later).await);
+    write("changed/1", 77);
+    write("gone/deep/file", 90_000);
+    let (earlier, all) = (put(&memory).await, Memory::new(KIB));
+    put(&all).await;
+    let chunks = |memory: &Memory| BTreeSet::from_iter(memory.state().chunks.keys().copied());
+    let (publisher, reader) = (elsewhere.publisher(), memory.reader());
+    publisher.put_back(&reader, &earlier, Some(&current), |_| {}).await.unwrap();
+    assert!(chunks(&elsewhere).is_superset(&(&chunks(&all) - &chunks(&later))));
+    let kept = reader.resolve(&earlier, "kept").await.unwrap();
+    assert!(!chunks(&elsewhere).contains(&kept.top()[0]));
+
+    memory.state().unavailable = [current.top()[0]].into();
+    publisher.put_back(&reader, &earlier, Some(&current), |_| {}).await.unwrap();
+    assert_eq!(chunks(&elsewhere), chunks(&all));
+}
+
 fn scan(number: u64) -> FolderEntry {
     let link = Link::File(FileLink { bytes: number + 1, top: vec![Address([1; 32])] });
     FolderEntry { name: format!("page-{number:06}.tiff"), link }
