@@ -12,8 +12,16 @@ The age goes by the wall clock too, as the steady one stands still in a suspende
 
 A first sketch asked one random place at a time. One section that is down would then have closed the gateway now and then. So while an answer is late, another question begins each second.
 
-A gateway that is cut off together with some nodes still hears from those. What they then say is a matter for the nodes.
+A gateway that is cut off together with several nodes still hears from those. What they then say is a matter for the nodes.
 
 **Test.** `cut_off_gateway_serves_withdrawn`. Two tests that demanded the old behaviour were [replaced](changed-tests.md#the-last-round).
 
 **Cost.** Availability: a gateway no longer serves its cache through an outage of the whole network, or of its own link to it. No format has changed.
+
+## The attack
+
+The reviewer's script passes. A gateway that was cut off together with one node served its cache for ever, as that node refuses readers but still gives its notices. An answer now counts only if the same node would
+serve a reader, which the gateway tries with a read of a chunk that nobody has. Test: `a_gateway_that_is_cut_off_with_one_node_serves_no_record`. The two waits add up, so such a gateway stops after 40 s.
+It costs four more small calls every three seconds.
+
+By reading: a `steward withdraw` that is killed after its notice has spread, and before its list has, closes every gateway until it is run again. That is the price of serving nothing without the newest list.

@@ -226,3 +226,22 @@ fn cut_off_gateway_serves_withdrawn() -> Result<()> {
     assert_eq!(status(&url, &withdrawn)?, "451");
     Ok(())
 }
+
+/// The node goes on answering, but would not hear of a withdrawal either.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_gateway_that_is_cut_off_with_one_node_serves_no_record() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, nodes) = (Shell::of(&network), network.nodes()?);
+    let link = shell.script("echo record | sectionstore put -")?;
+    let gateway = shell.spawn("gateway --listen 127.0.0.1:0", "log");
+    let url = gateway.says("http://")?;
+    let status =
+        || shell.script(&format!("curl -s -o /dev/null -w '%{{http_code}}' {url}/a/{link}"));
+    wait_until("the record", || Ok(status()? == "200"))?;
+    nodes[1..].iter().try_for_each(|node| network.kill(node))?;
+    // The node gives up after 20 s, and the gateway 20 s after that. The rest is for a busy machine.
+    sleep(Duration::from_secs(50));
+    assert_eq!(status()?, "503");
+    Ok(())
+}

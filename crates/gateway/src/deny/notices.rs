@@ -16,7 +16,7 @@ use super::DenyList;
 
 /// No record is served later than this after the last question that was answered.
 const GOOD_FOR: Duration = Duration::from_secs(20);
-/// Each time costs a lookup and four small calls.
+/// Each time costs a lookup and eight small calls.
 const ASK_EVERY: Duration = Duration::from_secs(3);
 /// Each question goes to a random place, and may wait long for a section that is down. That must
 /// not close the gateway, so while one is late, others begin this often.
@@ -89,7 +89,7 @@ impl DenyList {
     async fn ask(&self, client: &Client) -> Result<(), Error> {
         let (steady, wall) = (Instant::now(), SystemTime::now());
         let is_answered =
-            matches!(timeout(ANSWER_WITHIN, client.fetch_notices()).await, Ok(Ok(())));
+            matches!(timeout(ANSWER_WITHIN, client.fetch_current_notices()).await, Ok(Ok(())));
         let has_lists = client.notices().await?.has_takedown_lists();
         self.set_takedowns(client.takedowns().await?);
         let heard = &mut self.denied_mut().heard;
