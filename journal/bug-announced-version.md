@@ -17,3 +17,8 @@ The other way was to have a quorum confirm each request by a bare name. That put
 **Tests.** `new_version_gives_404` and `a_version_is_called_absent_only_by_a_round_that_began_after_the_request`.
 
 **Cost.** Five seconds for each command that publishes, and up to two for a true 404 of a name or a version. Users of the library must wait `GATEWAY_LAG` themselves.
+
+## The attack
+
+The reviewer's script passes. The steady clock stands still in a suspended machine, so a gateway that woke passed its old version off as the newest for up to five seconds. A confirmation now lapses by the wall clock too.
+Test: `a_gateway_that_was_suspended_passes_no_version_off_as_the_newest`, which sets the time by hand.

@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
@@ -95,8 +95,16 @@ impl LastSeen {
 /// A section's names, which were its newest at some moment after `began`.
 struct FreshNames {
     began: Instant,
+    /// The same by the wall clock, as the steady one stands still while the machine is suspended.
+    began_by_wall: SystemTime,
     generation: Generation,
     heads: BTreeMap<Name, Head>,
+}
+
+impl FreshNames {
+    fn is_current(&self) -> bool {
+        self.began.elapsed().max(self.began_by_wall.elapsed().unwrap_or_default()) < CURRENT_FOR
+    }
 }
 
 /// What the gateway knows of a name.
@@ -148,7 +156,7 @@ impl Names {
         let seen = state.seen.get(name);
         let confirms = |(prefix, confirmed): (&Prefix, &FreshNames)| {
             prefix.covers(&address)
-                && confirmed.began.elapsed() < CURRENT_FOR
+                && confirmed.is_current()
                 && (confirmed.heads.get(name).map(|head| head.record)
                     == seen.map(|seen| seen.version.address())
                     || seen.is_some_and(|seen| {
@@ -262,7 +270,7 @@ impl Names {
     fn wanted(&self, map: &Map) -> Vec<Prefix> {
         let mut state = self.state();
         state.asked.retain(|_, at| at.elapsed() < WANTED_FOR);
-        state.confirmed.retain(|_, confirmed| confirmed.began.elapsed() < CURRENT_FOR);
+        state.confirmed.retain(|_, confirmed| confirmed.is_current());
         let collection = self.collection_name().map(|name| name.address(self.client.network()));
         let ranked = map.anchors().iter().map(|(prefix, anchor)| {
             let asked =
@@ -282,10 +290,10 @@ impl Names {
         if !is_known {
             self.client.locate(address).await?;
         }
-        let began = Instant::now();
+        let began = (Instant::now(), SystemTime::now());
         let (section, is_confirmed) = self.client.confirmed(address).await?;
         // First, or each new version would make its name unconfirmed for a moment.
-        self.take(&section, began).await;
+        self.take(&section, began.0).await;
         if is_confirmed {
             self.note_confirmed(section.prefix(), section.generation, section.names.clone(), began);
         }
@@ -342,9 +350,10 @@ impl Names {
         prefix: Prefix,
         generation: Generation,
         heads: BTreeMap<Name, Head>,
-        began: Instant,
+        (began, began_by_wall): (Instant, SystemTime),
     ) {
-        self.state().confirmed.insert(prefix, FreshNames { began, generation, heads });
+        let fresh = FreshNames { began, began_by_wall, generation, heads };
+        self.state().confirmed.insert(prefix, fresh);
         self.rounds.send_replace(());
     }
 

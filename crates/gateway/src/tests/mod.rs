@@ -96,7 +96,9 @@ impl Site {
         newest.insert(version.name().clone(), version.clone());
         let heads = newest.iter().map(|(name, version)| (name.clone(), version.head())).collect();
         self.shared.names.note(version.clone(), *generation, Instant::now());
-        self.shared.names.note_confirmed(Prefix::ROOT, *generation, heads, Instant::now());
+        // The wall clock cannot be paused, so it must not matter.
+        let began = (Instant::now(), std::time::SystemTime::now() + Duration::from_secs(86_400));
+        self.shared.names.note_confirmed(Prefix::ROOT, *generation, heads, began);
         version
     }
 

@@ -178,3 +178,15 @@ async fn the_folders_of_each_new_version_of_the_collection_are_read_into_the_cac
         assert_eq!(site.memory.state().reads, reads);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_was_suspended_passes_no_version_off_as_the_newest() {
+    let site = Site::new(64, 64).await;
+    let version = site.publish("maps", &folder(&site, &[("a", "one")]).await);
+    assert_eq!(statuses(&site, ["/c/maps/a"]).await, [200]);
+    let began = (Instant::now(), std::time::SystemTime::now() - Duration::from_secs(6));
+    let heads = [(version.name().clone(), version.head())].into();
+    site.shared.names.note_confirmed(Prefix::ROOT, 1, heads, began);
+    let response = site.get("/c/maps/a", &[]).await;
+    assert!(response.status().is_redirection(), "{}", response.status());
+}
