@@ -7,6 +7,7 @@ use sectionstore_net::{Incoming, Reports};
 use sectionstore_protocol::client::{Client as Machine, OpId, OpOutcome, Saved};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, Progress};
 use sectionstore_protocol::lookup::Directions;
+use sectionstore_protocol::map::Fork;
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response, verify_ahead};
 use sectionstore_protocol::{Notices, Peer, Time};
@@ -53,7 +54,8 @@ pub(crate) struct Driver {
     last_call: u64,
     map_file: Option<MapFile>,
     saved_proof_bytes: u64,
-    has_unsaved_notices: bool,
+    /// Notices or an alarm, which come without proofs.
+    has_unsaved_news: bool,
     /// Gives what has been saved, which has other processes' alarms too.
     saving: JoinSet<Saved>,
     closing: bool,
@@ -81,7 +83,7 @@ impl Driver {
             last_call: u64::MAX,
             map_file,
             saved_proof_bytes: 0,
-            has_unsaved_notices: false,
+            has_unsaved_news: false,
             saving: JoinSet::new(),
             closing: false,
         }
@@ -201,7 +203,7 @@ impl Driver {
 
     fn follow_notices(&mut self) {
         let notices = self.notices.borrow_and_update().clone();
-        self.has_unsaved_notices |= notices != *self.machine.notices();
+        self.has_unsaved_news |= notices != *self.machine.notices();
         self.machine.handle_notices(self.now(), &notices);
         self.takedowns.follow(self.machine.notices());
     }
@@ -248,14 +250,19 @@ impl Driver {
         }
     }
 
+    pub fn raise_alarm(&mut self, fork: Fork) {
+        self.machine.raise_alarm(fork);
+        self.has_unsaved_news = true;
+    }
+
     /// Starts to save the map if it may have changed, unless the last save is still under way.
     fn save(&mut self) {
         let proof_bytes = self.machine.stats().proof_bytes;
         if let Some(file) = self.map_file.clone()
-            && (proof_bytes != self.saved_proof_bytes || self.has_unsaved_notices)
+            && (proof_bytes != self.saved_proof_bytes || self.has_unsaved_news)
             && self.saving.is_empty()
         {
-            (self.saved_proof_bytes, self.has_unsaved_notices) = (proof_bytes, false);
+            (self.saved_proof_bytes, self.has_unsaved_news) = (proof_bytes, false);
             let saved = self.machine.saved();
             self.saving.spawn_blocking(move || file.save(saved));
         }

@@ -139,6 +139,30 @@ mod tests {
     }
 
     #[test]
+    fn two_processes_that_have_each_seen_one_branch_raise_the_alarm() {
+        let mut cast = Cast::new(Params::default());
+        let genesis = Section::genesis(&cast.network);
+        let (one, other) = (cast.grow(&genesis, 1..2).1, cast.grow(&genesis, 2..3).1);
+        let later = cast.decide(&other, Change::empty()).1.remove(0);
+        let network = &cast.network;
+        for (first, second, forks) in
+            [(&one, &other, 1), (&one, &later, 1), (&later, &one, 1), (&other, &later, 0)]
+        {
+            let dir = tempfile::tempdir().unwrap();
+            let file = MapFile::new(dir.path(), network);
+            for section in [first, second] {
+                let mut map = Map::new(network);
+                map.adopt(section).unwrap();
+                let saved = (network.id(), map, Book::default(), Notices::default());
+                file.save(codec::decode(&codec::encode(&saved)).unwrap());
+            }
+            let next =
+                Client::new(Time::default(), network.clone(), &cast.ticket(), file.load(), [0; 32]);
+            assert_eq!(next.map().forks().count(), forks);
+        }
+    }
+
+    #[test]
     fn a_map_is_loaded_only_if_no_byte_has_changed() {
         let (cast, dir) = (Cast::new(Params::default()), tempfile::tempdir().unwrap());
         let file = MapFile::new(&dir.path().join("maps"), &cast.network);

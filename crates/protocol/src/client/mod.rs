@@ -67,6 +67,7 @@ impl Saved {
             map.handle_notices(&self.notices);
             map.recheck(None);
         }
+        self.map.compare_with(network, &other.map);
         self.map.merge(&other.map);
         let sections = self.map.anchors().values().filter_map(|anchor| anchor.last_seen.as_ref());
         let members = sections.flat_map(|section| section.members.values());
@@ -301,6 +302,11 @@ impl Client {
     /// Raises the alarms that other clients of this machine have [added](Saved::merge) to what this one has saved.
     pub fn take_alarms(&mut self, saved: &Saved) {
         self.shared.resolver.map_mut().take_alarms(&saved.map);
+    }
+
+    /// Raises the alarm for a fork that the caller has verified, as an audit does by replaying a history.
+    pub fn raise_alarm(&mut self, fork: crate::map::Fork) {
+        self.shared.resolver.map_mut().note_fork(fork);
     }
 
     /// What the client has done so far.

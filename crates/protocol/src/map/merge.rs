@@ -1,15 +1,35 @@
 //! Joining the maps of two processes that share a file, so that neither undoes what the other has learnt.
 //!
-//! Both maps have been verified by their owners, so nothing is verified here. Both must have taken
+//! Both maps have been verified by their owners, so nothing that one takes over is verified again. Both must have taken
 //! the same notices.
 
 use std::collections::BTreeSet;
 
+use super::anchor::Anchor;
 use super::forks::Fork;
-use super::trust::{Map, TermEndCause};
-use crate::Prefix;
+use super::trust::{Correction, Map, TermEndCause};
+use crate::{Network, Prefix};
 
 impl Map {
+    /// Raises the alarm if the two have followed different branches, as if each had been shown the other's sections.
+    pub(crate) fn compare_with(&mut self, network: &Network, other: &Self) {
+        let (own, theirs) = (self.shown(network, other), other.shown(network, self));
+        self.forks = own.forks;
+        self.take_alarms(&theirs);
+    }
+
+    /// This map after a node has shown it the sections of `other`.
+    fn shown(&self, network: &Network, other: &Self) -> Self {
+        let mut map = self.clone();
+        for section in other.anchors.values().filter_map(Anchor::section) {
+            if self.anchor(&section.prefix().first()).1.head != section.head() {
+                let section = Some(section.clone());
+                map.correct(network, &Correction { steps: vec![], section, contacts: vec![] }).ok();
+            }
+        }
+        map
+    }
+
     /// Keeps the alarms of both, and for each address the map that has followed it further.
     pub(crate) fn merge(&mut self, other: &Self) {
         let mut forks = std::mem::take(&mut self.forks);

@@ -226,6 +226,14 @@ impl Map {
         Err(self.raise_alarm(found))
     }
 
+    /// Takes a fork that the caller has verified, unless a re-founding has ended the term that signed it.
+    pub(crate) fn note_fork(&mut self, fork: Fork) {
+        let end = self.end_of(&fork.conflicting.header.authority);
+        if end.is_none_or(|end| end.cause != TermEndCause::Refounding) {
+            self.raise_alarm([fork]);
+        }
+    }
+
     fn raise_alarm(&mut self, found: impl IntoIterator<Item = Fork>) -> Rejected {
         let mut verdict = Rejected::Retired;
         for fork in found {
