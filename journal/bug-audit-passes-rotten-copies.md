@@ -2,7 +2,7 @@
 
 **W5. Partly fixed.** `audit` and the fixity report called files sound of which every copy was damaged.
 
-Still open: `audit` without a link or a name passes although a record is gone from every node, so audit each collection by its name too. Expected to fail: `an_audit_without_a_link_notices_a_lost_record`.
+Still open: `audit` without a link passes although a record that is in no name's newest version is gone from every node, so audit such a record by its link. Expected to fail: `an_audit_without_a_link_notices_a_lost_record_that_is_under_no_name`.
 
 **How it showed.** One byte was flipped in all copies of three files of 1 MiB. `get` failed for each, and the report said `sound` or `short`. It also passed a withdrawn record whose copies were all rotten.
 
@@ -11,9 +11,13 @@ Still open: `audit` without a link or a name passes although a record is gone fr
 **Fix.** Before the proof, the audit asks for the copy's stamp, which a node gives only once it has hashed the whole copy. Nodes now give a stranger the stamp of a withdrawn chunk too, as it has none of its bytes.
 `--quick` says in its text and its JSON that it has checked nothing.
 
-**What is left to try.** Without a link, an audit still knows only the chunks that some node lists, and the outside check's `audit` scenario fails for that. This has had no attempt yet.
-The audit could add the chunks under every name, within the bounds of a takedown's walk, and nodes could list what they have lost or set aside. A record that is under no name, and that all nodes have forgotten, nobody can miss.
+**What is left to try.** The audit could walk the earlier versions too, and nodes could list what they have lost or set aside. A record that is under no name, and that all nodes have forgotten, nobody can miss.
 
 **Test.** `fixity_passes_unreadable_files`.
 
 **Cost.** An audit has every copy read from its disk, and makes two or three calls for it where it made one. Anyone can learn which grant a withdrawn chunk was stored under. No format has changed.
+
+## The attack
+
+The reviewer's script passes. An audit without a link still passed when a collection's record was on no node. It now walks each name's newest version, within the bounds of a takedown's walk (four million chunks for
+a name), and counts those chunks too. Test: `an_audit_without_a_link_notices_a_lost_record`. That costs a read of their manifests. A publisher who names a chunk that does not exist now fails this audit, which is a true report.

@@ -14,3 +14,11 @@ A process that is stopped while it has the lock must not hang every command. So 
 **Tests.** `fork_alarm_overwritten`, and those in `map::tests::merges`.
 
 **Cost.** Each save reads the file twice. There is a new, empty `.lock` file beside it, and its format is the same.
+
+## The attack
+
+Two forks still left no alarm, and both are mended. Two processes that had each seen one branch merged their maps in silence: each map is now first shown the other's sections
+(`two_processes_that_have_each_seen_one_branch_raise_the_alarm`). And a fork that only an audit's replay found never reached the map: it now raises the alarm, for no more addresses than the
+entry's own section has, and not for a term that a re-founding has ended (`a_fork_that_only_the_replay_finds_raises_an_alarm_that_is_saved`). That test checks the replay and the saving apart; no test has real nodes fork so.
+
+The reviewer's script passes once its twin of the founder is vouched for. The merge across checkpoints and replaced keys was only read.

@@ -176,6 +176,7 @@ fn histories_json(histories: &Histories) -> Value {
         gaps,
         unreplayed,
         fault,
+        alarm: _,
     } = histories;
     let refounding = |refounding: &Refounding| {
         let (prefix, generation) = (refounding.prefix.to_string(), refounding.generation());

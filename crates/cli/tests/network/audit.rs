@@ -159,17 +159,26 @@ fn fixity_passes_unreadable_files() -> Result<()> {
     Ok(())
 }
 
+/// Whether an audit of the whole network passes once a record that was put with `flags` is on no node.
+fn passes_without_a_record(flags: &str) -> Result<bool> {
+    let network = start("--nodes 5 --elders 1");
+    let shell = Shell::of(&network);
+    shell.script(&format!("echo -n lost | sectionstore put - {flags}"))?;
+    network.await_repair("every copy", || shell.run("audit"))?;
+    destroy(&network, &[Address::of(b"lost")].into())?;
+    // The first audit makes the nodes notice, and from then on none lists the chunk.
+    Ok((0..3).any(|_| shell.run("audit").is_ok()))
+}
+
 #[test]
-#[should_panic(expected = "the audit passes although a record of a collection is on no node")]
 fn an_audit_without_a_link_notices_a_lost_record() {
-    let passes = || -> Result<bool> {
-        let network = start("--nodes 5 --elders 1");
-        let shell = Shell::of(&network);
-        shell.script("echo -n lost | sectionstore put - --into sample/lost --no-wait")?;
-        network.await_repair("every copy", || shell.run("audit"))?;
-        destroy(&network, &[Address::of(b"lost")].into())?;
-        // The first audit makes the nodes notice, and from then on none lists the chunk.
-        Ok((0..3).any(|_| shell.run("audit").is_ok()))
-    };
-    assert!(!passes().unwrap(), "the audit passes although a record of a collection is on no node");
+    let passes = passes_without_a_record("--into sample/lost --no-wait").unwrap();
+    assert!(!passes, "the audit passes although a record of a collection is on no node");
+}
+
+#[test]
+#[should_panic(expected = "the audit passes although a saved record is on no node")]
+fn an_audit_without_a_link_notices_a_lost_record_that_is_under_no_name() {
+    let passes = passes_without_a_record("").unwrap();
+    assert!(!passes, "the audit passes although a saved record is on no node");
 }

@@ -4,7 +4,7 @@
 //! proves a range that it could not foresee. The check finds any damage at an honest member, and the
 //! proof is for one that lies. A holder is also asked for the chunks that only others listed, so that
 //! a write which lands between two listings raises no alarm. A chunk that nobody lists is found
-//! missing only if the scope names it. Every list is held in memory, so a very large archive is
+//! missing only if the scope or a collection names it. Every list is held in memory, so a very large archive is
 //! audited link by link.
 //!
 //! No one member is believed about a chunk's length, nor that a chunk exists. One that takes far
@@ -32,7 +32,7 @@ const FEW: usize = 16;
 const MAX_LISTED: usize = 1 << 22;
 /// Hides the round trips, and leaves the node's disk to its readers.
 const PROOFS_AT_ONCE: usize = 4;
-/// In each step, the last members are waited for this long, and [`SLOWER`] times what the others have taken.
+/// In each step, the last third of the members are waited for this long, and [`SLOWER`] times what the others have taken.
 const GRACE: Duration = Duration::from_secs(180);
 const SLOWER: u32 = 8;
 /// And this long for each copy that others bear out. An uplink of 1 Mbit/s takes a third of it.
@@ -78,11 +78,12 @@ pub struct UnderReplicated {
 /// The copies of each member that has answered.
 type Holdings = BTreeMap<Address, BTreeSet<Address>>;
 
+/// `published` are chunks that were saved before this began, and so must be there whatever the lists say.
 pub(super) async fn count(
     nodes: &impl Nodes,
     network: &Network,
     sections: &[Section],
-    (scope, takedowns): (&CountScope, &Takedowns),
+    (scope, published, takedowns): (&CountScope, &[Address], &Takedowns),
 ) -> Copies {
     let members = sections.iter().flat_map(|section| {
         section.members.iter().map(move |(address, member)| (*address, (section, member.key)))
@@ -127,6 +128,8 @@ pub(super) async fn count(
         (member, lacked.len(), check(member, counted, lacked))
     });
     let holdings = pace.finish(checks.collect()).await;
+    // Only now, so that a made-up folder cannot have members asked for millions that nobody has listed.
+    chunks.extend(published.iter().filter(|chunk| !takedowns.is_purged(chunk)));
     let silent = members.into_keys().filter(|member| !holdings.contains_key(member)).collect();
     Copies { silent, ..tally(network.params(), sections, chunks, &holdings) }
 }
@@ -164,7 +167,7 @@ impl Pace {
     ) -> Holdings {
         let mut left =
             BTreeMap::from_iter(work.iter().map(|(member, copies, _)| (*member, *copies)));
-        let last = (1 + left.len() / 100).min(left.len() / 2);
+        let last = (left.len() / 3).max(1).min(left.len() / 2);
         let mut running = stream::iter(work)
             .map(async |(member, _, work)| (member, work.await))
             .buffer_unordered(NODES_AT_ONCE);

@@ -24,6 +24,9 @@ const ROUNDS: u32 = 5;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(2);
 /// How many members are asked, once, for an entry that they may have dropped for its age.
 const ASKS_FOR_OLD: usize = 16;
+/// After so many pages another member is asked first. One that gives an entry at a time, and always just
+/// within its head start, would otherwise set the pace to the end.
+const PAGES_IN_A_TURN: usize = 8;
 
 /// An entry that is known to exist.
 #[derive(Clone, Copy)]
@@ -51,11 +54,14 @@ pub(super) async fn entries(
         |hash: &Hash| junctions.lock().expect("nothing panics under it").contains(hash);
     let is_last = |header: &Header| is_junction(&header.parent) || start.is_past(header);
     let (mut entries, mut wanted) = (BTreeMap::new(), vec![last_of(head, old)]);
+    let mut pages = 0;
     while let Some(want) = wanted.pop() {
         if entries.contains_key(&want.hash) || is_junction(&want.hash) {
             continue;
         }
-        let page = page(nodes, network, heads, want, &is_last).await;
+        pages += 1;
+        let turn = (pages % PAGES_IN_A_TURN == 0).then_some(pages / PAGES_IN_A_TURN);
+        let page = page(nodes, network, heads, (want, turn), &is_last).await;
         let Some((source, page)) = page else { continue };
         for (taken, entry) in (1..).zip(page) {
             let due = want.due.saturating_sub(taken);
@@ -74,19 +80,20 @@ pub(super) async fn latest(
     section: &Section,
 ) -> Option<Vec<Entry>> {
     let heads = std::slice::from_ref(section);
-    Some(page(nodes, network, heads, last_of(section, 1), &|_| false).await?.1)
+    Some(page(nodes, network, heads, (last_of(section, 1), None), &|_| false).await?.1)
 }
 
 fn last_of(section: &Section, due: u32) -> Wanted {
     Wanted { hash: section.head(), prefix: section.prefix(), ask_first: None, due }
 }
 
-/// The wanted entry and some before it, up to the first that `is_last`, and who had them.
+/// The wanted entry and some before it, up to the first that `is_last`, and who had them. If a new `turn`
+/// begins, its number picks who is asked first.
 async fn page(
     nodes: &impl Nodes,
     network: &Network,
     heads: &[Section],
-    want: Wanted,
+    (want, turn): (Wanted, Option<usize>),
     is_last: &impl Fn(&Header) -> bool,
 ) -> Option<(PublicKey, Vec<Entry>)> {
     let heirs = heads.iter().filter(|head| head.prefix().overlaps(want.prefix));
@@ -96,6 +103,9 @@ async fn page(
     let is_old = want.due == 0;
     if is_old {
         members.truncate(ASKS_FOR_OLD);
+    }
+    if let Some(next) = turn.and_then(|turn| turn.checked_rem(members.len())) {
+        members[..=next].rotate_right(1);
     }
     let ask = async |section, key| {
         let request = Request::Entries { last: want.hash, max_bytes: u32::MAX };

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use sectionstore_protocol::history::{
     Certified, Change, Draft, Entry, Generation, Header, Invalid, Refounding, Section,
 };
-use sectionstore_protocol::map::tiles;
+use sectionstore_protocol::map::{Fork, tiles};
 use sectionstore_protocol::{Hash, Network, Prefix, Release};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub struct Histories {
     pub unreplayed: usize,
     /// The first thing found wrong.
     pub fault: Option<HistoryFault>,
+    /// If that is a fork: the alarm for the map.
+    pub alarm: Option<Fork>,
 }
 
 /// An entry that a later one names, and that no member gives.
@@ -214,8 +216,23 @@ impl<'a> Replay<'a> {
         let verdict = ordered.iter().try_for_each(|entry| self.apply(entry));
         let verdict = verdict.and_then(|()| check_signers(&ordered));
         self.found.fault = verdict.and_then(|()| self.ends_in(head)).err();
+        if let Some(HistoryFault::Fork { entry, .. }) = self.found.fault {
+            let all = ordered.iter().map(|entry| &entry.certified).chain(&head.certified);
+            let conflicting = all.into_iter().find(|it| it.header.hash() == entry);
+            self.found.alarm = conflicting.and_then(|it| self.alarm_for(head, it));
+        }
         self.unjudged.retain(|hash, _| self.junctions.contains(hash));
         ordered
+    }
+
+    /// The alarm for an entry that leads to `head`, and not on from what has been accepted. Only that
+    /// section's elders vouch for the entry, so the alarm covers no other's addresses.
+    fn alarm_for(&self, head: &Section, conflicting: &Arc<Certified>) -> Option<Fork> {
+        let (own, signers) = (head.prefix(), conflicting.header.authority.prefix);
+        let earlier = self.heads.iter().rev().skip(1).chain(&self.start.sections);
+        let accepted = earlier.into_iter().find(|section| section.prefix().overlaps(signers))?;
+        let prefix = if own.contains(signers) { signers } else { own };
+        Some(Fork { prefix, accepted: accepted.head(), conflicting: conflicting.clone() })
     }
 
     pub fn has_failed(&self) -> bool {
@@ -227,6 +244,12 @@ impl<'a> Replay<'a> {
         let prefixes = self.heads.iter().map(|head| head.prefix());
         let untiled = (!tiles(Prefix::ROOT, prefixes)).then_some(HistoryFault::Untiled);
         let conflicting = self.shown.values().flatten().find(|seen| self.is_fork(seen));
+        if let (None, Some(seen)) = (self.found.fault, conflicting) {
+            let prefix = seen.header.authority.prefix;
+            let head = self.heads.iter().find(|head| head.prefix().overlaps(prefix));
+            self.found.alarm =
+                head.map(|head| Fork { prefix, accepted: head.head(), conflicting: seen.clone() });
+        }
         self.found.fault =
             untiled.or(self.found.fault).or(conflicting.map(|seen| fork(&seen.header)));
         self.found.sections = self.heads.len();

@@ -63,7 +63,7 @@ async fn count_with_liar(
     };
     let scope = CountScope { chunks: named.then(|| BTreeSet::from([chunk])), proved: true };
     let (network, sections) = (&story.cast.network, std::slice::from_ref(root));
-    copies::count(&nodes, network, sections, (&scope, &<_>::default())).await
+    copies::count(&nodes, network, sections, (&scope, &[], &<_>::default())).await
 }
 
 /// The byte to prove was once drawn from the length that the holder itself had listed.
@@ -134,4 +134,64 @@ async fn nor_does_one_whose_list_goes_on_and_on_or_has_a_great_many_made_up_chun
         assert!(began.elapsed() < Duration::from_secs(600), "{:?}", began.elapsed());
         assert_eq!((copies.chunks, copies.short.len(), copies.silent.len()), (1, 0, 1));
     }
+}
+
+/// Every member is honest, but for the `liars`, whose lists never end.
+struct WithEndlessLists {
+    liars: Vec<PublicKey>,
+    stamp: custody::Response,
+}
+
+impl Nodes for WithEndlessLists {
+    async fn call(&self, _: &Section, node: PublicKey, request: Request) -> Option<Response> {
+        let Request::Custody(request) = request else { unreachable!() };
+        Some(Response::Custody(match request {
+            custody::Request::Stamp { .. } => self.stamp.clone(),
+            custody::Request::List { after, .. } if self.liars.contains(&node) => {
+                sleep(TIMEOUT - Duration::from_secs(1)).await;
+                let mut next = after.unwrap_or(Address([0; 32]));
+                let page = u16::from_be_bytes([next.0[0], next.0[1]]) + 1;
+                next.0[..2].copy_from_slice(&page.to_be_bytes());
+                custody::Response::List { chunks: vec![(next, LEN)], more: true }
+            }
+            request => honest(request),
+        }))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_several_whose_lists_go_on_and_on() {
+    let ((story, root), chunk) = (Story::begin(), Address::of_chunk(&BYTES));
+    let liars = root.closest(&chunk, usize::MAX)[20..26].iter().map(|(_, key)| *key).collect();
+    let (nodes, began) = (WithEndlessLists { liars, stamp: stamp(&story, chunk) }, Instant::now());
+    let scope = CountScope { chunks: Some([chunk].into()), proved: true };
+    let (network, sections) = (&story.cast.network, std::slice::from_ref(&root));
+    let copies = copies::count(&nodes, network, sections, (&scope, &[], &<_>::default())).await;
+    assert!(began.elapsed() < Duration::from_secs(600), "{:?}", began.elapsed());
+    assert_eq!((copies.short.len(), copies.silent.len()), (0, 6));
+}
+
+/// The member that is asked first gives one entry at a time, each just before another would be asked.
+struct WithDrip<'a>(&'a Story);
+
+impl Nodes for WithDrip<'_> {
+    async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
+        let oldest = section.members.values().min_by_key(|member| member.since)?;
+        let mut answer = self.0.answer(section, &request)?;
+        if let (Response::Entries(page), true) = (&mut answer, node == oldest.key) {
+            sleep(Duration::from_millis(490)).await;
+            page.truncate(1);
+        }
+        Some(answer)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_gives_one_entry_at_a_time_does_not_set_the_pace_of_the_replay() {
+    let (mut story, root) = Story::begin();
+    let heads = [(0..200).fold(root, |head, _| story.decide(&head, Change::empty()).remove(0))];
+    let began = Instant::now();
+    let found = story.audit_with(&WithDrip(&story), &heads, &Records::default()).await;
+    assert_eq!((found.fault, found.entries), (None, story.entries.len()));
+    assert!(began.elapsed() < Duration::from_secs(20), "{:?}", began.elapsed());
 }

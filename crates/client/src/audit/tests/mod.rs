@@ -265,6 +265,32 @@ async fn a_member_on_a_conflicting_entry_is_a_fork_but_one_that_is_ahead_or_forg
     }
 }
 
+/// Neither head shows the fork, so no map would by itself.
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_only_the_replay_finds_raises_an_alarm_that_is_saved() {
+    let (mut story, root) = Story::begin();
+    let later = story.decide(&root, Change::empty()).remove(0);
+    let halves = [story.split(&root).remove(0), story.split(&later).remove(1)];
+    let of_halves = story.audit(&halves).await.alarm;
+    let conflicting = story.cast.decide(&root, story.removal(&root)).1.remove(0);
+    let members = |section: &Section, key: PublicKey, request: Request| {
+        story.answer(if key == any_member(section) { &conflicting } else { section }, &request)
+    };
+    let of_a_member = story.audit_with(&members, &[later], &unrecorded()).await.alarm;
+
+    for (alarm, prefix) in [(of_halves, halves[1].prefix()), (of_a_member, Prefix::ROOT)] {
+        let (alarm, dir) = (alarm.expect("no alarm is raised"), tempfile::tempdir().unwrap());
+        assert_eq!(alarm.prefix, prefix);
+        let ticket = story.cast.ticket();
+        let (auditor, raised) =
+            (Client::connect(&ticket, Some(dir.path())).await.unwrap(), alarm.clone());
+        auditor.look(|driver| driver.raise_alarm(raised)).await.unwrap();
+        auditor.close().await;
+        let next = Client::connect(&ticket, Some(dir.path())).await.unwrap();
+        assert_eq!(next.forks().await.unwrap(), [alarm]);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_gap_in_the_address_space_is_found() {
     let (story, heads) = Story::eventful();
@@ -320,7 +346,8 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
     let scope = CountScope { chunks: named.then(|| BTreeSet::from([chunk])), proved };
     let sections = std::slice::from_ref(&root);
     let copies =
-        copies::count(&members, &story.cast.network, sections, (&scope, &<_>::default())).await;
+        copies::count(&members, &story.cast.network, sections, (&scope, &[], &<_>::default()))
+            .await;
     (copies, closest.iter().map(|(address, _)| *address).collect())
 }
 
