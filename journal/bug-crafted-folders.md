@@ -11,3 +11,7 @@
 The summary that each change prints is made by the same comparison. It gives up at two million, and `--yes` then goes on without it.
 
 **Cost.** A `diff` of over 250,000 differences needs `--max-files`, and a change with over two million needs `--yes`.
+
+## The attack
+
+The scripts for `diff` and `bring-back` pass. The one for the edit can no longer plant its entry, as `cp` now refuses it. Its test has the same entry of 1,023 addresses in the same page, and also tries both sides of it, so it is as strict.

@@ -11,3 +11,7 @@
 **Test.** `deep_path_hangs_gateway`.
 
 **Cost.** `cp` and `put --into` can still put one deep tree inside another. What then lies too deep gives 400 by that path, and is served by its own link.
+
+## The attack
+
+The reviewer's script passes. By reading, the limit also holds for a path that begins with a name.

@@ -17,3 +17,8 @@ Two things keep the closure short. A request waits up to three seconds for it to
 
 **Cost.** A new line with a lost manifest closes all but the collection's newest version, until the operator replaces the line with its files' links. The log says so, and it counts as a mistake.
 A new line's manifests are read twice. The `.denied` file has a new format.
+
+## The attack
+
+Both of the reviewer's scripts pass. Reading found two cases in which a file's own link is served for longer, and neither was run. If a new version puts a new file under a `NAME/path` line, its own link works until the line has
+been followed again, as it did before that version. And a file that the collection spared, and then drops, stays served while the line's manifest cannot be read. The log counts that as a mistake.

@@ -15,3 +15,7 @@ a write was refused for full disks and saved a minute later, with no node added.
 but it is documented to end at once on full disks.
 
 **Cost.** If two holders are truly full and can be reached only through a forwarder, `put` waits out its patience, and then says that too few holders take the chunk.
+
+## The attack
+
+The fix was only read, and nothing was found. The open case has still had no attempt. Its test fails for the stated reason on each of four more seeds.

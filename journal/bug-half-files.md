@@ -12,3 +12,7 @@ file's own name, so that a `get` of a single file can tell its own leftovers fro
 **Test.** `resumed_get_leaves_part_files`.
 
 **Cost.** Of two `get`s of different links into one folder at once, one may now fail. A half file of an earlier release is fetched again.
+
+## The attack
+
+The reviewer's script passes. By reading, a half file stays if the new version no longer has its folder, and so do that folder's whole files. That was left: `get` cannot tell such a folder from one of the user's own, in which another `get` may be at work.

@@ -15,3 +15,7 @@ make the command fail. Running it again sends nothing new.
 
 **Cost.** One more round of confirmation for each change, which takes five seconds without a quorum. A command whose name's section cannot be reached
 at all now fails before it has sent anything, and not after.
+
+## The attack
+
+The reviewer's script passes. Reading found no way round the rule by `mv`, `rm`, `restore`, a lost race, a first look that is out of date, or a name that did not exist at the start.

@@ -11,3 +11,7 @@
 **Test.** `put_waits_for_a_dead_network`.
 
 **Cost.** An upload through a gateway that reaches no node now fails after 15 s, and not after a minute.
+
+## The attack
+
+The reviewer's script passes. By reading, a `put` that has saved something still waits through an outage.

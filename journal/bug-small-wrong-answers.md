@@ -12,3 +12,7 @@
 | `status --fresh-ticket` named members of the map without asking them, and a section without a quorum keeps its dead. | It calls 32, and names eight of those that answer. | `a_fresh_ticket_names_only_nodes_that_answer` |
 
 **Cost.** `--fresh-ticket` takes five seconds longer if one of those is silent. No format has changed.
+
+## The attack
+
+The reviewer's script for `If-Match` passes. The other five were only read, and nothing was found.

@@ -14,3 +14,7 @@ Windows gives programs in stable Rust no such time, so there a rewrite that rest
 **Tests.** `put_saves_torn_file` and `put_trusts_listed_length`.
 
 **Cost.** A `chmod` or a new hard link between a file's listing and its reading now fails the `put`, which must be run again.
+
+## The attack
+
+Both of the reviewer's scripts pass. Reading found nothing beyond the two limits above.
