@@ -231,7 +231,8 @@ fn cut_off_gateway_serves_withdrawn() -> Result<()> {
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn a_gateway_that_is_cut_off_with_one_node_serves_no_record() -> Result<()> {
-    let network = start("--nodes 5 --elders 1 --gateways 0");
+    // With four elders, the one that is left cannot remove the others.
+    let network = start("--nodes 5 --elders 4 --gateways 0");
     let (shell, nodes) = (Shell::of(&network), network.nodes()?);
     let link = shell.script("echo record | sectionstore put -")?;
     let gateway = shell.spawn("gateway --listen 127.0.0.1:0", "log");
