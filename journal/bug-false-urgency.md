@@ -14,3 +14,11 @@ small chunks and more than the link for large ones, and it left spares and newco
 
 **Cost.** In a storm, a node with a limit may spend up to a quarter of it on chunks that have more copies than others, and a sixteenth on spares. A liar can still slow repair from such a node to
 those parts. No format has changed.
+
+## The attack
+
+It broke the first fix. A turn was granted only behind a backlog of twice the *asked* chunk's time. A liar that asked for a full chunk kept the backlog above that for every small one, for ever
+(`a_member_that_claims_urgency_for_a_large_chunk_does_not_stop_the_repair_of_small_ones`). A turn now gets past the backlog of the largest chunk.
+
+By reading, a turn's time was also fixed by the request before it. So a spare that became a holder kept the spare's long wait, and a liar could earn a turn with a small chunk and spend it on a large one.
+The wait now follows from what is asked for (`a_turn_comes_by_what_a_member_asks_for_now`). The simulator does not pace uploads, so how long a promised chunk then waits for a real pacer was not tried.

@@ -58,8 +58,8 @@ struct Promises {
 struct Turn {
     asked_at: Time,
     is_spare: bool,
-    /// When it may have a copy that its need does not get it.
-    due: Time,
+    /// Since when it has waited for a copy that its need does not get it.
+    waits_since: Time,
 }
 
 impl Server {
@@ -183,7 +183,8 @@ impl Server {
             RequestKind::Copy(need) => {
                 let len = storage.catalog.get(address).map_or(0, |known| known.len);
                 let is_promised = if cx.section.knows(&from.key) {
-                    self.promise_member(cx.now, from.key, len, *need)
+                    let max_len = cx.network.params().chunk_bytes() as u32;
+                    self.promise_member(cx.now, from.key, (len, max_len), *need)
                 } else {
                     self.strangers.promise(cx.now, len, *need)
                 };
@@ -194,23 +195,33 @@ impl Server {
     }
 
     /// Whether to send a member a copy now, for its need or because it is its turn. Every copy
-    /// puts its next turn off, so those that are served for their need take none.
-    fn promise_member(&mut self, now: Time, member: PublicKey, len: u32, need: Need) -> bool {
-        let Some((sending, longest)) = self.members.times(len) else { return true };
+    /// uses up waiting, so those that are served for their need take no turns.
+    ///
+    /// A member waits for a turn before it has it, and for as long as this copy and this need call
+    /// for. So it gains nothing by having asked for another.
+    fn promise_member(
+        &mut self,
+        now: Time,
+        member: PublicKey,
+        (len, max_len): (u32, u32),
+        need: Need,
+    ) -> bool {
+        let times = self.members.times(len).zip(self.members.times(max_len));
+        let Some(((sending, longest), (_, longest_of_all))) = times else { return true };
         self.turns.retain(|_, turn| now - turn.asked_at < TURN_LASTS);
         let is_spare = need == Need::Spare;
         let others =
             self.turns.iter().filter(|(key, it)| **key != member && it.is_spare == is_spare);
         let parts = if is_spare { IN_TURN.1 } else { IN_TURN.0 };
         let wait = sending * parts * (1 + others.count() as u32);
-        let turn = Turn { asked_at: now, is_spare, due: now + wait };
-        let due = self.turns.get(&member).map_or(turn.due, |before| before.due);
+        let since = self.turns.get(&member).map_or(now, |before| before.waits_since);
+        // A turn must get past the longest backlog that another's need can keep up.
         let is_promised = self.members.promise(now, len, need)
-            || due <= now && self.members.add(now, sending, 2 * longest);
+            || since + wait <= now && self.members.add(now, sending, 2 * longest_of_all);
         // It may catch up on a little, as it asks for small chunks less often than they are due.
-        let next = due.max(Time(now.0.saturating_sub(longest))) + wait;
-        let due = if is_promised { next.min(turn.due) } else { due };
-        self.turns.insert(member, Turn { due, ..turn });
+        let next = (since + wait).clamp(Time(now.0.saturating_sub(longest)), now);
+        let waits_since = if is_promised { next } else { since };
+        self.turns.insert(member, Turn { asked_at: now, is_spare, waits_since });
         is_promised
     }
 }
@@ -384,6 +395,27 @@ mod tests {
             matches!(lacks(cx, &storage, u64::MAX), Response::Lacks { makes_room: true, .. })
         };
         assert!(makes_room(96) && !makes_room(100));
+    }
+
+    /// When the member that makes these requests first gets a copy. Another asks for the largest
+    /// chunk, which takes 20 s, as if it were the last copy.
+    fn first_turn(request: impl Fn(u64) -> (u32, Need)) -> Option<u64> {
+        let (mut server, max_len) = (Server::new(Some(1000)), 20_000);
+        let [liar, member] = [0, 1].map(|number| key("node", number).public());
+        (0..3600).find(|second| {
+            let (now, (len, need)) = (Time(Duration::from_secs(*second)), request(*second));
+            server.promise_member(now, liar, (max_len, max_len), Need::Urgent { copies: 0 });
+            server.promise_member(now, member, (len, max_len), need)
+        })
+    }
+
+    #[test]
+    fn a_turn_comes_by_what_a_member_asks_for_now() {
+        let (urgent, spare) = ((1000, Need::Urgent { copies: 4 }), (20_000, Need::Spare));
+        assert_eq!(first_turn(|_| urgent), Some(8));
+        assert_eq!(first_turn(|_| spare), Some(320));
+        assert_eq!(first_turn(|second| if second < 30 { spare } else { urgent }), Some(30));
+        assert_eq!(first_turn(|second| if second < 5 { urgent } else { spare }), Some(320));
     }
 
     #[test]

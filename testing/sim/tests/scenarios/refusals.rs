@@ -235,7 +235,7 @@ fn a_stamped_chunk_is_stored_only_by_its_holders_and_spares() {
 
 /// Stores and serves as it should, but is always too busy to send these chunks.
 #[derive(Debug)]
-struct Withholds(Vec<Address>);
+pub struct Withholds(pub Vec<Address>);
 
 impl Liar for Withholds {
     fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
@@ -426,6 +426,30 @@ fn one_member_that_claims_urgency_does_not_stop_repair() {
 fn three_members_that_claim_urgency_stop_neither_holders_nor_spares() {
     assert_is_copied_beside_false_urgency(3, 0);
     assert_is_copied_beside_false_urgency(3, 2);
+}
+
+/// The liar's chunk is the largest there is, so the backlog that it keeps up is longer than any
+/// behind which a small chunk is promised.
+#[test]
+fn a_member_that_claims_urgency_for_a_large_chunk_does_not_stop_the_repair_of_small_ones() {
+    let mut setup = Setup::new(72).one_section(4);
+    (setup.params.spares, setup.limits.upload) = (0, Some(100_000));
+    let mut world = World::grown(setup, 12);
+    let (client, large) = (world.add_client(), world.new_chunk(world.setup.params.chunk_bytes()));
+    let (address, small) = (large.0, chunk_under(&mut world, Prefix::of(&large.0, 12)));
+    let (order, wanted) = (nearest(&world, &small.0, 12), small.0);
+    [large, small].into_iter().for_each(|chunk| _ = world.write(client, chunk).unwrap());
+    world.await_repair();
+    let fetch =
+        Request::from(custody::Request::Fetch { address, need: Need::Urgent { copies: 0 } });
+    let start = world.now();
+    let mut victim = order[..5].iter().copied().find(|node| !world.is_elder(*node));
+    while !world.disk(order[5]).has(&wanted) {
+        assert!(world.now() - start < World::REPAIR_TIME, "the small chunk is never copied");
+        order[..5].iter().for_each(|keeper| world.inject_call(order[11], *keeper, fetch.clone()));
+        world.run_for(millis(500));
+        victim.take().into_iter().for_each(|node| world.kill(node));
+    }
 }
 
 /// A [`Pretender`] that gives this answer, or none, when a challenge asks whether it still lists a chunk.
