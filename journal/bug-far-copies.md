@@ -21,3 +21,14 @@ Letting every read ask the whole section cost 30 to 64 calls for a made-up link.
 but a section that restarts at once would then open a connection between each pair of its adults. Keeping the list of addresses on disk would be cheaper.
 
 **Cost.** A read of a lost chunk asks the whole section. A member that invents chunks can make each neighbour search once a minute. `Refusal` has a new variant.
+
+## The attack
+
+One liar broke the repair in two ways, and both are mended.
+
+- A holder kept its claim, said "busy" to each fetch of that chunk, and sent other chunks so as not to look stalled. The chunk had a source, so nobody searched. A node that has lost a chunk now also searches
+  if fewer than four neighbours claim it (`a_holder_that_withholds_a_chunk_does_not_keep_the_others_from_far_copies`). That costs a search only if the chunk has not come within 10 s.
+- A flood of invented chunks made a node shed every missing chunk that nobody claimed, and so the one that it had lost. It now keeps those that it has had
+  (`a_flood_of_made_up_chunks_does_not_make_a_node_forget_one_that_it_has_lost`).
+
+The tests of the fix pass six other seeds.

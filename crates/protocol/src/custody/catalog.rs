@@ -24,6 +24,8 @@ pub struct Known {
     pub len: u32,
     /// Whether it is on this node's disk, and not known to be damaged.
     pub held: bool,
+    /// Whether it has been. Then no neighbour has made it up.
+    pub was_held: bool,
     /// How many of its holders may change before [`handoff`](super::handoff) asks about it again.
     pub confirmed: u8,
     /// The neighbours that are believed to have it.
@@ -104,7 +106,7 @@ impl Catalog {
         let known = self.chunks.entry(address).or_default();
         self.bytes =
             self.bytes + footprint(len) - if known.held { footprint(known.len) } else { 0 };
-        (known.len, known.held, known.confirmed) = (len, true, 0);
+        (known.len, known.held, known.was_held, known.confirmed) = (len, true, true, 0);
         self.free_place(&address);
     }
 
@@ -139,10 +141,8 @@ impl Catalog {
         } else if self.takedowns.is_purged(&address) {
             // The neighbour has not heard of the purge yet.
         } else if self.take_place(by, address) {
-            self.chunks.insert(
-                address,
-                Known { len, held: false, confirmed: 0, claims: Flags::from_iter([by]) },
-            );
+            let claims = Flags::from_iter([by]);
+            self.chunks.insert(address, Known { len, claims, ..Known::default() });
         } else {
             return false;
         }
@@ -221,9 +221,11 @@ impl Catalog {
         self.missing.len() > MAX_MISSING / 2
     }
 
-    /// If it is crowded, forgets the missing chunks that none of `trusted` claims. Says if it has.
+    /// If it is crowded, forgets the missing chunks that may be made up, as none of `trusted` claims
+    /// them. Says if it has.
     pub fn shed(&mut self, trusted: &Flags) -> bool {
-        self.is_crowded() && self.forget(|_, known| known.claims.among(trusted).is_empty())
+        self.is_crowded()
+            && self.forget(|_, known| !known.was_held && known.claims.among(trusted).is_empty())
     }
 
     /// Forgets the missing chunks that are `unwanted`, and says if there were any.
@@ -281,6 +283,16 @@ mod tests {
             Address(address)
         });
         made_up.take_while(|address| catalog.claim(Flag(number.into()), (*address, 1))).collect()
+    }
+
+    /// Or nobody would search for its far copies.
+    #[test]
+    fn a_flood_of_made_up_chunks_does_not_make_a_node_forget_one_that_it_has_lost() {
+        let (mut catalog, lost) = (Catalog::default(), Address([9; 32]));
+        catalog.miss(lost, 1);
+        flood(&mut catalog, 0);
+        assert!(catalog.shed(&Flags::default()));
+        assert_eq!(Vec::from_iter(catalog.missing().map(|(address, _)| *address)), [lost]);
     }
 
     #[test]

@@ -5,10 +5,11 @@ use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::{Change, State};
 use sectionstore_protocol::wire::{Reply, Request, Response, custody};
-use sectionstore_protocol::{Address, Prefix};
+use sectionstore_protocol::{Address, Hash, Prefix};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Envelope, FilterId, HostId, Kind, Setup, World, secs};
 
+use crate::refusals::Withholds;
 use crate::words::*;
 
 /// Asks for a chunk that was never saved, and demands an answer at once and for at most 20 calls.
@@ -432,6 +433,25 @@ fn holders_that_have_lost_a_chunk_get_it_from_far_copies_in_time() {
     let (mut world, chunk, far) = with_far_copies();
     rot_near_copies(&mut world, chunk, &far);
     world.await_repair();
+}
+
+/// The liar has the last near copy, and passes every challenge. It sends other chunks, so it never looks stalled.
+#[test]
+fn a_holder_that_withholds_a_chunk_does_not_keep_the_others_from_far_copies() {
+    let (mut world, chunk, mut far) = with_far_copies();
+    let mut honest = world.holders(&chunk);
+    let liar = honest.remove(0);
+    world.corrupt(liar, Withholds(vec![chunk]));
+    far.push(liar);
+    rot_near_copies(&mut world, chunk, &far);
+    let start = world.now();
+    while !honest.iter().all(|node| world.disk(*node).has(&chunk)) {
+        assert!(world.now() - start < World::REPAIR_TIME, "the far copies are never asked for");
+        let (address, other) = chunk_under(&mut world, Prefix::of(&chunk, 10));
+        let write = Request::Write { address, nonce: Hash([0; 32]), chunk: Some(other) };
+        world.ask(liar, write).unwrap();
+        world.run_for(secs(10));
+    }
 }
 
 /// Says that it has whatever it is asked about.

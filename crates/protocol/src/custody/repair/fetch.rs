@@ -83,8 +83,9 @@ pub struct Shortfall {
     pub wanted: u64,
     /// Those of which it knows fewer than five copies.
     pub short: u64,
-    /// Those that no neighbour in good standing can give.
-    pub sourceless: u64,
+    /// Those that no neighbour in good standing can give, and those that it has lost and that so
+    /// few claim that they may all be lying.
+    pub in_doubt: u64,
     /// Those that it has room for and can get.
     owed: u64,
     /// Whether some that it needs as a holder do not fit.
@@ -177,11 +178,12 @@ impl Fetcher {
             self.shortfall.wanted += 1;
             self.shortfall.short += u64::from(usize::from(copies) < HOLDERS);
             let sources = known.claims.among(if copies > 0 { &willing } else { &answering });
-            let is_unbacked =
-                usize::from(copies) < RECEIPTS && sources.without(&self.stalled).is_empty();
+            let are_few = usize::from(copies) < RECEIPTS;
+            let is_unbacked = are_few && sources.without(&self.stalled).is_empty();
             let copies = if is_unbacked { 0 } else { copies };
             self.shortfall.owed += u64::from(copies > 0 && fits);
-            self.shortfall.sourceless += u64::from(copies == 0 && fits);
+            self.shortfall.in_doubt +=
+                u64::from((copies == 0 || are_few && known.was_held) && fits);
             if sources.is_empty() {
                 continue;
             } else if !fits {

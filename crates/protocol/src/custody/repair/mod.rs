@@ -227,7 +227,7 @@ impl Repair {
         let spares =
             self.rejoin_grace.or(self.spare_delay).is_none() && !self.neighbours.is_leaving();
         self.fetcher.plan(storage, &self.neighbours, spares, &mut self.nonces.rng());
-        self.search.update(cx.now, self.fetcher.shortfall.sourceless);
+        self.search.update(cx.now, self.fetcher.shortfall.in_doubt);
     }
 
     /// Takes every adult into view for a while, and asks what it has.

@@ -3,6 +3,7 @@
 //! Any adult may have an extra copy. It hands that over if holders change, but it does not hear
 //! of copies that rot, and lying holders can tell it that all is well. So a keeper that knows of a
 //! chunk and has no source for it reconciles with the adults that are not its neighbours too.
+//! So does one that has lost a chunk which only a few neighbours claim, as they may never send it.
 
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ pub struct Search {
 }
 
 impl Search {
-    /// So many chunks have no source.
+    /// So many chunks have no source that can be relied on.
     pub fn update(&mut self, now: Time, missed: u64) {
         if missed == 0 {
             self.next_at = None;
