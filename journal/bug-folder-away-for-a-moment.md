@@ -13,3 +13,8 @@ An empty folder in its place, as under a mount point, still looks as if the owne
 **Test.** `a_chunk_is_not_taken_for_missing_while_its_folder_is_away`.
 
 **Cost.** The copies that were read in that moment are written afresh. No format has changed.
+
+## The attack
+
+By reading, a read, a range and a look at a file's length all end in a copy that is tried again. But on a full disk that copy never counted again, as its file had not been moved:
+see [the sound copy](bug-sound-copy-never-served.md#the-attack). It was not tried on a running node.

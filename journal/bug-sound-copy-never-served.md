@@ -16,3 +16,10 @@ record is `put` again. The node counts it among those that are set aside, and de
 **Tests.** `a_last_copy_on_a_full_disk_outlasts_one_failed_read`, `a_copy_that_is_set_aside_is_mended_where_it_lies_if_the_disk_is_full`, `damaged_stamp`.
 
 **Cost.** A range of such a copy costs a read and a hash of the whole chunk, one at a time. On a full disk a copy stays on a sector that has once failed. No format has changed.
+
+## The attack
+
+A copy whose file could not be moved aside, as on a disk with no room for a name or while `chunks/` was away, was still not taken back on a full disk. Now it is
+(`a_copy_that_could_not_be_moved_aside_is_taken_back_on_a_full_disk_too`). The review's script for the damaged stamp passes on real processes.
+
+A power cut while the tail is mended was only read. The chunk's bytes are not written, and a node that mends its own copy writes the same stamp again. If the stamp is another, the chunk has just come from elsewhere.

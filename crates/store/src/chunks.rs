@@ -82,6 +82,8 @@ impl Chunks {
     /// room for a second file. Only a tail that is wrong is written, so a crash harms no byte.
     fn take_back(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
         let (path, aside) = (self.path(address), self.aside(address));
+        // A full disk may have had no room to move it either.
+        let aside = if aside.exists() { aside } else { path.clone() };
         let tail = chunk_file::tail(address, chunk);
         let is_sound = Cell::new(false);
         self.read(&aside, address, |found| {

@@ -351,11 +351,16 @@ fn a_start_clears_what_a_crash_left() {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_full_disk_refuses_the_chunk_and_harms_no_other() {
+    let (new_address, new) = chunk(11);
     let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(10));
     chunks.put(address, &chunk).unwrap();
-    // The second write's temporary file is a device that is always full.
-    std::os::unix::fs::symlink("/dev/full", dir.path().join("tmp/1")).unwrap();
-    assert_eq!(chunks.put(address, &chunk), Err(DiskError::Full));
+    // The temporary files of the next two writes are a device that is always full.
+    for name in ["tmp/1", "tmp/2"] {
+        std::os::unix::fs::symlink("/dev/full", dir.path().join(name)).unwrap();
+    }
+    assert_eq!(chunks.put(new_address, &new), Err(DiskError::Full));
+    assert_eq!(chunks.get(new_address), Err(DiskError::Missing));
+    assert_eq!(chunks.put(address, &chunk), Ok(()), "one that is there needs no room");
     assert_eq!(fs::read_dir(dir.path().join("tmp")).unwrap().count(), 0);
     assert_eq!(chunks.get(address), Ok(chunk));
 }
@@ -437,6 +442,20 @@ fn a_copy_that_is_set_aside_is_mended_where_it_lies_if_the_disk_is_full() {
         assert_eq!(chunks.get(address).ok(), stored.then_some(chunk));
         assert_eq!(chunks.list_set_aside().unwrap().is_empty(), stored);
     }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_copy_that_could_not_be_moved_aside_is_taken_back_on_a_full_disk_too() {
+    let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(40_000));
+    chunks.put(address, &chunk).unwrap();
+    let path = file_of(dir.path(), address);
+    let mut file = fs::read(&path).unwrap();
+    file[40_000] ^= 1;
+    fs::write(&path, file).unwrap();
+    std::os::unix::fs::symlink("/dev/full", dir.path().join("tmp/1")).unwrap();
+    assert_eq!(chunks.put(address, &chunks.salvage(address).unwrap()), Ok(()));
+    assert_eq!(chunks.get(address), Ok(chunk));
 }
 
 #[test]
