@@ -14,3 +14,7 @@ that time their offers could spoil its one try a day. So the test now looks at e
 **What is left to try.** Before it shrinks for chunks that it lacks, a node fetches a few at random, weighted by length, and counts only the part that proves real.
 
 **Cost.** Nothing has changed.
+
+## The attack
+
+The expected failure passed on one of three other seeds. It now tries twelve sections, and fails at the first in which the liars succeed.

@@ -16,3 +16,7 @@ By reading, that is not enough, so it was not built. An inquiry bears with "busy
 A write must also keep its nonce from one try to the next, and a late receipt must do for its second look.
 
 **Cost.** Nothing has changed.
+
+## The attack
+
+The second expected failure depended on luck, and passed on three of three other seeds: the elders' verdicts ended together, so one true complaint could get in at all of them. The liars now stagger those, and it fails on six of six.

@@ -398,7 +398,11 @@ fn a_newcomer_with_the_least_radius_is_promoted_after_a_merge() {
 #[test]
 #[should_panic(expected = "it is promoted with")]
 fn four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room() {
-    let mut world = one_section(49, 13, 20);
+    (49..61).for_each(join_beside_four_inventors);
+}
+
+fn join_beside_four_inventors(seed: u32) {
+    let mut world = one_section(seed, 13, 20);
     world.stock(200, 16);
     let room = 10 * world.nodes().into_iter().map(|n| world.disk(n).used_bytes()).max().unwrap();
     let node = add_ranked(&mut world, Prefix::ROOT, false);

@@ -169,7 +169,6 @@ fn a_full_section_without_a_quorum_has_five_copies_in_time() {
 
 /// The disks that are left have room for 6.2 copies of each chunk, and there is a quorum throughout.
 #[test]
-#[ignore = "slow: .ci/run runs it"]
 #[should_panic(expected = "are not on all of their holders")]
 fn every_holder_of_a_full_section_has_its_chunks_after_a_third_have_gone() {
     for seed in 2..10 {

@@ -529,3 +529,35 @@ fn a_holder_that_claims_nothing_is_stood_in_for() {
     world.nodes().into_iter().for_each(|node| world.restart(node));
     world.await_repair();
 }
+
+/// A [`Pretender`] that owns to its chunks only when it is asked about a wide range of addresses.
+#[derive(Debug)]
+struct Disowner;
+
+impl Liar for Disowner {
+    fn reply(&mut self, cx: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        match request {
+            Request::Custody(custody::Request::ListShare { prefix, .. }) if prefix.depth() > 8 => {
+                let nothing = custody::Response::List { chunks: Vec::new(), more: false };
+                Some(Reply { tip: cx.tip(), response: nothing.into() })
+            }
+            _ => Pretender.reply(cx, request, reply),
+        }
+    }
+
+    fn keeps_chunks(&self) -> bool {
+        false
+    }
+}
+
+/// Its fellow holders find it out. But the next adult has none of its claims to challenge.
+#[test]
+#[should_panic(expected = "is still missing on")]
+fn a_holder_that_disowns_the_chunks_around_a_challenged_one_is_stood_in_for() {
+    let mut setup = Setup::new(32).one_section(7);
+    setup.params.spares = 0;
+    let mut world = World::grown(setup, 20);
+    let chunk = world.stock(1, 1024)[0];
+    world.corrupt(world.holders(&chunk)[0], Disowner);
+    world.await_repair();
+}

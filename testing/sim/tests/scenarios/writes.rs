@@ -403,17 +403,23 @@ fn write_beside_holders_with_alibis(seed: u32) {
     world.write(client, alibi.clone()).unwrap();
     liars.iter().for_each(|liar| world.corrupt(*liar, RefusesOne(chunk.0)));
     let mut write = None;
+    // The elders' verdicts end at different times, or one true complaint could get in at all of them.
+    let (first, elders) = (world.now(), elders(&world));
+    let has_begun = |world: &World, elder: usize| world.now() - first >= secs(5 * elder as u64);
     while !write.is_some_and(|write| world.succeeded(write)) {
         assert!(world.now() - start < secs(900), "the write is blocked for good");
         for (liar, other) in [(liars[0], liars[1]), (liars[1], liars[0])] {
             let complaint =
                 custody::Request::Complain { holder: world.address(other), chunk: alibi.0 };
-            for elder in elders(&world) {
-                world.inject_call(liar, elder, complaint.clone().into());
+            for (at, elder) in elders.iter().enumerate() {
+                if has_begun(&world, at) {
+                    world.inject_call(liar, *elder, complaint.clone().into());
+                }
             }
         }
         world.run_for(secs(1) / 4);
-        if write.is_none_or(|write| world.outcome(write).is_some() && !world.succeeded(write)) {
+        let has_failed = |write| world.outcome(write).is_some() && !world.succeeded(write);
+        if has_begun(&world, elders.len()) && write.is_none_or(has_failed) {
             write = Some(world.begin_write(client, chunk.clone()));
         }
     }
