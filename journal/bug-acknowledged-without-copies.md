@@ -16,3 +16,8 @@ links go round for ever (`s43_slow_holders_are_asked_once_more`). So the gap aft
 Each of these cases takes four failures within one repair window, which promise 1 does not cover.
 
 **Cost.** A write that takes between one and three seconds, as a full chunk does on a home's link, now costs one more round trip, and each holder reads the chunk back. That was not measured. No format has changed.
+
+## The attack
+
+Only by reading: the write's age covers every receipt, and a second look draws a new nonce, so no old receipt passes for a new one. The argument for the rest stands. Both tests behave the same on other seeds.
+The cost of the second look is still not measured.

@@ -12,3 +12,7 @@ ahead of it, at one generation.
 **Tests.** `a_copy_is_deleted_behind_eleven_dead_adults`, `no_chunk_stays_short_for_copies_that_could_be_deleted`.
 
 **Cost.** The whole section is sorted for each copy that is to go. No format has changed.
+
+## The attack
+
+Only by reading: the change alters who is asked, and not what counts as a proof, so it cannot delete a copy too early. `a_copy_is_deleted_behind_eleven_dead_adults` passes six other seeds.

@@ -24,3 +24,10 @@ a switch's shared buffer), and 1,024 in any case. So one liar gets half, and thr
 `one_neighbour_that_withholds_what_it_offers_does_not_keep_spares_waiting` and `strangers_cannot_keep_a_member_from_asking_who_has_a_chunk`.
 
 **Cost.** From one neighbour alone a node learns of 65,536 chunks at a time, and not 131,072. The table can pass its bound by 1,024 for each neighbour. No format has changed.
+
+## The attack
+
+By reading, the count of places holds against claims that are taken back, flags that are used again, and a liar that leaves and returns. The tests pass six other seeds.
+A flood could still make a node forget a chunk that it had lost: see [far copies](bug-far-copies.md#the-attack).
+
+One thing is left, and was only read. *Two* liars that each deliver a real chunk once a minute, and withhold invented ones, can keep a node's spares waiting. A holder's copies are not held up.

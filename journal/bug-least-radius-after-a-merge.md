@@ -11,3 +11,7 @@
 **Test.** `a_newcomer_with_the_least_radius_is_promoted_after_a_merge`.
 
 **Cost.** None is known. No format has changed.
+
+## The attack
+
+By reading, the floor also holds for a demoted adult and for one that is growing. The test passes six other seeds.

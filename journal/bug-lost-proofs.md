@@ -15,3 +15,8 @@ full node deleted nothing fell from 70 s on average to 20 s (`lost_proofs_do_not
 seconds before the end. Probably lost messages make it stand in for neighbours that are well. That was not traced further.
 
 **Cost.** On a slow link, up to 16 copies more may be deleted than were needed, each on its five proofs. An adult that claims chunks and lets proofs time out slows a pass down. No format has changed.
+
+## The attack
+
+Only by reading. A late attempt stays open, so the node still proves that copy to nobody, and its generation is checked when it ends. A liar that is one of just five known claimants, and lets each proof time out,
+slows deleting to 16 copies in 10 s, but does not stop it.

@@ -13,3 +13,7 @@ A first trial let the farther neighbours take turns. It reached only 560 in 180 
 
 **Cost.** 16 more bytes of memory for each chunk, and 16 again for each further 128 neighbours. In a section of over 113 whose radii are limited, a node now reconciles with every adult, and not with 112.
 That was not tried with more than 151. No format has changed.
+
+## The attack
+
+Only by reading. A flag's claims are cleared before it is used again, and the share of the largest section is within what a neighbour accepts. No fault was found. Sections of over 151 adults were not run.

@@ -22,3 +22,8 @@ outlive its first members. So they leave in the second too, and no honest copy r
 What would stop it is not custody's: a second key that must sign each invite before its node counts in a chunk's order.
 
 **Cost.** Nothing has changed, but that the test no longer asserts the loss as if it were right.
+
+## The attack
+
+A third reader finds that the argument stands. It needs only that no honest node can tell the thief's nodes from honest ones before the last honest copy has gone, and that honest volunteers may leave.
+The expected failure fails on three other seeds too.

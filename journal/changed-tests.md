@@ -703,7 +703,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_map_from_an_old_disk_is_never_shown_as_current` | It took the old map from a lone restored node, which now gives none. It asserts that, and then restores a second node, so that the two give the old map. All earlier assertions follow. | not yet reviewed |
 | `ways_to_read` in the simulator's `takedowns.rs` | It counted the refusal "still catching up" as getting bytes. A node that has just restarted now says that to reads. Its proofs and fetches must still be refused. | not yet reviewed |
 | `rings` in the simulator's `successors.rs` | Its set-up failed if one of the first nodes, which may be an elder, happened to lie among the rings. It now draws a chunk with none so near. | not yet reviewed |
-| `the_thief_of_the_stewards_key_can_destroy_a_record…`, now `a_record_outlasts_a_thief_who_surrounds_it…` | It asserted the loss as if that were right. It now demands an honest copy, and is expected to fail. Its steps are the same. | not yet reviewed |
+| `the_thief_of_the_stewards_key_can_destroy_a_record…`, now `a_record_outlasts_a_thief_who_surrounds_it…` | It asserted the loss as if that were right. It now demands an honest copy, and is expected to fail. Its steps are the same. | Sound: the same run, with the assertion turned round. It fails on three other seeds too. |
 | `a_purged_chunk_is_not_refused_between_a_later_withdrawal_and_the_purges_list` | It asserted W10's gap as if it were right. `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way` takes the same steps and more, and demands a refusal at each. | not yet reviewed |
 | `s49_two_publishers…` (real processes), and the lab's load on names | Their commands get the hidden `--no-wait`. A command now waits 5 s before it announces a version (W8), which would have thinned out their races. With the flag, their pace and their judges are as before. | not yet reviewed |
 | The made-up nodes in `audit::tests` (`count`) | They also answer the request for a stamp, which an audit now makes before each proof (W5). The one with other bytes gives it too, so the proof must still find it out. The assertions are unchanged. | not yet reviewed |
@@ -716,3 +716,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `s49_two_publishers…` (real processes), and the lab's load on names | Their commands get the hidden `--no-wait`. A command now waits 5 s before it announces a version (W8), which would have thinned out their races. With the flag, their pace and their judges are as before. | As strict: the flag gives the timing that they had. `new_version_gives_404` tests the wait. |
 | The made-up nodes in `audit::tests` (`count`) | They also answer the request for a stamp, which an audit now makes before each proof (W5). The one with other bytes gives it too, so the proof must still find it out. The assertions are unchanged. | As strict: the false claim is still found by its proof alone. |
 | `an_audit_without_a_link_notices_a_lost_record` | It passes now, so it is no longer expected to fail. Its steps are the same. A twin for a record under no name is expected to fail. | not yet reviewed |
+| `root_notice_rolled_back` | Seven commands from a backup had to be refused with "undo a purge". A notice with more purges is now the later one. So the two `announce`s must be refused as too old, also from a backup that has replaced a key, and the five that sign must succeed and keep the purge. The purged bytes must still be refused at the end. | not yet reviewed |
+| `filled` and `assert_full_nodes_make_room` in the simulator's `full.rs` | They take a seed, so that expected failures can try several. | Sound: the tests that used them keep their seeds and assertions. |
+| `a_full_disk_refuses_the_chunk_and_harms_no_other` | It put a chunk that was already there, and demanded "full". Such a chunk now needs no room ([L14](bug-sound-copy-never-served.md#the-attack)). It demands "full" for a new chunk, and still that the old one is unharmed by both. | not yet reviewed |
+| `two_holders_that_have_each_other_cleared…`, `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer…`, `every_holder_of_a_full_section…` | Expected failures. The first two passed on some seeds: the first's liars now stagger their complaints, and the second tries twelve seeds. The third is no longer left out as slow. No assertion changed. | not yet reviewed |
