@@ -10,8 +10,8 @@
 //!   most. The node is clear once that entry is decided, and at once if it has no seat.
 //! - **Every elder answers,** and none is further on. One that holds a forgotten vote makes the
 //!   voter abstain, as after any restart. If no quorum of them confirms, they may all be copies, so
-//!   most of the section's other members must be at the same entry too. A node that is alone, as
-//!   the founder is at first, has nobody to bear it out.
+//!   most of the section's other members must be at the same entry too. A section's only elder,
+//!   as the founder is at first, is never cleared so: it has needed nobody's vote to go on.
 //! - **Its owner says that it is no backup.** The driver sees to that.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,16 +54,12 @@ impl CopyCheck {
     pub fn is_cleared(&self, cx: &Context, all_have_answered: bool) -> bool {
         if let Some(current) = self.current {
             return cx.section.generation > current || !cx.is_seated() || all_have_answered;
-        } else if !all_have_answered {
+        } else if !all_have_answered || cx.section.authority.seats.len() == 1 {
             return false;
         }
         let members = plain_members(cx);
         let agreeing = members.iter().filter(|key| self.agreeing.contains(key)).count();
-        if members.is_empty() {
-            cx.section.authority.seats.len() > 1
-        } else {
-            2 * agreeing > members.len()
-        }
+        members.is_empty() || 2 * agreeing > members.len()
     }
 
     pub fn awaits(&self, id: CallId) -> bool {

@@ -2,8 +2,9 @@
 
 use sectionstore_protocol::history::VoteKind;
 use sectionstore_protocol::node::Stall;
-use sectionstore_protocol::wire::{Refusal, Request, Response, custody};
+use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Hash, Prefix};
+use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Direction, Disk, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
@@ -94,6 +95,24 @@ fn elders_that_all_have_old_disks_wait_for_the_other_members() {
     assert_works(&mut world);
 }
 
+/// They see just what they would after a power cut with false alarms, in which the others had died.
+#[test]
+#[should_panic(expected = "fork: ")]
+fn most_of_a_section_that_is_restored_together_forks_nothing() {
+    let mut world = one_section(10, 7, 16);
+    let side = [elders(&world), adults(&world)[4..].to_vec()].concat();
+    let old = backups(&world, &side);
+    decide_something(&mut world);
+    side.iter().for_each(|node| world.kill(*node));
+    world.partition(&side, Direction::Both);
+    // They notice. But they count as faulty, or the judge would stop at their first false confirmation.
+    for (node, mut disk) in old {
+        disk.journal.is_copy = true;
+        world.restart_from(node, disk);
+    }
+    world.run_for(secs(120));
+}
+
 #[test]
 fn the_founder_does_not_vote_alone_a_second_time() {
     let mut world = World::new(Setup::new(10).one_section(4));
@@ -110,6 +129,66 @@ fn the_founder_does_not_vote_alone_a_second_time() {
     world.run_for(secs(120));
     assert_eq!(stall(&world, founder), Some(Stall::Copied));
     assert!(world.node(volunteer).unwrap().section().is_none());
+}
+
+/// The founder is a quorum by itself, so it may have gone on while its only member was switched off.
+#[test]
+fn a_member_that_was_switched_off_does_not_clear_a_copy_of_the_founder() {
+    let mut world = World::new(Setup::new(10).one_section(4));
+    let founder = world.nodes()[0];
+    let held = world.drop_messages(|e| e.kind == Kind::Ready);
+    let member = world.add_node();
+    world.run_until("it is an adult", secs(30), |w| w.is_adult(member) && w.is_up_to_date(member));
+    world.run_for(secs(1));
+    let backup = world.disk(founder).clone();
+    assert_eq!(root(&world).authority.seats.len(), 1);
+    remove(&mut world, &[member]);
+    world.unfilter(held);
+    world.grow(7);
+    remove(&mut world, &[founder]);
+
+    world.partition(&[founder, member], Direction::Both);
+    world.restart(member);
+    world.restart_from_copy(founder, backup);
+    world.run_for(secs(120));
+    assert_eq!(stall(&world, founder), Some(Stall::Copied));
+}
+
+/// Says that it holds no vote of whoever asks.
+#[derive(Debug)]
+struct HidesVotes;
+
+impl Liar for HidesVotes {
+    fn reply(&mut self, _: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        let hides = matches!(request, Request::OwnVotes);
+        Some(if hides { Reply { response: Response::OwnVotes(vec![]), ..reply } } else { reply })
+    }
+}
+
+/// The restored elder sees just what it would after a false alarm, and would then have to vote.
+#[test]
+#[should_panic(expected = "it may vote again where it has forgotten a vote")]
+fn a_copy_contradicts_no_vote_that_only_a_liar_holds() {
+    let mut world = one_section(10, 4, 10);
+    let [elder, liar] = elders(&world)[..2].try_into().unwrap();
+    let (backup, section, key) = (world.disk(elder).clone(), root(&world), world.key(elder));
+    world.corrupt(liar, HidesVotes);
+    let two = [elder, liar];
+    world.drop_messages(move |e| {
+        two.contains(&e.from) && !two.contains(&e.to) && !votes(e).is_empty()
+    });
+    let cast = world.record(move |e| e.from == elder && votes(e).iter().any(|v| v.voter == key));
+    world.leave(adults(&world)[0]);
+    world.run_until("it has voted", secs(10), |_| cast.count() > 0);
+
+    world.drop_messages(move |e| e.from == liar && !votes(e).is_empty());
+    world.kill(elder);
+    world.run_for(secs(1));
+    world.restart_from_copy(elder, backup);
+    let (end, may_vote) = (world.now() + secs(30), |w: &World| stall(w, elder).is_none());
+    world.step_until("it may vote, or has waited", secs(40), |w| may_vote(w) || w.now() >= end);
+    assert_eq!(root(&world), section);
+    assert!(!may_vote(&world), "it may vote again where it has forgotten a vote");
 }
 
 #[test]
