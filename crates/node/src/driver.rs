@@ -87,13 +87,16 @@ impl<T: Tap> Driver<T> {
         let store = blocking(move || store.remember_port(port).map(|()| store)).await?;
 
         let Store { network, identity, .. } = store;
-        if journal.is_copy {
+        let is_first_start =
+            journal.head.is_none() && identity.key.public() != network.genesis().founder;
+        // A key from `node key` counts as a copy until the node has joined, which is no news.
+        if journal.is_copy && !is_first_start {
             warn!(
                 "this folder seems to be a copy, so the node votes only once its section has borne \
                  it out. If it was only moved, and is no backup, `node vouch` ends the wait"
             );
         }
-        if journal.head.is_none() && identity.key.public() != network.genesis().founder {
+        if is_first_start {
             transport.seek_checkpoint(identity.invite.ticket.peers.clone()).await;
         }
         if let Some(directions) = &config.directions {

@@ -66,7 +66,7 @@ impl Store {
         if folder.has_node()? {
             return Err(StoreError::Exists(dir.into()));
         }
-        folder.set_up(&network, identity)?;
+        folder.set_up(&network, identity, true)?;
         folder.open(None)
     }
 
@@ -83,11 +83,13 @@ impl Store {
                 Some(_) => StoreError::LostJournal(dir.into()),
                 None => StoreError::NoInvite(dir.into()),
             })?;
-            let key = folder.reserved_key()?.unwrap_or_else(fresh_key);
+            // A reserved key may have come back with a backup from before the node's first start.
+            let reserved = folder.reserved_key()?;
+            let (is_new, key) = (reserved.is_none(), reserved.unwrap_or_else(fresh_key));
             if invite.node.is_some_and(|node| node != key.public()) {
                 return Err(StoreError::OtherNodeKey(dir.into()));
             }
-            folder.set_up(&network, &Identity { key, invite: invite.clone() })?;
+            folder.set_up(&network, &Identity { key, invite: invite.clone() }, is_new)?;
         }
         // A key must not outlive its votes, or a node that lost its journal could vote twice.
         let reserved = dir.join(RESERVED_KEY);
@@ -254,8 +256,14 @@ impl Folder {
         Ok(tmp)
     }
 
-    fn set_up(&self, network: &Network, identity: &Identity) -> Result<(), StoreError> {
-        JournalFile::create(&self.prepare(network)?.join("journal"), &self.journal(), identity)
+    fn set_up(
+        &self,
+        network: &Network,
+        identity: &Identity,
+        is_new: bool,
+    ) -> Result<(), StoreError> {
+        let temporary = self.prepare(network)?.join("journal");
+        JournalFile::create(&temporary, &self.journal(), identity, is_new)
     }
 
     fn open(self, invite: Option<&Invite>) -> Result<Store, StoreError> {

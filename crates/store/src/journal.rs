@@ -51,11 +51,13 @@ pub struct JournalFile {
 }
 
 impl JournalFile {
-    /// Makes the file by way of `temporary`, so that it never exists without its identity.
+    /// Makes the file by way of `temporary`, so that it never exists without its identity. Unless
+    /// the key `is_new`, it may have voted before, and the journal begins as a copy.
     pub(crate) fn create(
         temporary: &Path,
         path: &Path,
         identity: &Identity,
+        is_new: bool,
     ) -> Result<(), StoreError> {
         sectionstore_os::create_private_file(temporary).map_err(StoreError::at(temporary))?;
         let mark = Mark::create(folder_of(path)).map_err(StoreError::at(path))?;
@@ -63,7 +65,7 @@ impl JournalFile {
             let database = builder().create(temporary)?;
             set(&database, "identity", identity)?;
             set(&database, format::KEY, &format::VERSION)?;
-            write(&database, &[], 0, Some(mark.next()))?;
+            write(&database, &[], 0, is_new.then(|| mark.next()))?;
             Ok(database.close()?)
         };
         fill().map_err(explain(temporary))?;

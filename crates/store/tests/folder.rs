@@ -536,6 +536,19 @@ fn a_journal_that_is_put_back_in_any_way_is_a_copy_until_it_is_trusted() {
 }
 
 #[test]
+fn a_folder_that_is_put_back_from_before_its_first_start_is_a_copy() {
+    let scratch = tempdir().unwrap();
+    let dir = scratch.path().join("node");
+    let key = Store::reserve_key(&dir).unwrap();
+    shell(scratch.path(), "cp -pR node backup");
+    vote_in(&dir);
+    shell(scratch.path(), "rm -r node && cp -pR backup node");
+    let mut store = Store::open(&dir, Some(&cast().invite(1, None))).unwrap();
+    assert_eq!(store.identity.key.public(), key);
+    assert!(store.journal.load().unwrap().is_copy, "it has its key again, and none of its votes");
+}
+
+#[test]
 fn a_folder_that_is_renamed_or_whose_mark_a_crash_has_left_behind_is_no_copy() {
     let scratch = tempdir().unwrap();
     let dir = scratch.path().join("node");
