@@ -12,3 +12,9 @@ checks afterwards that the journal's name still leads to the file that was opene
 **The tests.** `paused_node_keeps_a_deleted_journal`, and `a_write_to_a_journal_that_is_no_longer_in_its_folder_fails`.
 
 **What it cost.** One `stat` for each append. A folder that was moved between disks is [a copy](bug-old-disks-fork-the-history.md), and is treated as one.
+
+## The attack
+
+`cp -R backup/. node` during a pause leaves the journal the same file, so no look noticed it. The node resumed with its open database, did not know that it was a copy, and panicked in its first write.
+A resting node now keeps its journal closed, and opens the folder anew after every rest (`a_backup_that_is_written_over_a_paused_node_is_a_copy`, which was seen to fail first). Each resume costs one more check of the journal.
+A backup that is written over a *running* node can still damage its journal.

@@ -148,9 +148,9 @@ impl Life<'_> {
         let dir = self.config.dir.clone();
         // If that has been lost, a node that had stepped aside joins and does so again.
         let mut last = blocking(move || Status::read(&dir)).await.unwrap_or_default();
-        while self.rest(&last).await == Exit::ForNow {
-            // What is open may have been deleted during the rest, and votes written there would be lost.
-            if self.controls.borrow().folder != Condition::Whole {
+        while let (Exit::ForNow, has_rested) = self.rest(&last, &mut store).await {
+            // During a rest the folder may have been moved, or a backup written over it.
+            if has_rested || self.controls.borrow().folder != Condition::Whole {
                 drop(store);
                 let Some(reopened) = self.reopen().await? else { break };
                 store = reopened;
@@ -225,7 +225,8 @@ impl Life<'_> {
     }
 
     /// Waits for as long as the node must keep off the network, or until its folder needs opening again.
-    async fn rest(&mut self, last: &Status) -> Exit {
+    /// Also says whether it had to wait at all.
+    async fn rest(&mut self, last: &Status, store: &mut Store) -> (Exit, bool) {
         let has_left = last.standing == Standing::Left;
         let (status, mut publisher) = (watch::Sender::new(last.clone()), None);
         let end = loop {
@@ -235,6 +236,8 @@ impl Life<'_> {
             let Some(rest) = due.filter(|_| controls.folder == Condition::Whole) else {
                 break Exit::ForNow;
             };
+            // An open database would write its own state into a backup that has taken its place.
+            store.journal.close();
             if status.borrow().rest != Some(rest) || publisher.is_none() {
                 warn!("the node keeps off the network: {rest}");
             }
@@ -253,10 +256,11 @@ impl Life<'_> {
             self.controls.changed().await.expect("the sender outlives us");
         };
         drop(status);
+        let has_rested = publisher.is_some();
         if let Some(publisher) = publisher {
             publisher.await.expect("the status is written without a panic");
         }
-        end
+        (end, has_rested)
     }
 }
 

@@ -39,7 +39,7 @@ pub struct JournalFile {
     path: PathBuf,
     /// The file that was at `path` when it was opened.
     id: FileId,
-    /// None after a failed write, when redb must be opened again.
+    /// None after a failed write or [`Self::close`], when redb must be opened again.
     database: Option<Database>,
     /// The key of the next step or vote. It moves only after a commit, so that a write which is
     /// tried again replaces whatever the failed try left.
@@ -175,6 +175,11 @@ impl JournalFile {
         self.next += records.len() as u64;
         self.keep_reserve();
         Ok(())
+    }
+
+    /// Lets go of the file until it is next needed. The folder stays locked.
+    pub fn close(&mut self) {
+        self.database = None;
     }
 
     /// The entry `last`, its parent and so on, until one is missing or they pass `max_bytes`.

@@ -152,3 +152,25 @@ fn a_copy_of_the_founder_admits_nobody_until_its_owner_vouches_for_it() -> Resul
         Ok(matches!(status("volunteer")?.standing, Standing::Adult | Standing::Elder))
     })
 }
+
+/// The files keep their places, so the node's looks at its folder show nothing.
+#[test]
+fn a_backup_that_is_written_over_a_paused_node_is_a_copy() -> Result<()> {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    let (node, mut volunteers) = (shell.spawn("node --dir founder", "log"), Vec::new());
+    for (round, during) in ["cp -pR founder backup", "cp -R backup/. founder"].iter().enumerate() {
+        let (dir, invite) = (format!("volunteer-{round}"), shell.run("steward invite")?);
+        volunteers.push(shell.spawn(&format!("node --dir {dir} --invite {invite}"), "others.log"));
+        let standing = || Ok(Status::read(&shell.path(&dir))?.standing == Standing::Adult);
+        wait_until("the admission", standing)?;
+        shell.run("node pause --dir founder")?;
+        wait_until("the pause", || Ok(node.count("keeps off the network") > round))?;
+        assert_eq!(node.count("seems to be a copy"), 0);
+        shell.script(during)?;
+        shell.run("node resume --dir founder")?;
+        wait_until("it to resume", || Ok(node.count("driver: starting") > round + 1))?;
+    }
+    assert_eq!(node.count("seems to be a copy"), 1);
+    Ok(())
+}
