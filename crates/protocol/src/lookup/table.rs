@@ -30,7 +30,7 @@ use crate::disk::{DiskOp, Record};
 use crate::history::{Section, Tip};
 use crate::io::{CallId, CallResult, Context, back_off};
 use crate::wire::{Reply, Request, Response};
-use crate::{Address, Prefix, Time};
+use crate::{Address, Peer, Prefix, Time};
 
 /// At 4% churn an hour, all three are dead together about once in a million lookups.
 const BUCKET_SIZE: usize = 3;
@@ -148,6 +148,11 @@ impl RoutingTable {
         nodes.dedup();
         nodes.truncate(NodeInfo::PER_ANSWER);
         nodes
+    }
+
+    /// The nodes of other sections that have not been silent since they last answered.
+    pub fn live(&self) -> impl Iterator<Item = &Peer> {
+        self.routes.iter().filter(|route| route.live).flat_map(|route| &route.node).map(|n| &n.peer)
     }
 
     /// An address in a bucket without any live route, which a caller from outside the section

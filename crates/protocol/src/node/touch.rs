@@ -2,14 +2,17 @@
 //!
 //! The probes usually see to that. But if most of a section has died, those that are left need not be
 //! each other's neighbours, and must still serve. So a node that hears nothing asks the member that it
-//! heard last, and after a while the others in turn.
+//! heard last, and after a while the others in turn. It also asks a node of another section, as
+//! the routing table's own calls can be most of a minute apart.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::history::Tip;
 use crate::io::{CallId, Context};
+use crate::lookup::RoutingTable;
 use crate::wire::Request;
-use crate::{PublicKey, Time};
+use crate::{Peer, PublicKey, Time};
 
 /// A takedown is promised to hold within this time, so a node that is silent for longer may have missed one.
 const LOST_AFTER: Duration = Duration::from_secs(20);
@@ -53,7 +56,7 @@ impl Touch {
     }
 
     /// Asks the next members, if it is time to.
-    pub fn seek(&mut self, cx: &mut Context) {
+    pub fn seek(&mut self, cx: &mut Context, routes: &RoutingTable) {
         let silence = self.heard_at.map_or(Duration::ZERO, |heard| cx.now - heard);
         if cx.now < self.next_round || silence < SEEK_AFTER {
             return;
@@ -67,6 +70,11 @@ impl Touch {
             if !self.calls.values().any(|callee| callee == key) {
                 self.calls.insert(cx.call(*key, Request::Ping, TIMEOUT), *key);
             }
+        }
+        let is_free = |peer: &&Peer| !self.calls.values().any(|callee| *callee == peer.key);
+        if let Some(peer) = routes.live().find(is_free) {
+            let id = cx.out.call(peer.clone(), Tip::default(), Request::Ping, TIMEOUT);
+            self.calls.insert(id, peer.key);
         }
         self.asked += 1;
     }

@@ -401,6 +401,28 @@ fn the_last_node_of_a_section_answers_once_another_section_knows_of_nothing_late
     assert!(gives_its_map(&mut world, side[0]));
 }
 
+/// Its routes to the other section are refreshed at times that can be far apart.
+#[test]
+fn the_last_node_of_a_section_serves_without_a_break() {
+    for restarts in [false, true] {
+        let mut world = sides(Setup::new(1).sections(4, 7, 7), [8, 8]);
+        world.stock(40, 1024);
+        world.run_for(secs(1));
+        let side = nodes_under(&world, prefix("0"));
+        let (address, _) = world.disk(side[0]).files().next().unwrap();
+        side[usize::from(!restarts)..].iter().for_each(|node| world.cut_power(*node));
+        if restarts {
+            world.restart(side[0]);
+            world.run_for(secs(90));
+        }
+        for _ in 0..300 {
+            let read = world.ask(side[0], Request::Read { address, range: None }).unwrap();
+            assert!(matches!(read.response, Response::Whole(_)), "{read:?}");
+            world.run_for(secs(2));
+        }
+    }
+}
+
 #[test]
 fn the_last_node_of_a_network_answers_once_its_owner_vouches_for_it() {
     let mut world = one_section(1, 4, 6);
