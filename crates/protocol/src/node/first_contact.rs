@@ -2,7 +2,7 @@
 //!
 //! Until then it cannot know how old its disk is. So it gives strangers no map and no bytes, and
 //! signs no receipt. One member at the same entry is enough, as a section that has lost its quorum
-//! must still be read after a restart. Repair never waits for this.
+//! must still be read after a restart. A member's repair never waits for this.
 //!
 //! The first probes usually settle it. If the node's neighbours are all away, it asks the other
 //! members in turn. If none answers, it may be its section's last, and must not hold up a merge or a

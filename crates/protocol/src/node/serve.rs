@@ -109,7 +109,7 @@ impl Node {
     }
 
     /// Whether an old disk could make the answer wrong. Members get the map all the same, as that is
-    /// how they catch up with each other after all have restarted.
+    /// how they catch up with each other after all have restarted. Nor are they refused a repair.
     fn needs_news(&self, from: &Origin, request: &Request) -> bool {
         let section = &self.chain.section;
         match request {
@@ -117,7 +117,7 @@ impl Node {
                 section.prefix().covers(address) && !section.knows(&from.key)
             }
             Request::Read { .. } | Request::Write { .. } | Request::Forward { .. } => true,
-            _ => false,
+            _ => gives_bytes(request) && !section.knows(&from.key),
         }
     }
 

@@ -351,16 +351,42 @@ fn a_node_with_an_old_disk_takes_no_write_before_it_has_caught_up() {
 }
 
 #[test]
-fn a_node_with_an_old_disk_gives_no_map_and_no_record_but_refuses_no_repair() {
+fn a_node_with_an_old_disk_gives_a_stranger_no_map_and_no_record() {
     let (mut world, node) = restored();
     let (address, _) = world.disk(node).files().next().unwrap();
-    for request in [Request::Map { address, since: 0 }, Request::Read { address, range: None }] {
+    for request in [
+        Request::Map { address, since: 0 },
+        Request::Read { address, range: None },
+        custody::Request::Prove { address, range: 0..1 }.into(),
+        custody::Request::Fetch { address, need: custody::Need::Spare }.into(),
+    ] {
         let response = world.ask(node, request).unwrap().response;
         assert_eq!(response, Response::Refused(Refusal::Starting));
     }
+}
+
+/// The member is further on, and the node cannot get its map.
+#[test]
+fn a_node_with_an_old_disk_refuses_a_member_no_repair() {
+    let mut world = one_section(1, 4, 8);
+    world.stock(20, 1024);
+    world.run_for(secs(1));
+    let (node, member) = (adults(&world)[0], elders(&world)[0]);
+    let backup = world.disk(node).clone();
+    remove(&mut world, &[node]);
+    world.run_for(secs(10));
+    let (address, _) = backup.files().next().unwrap();
+    world.drop_messages(move |e| e.to == node && e.message.request().is_none());
+    let given = world.record(move |e| {
+        let response = e.message.response();
+        e.from == node && matches!(response, Some(Response::Custody(custody::Response::Chunk(_))))
+    });
+    world.restart_from(node, backup);
     let fetch = custody::Request::Fetch { address, need: custody::Need::Spare };
-    let response = world.ask(node, fetch.into()).unwrap().response;
-    assert!(matches!(response, Response::Custody(custody::Response::Chunk(_))), "{response:?}");
+    world.inject_call(member, node, fetch.into());
+    world.run_until("it gives the chunk", secs(10), |_| given.count() > 0);
+    let read = world.ask(node, Request::Read { address, range: None }).unwrap().response;
+    assert_eq!(read, Response::Refused(Refusal::Starting));
 }
 
 /// The two are as far apart as can be, so neither is among those that the other probes.

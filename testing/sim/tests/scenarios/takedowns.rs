@@ -32,10 +32,13 @@ fn ways_to_read(world: &mut World, node: HostId, address: Address) -> usize {
         custody::Request::Prove { address, range: 0..1 }.into(),
         custody::Request::Fetch { address, need: Need::Spare }.into(),
     ];
-    let answers = requests.map(|request| world.ask(node, request).unwrap().response);
+    // A node that has just started refuses everything for a moment, which shows nothing.
+    let answers = requests.map(|request| {
+        let mut answers = (0..100).map(|_| world.ask(node, request.clone()).unwrap().response);
+        answers.find(|answer| *answer != Response::Refused(Refusal::Starting)).expect("it starts")
+    });
     let is_refusal = |answer: &&Response| {
         matches!(answer, Response::Absent | Response::Custody(custody::Response::Missing))
-            || **answer == Response::Refused(Refusal::Starting)
     };
     answers.len() - answers.iter().filter(is_refusal).count()
 }
@@ -111,8 +114,9 @@ fn a_node_serves_nothing_withdrawn_while_it_waits_for_a_list_even_if_it_restarts
         let client = world.add_client();
         let (chunks, network) = (world.save(client, 2), world.network().clone());
         world.settle();
-        let (mut notices, node) =
-            (withdrawing(&world, Notices::default(), &chunks), world.nodes()[0]);
+        let has_both = |node: &HostId| world.holders(&chunks[1]).contains(node);
+        let node = world.holders(&chunks[0]).into_iter().find(has_both).unwrap();
+        let mut notices = withdrawing(&world, Notices::default(), &chunks);
         world.hand_notices(node, &notices);
 
         let (mut signer, (list, pieces)) =
