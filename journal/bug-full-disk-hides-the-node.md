@@ -13,3 +13,7 @@ finds no room is used without being remembered, and a start that finds the disk 
 **The tests.** `full_disk_hides_the_node` and `on_a_full_disk_the_file_stays_ahead_of_the_credit`. No test makes the journal's own opening fail for lack of room.
 
 **What it cost.** On a full disk, a command may read half of a status. A full file system that copies on write takes not even that: commands do not find the node there, and one with a monthly limit stalls until there is room.
+
+## The attack
+
+By reading, and by running the outside review's script again. Nothing broke the fix. `node vouch` needs one free block, and fails with an error on a disk that has none.

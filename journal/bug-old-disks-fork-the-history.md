@@ -2,7 +2,7 @@
 
 **L10. Partly fixed.** Elders that were restored from backups voted before they had caught up, so two publishers were each acknowledged for one version.
 
-Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`.
+Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it; so can most of a section that is restored at once; and a restored elder can contradict a vote that only liars hold. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `most_of_a_section_that_is_restored_together_forks_nothing`, `a_copy_contradicts_no_vote_that_only_a_liar_holds`.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ The finding lasts through restarts.
 **Waiting** (`node/copy_check.rs`). A node with a copy signs no vote and no confirmation until an entry is decided without it, every elder has answered, or its owner has run `node vouch`. Two readings of that would have been unsound:
 
 - An entry whose certificate lacks its signature may be an old one. So a quorum of the others must first confirm a generation in this run, and the entry must come after that.
-- All elders may be copies, and answer each other. So if no quorum confirms, most of the other members must be at the same entry too, and a node with no other party waits for its owner.
+- All elders may be copies, and answer each other. So if no quorum confirms, most of the other members must be at the same entry too, and a section's only elder waits for its owner.
 
 A node without a seat is cleared by the confirmation alone. Otherwise false alarms would gather among the adults, and be seated together. Every new elder now asks for its votes.
 
@@ -36,8 +36,9 @@ A new key for each copy was rejected: a false alarm would then cost a seat, and 
 
 ## What it cost
 
-- The founder's folder needs `node vouch` once, after its move. So does the moved folder of any network's only node.
+- The founder's folder needs `node vouch` once, after its move. So does its folder after any move or false alarm while it is the only elder.
 - A false alarm, as on a disk whose inodes change with each mount, costs a round trip if all elders are up, and otherwise one entry. If that leaves no quorum and an elder is gone too, the section takes no writes until that elder is back or an owner vouches.
+  The same holds if false alarms leave no quorum and half of the members without a seat are gone.
 - A new elder votes a round trip later, or up to 3 s if another is silent and not yet suspected.
 - Each synced vote or head also renames a file, without a sync. The folder has one more file and the journal one more value. No message has changed.
 
@@ -49,3 +50,19 @@ Such an elder still asks a quorum for its votes, and counts among the f. On Wind
 
 **A forgotten vote that only liars hold.** An elder that is cleared as every elder has answered does not learn of it, and may contradict it. To abstain until the next entry in every case would close that, but then seven false alarms would cost the quorum for good.
 So in that one slot it counts among the f. The same goes for a node whose owner vouches for a backup.
+
+**Most of a section at once.** If a quorum of the elders and most other members are restored together, and no elder is further on, they bear each other out. They do not wait for the remaining members,
+as a power cut with false alarms looks the same, and those may be dead.
+
+## The attack
+
+A second developer found three more ways for an old disk to vote. Each test was seen to fail first.
+
+- **The founder forked the history again.** It is the only elder until the first handover, and so needs nobody to go on. One member that had been switched off since the backup was "most of the members", and cleared it.
+  Now only its owner can (`a_member_that_was_switched_off_does_not_clear_a_copy_of_the_founder`).
+- **A backup from between `node key` and the first start** gave the node its key again, with a new journal that counted as an original. Such a journal now begins as a copy, and a node that really is new is cleared as it joins
+  (`a_folder_that_is_put_back_from_before_its_first_start_is_a_copy`).
+- **A backup that was written over a paused node** was not noticed: see [L15](bug-paused-node-keeps-a-deleted-journal.md#the-attack).
+
+The vote that only liars hold, and the restore of most of a section, now have expected failures. Merges, seals, re-foundings and crashes around `node vouch` were only read, and nothing was found. A false alarm makes no elder abstain, as its log has all its votes.
+But more than f real backups that have each forgotten a vote of the open slot do all abstain, and then need a re-founding. On a file system without times of birth, a restore that keeps the times and gets the same inode again is not noticed.

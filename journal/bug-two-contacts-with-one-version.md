@@ -13,3 +13,7 @@ It would have been enough for honest nodes to outbid whatever they are shown. Bu
 **The tests.** `a_node_that_is_restored_from_a_backup_at_another_address_can_be_dialled` and `a_node_that_loses_power_just_after_it_has_moved_can_be_dialled`.
 
 **What it cost.** The digest in a probe's answer has changed. A program from before would swap lists with this one every 2 s, in vain.
+
+## The attack
+
+By reading, and by running its two scenarios on twelve more seeds. Signatures are checked strictly, so nobody but the node can make a rival of its contact, and nothing else orders contacts by version alone. Nothing was found.

@@ -704,6 +704,21 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `ways_to_read` in the simulator's `takedowns.rs` | It counted the refusal "still catching up" as getting bytes. A node that has just restarted now says that to reads. Its proofs and fetches must still be refused. | not yet reviewed |
 | `rings` in the simulator's `successors.rs` | Its set-up failed if one of the first nodes, which may be an elder, happened to lie among the rings. It now draws a chunk with none so near. | not yet reviewed |
 | `the_thief_of_the_stewards_key_can_destroy_a_record…`, now `a_record_outlasts_a_thief_who_surrounds_it…` | It asserted the loss as if that were right. It now demands an honest copy, and is expected to fail. Its steps are the same. | Sound: the same run, with the assertion turned round. It fails on three other seeds too. |
+| `s48_the_root_undoes_false_relays…`, and `replace_steward` in `upkeep.py` | `replace-key steward` now needs `--lift` to end a thief's withdrawal. The test also checks that it is refused without. | not yet reviewed |
+| `a_member_can_still_hand_on…`, `a_used_invite_lets_a_thief…`, `a_section_that_the_thief_has_captured…`, `a_replaced_key_can_still…`, `s48_a_false_checkpoint_misleads…` | Each asserted a bug as if it were right. That assertion is now an expected failure of its own, and the rest of each test stays. The thief of an invite gets its 120 s in full. `s48` still needs a misled reader, in order to show the cure. | not yet reviewed |
+| `a_wrong_key_or_notice_is_refused…`, and the staff's guide in `system/staff.rs` | The root key is now in `steward.root-key`. Only the path has changed. | not yet reviewed |
+| the dialogue in `system/joining.rs` | The browser is given a file that leads to the page, so the test looks for the address in that file. | not yet reviewed |
+| `testing/promises`: D1 and D6 | Whether a section had a quorum to remove its dead is now asked just before the last census, and not up to its end. `drained` starts its dead elders in the same millisecond, and so failed for a section that had had no quorum. The rule gains its first doctored record. | not yet reviewed |
+| `two_founders_with_one_key_fork…`, the twins of `years.rs`, `a_node_starts_from_the_committed_folder…`, the staff's guide, and the lab's founder | Each starts a copy of a lone elder's folder, which no longer votes. Their set-up now runs `node vouch` on it. No assertion changed. | Sound. Each starts a copy on purpose, and no assertion changed. |
+| The sweep's fault "old disk" | Every other node now notices that its journal is a copy. It counts among the f as before, and the dice are the same. | Sound. Half of the nodes still do not notice, so both paths are swept. |
+| `a_book_refuses_a_contact_that_is_forged_or_no_newer` | It demanded that the first of two contacts with one version stays, which was the bug. Now the one with the greater signature does, and the other is refused. | Sound, and as strict. |
+| `a_map_from_an_old_disk_is_never_shown_as_current` | It took the old map from a lone restored node, which now gives none. It asserts that, and then restores a second node, so that the two give the old map. All earlier assertions follow. | Sound, and stricter. |
+| `ways_to_read` in the simulator's `takedowns.rs` | It counted the refusal "still catching up" as getting bytes. A node that has just restarted now says that to reads. Its proofs and fetches must still be refused. | Weaker: it took "still catching up" for a refusal of any of the four requests, so a restarted node's stored list went unchecked for reads. Made strict again: see its next row. |
+| `rings` in the simulator's `successors.rs` | Its set-up failed if one of the first nodes, which may be an elder, happened to lie among the rings. It now draws a chunk with none so near. | Sound. Only the set-up changed. |
+| `ways_to_read`, again | It asks again while the answer is "still catching up", and then demands "not here", as it did at first. | not yet reviewed |
+| `a_node_serves_nothing_withdrawn_while_it_waits_for_a_list…` | On 3 of 12 seeds the founder did not keep the second chunk. It now takes a node that holds both. | not yet reviewed |
+| `a_node_with_an_old_disk_gives_no_map_and_no_record_but_refuses_no_repair`, now `…gives_a_stranger_no_map_and_no_record` | It demanded that a *stranger's* fetch is served, which was part of W3. It now demands a refusal, and `…refuses_a_member_no_repair` has a member fetch. | not yet reviewed |
+| `the_thief_of_the_stewards_key_can_destroy_a_record…`, now `a_record_outlasts_a_thief_who_surrounds_it…` | It asserted the loss as if that were right. It now demands an honest copy, and is expected to fail. Its steps are the same. | not yet reviewed |
 | `a_purged_chunk_is_not_refused_between_a_later_withdrawal_and_the_purges_list` | It asserted W10's gap as if it were right. `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way` takes the same steps and more, and demands a refusal at each. | not yet reviewed |
 | `s49_two_publishers…` (real processes), and the lab's load on names | Their commands get the hidden `--no-wait`. A command now waits 5 s before it announces a version (W8), which would have thinned out their races. With the flag, their pace and their judges are as before. | not yet reviewed |
 | The made-up nodes in `audit::tests` (`count`) | They also answer the request for a stamp, which an audit now makes before each proof (W5). The one with other bytes gives it too, so the proof must still find it out. The assertions are unchanged. | not yet reviewed |
