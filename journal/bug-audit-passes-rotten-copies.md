@@ -11,7 +11,7 @@ Still open: `audit` without a link passes although a record that is in no name's
 **Fix.** Before the proof, the audit asks for the copy's stamp, which a node gives only once it has hashed the whole copy. Nodes now give a stranger the stamp of a withdrawn chunk too, as it has none of its bytes.
 `--quick` says in its text and its JSON that it has checked nothing.
 
-**What is left to try.** The audit could walk the earlier versions too, and nodes could list what they have lost or set aside. A record that is under no name, and that all nodes have forgotten, nobody can miss.
+**What is left to try.** The outside check's `audit` scenario still fails for this, as its lost records have no name. The audit could walk the earlier versions too, and nodes could list what they have lost or set aside. A record that is under no name, and that all nodes have forgotten, nobody can miss.
 
 **Test.** `fixity_passes_unreadable_files`.
 
