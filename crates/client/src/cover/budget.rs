@@ -24,6 +24,8 @@ const MOST_IN_VAIN: usize = if cfg!(test) { 5_000 } else { 100_000 };
 const REPEATS_PER_PAGE: usize = 4;
 /// Twice what a walk of the widest honest archive has waiting.
 const MOST_WAITING_BYTES: usize = if cfg!(test) { 4 << 20 } else { 96 << 20 };
+/// A folder is opened once for all depths up to this, as honest versions move folders about there.
+const SHALLOW: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Budget {
@@ -39,8 +41,15 @@ pub(super) struct Budget {
 impl Budget {
     /// Notes that a manifest names `branch`, and says whether that must be opened. It then waits, with
     /// `other_bytes` beside it. On the way to a line a part of it is covered, so it counts as new there.
-    pub fn meet(&mut self, branch: &Branch, at: &PathCursor, other_bytes: usize) -> bool {
+    /// So it does far down, where the walk may end inside it.
+    pub fn meet(
+        &mut self,
+        branch: &Branch,
+        (position, depth): (&PathCursor, u32),
+        other_bytes: usize,
+    ) -> bool {
         self.chunks += 1;
+        let at = (position, depth.max(SHALLOW));
         let is_new = !branch.is_data()
             && self.seen.insert(start(&Hash::of("visit", &(branch.identity(), at)).0));
         self.waiting_bytes += if is_new { size(branch) + other_bytes } else { 0 };

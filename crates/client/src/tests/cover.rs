@@ -217,3 +217,91 @@ async fn a_purge_reads_what_versions_share_once_and_names_those_that_it_cannot_r
     sparing.given_up.insert("maps".parse().unwrap());
     assert_eq!(look(&newest, &sparing).await, (0, String::new()));
 }
+
+/// A folder that spends the budget of any walk.
+fn vast_folder(memory: &Arc<Memory>) -> Link {
+    let empty = page(memory, &[]).page;
+    memory.save_folder((1..6_000u64).map(|bytes| {
+        let link = Link::Folder(FolderLink { size: Size { bytes, entries: 0 }, page: empty });
+        FolderEntry { name: bytes.to_string(), link }
+    }))
+}
+
+/// What a purge of `line` deletes if `maps` has these `versions`, and the versions that it cannot read.
+async fn purge_among(
+    memory: &Arc<Memory>,
+    line: TakedownLine,
+    versions: &[Link],
+    given_up: &[&str],
+) -> (Vec<Address>, Vec<String>) {
+    let save = |last: Option<_>, link| Some(memory.save_version("maps", last.as_ref(), link));
+    let newest = versions.iter().fold(None, save).unwrap();
+    let heads = [(newest.name().clone(), newest.head())].into();
+    let given_up = given_up.iter().map(|root| root.parse().unwrap()).collect();
+    let sparing = Sparing { earlier_versions: true, given_up, ..Sparing::default() };
+    let mut cover = cover_names(&memory.reader(), &[line], &sparing, &heads).await.unwrap().0;
+    let unread = BTreeSet::from_iter(cover.unread_in.iter().map(|root| root.to_string()));
+    (cover.lines.remove(0).covered, Vec::from_iter(unread))
+}
+
+/// A line for a scan, and a folder that has it `depth` folders down.
+async fn buried_scan(memory: &Arc<Memory>, depth: usize) -> (TakedownLine, Link) {
+    let scan = Link::File(save(memory, b"scan").await);
+    (TakedownLine::of_chunks(vec![Address::of_chunk(b"scan")]), bury(memory, scan, depth))
+}
+
+fn bury(memory: &Arc<Memory>, link: Link, depth: usize) -> Link {
+    (0..depth).fold(link, |link, _| Link::Folder(page(memory, &[("in", &link)])))
+}
+
+/// The steward gives up the versions that the purge names, or the whole name.
+#[tokio::test]
+async fn a_thiefs_vast_version_keeps_no_honest_one_from_sparing() {
+    let memory = Memory::new(32 * KIB);
+    let (line, honest) = buried_scan(&memory, 100).await;
+    let (vast, empty) = (vast_folder(&memory), Link::Folder(page(&memory, &[])));
+    let mut long = vec![honest.clone()];
+    long.extend(std::iter::repeat_n(empty.clone(), 200).chain([vast.clone(), empty.clone()]));
+    let histories = [
+        (long, "maps@202"),
+        (vec![honest.clone(), vast.clone(), empty.clone()], "maps@2"),
+        (vec![vast.clone(), honest.clone(), empty.clone()], "maps@1"),
+    ];
+    for (versions, thiefs) in histories {
+        let purge = |given_up| purge_among(&memory, line.clone(), &versions, given_up);
+        assert_eq!(purge(&["maps"]).await, (vec![], vec![]));
+        assert_eq!(purge(&[]).await.1, [thiefs]);
+        assert_eq!(purge(&[thiefs]).await, (vec![], vec![]));
+    }
+
+    // He has more versions than a name has budgets, between honest ones.
+    for place in [1, 43] {
+        let mut versions = vec![empty.clone(); 45];
+        versions[2..42].fill(vast.clone());
+        versions[place] = honest.clone();
+        assert_eq!(purge_among(&memory, line.clone(), &versions, &["maps"]).await.0, []);
+    }
+}
+
+/// The thief's versions have the honest one so deep down that the walk ends inside it.
+#[tokio::test]
+async fn a_thiefs_deep_version_keeps_no_honest_one_from_sparing() {
+    let memory = Memory::new(KIB);
+    let (line, honest) = buried_scan(&memory, 3).await;
+    let mut versions = vec![bury(&memory, honest.clone(), 128); 401];
+    versions[200] = honest;
+    assert_eq!(purge_among(&memory, line, &versions, &["maps"]).await, (vec![], vec![]));
+}
+
+/// A thief restores the first version, and the steward withdraws all of the thief's.
+#[tokio::test]
+async fn withdrawing_a_whole_version_covers_no_other_that_has_the_same_link() {
+    let memory = Memory::new(KIB);
+    let ((_, first), empty) = (buried_scan(&memory, 1).await, Link::Folder(page(&memory, &[])));
+    let named = Some("maps@3".parse().unwrap());
+    let line = TakedownLine { named, ..TakedownLine::new(first.clone(), String::new()) };
+    let mut versions = [first.clone(), empty.clone(), first, empty.clone()];
+    assert_eq!(purge_among(&memory, line.clone(), &versions, &[]).await.0, []);
+    versions[0] = empty;
+    assert_eq!(purge_among(&memory, line, &versions, &[]).await.0.len(), 2);
+}
