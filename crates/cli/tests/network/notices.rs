@@ -315,6 +315,31 @@ fn nodes_that_join_while_a_list_is_nowhere_take_writes_and_refuse_what_was_revok
     wait_until("the same refusal", is_revoked)
 }
 
+/// The section adopts a thief's notice for its revocation, and he keeps its list of withdrawals back.
+#[test]
+fn reads_go_on_while_an_adopted_list_of_withdrawals_is_nowhere() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, mut ticket) = (Shell::of(&network), network.dev()?.ticket.parse::<Ticket>()?);
+    shell.script(&format!("ln -s {}/steward steward", network.dir().display()))?;
+    shell.write("scan", "scan");
+    let scan = shell.run("put scan")?;
+    let key: StewardKey = codec::from_word("stewardkey", &shell.script("cat steward/key")?)?;
+    let ((revoked, pieces), nowhere) = (List::new([[7; 32]]), List::new([[8; 32]]).0);
+    let change = |it: &mut StewardNotice| (it.revoked, it.withdrawn) = (revoked, nowhere);
+    let mut notices = std::mem::take(&mut ticket.notices);
+    notices.amend_steward(&Network::new(ticket.genesis.clone())?, &key.secret, change)?;
+    notices.add_pieces(&pieces);
+    let runtime = tokio::runtime::Runtime::new()?;
+    let client = runtime.block_on(sectionstore_client::Client::connect(&ticket, None))?;
+    runtime.block_on(client.announce(notices.clone()))?;
+    wait_until("the adoption", || {
+        Ok(runtime.block_on(client.sections())?[0].notices.versions().steward
+            == notices.versions().steward)
+    })?;
+    network.settle()?;
+    wait_until("a read", || Ok(Shell::of(&network).run(&format!("get {scan} -o -"))? == "scan"))
+}
+
 /// The second withdrawal is signed but not handed over, as when the command is killed. Its notice gets
 /// in by a ticket, without its list.
 #[test]

@@ -42,7 +42,10 @@ const ENOUGH: usize = 3;
 /// Our side of a swap that a peer has begun.
 pub fn answer(shared: &Shared, theirs: &Swap) -> Swap {
     shared.relays.learn(&theirs.gives);
-    shared.relays.latest().swap((theirs.pulls && shared.config.spreads_notices).then_some(theirs))
+    let ours = shared.relays.latest();
+    // A member that waits for a list which its section has adopted must hear if this one lacks it too.
+    let lacks = ours.lacks(&shared.relays.adopted());
+    Swap { lacks, ..ours.swap((theirs.pulls && shared.config.spreads_notices).then_some(theirs)) }
 }
 
 /// Swaps with `key` in the background, on an open connection.

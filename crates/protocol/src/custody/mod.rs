@@ -390,6 +390,11 @@ impl Custody {
         self.drive(cx);
     }
 
+    /// Whether the elders also lack the list of takedowns that readers would have to wait for.
+    pub fn set_list_is_nowhere(&mut self, is_nowhere: bool) {
+        self.server.list_is_nowhere = is_nowhere;
+    }
+
     /// The node has another limit on its disk.
     pub fn set_capacity(&mut self, cx: &mut Context, capacity: Option<u64>) {
         let [before, after] =

@@ -43,6 +43,8 @@ pub struct Server {
     strangers: Promises,
     /// The members that have lately asked for copies, if there is an upload limit.
     turns: BTreeMap<PublicKey, Turn>,
+    /// Whether readers would wait in vain for a list of takedowns.
+    pub list_is_nowhere: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -66,7 +68,7 @@ impl Server {
     pub fn new(upload: Option<u64>) -> Self {
         let never = Time::default();
         let none = Promises { upload, backlog_ends: never, most_urgent: (Need::Spare, never) };
-        Self { members: none, strangers: none, turns: BTreeMap::new() }
+        Self { members: none, strangers: none, turns: BTreeMap::new(), list_is_nowhere: false }
     }
 
     /// Answers at once, or gives the disk work. `place` is none while the node is no member.
@@ -103,7 +105,7 @@ impl Server {
             Some(_) if !writes && !may_read_withdrawn(cx, from) => return Ok(None),
             None if !writes && !may_read_withdrawn(cx, from) => {
                 let may_have = cx.notices.lets_readers_have(address, &cx.section.notices);
-                if !may_have.ok_or(Refusal::Busy)? {
+                if !may_have.or(self.list_is_nowhere.then_some(true)).ok_or(Refusal::Busy)? {
                     return Ok(None);
                 }
             }

@@ -4,6 +4,7 @@ use super::Node;
 use super::directory::contacts_of;
 use crate::history::{Intent, MemberRequest};
 use crate::io::{Origin, RequestId};
+use crate::notice::Swap;
 use crate::wire::{Call, Note, NoteBody, Refusal, Request, Response, custody, fitting};
 use crate::{PublicKey, Time};
 
@@ -83,7 +84,11 @@ impl Node {
                 self.forwarder.handle_request(&mut chain.cx(now), id, from, to, request);
                 return None;
             }
-            Request::Notices(_) => Response::Notices(Box::default()),
+            // A transport that spreads notices answers this itself.
+            Request::Notices(_) => {
+                let lacks = chain.notices.lacks(&chain.section.notices);
+                Response::Notices(Swap { lacks, ..Swap::default() }.into())
+            }
             // Those who consent may be seated.
             Request::Consent if !chain.knows_rules() => Response::Refused(Refusal::NotResponsible),
             Request::Consent => {

@@ -3,7 +3,7 @@
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{self, Change, Observation};
-use sectionstore_protocol::notice::{List, RoleKey};
+use sectionstore_protocol::notice::{List, RoleKey, StewardNotice};
 use sectionstore_protocol::testing::key;
 use sectionstore_protocol::wire::custody::{self, Need};
 use sectionstore_protocol::wire::{Note, NoteBody, Refusal, Request, Response};
@@ -336,4 +336,56 @@ fn the_last_two_nodes_of_a_section_get_in_touch_and_go_on_serving() {
         assert!(matches!(read_beside(&mut world, node, address), Response::Whole(_)));
         world.run_for(secs(3));
     }
+}
+
+/// Waits until the section has adopted `notices`, and then reads `chunk` from each of its holders.
+fn is_served_under(world: &mut World, notices: &Notices, chunk: Address) -> bool {
+    world.run_for(secs(30));
+    assert_eq!(root(world).notices.versions(), notices.versions());
+    let mut holders = world.holders(&chunk).into_iter();
+    holders.all(|node| matches!(read_beside(world, node, chunk), Response::Whole(_)))
+}
+
+/// The notice of a killed `steward withdraw` has spread, and its list has not.
+#[test]
+fn one_elder_stops_no_read_by_having_a_list_adopted_that_is_nowhere() {
+    let mut world = one_section(56, 7, 12);
+    let client = world.add_client();
+    let chunks = world.save(client, 3);
+    world.settle();
+    let first = withdrawing(&world, Notices::default(), &chunks[..1]);
+    world.announce(&first);
+    let (nowhere, nodes) = (withdrawing(&world, first, &chunks[..2]).brief(), world.nodes());
+    tell(&mut world, &nodes, &nowhere);
+    world.run_for(secs(30));
+
+    let (section, sitting) = (root(&world), elders(&world));
+    let batch = history::Batch { notices: Some(nowhere.clone().into()), ..Default::default() };
+    let draft = section.draft(world.network(), Change::Batch(batch).into()).unwrap();
+    let note = Note { tip: section.tip(), body: NoteBody::Consensus(Consensus::Work(draft)) };
+    sitting[1..].iter().for_each(|to| world.inject(sitting[0], *to, Message::Note(note.clone())));
+    assert!(is_served_under(&mut world, &nowhere, chunks[2]));
+    assert!(world.read(client, chunks[0]).is_err(), "the last whole list still counts");
+}
+
+/// The revocation is adopted, and with it the name of a list that the thief keeps back.
+#[test]
+fn a_thief_of_the_stewards_key_stops_no_read_with_a_list_that_is_nowhere() {
+    let mut world = one_section(57, 7, 12);
+    let client = world.add_client();
+    let chunk = world.save(client, 1)[0];
+    world.settle();
+    let ((revoked, pieces), mut notices) = (List::new([[7; 32]]), Notices::default());
+    let change =
+        |it: &mut StewardNotice| (it.revoked, it.withdrawn) = (revoked, List::new([[8; 32]]).0);
+    notices.amend_steward(world.network(), &world.cast().steward().secret, change).unwrap();
+    notices.add_pieces(&pieces);
+    let nodes = world.nodes();
+    tell(&mut world, &nodes, &notices);
+    assert!(is_served_under(&mut world, &notices, chunk));
+
+    let holder = world.holders(&chunk)[0];
+    world.kill(holder);
+    world.restart(holder);
+    assert!(is_served_under(&mut world, &notices, chunk));
 }
