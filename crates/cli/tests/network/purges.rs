@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use sectionstore_client::Link;
 use sectionstore_lab::{Network, Node, wait_for, wait_until};
 use sectionstore_protocol::{Address, Grant, Ticket, codec};
+use serde_json::json;
 
 use crate::shell::Shell;
 use crate::{crafted, start};
@@ -201,6 +202,29 @@ fn a_purge_spares_what_lies_under_a_withdrawal_that_is_not_chosen() -> Result<()
     archive.has("letters/box/scan", "box/scan")
 }
 
+/// A purge notes its chunks in the folder before it signs. It ended in between, and a version has come since.
+#[test]
+fn a_purge_that_was_never_signed_does_not_ride_on_the_next() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    let Archive { shell, .. } = &archive;
+    archive.scan("box/scan", 3000)?;
+    archive.scan("illegal", 3000)?;
+    archive.add("letters", "box")?;
+    archive.steward("withdraw letters/box/scan")?;
+    archive.steward(&format!("withdraw {}", shell.run("put illegal")?))?;
+    let file = shell.path("steward/withdrawals.json");
+    let mut noted: serde_json::Value = serde_json::from_slice(&fs::read(&file)?)?;
+    noted["all"][0]["purged"] = std::mem::replace(&mut noted["all"][0]["withdrawn"], json!([]));
+    fs::write(&file, noted.to_string())?;
+    shell.run("mv letters/box letters/kept --grant letters.grant --yes")?;
+
+    assert_eq!(archive.purge(2, "")?, [archive.address("illegal")?].into());
+    let copies = archive.network.census()?.chunks();
+    assert!(copies.contains(&archive.address("box/scan")?.parse()?), "the scan is gone");
+    assert_eq!(archive.purge(1, "")?, BTreeSet::new());
+    archive.has("letters/kept/scan", "box/scan")
+}
+
 /// One copy goes missing, and the thief writes it again before repair does. The other holders are off.
 #[test]
 #[ignore = "slow: .ci/run runs it"]
@@ -234,8 +258,15 @@ fn written_by_one_answer() -> Result<()> {
     assert_ne!(copies[0], copies[1]);
     fs::write(copy(&holders[0], &chunk), &copies[0])?;
     holders[1..].iter().try_for_each(|holder| network.kill(&network.node(&holder.address)?))?;
-    let said =
-        shell.script("sectionstore steward withdraw --written-by stolen --force --yes 2>&1")?;
+    let withdraw = "sectionstore steward withdraw --written-by stolen --force --yes 2>&1";
+    let said = shell.script(withdraw)?;
+    assert!(said.contains("covers 0 chunks") && said.contains("leaves out"), "{said}");
+
+    // Nor is one holder enough if no spare contradicts it.
+    for spare in nodes.iter().filter(|node| holders.iter().all(|it| it.address != node.address)) {
+        fs::write(copy(spare, &chunk), &copies[0])?;
+    }
+    let said = shell.script(withdraw)?;
     assert!(said.contains("covers 0 chunks") && said.contains("leaves out"), "{said}");
     Ok(())
 }
