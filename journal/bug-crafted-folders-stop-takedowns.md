@@ -15,3 +15,7 @@ A trial simply stopped at that depth, so a purge would have deleted what lay bel
 
 **Cost.** Up to 60 bytes of memory for each manifest of a name, where it was 16 MiB in all, and four walks run at once. So a publisher who really stores 14 million manifests costs a takedown 400 MiB and
 the time to read them. A name with more than that must be given up before a purge. Junk that spends its line's budget may keep chunks out of a withdrawal, which says so.
+
+## The attack
+
+By reading, every walk ends. But a spent budget cost honest versions of the same name what they spared, which is [mended](bug-purge-takes-earlier-versions.md#the-attack). A name may now spend 16 budgets, one after another.

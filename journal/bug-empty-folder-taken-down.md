@@ -11,3 +11,7 @@
 **Tests.** `empty_folder_taken_down`, `purge_bans_empty_folders`.
 
 **Cost.** A kilobyte is read of each covered chunk. Other common small files, such as a `bagit.txt`, are spared only if some version or a `--spare` link has them.
+
+## The attack
+
+Only by reading. The empty page is left out before any line is taken, and a purge asks again and leaves what it cannot read. No other chunk that every edit needs was found.

@@ -2,7 +2,7 @@
 
 **W10. Partly fixed.** A node served a withdrawn or purged record between two lists, while it lacked a list, and while it was cut off.
 
-Still open: nodes that are cut off together, and a gateway that reaches only such nodes, go on serving a record that was withdrawn meanwhile. Expected to fail: `keepers_that_are_cut_off_together_serve_nothing_withdrawn`.
+Still open: nodes that are cut off together, and a gateway that reaches only such nodes, go on serving a record that was withdrawn meanwhile, and a node whose link is too full for a purge's list keeps its copies until that has come. Expected to fail: `keepers_that_are_cut_off_together_serve_nothing_withdrawn`, `a_purged_copy_goes_within_20_s_although_the_list_does_not_get_through`.
 
 **How it showed.** In outside reviews, a node that had slept through a purge and a later withdrawal gave the purged record while the purge's list was on its way. After a `steward withdraw` that was killed,
 nodes that joined served all that had been withdrawn before. A keeper that was cut off together with a reader served the record after 21 s.
@@ -28,5 +28,15 @@ the check counts the copy that is then still on its disk. It is gone by the next
 `a_keeper_that_has_heard_from_no_node_for_20_s_serves_no_reader`, `the_last_two_nodes_of_a_section_get_in_touch_and_go_on_serving`.
 
 **Cost.** One entry in each section for each withdrawal or purge, and up to 32 MiB more of lists on a node until that is decided. The last running node of a network serves no reader after 20 s, unless its owner vouches for it.
-A revocation is adopted even if its notice names a list of takedowns that nobody has, and nodes then serve no reader until the list comes. So a thief of the steward's key can stop all reads until
-the root replaces the key, where he could hide 524,000 chunks.
+A member that lacks an adopted list serves no reader until it has that, or a quorum of elders says that it lacks it too.
+
+## The attack
+
+The fix had made a new bug. After a killed `steward withdraw`, one elder could have its notice adopted, and every member then refused all readers. A thief of the steward's key needed no elder.
+Now a member that waits for a list asks the elders (`node/list_search.rs`). While a quorum lacks it too, the member goes by the last list that it had whole. A node that has just started asks only after 20 s.
+One that has joined or slept may then serve earlier withdrawals, but that takes a thief, who could lift them, a lying member, who could serve them, or two killed commands. No format has changed: a reply's `lacks` now has the adopted lists too.
+The tests are `one_elder_stops_no_read_by_having_a_list_adopted_that_is_nowhere`, `a_thief_of_the_stewards_key_stops_no_read_with_a_list_that_is_nowhere` and, with real processes, `reads_go_on_while_an_adopted_list_of_withdrawals_is_nowhere`.
+By reading, members still refuse readers while a long list that the elders have is on its way, and a thief can sign one such list after another.
+
+The outside check's `purged` was traced. The node has the purge's notice 4 ms after its start. With no readers its copy is gone within the 20 s, on the same link. With them the link drops whatever exceeds
+20 KB/s before the node sees it, so the node cannot give the list precedence, and only the list says what to delete. The expected failure shows that state in the simulator, which does not carry lists itself.

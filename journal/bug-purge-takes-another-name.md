@@ -13,3 +13,8 @@ withdrawals cover paths, as any other may be undone.
 **Tests.** `purge_takes_another_name`. `a_purge_spares_what_lies_under_a_withdrawal_that_is_not_chosen` passed before too, and guards what these fixes could have broken.
 
 **Cost.** `withdraw LINK/path`, with the link of an old version, no longer covers that path in the newest one. The command says that it stays readable.
+
+## The attack
+
+Broken by a sibling, within one name. A withdrawal of a whole version covered every version with the same link. So a thief restored `letters@1`, the steward withdrew and purged the thief's versions as the guide
+says, and the first version was lost. A whole version is now covered alone (`withdrawing_a_whole_version_covers_no_other_that_has_the_same_link`). No way across names was found by reading.

@@ -21,3 +21,15 @@ The guide's own steps for a stolen grant did the same. A `restore` while the com
 
 **After the last look** a version may still be decided. `restore` reaches only what earlier versions have spared, and `put` and `cp` refuse withdrawn chunks. But a long `put` knew only the lists
 of its start. It now asks for them again just before it announces its version, and reads its own manifests if they have grown (`a_put_publishes_nothing_that_was_purged_while_it_ran`).
+
+## The attack
+
+Broken in three ways, each shown by a test before it was mended.
+
+- The versions of a name share a walk. A thief's version that spent its budget made the purge name the honest ones as unread too. Once the steward had given those up as told, they spared nothing. Now the walk
+  begins afresh, blames only a version that spends a budget alone, and goes on from the history's other end (`a_thiefs_vast_version_keeps_no_honest_one_from_sparing`). It spends 16 budgets at most, so with
+  `--give-up NAME` an honest version *between* that many crafted ones is not read.
+- With `--give-up NAME`, a thief's version that had an honest one 128 folders down made the walk take that for read. Below 16 folders the depth now counts (`a_thiefs_deep_version_keeps_no_honest_one_from_sparing`).
+- A purge that ended between noting its chunks and signing left them for any later purge to delete, unshown and without a look (`a_purge_that_was_never_signed_does_not_ride_on_the_next`).
+
+By reading, a `mv` or a publisher's own program can still give a withdrawn chunk a new path after the last look. That is a few seconds, or as long as a signed notice waits to be delivered.

@@ -23,3 +23,7 @@ which changes a rule, and still leaves the seconds before the adoption.
 so the first of these stands in its place.
 
 **Cost.** A kilobyte is read of each chunk. A file of up to 1 KiB that has the form of a version cannot be taken down. A chunk that no node gives stays withdrawn until a later purge.
+
+## The attack
+
+Only by reading. A purge leaves the records of all decided versions, whatever decodes as a version and whatever it cannot read, and elders check a version's pointers to earlier ones. No way to a loss was found.

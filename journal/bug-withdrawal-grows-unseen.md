@@ -12,3 +12,7 @@ the later one alone, so `--undo` looks at all that lies under the undone one to 
 **Test.** `withdrawal_grows_unseen`.
 
 **Cost.** `--again` no longer widens anything. Each command reads less.
+
+## The attack
+
+By reading, no command widens a withdrawal that it does not show. `--undo` errs the other way: it also frees what another withdrawal has of the same files, if a newest version now spares that. It shows the number first.

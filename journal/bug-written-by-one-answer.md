@@ -13,3 +13,7 @@ any other withdrawal does, so `--force` gets it past a publisher's unreadable ve
 
 **Cost.** Nine questions for each chunk in place of five. Junk whose holders are off is missed until the command is run again. By reading, repair copies a stamp along with its chunk, so a thief's
 could reach every copy of a record that has lost all the others.
+
+## The attack
+
+The test passed with one holder's word for enough, as the spares contradicted him. It now has a second part without that, which fails so. No way round the rule was found by reading.

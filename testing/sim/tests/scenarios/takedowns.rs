@@ -389,3 +389,24 @@ fn a_thief_of_the_stewards_key_stops_no_read_with_a_list_that_is_nowhere() {
     world.restart(holder);
     assert!(is_served_under(&mut world, &notices, chunk));
 }
+
+/// The node has the purge's notice, but its link is too full for the list. Only that says what to delete.
+#[test]
+#[should_panic(expected = "a purged copy is still there")]
+fn a_purged_copy_goes_within_20_s_although_the_list_does_not_get_through() {
+    let mut world = one_section(58, 4, 8);
+    let client = world.add_client();
+    let chunk = world.save(client, 1)[0];
+    world.settle();
+    let (flooded, mut rest) = (world.holders(&chunk)[0], world.nodes());
+    rest.retain(|node| *node != flooded);
+    let ((list, pieces), mut notices) = (List::new([chunk.0]), Notices::default());
+    notices.amend_root(world.network(), world.cast().root(), |root| root.purged = list).unwrap();
+    notices.add_pieces(&pieces);
+    world.expect_purge(&[chunk]);
+    tell(&mut world, &rest, &notices);
+    world.hand_notices(flooded, &notices.brief());
+    world.run_for(secs(21));
+    assert_eq!(read_beside(&mut world, flooded, chunk), Response::Refused(Refusal::Busy));
+    assert!(!world.disk(flooded).has(&chunk), "a purged copy is still there");
+}
