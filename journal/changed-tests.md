@@ -704,3 +704,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `filled` and `assert_full_nodes_make_room` in the simulator's `full.rs` | They take a seed, so that expected failures can try several. | Sound: the tests that used them keep their seeds and assertions. |
 | `a_full_disk_refuses_the_chunk_and_harms_no_other` | It put a chunk that was already there, and demanded "full". Such a chunk now needs no room ([L14](bug-sound-copy-never-served.md#the-attack)). It demands "full" for a new chunk, and still that the old one is unharmed by both. | not yet reviewed |
 | `two_holders_that_have_each_other_cleared…`, `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer…`, `every_holder_of_a_full_section…` | Expected failures. The first two passed on some seeds: the first's liars now stagger their complaints, and the second tries twelve seeds. The third is no longer left out as slow. No assertion changed. | not yet reviewed |
+| The set-ups of the lab's flood, and of `s33_a_section_without_quorum…` | Both demand that no entry at all follows, and the flood once failed on an empty one. It came 6.03 s after the set-up's last entry: the heartbeat that is due when an elder has missed a vote (`SUSPECT_GAP`). They now begin once no entry has come for 10 s. What they demand is the same. | not yet reviewed |

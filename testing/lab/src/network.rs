@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
@@ -208,6 +208,18 @@ impl Network {
             let dead = Vec::from_iter(adults.union(&elders).filter(|a| !running.contains(a)));
             ensure!(absent.is_empty() && dead.is_empty(), "no adults: {absent:?}; dead: {dead:?}");
             ensure!(map.tiles(), "the sections do not tile");
+            Ok(map)
+        })
+    }
+
+    /// The same for one who will demand that no entry follows. A healthy elder can miss an entry's vote,
+    /// and the others then decide an empty entry six seconds later, to see whether it still votes.
+    pub fn come_to_rest(&self) -> Result<Map> {
+        const QUIET: Duration = Duration::from_secs(10);
+        wait_for("the sections to come to rest", || {
+            let map = self.settle()?;
+            std::thread::sleep(QUIET);
+            ensure!(self.map()? == map, "another entry has come");
             Ok(map)
         })
     }

@@ -175,7 +175,7 @@ fn s30_three_holders_die_right_after_an_acknowledgment_by_four() {
 fn s33_a_section_without_quorum_stays_readable_and_copies_again() {
     let network = start("--nodes 14 --elders 4 --merge-at 5 --spares 0");
     let (saved, chunks) = network.fill(100, 1000, HOLDERS).unwrap();
-    let (gateway, map) = (network.gateway().unwrap(), network.settle().unwrap());
+    let (gateway, map) = (network.gateway().unwrap(), network.come_to_rest().unwrap());
     let elders = map.elders().into_iter().take(2);
     let others = Vec::from_iter(&map.adults() - &map.elders());
 

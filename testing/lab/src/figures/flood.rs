@@ -63,7 +63,7 @@ impl Flood {
     /// Fails if a node is removed, if an honest read fails, or if a promise is broken.
     pub fn measure(&self, network: &Network) -> Result<Value> {
         let (records, chunks) = network.fill(20, CHUNK_BYTES, 5)?;
-        let (before, chunk) = (network.settle()?, chunks.first().context("no chunk")?);
+        let (before, chunk) = (network.come_to_rest()?, chunks.first().context("no chunk")?);
         let victim = network.nodes()?.into_iter().rfind(|node| {
             before.elders().contains(&node.address)
                 && node.dir.join("chunks").join(chunk.to_string()).exists()
