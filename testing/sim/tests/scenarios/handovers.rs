@@ -6,7 +6,7 @@ use std::time::Duration;
 use sectionstore_protocol::consensus::{Message, Proposal};
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::history::{
-    Batch, Change, Draft, Generation, Intent, Join, MemberRequest, Section,
+    Batch, Change, Draft, Generation, Intent, Join, MemberRequest, Observation, Report, Section,
 };
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::{Note, NoteBody};
@@ -298,6 +298,41 @@ fn s16_an_elder_who_fills_every_slot_starves_neither_removals_nor_handovers() {
     world.run_until("it fills slot after slot", secs(60), |w| w.history().since(start).len() > 8);
 
     // To pass this one over takes four ticks, and a quorum of reports in one slot.
+    let shirker = add_ranked(&mut world, Prefix::ROOT, true);
+    world.corrupt(shirker, NeverReady);
+    let address = world.address(shirker);
+    world.run_until("it is passed over", secs(60), |w| root(w).ranked_last.contains_key(&address));
+    remove(&mut world, &[sitting[1]]);
+    assert!(!world.is_elder(shirker));
+    assert_works(&mut world);
+}
+
+/// An elder that accuses somebody in each slot and takes it back, so that the others end the slot.
+#[derive(Debug)]
+struct Fickle(Generation);
+
+impl Liar for Fickle {
+    fn note(&mut self, cx: &mut Lies, _: PublicKey, note: Note) -> Option<Note> {
+        let section = cx.section?;
+        if std::mem::replace(&mut self.0, section.generation) < section.generation {
+            let accusation = Observation::Inactive(section.authority.seats[0].address);
+            for observations in [[accusation].into(), BTreeSet::new()].iter().cycle().take(8) {
+                let report = Report::new(cx.network, cx.key, section.slot(), observations.clone());
+                cx.notify_elders(&NoteBody::Report(report));
+            }
+        }
+        (!matches!(note.body, NoteBody::Ready(_) | NoteBody::Report(_))).then_some(note)
+    }
+}
+
+#[test]
+fn an_elder_that_keeps_taking_accusations_back_starves_neither_removals_nor_handovers() {
+    let mut world = one_section(16, 7, 16);
+    let (sitting, start) = (elders(&world), world.now());
+    world.corrupt(sitting[0], Fickle(0));
+    add_ranked(&mut world, Prefix::ROOT, false);
+    world.run_until("slot after slot ends", secs(60), |w| w.history().since(start).len() > 12);
+
     let shirker = add_ranked(&mut world, Prefix::ROOT, true);
     world.corrupt(shirker, NeverReady);
     let address = world.address(shirker);
