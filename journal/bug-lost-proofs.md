@@ -20,3 +20,4 @@ seconds before the end. Probably lost messages make it stand in for neighbours t
 
 Only by reading. A late attempt stays open, so the node still proves that copy to nobody, and its generation is checked when it ends. A liar that is one of just five known claimants, and lets each proof time out,
 slows deleting to 16 copies in 10 s, but does not stop it.
+The review's test fails on 14 of the seeds 1 to 40, so the expected failure, which tries all of those, does not depend on luck. `SIM_SEED` makes it try one alone.

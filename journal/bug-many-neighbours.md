@@ -17,3 +17,4 @@ That was not tried with more than 151. No format has changed.
 ## The attack
 
 Only by reading. A flag's claims are cleared before it is used again, and the share of the largest section is within what a neighbour accepts. No fault was found. Sections of over 151 adults were not run.
+With all of this round's changes, the scenario with 150 adults takes 157 s of processor time where it took 114 s (one run each). Which change costs that was not traced.
