@@ -690,9 +690,6 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `s49_two_publishers…` (real processes), and the lab's load on names | Their commands get the hidden `--no-wait`. A command now waits 5 s before it announces a version (W8), which would have thinned out their races. With the flag, their pace and their judges are as before. | As strict: the flag gives the timing that they had. `new_version_gives_404` tests the wait. |
 | The made-up nodes in `audit::tests` (`count`) | They also answer the request for a stamp, which an audit now makes before each proof (W5). The one with other bytes gives it too, so the proof must still find it out. The assertions are unchanged. | As strict: the false claim is still found by its proof alone. |
 | `a_purged_chunk_is_not_refused_between_a_later_withdrawal_and_the_purges_list` | It asserted W10's gap as if it were right. `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way` takes the same steps and more, and demands a refusal at each. | Sound. The old test demanded the bug, and the new one demands more at each step. |
-| `a_purged_chunk_is_not_refused_between_a_later_withdrawal_and_the_purges_list` | It asserted W10's gap as if it were right. `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way` takes the same steps and more, and demands a refusal at each. | Sound. The old test demanded the bug, and the new one demands more at each step. |
-| `s49_two_publishers…` (real processes), and the lab's load on names | Their commands get the hidden `--no-wait`. A command now waits 5 s before it announces a version (W8), which would have thinned out their races. With the flag, their pace and their judges are as before. | As strict: the flag gives the timing that they had. `new_version_gives_404` tests the wait. |
-| The made-up nodes in `audit::tests` (`count`) | They also answer the request for a stamp, which an audit now makes before each proof (W5). The one with other bytes gives it too, so the proof must still find it out. The assertions are unchanged. | As strict: the false claim is still found by its proof alone. |
 | An outside review's test of L13 with a purge, not adopted | It had the root sign a version's record away without the command. `what_could_be_a_versions_record_is_never_purged` shows that the command never does. | Sound for the command, with the record saved and unsaved. Elders still vote for such a version if the root signs that by other means. |
 | `written_by_one_answer` | It passed without the rule of four holders. A second part now needs that rule, and the first is as it was. | not yet reviewed |
 | `two_prevotes_still_meet_15_entries_later`, now `…15_entries_or_ten_minutes_later` | It asserted that a double vote is missed after 17 entries in no time, which was bug P16. Those two cases now have a minute between entries, and two more try the limit of ten minutes. | Sound, and stricter: it pins both limits from both sides. |
