@@ -12,3 +12,7 @@
 **Test.** `one_childs_elders_confirm_nothing_for_the_other_child`.
 
 **Cost.** One more round for those that a split has parted.
+
+## The attack
+
+A reviewer read the fix, for merges and failed rounds too, and found nothing. No new attack was run.

@@ -12,3 +12,7 @@ and so has it. What is left is the loss of all who had an entry, which is a lost
 **Test.** `elders_that_catch_up_by_a_proof_keep_the_entry_that_they_voted_for`.
 
 **Cost.** None.
+
+## The attack
+
+A reviewer read the fix, and ran its tests on eight more seeds. Nothing was found, and no new attack was run.

@@ -13,3 +13,7 @@ Still open: an elder that votes twice is not banned if the only witness of one v
 **Tests.** `an_elder_that_votes_twice_is_banned_however_late_the_witness_is_heard`, which despite its name tries 4 and 17 entries, and `two_prevotes_still_meet_15_entries_or_ten_minutes_later`.
 
 **Cost.** Up to about 4 MB of memory in an elder of a very busy section, by arithmetic. It is freed at the first entry after ten minutes.
+
+## The attack
+
+A reviewer read the fix, and ran its test and the expected failure on eight more seeds. By reading, the ten minutes end sooner if over 1,024 entries come in them, which takes nearly two a second.

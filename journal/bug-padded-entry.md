@@ -17,3 +17,14 @@ The liar filled that one until its proposal took exactly 512 KiB. To propose it 
 `a_change_that_would_not_fit_a_message_is_invalid`, `a_page_of_large_entries_fits_a_message` and `the_fullest_batch_is_within_the_limit`.
 
 **Cost.** The rules for entries have changed, and no format has. They refuse nothing that an honest elder could have sent, but for a merge whose sealed side is within 32 KiB of a whole message.
+
+## The attack
+
+A reviewer stopped a section again, with an entry of 120 KB and uplinks of 4 Mbit/s. Elders sent a locked draft to all others again every second. The copies shared the link, none arrived, and in the
+simulator no entry came in 20 minutes. Any elder could make such a draft, as an entry could have 256 proofs that nothing needed. Both are mended:
+
+- An entry may have two proofs for each invite or grant in it, and no more (`an_entry_has_no_more_proofs_than_its_invites_and_grants_can_need`). A large draft now takes many real grants, invites or reports.
+- A draft is sent again at about 1 Mbit/s at most (`one_elder_cannot_stop_a_section_on_slow_links_with_a_large_entry`). That section now goes on after a minute. The cost: with 19 elders, a lost draft of over 6 KB is repeated later.
+
+By reading, the real transport also gives a note up after 5 s, which the simulator does not. So a locked draft waits for a proposer whose uplink sends it to a quorum in that time: 4 Mbit/s for 120 KB, and 15 for the largest.
+This was not tried on real processes. Each test above fails without its fix, but for that of the fullest batch, which only checks a sum.

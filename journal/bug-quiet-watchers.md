@@ -12,3 +12,7 @@ The review first lifted the limit of four, which did not cure the newcomers' cas
 **Tests.** `four_dead_neighbours_are_removed_although_two_adults_say_nothing` and `dead_newcomers_are_removed_although_two_adults_say_nothing`.
 
 **Cost.** A handshake a minute for each elder. Such a member is found within minutes as a rule, and at worst after as many minutes as the section has members.
+
+## The attack
+
+A reviewer read the fix, and ran its tests on eight more seeds. Nothing was found, and no new attack was run.

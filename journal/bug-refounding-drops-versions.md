@@ -2,7 +2,7 @@
 
 **L12. Partly fixed.** Versions that cut-off elders had acknowledged stayed lost after a re-founding, although the nodes that had them came back.
 
-Still open: if a name gets a new version after a re-founding and before the old nodes are back, the versions that only they knew of stay out of its history, though their links still work. Expected to fail: `versions_come_back_although_their_name_has_moved_on`.
+Still open: if a name gets a new version after a re-founding and before the old nodes are back, the versions that only they knew of stay out of its history, though their links still work, and versions older than the last 3,072 entries come back only by `bring-back`. Expected to fail: `versions_come_back_although_their_name_has_moved_on`, `a_name_comes_back_although_its_versions_are_older_than_the_entries_that_are_kept`.
 
 **How it showed.** An outside review built it in the simulator, with no liar. Ten minutes after every node was back, the name was at version 1 and not 2. One of our own tests asserted that.
 
@@ -18,3 +18,9 @@ A node also sees only to the names of its own section, so if that has split sinc
 **Tests.** `versions_come_back_with_the_nodes_that_have_decided_them` and `versions_come_back_although_those_nodes_restart_after_they_have_yielded`.
 
 **Cost.** A node reads its archive once after a re-founding. Its journal has a new value, `abandoned`, which an older journal reads as empty.
+
+## The attack
+
+In the simulator, versions came back to both halves of a section that had split first, and to a section that had been replaced whole and had no names.
+But they do not if the first missing version is older than the entries that nodes keep, about four weeks. After a replacement without the old state, that is every name of that age, and no node logs it.
+The old nodes do have each name's head in the state that they abandon. What is left to try is to store those heads, and to read the records back from the network as `bring-back` does. Nothing was tried on real processes.

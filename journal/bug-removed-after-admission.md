@@ -12,3 +12,7 @@ The joiner asked only every 10 s, and would have been found then.
 **Test.** `a_member_whose_contact_only_one_elder_has_is_not_removed`. The seed passes too, but any change to the protocol gives it another course.
 
 **Cost.** A dead member whose contact nobody has is removed about 35 s later.
+
+## The attack
+
+A reviewer read the fix, and ran its tests on eight more seeds. Nothing was found, and no new attack was run.

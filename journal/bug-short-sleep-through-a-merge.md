@@ -13,3 +13,7 @@ the usual rules, so the service's key is trusted no more than before. The review
 **Tests.** `a_node_that_was_off_only_during_a_merge_comes_back` and `a_client_that_was_off_only_during_a_merge_can_write`, which also demands that the first lookup succeeds.
 
 **Cost.** Such a lookup takes as long as three. A liar can make a lookup that has failed anyway wait for another.
+
+## The attack
+
+A reviewer read the fix, and ran its tests on eight more seeds. Nothing was found, and no new attack was run.

@@ -12,3 +12,7 @@ An honest host's is a broken promise, `Violation::TooLarge`, so that it cannot p
 **Test.** `the_simulator_carries_no_message_that_the_transport_would_refuse`. Without the fix of the padded entry, that bug's test ends in the new violation.
 
 **Cost.** None. The sweep's own liars still make no large messages.
+
+## The attack
+
+The test fails without the fix. By reading, the simulator still differs in one limit: the real transport gives a note up after 5 s, and the simulator carries it however long it takes.

@@ -15,3 +15,8 @@ A liar then needs f + 1 honest accusations of the same member within that one sl
 **Tests.** `brief_silences_towards_one_elder_after_another_do_not_add_up` and `nor_do_the_reports_of_elders_that_restart`.
 
 **Cost.** An empty entry after each false verdict. A lying elder can so have one made every two seconds, but it could make entries before, by changing its own radius. No rule or format has changed.
+
+## The attack
+
+A reviewer tried to turn the fix against the section: an elder that takes an accusation back in every slot, and so ends each with an empty entry. Removals and handovers still went through, on 30 seeds
+(`an_elder_that_keeps_taking_accusations_back_starves_neither_removals_nor_handovers`). Restarts of all elders in one slot were not tried.

@@ -17,3 +17,7 @@ own section, and is satisfied by a stale answer. By reading, that is the usual c
 **Tests.** `a_child_learns_of_its_split_although_the_only_elder_that_had_the_entry_is_gone` and `a_child_learns_of_such_a_split_over_slow_links_too`.
 
 **Cost.** One more call for each empty answer, until the elder has the certificate. No format has changed.
+
+## The attack
+
+It held in the simulator on eight more seeds, also when every node restarts before the child has heard (`a_child_learns_of_such_a_split_although_every_node_restarts`).
