@@ -10,7 +10,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 
 | What went wrong, and how we look for it | |
 |---|---|
-| [bugs.md](bugs.md) | Every bug that was fixed. The open ones are in [docs/known-issues.md](../docs/known-issues.md). |
+| [bugs.md](bugs.md) | Every bug that was fixed up to 9196d54. Later ones have [a file each](#the-bugs-of-the-last-round). The open ones are in [docs/known-issues.md](../docs/known-issues.md). |
 | [simulator.md](simulator.md) | How the simulator works, what it cannot see, and its sweeps. |
 | [checker.md](checker.md) | Judging real processes from outside, and every run. |
 | [planted-bugs.md](planted-bugs.md) | Whether the checks can fail, and which bugs got through. |
@@ -104,6 +104,109 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [takedowns.md](takedowns.md) | What a line of the deny list covers and spares, and finding that in bounded memory. |
 | [lab.md](lab.md) | One harness for real processes, with only the judge apart. |
 | [local-networks.md](local-networks.md) | How `dev` runs a network, and what "ready" means. |
+
+## The bugs of the last round
+
+An outside review of 9196d54 listed 86 bugs. L is lost data, W a wrong answer, S a security hole, H a crash or hang, P another broken promise, and J a fault in a judge.
+Numbers with K or X are that review's for what this journal had already admitted, and for what the judges excused.
+
+| | bug | |
+|---|---|---|
+| L1 | [Two waves of leavers took the last copies](bug-leavers-in-a-cycle.md) | fixed |
+| L2 | [A purge deleted what another name had at the same path](bug-purge-takes-another-name.md) | fixed |
+| L3 | [A purge destroyed earlier versions, and one that came while it waited](bug-purge-takes-earlier-versions.md) | fixed |
+| L4 | [Any withdrawal widened the earlier ones unseen](bug-withdrawal-grows-unseen.md) | fixed |
+| L5 | [`--written-by` took an honest record on one holder's word](bug-written-by-one-answer.md) | fixed |
+| L6 | ["Saved" was said of chunks that had no sound copy](bug-saved-without-receipts.md) | fixed |
+| L7 | [In a network of one section, leavers left a single copy](bug-last-stayers.md) | fixed |
+| L8 | [Leavers drained a section to four adults](bug-drained-section.md) | fixed |
+| L9 | [A leaver skipped the copies that it could not read](bug-leaver-skips-unreadable-copies.md) | fixed |
+| L10 | [Elders with old disks forked the history](bug-old-disks-fork-the-history.md) | partly fixed |
+| L11 | [A slow `put --into` undid what another had published meanwhile](bug-overlapping-puts.md) | fixed |
+| L12 | [A re-founding dropped acknowledged versions](bug-refounding-drops-versions.md) | partly fixed |
+| L13 | [A publisher cut a name off from its past with a version whose record was taken down](bug-version-whose-record-is-taken-down.md) | partly fixed |
+| L14 | [A last copy with sound bytes was never served again](bug-sound-copy-never-served.md) | fixed |
+| L15 | [A paused node went on with a deleted journal](bug-paused-node-keeps-a-deleted-journal.md) | fixed |
+| L16 | [A quick write was acknowledged after its copies had gone](bug-acknowledged-without-copies.md) | partly fixed |
+| L17 | [A revoked node could not hand over a last copy under a revoked grant](bug-revoked-node-with-a-last-copy.md) | partly fixed |
+| L18 | [A thief of the steward's key destroys a record by surrounding it](bug-surrounded-record.md) | open |
+| W1 | [Two sections owned the same addresses after a re-founding](bug-refound-after-a-merge.md) | partly fixed |
+| W2 | [One child's elders confirmed an address of the other](bug-confirmation-across-a-split.md) | fixed |
+| W3 | [A node with an old disk answered before it had caught up](bug-old-disk-answers.md) | fixed |
+| W4 | [A restored node signed two contacts with one version](bug-two-contacts-with-one-version.md) | fixed |
+| W5 | [`audit` passed records that had no sound copy](bug-audit-passes-rotten-copies.md) | partly fixed |
+| W6 | [One lying member could pass an audit, fail it, or hold it up](bug-audit-liars.md) | fixed |
+| W7 | [A gateway erased the fork alarm of a command on the same machine](bug-erased-fork-alarm.md) | fixed |
+| W8 | [Gateways denied a version that had been announced](bug-announced-version.md) | fixed |
+| W9 | [`put` gave a link to bytes that the file never had](bug-torn-file.md) | fixed |
+| W10 | [A gateway that was cut off served withdrawn records](bug-cut-off-gateway.md) | fixed |
+| W10 | [Nodes served withdrawn and purged records](bug-nodes-serve-what-is-taken-down.md) | partly fixed |
+| W11 | [`withdraw` reported a notice that the network had discarded](bug-withdrawal-reported-but-lost.md) | fixed |
+| W12 | [A revoked grant went on writing](bug-revoked-grant-writes.md) | partly fixed |
+| W13 | [A denied folder's files were served by their own links](bug-denied-files.md) | fixed |
+| W14 | [A resumed download was half of each version, and five smaller wrong answers](bug-small-wrong-answers.md) | fixed |
+| W15 | [A resumed `get` left half files in a folder that it called verified](bug-half-files.md) | fixed |
+| W16 | [An entry ended up on no running node](bug-entry-on-no-node.md) | fixed |
+| W17 | [`put` said that the disks were full when they were not](bug-disks-are-full.md) | partly fixed |
+| W18 | [A distant fork raises no alarm, and a captured section takes over its sibling](bug-unnoticed-fork-and-false-absorb.md) | open |
+| S1 | [One elder stopped its section with a padded entry](bug-padded-entry.md) | fixed |
+| S2 | [One elder stranded half of a splitting section](bug-stranded-child.md) | fixed |
+| S3 | [A stranger's 21 MB made a node take 1.6 GB](bug-decoding-memory.md) | fixed |
+| S4 | [An old copy of the steward's folder undid what the newest had signed](bug-old-copy-of-the-stewards-folder.md) | partly fixed |
+| S5 | [One member stopped all repair at its neighbours](bug-invented-chunks.md) | fixed |
+| S6 | [A few requests for a very deep folder stopped a gateway](bug-deep-path.md) | fixed |
+| S7 | [One address filled a relay for good](bug-silent-connections-fill-a-relay.md) | fixed |
+| S8 | [One stranger held all of a node's handshakes](bug-held-handshakes.md) | fixed |
+| S9 | [One stranger silenced a stable contact](bug-stable-contact-held.md) | fixed |
+| S10 | [One member stopped repair from nodes that have an upload limit](bug-false-urgency.md) | fixed |
+| S11 | [A publisher made takedowns run for ever, or take a gigabyte](bug-crafted-folders-stop-takedowns.md) | fixed |
+| S12 | [One elder removed a healthy member by adding up old reports](bug-stale-reports.md) | fixed |
+| S13 | [A re-founding seated revoked nodes](bug-refounding-seats-revoked-nodes.md) | fixed |
+| S14 | [Two lying holders block a write for ever](bug-two-refusers.md) | open |
+| S14 | [One lying elder undoes a demotion](bug-undone-demotion.md) | open |
+| S15 | [A publisher takes the room that is kept for repair](bug-room-for-repair.md) | open |
+| S16 | [The founder's retired key stops a client's writes](bug-retired-founder.md) | open |
+| S17 | [Eight addresses use up a node's allowance](bug-rubbish-uses-up-an-allowance.md) | open |
+| S18 | [Secrets lay where others could read them](bug-secrets-lie-open.md) | partly fixed |
+| S19 | [A replaced steward's key changes the terms of what the root has kept](bug-terms-of-kept-invites.md) | open |
+| S20 | [What stolen keys and many sources can still do](bug-stolen-keys-and-many-sources.md) | open |
+| H1 | [A takedown covered the chunk that all empty folders are](bug-empty-folder-taken-down.md) | fixed |
+| H2 | [Elders left before the handover was on any disk](bug-leavers-and-a-power-cut.md) | fixed |
+| H3 | [A party that was off during a merge could not catch up](bug-short-sleep-through-a-merge.md) | fixed |
+| H4 | [A section grew until no lookup's answer fitted a message](bug-crowded-section.md) | partly fixed |
+| H5 | [A node lost its socket for good](bug-socket-lost-for-good.md) | fixed |
+| H6 | [A few liars kept a leaver for ever](bug-liars-keep-a-leaver.md) | partly fixed |
+| H7 | [A full disk hid the node](bug-full-disk-hides-the-node.md) | fixed |
+| H8 | [Two times at which the checkpoint is not to be had](bug-checkpoint-gaps.md) | open |
+| H9 | [Crafted folders made commands spin, and a crafted version made one abort](bug-crafted-folders.md) | fixed |
+| H10 | [`put` waited ten minutes for a network of which no node answered](bug-put-waits-for-a-dead-network.md) | fixed |
+| H11 | [A newcomer with the least radius was never promoted after a merge](bug-least-radius-after-a-merge.md) | fixed |
+| H12 | [Stalls on starved machines, stranded nodes, and an abort inside noq](bug-stalls-and-stranded-nodes.md) | open |
+| H13 | [A node with a small allowance was never admitted](bug-joiner-shuts-out-its-section.md) | fixed |
+| P1 | [News of full neighbours was up to 20 minutes old](bug-old-news-of-full-disks.md) | fixed |
+| P2 | [Dead adults kept full disks from deleting](bug-dead-provers.md) | fixed |
+| P3 | [A full section deadlocks although it has room](bug-full-section-deadlock.md) | open |
+| P4 | [A holder that gave nothing to anyone was never found out](bug-evaded-challenges.md) | partly fixed |
+| P5 | [Copies far down the order were neither read nor repaired](bug-far-copies.md) | partly fixed |
+| P6 | [A node kept only 112 neighbours in view](bug-many-neighbours.md) | fixed |
+| P7 | [A few lost messages keep a full node from making room](bug-lost-proofs.md) | partly fixed |
+| P8 | [One lost request kept a holder waiting for minutes](bug-lost-fetch.md) | fixed |
+| P9 | [Repair misses its three minutes after some drops of 5%](bug-large-drops.md) | open |
+| P10 | [The chunks of failed writes take the room of saved ones](bug-failed-writes-take-room.md) | open |
+| P11 | [A healthy node was removed just after its admission](bug-removed-after-admission.md) | fixed |
+| P12 | [Dead members stayed if their watchers kept quiet](bug-quiet-watchers.md) | fixed |
+| P13 | [A zone may hold all of a section's spare seats](bug-zone-and-one-more.md) | open |
+| P14 | [A start without the disk makes a second node](bug-start-without-the-disk.md) | open |
+| P15 | [Four lying neighbours shrink a newcomer that has room](bug-invented-load.md) | open |
+| P16 | [An elder that voted twice escaped if the witness was heard late](bug-late-witness.md) | partly fixed |
+| P17 | [A node forgot its files if their folder was away for a moment](bug-folder-away-for-a-moment.md) | fixed |
+| P17 | [Healthy nodes are removed on starved machines, and members pass an owner's limit](bug-starved-machines-and-owners-limits.md) | open |
+| J1 | [The sweep passed even if leavers handed nothing over](bug-blind-sweep.md) | fixed |
+| J2 | [The simulator carried messages of any size](bug-simulator-carried-any-size.md) | fixed |
+| J3 | [The checker excused disks that were at their capacity](bug-checker-excused-crammed-disks.md) | fixed |
+| J4 | [The checker failed two runs for the wrong reasons](bug-checker-failed-sound-runs.md) | fixed |
+| J4 | [The simulator judged a removal too late](bug-removal-judged-late.md) | fixed |
+| J5 | [The judges excuse what the promises do not](bug-judges-excuse-too-much.md) | partly fixed |
 
 ## Old words
 
