@@ -35,3 +35,7 @@ The first order went by epochs alone, and that was a new bug: a backup that had 
 
 Two more were found. When two copies had each named a key for one epoch, a party kept the losing key's notice if it had heard that first (`a_notice_goes_with_its_key_although_the_epoch_stays`).
 And one quick liar cut the wait for the other nodes' notices to 2 s. That now takes more than a third of those asked (`quick_liars_do_not_hide_what_slow_nodes_have…`), so a command waits up to 10 s where two thirds are dead.
+
+A second attack found that the new order had a cost. A copy that had replaced the key offline, and was outranked by a purge, could not replace it again: the next key got the same epoch as the copy's
+own, and the command refused that as undoing a change of key. The stolen key stayed good meanwhile. The next epoch is now above the folder's too, which also voids the key that never took effect
+(`a_backup_whose_change_of_key_a_purge_has_outranked_can_replace_the_key_again`, on real nodes, which was seen to fail first).

@@ -194,7 +194,8 @@ fn name_next_steward(
     (kept, kept_pieces): (List, Vec<Piece>),
     (withdrawn, withdrawn_pieces): (List, Vec<Piece>),
 ) -> Result<()> {
-    let epoch = notices.steward_key(network).epoch + 1;
+    // The folder may have named a key offline, in a notice that a purge has outranked. That one must go too.
+    let epoch = notices.steward_key(network).epoch.max(own.steward_key(network).epoch) + 1;
     *key = StewardKey::new(network, root, epoch, key.secret.clone());
     let named = Some(RoleKey { epoch, key: key.issuer.key });
     notices.amend_root(network, root, |notice| {

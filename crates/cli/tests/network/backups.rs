@@ -106,6 +106,24 @@ fn root_notice_rolled_back() -> Result<()> {
     Ok(())
 }
 
+/// The purge outranks its new key, and the stolen one must still go.
+#[test]
+fn a_backup_whose_change_of_key_a_purge_has_outranked_can_replace_the_key_again() -> Result<()> {
+    let (_network, shell) = backed_up()?;
+    shell
+        .write("stolen", shell.script("cp -a backup loot; sectionstore steward grant --dir loot")?);
+    let illegal = save(&shell, "stolen")?;
+    shell.run(&format!("steward withdraw {illegal} --yes"))?;
+    shell.run("steward purge 1 --yes")?;
+    offline(&shell, "steward replace-key steward --dir backup --yes")?;
+    assert!(says(&shell, "steward announce backup/notice --lift", "later notice"));
+
+    shell.run("steward replace-key steward --dir backup --overrule --yes")?;
+    await_notices_of(&shell, "backup")?;
+    assert_eq!(notices_in(&shell, "backup")?.root().purges, 1);
+    await_refusal(&shell, "stolen")
+}
+
 #[test]
 fn revocations_lost() -> Result<()> {
     let (_network, shell) = backed_up()?;
