@@ -29,3 +29,6 @@ Two holes were found by running, and both are closed.
   After 9 s of silence it now calls one of them (`the_last_node_of_a_section_serves_without_a_break`).
 
 By reading: one member that lies, or is as far behind, ends the wait. That is the limit described above.
+
+Refusing a stranger's proofs caused a new bug: `audit` took that refusal for a bad copy, so a chunk whose holders had just restarted was reported with no copies at all. It now waits for such a node as for a busy one,
+and then lists it as silent (`a_holder_that_has_just_restarted_is_not_taken_to_have_lost_its_copy`, which was seen to fail first). By reading, repair and leavers in other sections ask again after such a refusal.

@@ -133,11 +133,13 @@ pub trait Nodes {
     /// One attempt. None if the node does not answer.
     async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response>;
 
-    /// The same, with patience for a node that is busy.
+    /// The same, with patience for a node that is busy or has just started.
     async fn ask(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
         for attempt in 1..=ATTEMPTS {
             match self.call(section, node, request.clone()).await? {
-                Response::Refused(Refusal::Busy) => tokio::time::sleep(PAUSE * attempt).await,
+                Response::Refused(Refusal::Busy | Refusal::Starting) => {
+                    tokio::time::sleep(PAUSE * attempt).await
+                }
                 response => return Some(response),
             }
         }

@@ -307,6 +307,8 @@ enum Keeps {
     Copy,
     /// It got its copy just after it was asked for its list.
     UnlistedCopy,
+    /// It gives no proof in the first seconds.
+    CopyAfterRestart,
     /// It lists the chunk, and has other bytes.
     Claim,
     Nothing,
@@ -319,6 +321,7 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
     let (bytes, other) = ([7; 40_000], [8; 40_000]);
     let (chunk, len) = (Address::of_chunk(&bytes), bytes.len() as u32);
     let closest = root.closest(&chunk, usize::MAX);
+    let caught_up = tokio::time::Instant::now() + Duration::from_secs(3);
     let members = |_: &Section, key: PublicKey, request: Request| {
         let rank = closest.iter().position(|(_, member)| *member == key).unwrap();
         let keeps =
@@ -330,6 +333,11 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
             {
                 custody::Response::Missing
             }
+            custody::Request::Prove { .. }
+                if keeps == Keeps::CopyAfterRestart && tokio::time::Instant::now() < caught_up =>
+            {
+                return Some(Response::Refused(Refusal::Starting));
+            }
             custody::Request::Stamp { address } => stamp(&story, address),
             custody::Request::Prove { range, .. } => {
                 let data = if keeps == Keeps::Claim { &other[..] } else { &bytes[..] };
@@ -338,7 +346,8 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
                 custody::Response::Proof(slice.unwrap())
             }
             _ => {
-                let listed = matches!(keeps, Keeps::Copy | Keeps::Claim).then_some((chunk, len));
+                let listed = matches!(keeps, Keeps::Copy | Keeps::CopyAfterRestart | Keeps::Claim)
+                    .then_some((chunk, len));
                 custody::Response::List { chunks: Vec::from_iter(listed), more: false }
             }
         }))
@@ -377,6 +386,13 @@ async fn a_holder_without_a_true_copy_leaves_the_chunk_short_however_many_others
         assert_eq!(copies.silent.len(), usize::from(fault == Keeps::Silence));
         assert_eq!(count(&kept, false, false).await.0.short.is_empty(), fault == Keeps::Claim);
     }
+}
+
+/// Until it has met another member, a node lists its chunks but gives a stranger no proof.
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_has_just_restarted_is_not_taken_to_have_lost_its_copy() {
+    let (copies, _) = count(&[Keeps::CopyAfterRestart; 5], true, true).await;
+    assert_eq!((copies.short, copies.silent), (vec![], vec![]));
 }
 
 #[tokio::test]
