@@ -674,9 +674,9 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_wrong_key_or_notice_is_refused…`, and the staff's guide in `system/staff.rs` | The root key is now in `steward.root-key`. Only the path has changed. | Sound. |
 | the dialogue in `system/joining.rs` | The browser is given a file that leads to the page, so the test looks for the address in that file. | Sound, by reading. `page_secret_in_arguments` follows that file in a browser. |
 | `testing/promises`: D1 and D6 | Whether a section had a quorum to remove its dead is now asked just before the last census, and not up to its end. `drained` starts its dead elders in the same millisecond, and so failed for a section that had had no quorum. The rule gains its first doctored record. | As strict. Both rules let one section's lost quorum excuse all the others, which is mended. |
-| `testing/promises`: liars, D1 and D6, and the length of a calm | Only a holder whose present lie gives false receipts counts as a copy, and a liar may end only for its ban. A lost quorum excuses only its own section. A calm that does not settle lasts 200 s from its last leaver. Six more doctored records, which the judge had missed. | not yet reviewed |
-| The checker's Durability and Quorum, at the first acceptance | Some quorum must have been able to vote by then, whichever certificate the record has. An innocent record in `a_run_under_faults…` forbade any violation of Quorum, and now only the one about signers, as its partition can also cut an earlier term of two or three elders. | not yet reviewed |
-| The checker's `lacks_room`, and the simulator's judge of revocations | Only stricter ([X4 and X10](bug-judges-excuse-too-much.md)). | not yet reviewed |
+| `testing/promises`: liars, D1 and D6, and the length of a calm | Only a holder whose present lie gives false receipts counts as a copy, and a liar may end only for its ban. A lost quorum excuses only its own section. A calm that does not settle lasts 200 s from its last leaver. Six more doctored records, which the judge had missed. | Stricter, by reading: each excuse is a part of the one before, and a calm is only made longer, while the judge's three minutes stay. `liars` has not been run under it. |
+| The checker's Durability and Quorum, at the first acceptance | Some quorum must have been able to vote by then, whichever certificate the record has. An innocent record in `a_run_under_faults…` forbade any violation of Quorum, and now only the one about signers, as its partition can also cut an earlier term of two or three elders. | Sound. The new check only adds objections, and the doctored records still demand the old ones by their words. The innocent record does cut the quorum of an early term, and `an_entry_that_no_quorum_can_have_made…` demands no objection at all to one that does not. |
+| The checker's `lacks_room`, and the simulator's judge of revocations | Only stricter ([X4 and X10](bug-judges-excuse-too-much.md)). | Only stricter: `lacks_room` counts no more bytes than before, and the judge of revocations accepts only some of what it did. |
 | `two_founders_with_one_key_fork…`, the twins of `years.rs`, `a_node_starts_from_the_committed_folder…`, the staff's guide, and the lab's founder | Each starts a copy of a lone elder's folder, which no longer votes. Their set-up now runs `node vouch` on it. No assertion changed. | Sound. Each starts a copy on purpose, and no assertion changed. |
 | The sweep's fault "old disk" | Every other node now notices that its journal is a copy. It counts among the f as before, and the dice are the same. | Sound. Half of the nodes still do not notice, so both paths are swept. |
 | `a_book_refuses_a_contact_that_is_forged_or_no_newer` | It demanded that the first of two contacts with one version stays, which was the bug. Now the one with the greater signature does, and the other is refused. | Sound, and as strict. |
@@ -684,9 +684,9 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `ways_to_read` in the simulator's `takedowns.rs` | It counted the refusal "still catching up" as getting bytes. A node that has just restarted now says that to reads. Its proofs and fetches must still be refused. | Weaker: it took "still catching up" for a refusal of any of the four requests, so a restarted node's stored list went unchecked for reads. Made strict again: see its next row. |
 | `rings` in the simulator's `successors.rs` | Its set-up failed if one of the first nodes, which may be an elder, happened to lie among the rings. It now draws a chunk with none so near. | Sound. Only the set-up changed. |
 | `the_thief_of_the_stewards_key_can_destroy_a_record…`, now `a_record_outlasts_a_thief_who_surrounds_it…` | It asserted the loss as if that were right. It now demands an honest copy, and is expected to fail. Its steps are the same. | Sound: the same run, with the assertion turned round. It fails on three other seeds too. |
-| `ways_to_read`, again | It asks again while the answer is "still catching up", and then demands "not here", as it did at first. | not yet reviewed |
-| `a_node_serves_nothing_withdrawn_while_it_waits_for_a_list…` | On 3 of 12 seeds the founder did not keep the second chunk. It now takes a node that holds both. | not yet reviewed |
-| `a_node_with_an_old_disk_gives_no_map_and_no_record_but_refuses_no_repair`, now `…gives_a_stranger_no_map_and_no_record` | It demanded that a *stranger's* fetch is served, which was part of W3. It now demands a refusal, and `…refuses_a_member_no_repair` has a member fetch. | not yet reviewed |
+| `ways_to_read`, again | It asks again while the answer is "still catching up", and then demands "not here", as it did at first. | Stricter: "still catching up" no longer passes for a refusal, and a node that says it a hundred times fails the test. |
+| `a_node_serves_nothing_withdrawn_while_it_waits_for_a_list…` | On 3 of 12 seeds the founder did not keep the second chunk. It now takes a node that holds both. | Sound: two sets of five holders among eight nodes always share one, and the assertions are the same. |
+| `a_node_with_an_old_disk_gives_no_map_and_no_record_but_refuses_no_repair`, now `…gives_a_stranger_no_map_and_no_record` | It demanded that a *stranger's* fetch is served, which was part of W3. It now demands a refusal, and `…refuses_a_member_no_repair` has a member fetch. | Sound: the old test demanded the leak. The new one shows that the node is still catching up when it serves the member. |
 | `s49_two_publishers…` (real processes), and the lab's load on names | Their commands get the hidden `--no-wait`. A command now waits 5 s before it announces a version (W8), which would have thinned out their races. With the flag, their pace and their judges are as before. | As strict: the flag gives the timing that they had. `new_version_gives_404` tests the wait. |
 | The made-up nodes in `audit::tests` (`count`) | They also answer the request for a stamp, which an audit now makes before each proof (W5). The one with other bytes gives it too, so the proof must still find it out. The assertions are unchanged. | As strict: the false claim is still found by its proof alone. |
 | `a_purged_chunk_is_not_refused_between_a_later_withdrawal_and_the_purges_list` | It asserted W10's gap as if it were right. `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way` takes the same steps and more, and demands a refusal at each. | Sound. The old test demanded the bug, and the new one demands more at each step. |
@@ -694,10 +694,10 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `written_by_one_answer` | It passed without the rule of four holders. A second part now needs that rule, and the first is as it was. | not yet reviewed |
 | `two_prevotes_still_meet_15_entries_later`, now `…15_entries_or_ten_minutes_later` | It asserted that a double vote is missed after 17 entries in no time, which was bug P16. Those two cases now have a minute between entries, and two more try the limit of ten minutes. | Sound, and stricter: it pins both limits from both sides. |
 | `s47_one_command_restarts_two_sections…` | It re-founds two stopped siblings, which the command cannot tell from bug W1 and now refuses. Its command line has gained `--unmerged`. Nothing else has changed. | Sound. It is still one command, and no assertion changed. `refound_after_a_merge` demands the refusal without the flag. |
-| `root_notice_rolled_back` | Seven commands from a backup had to be refused with "undo a purge". A notice with more purges is now the later one. So the two `announce`s must be refused as too old, also from a backup that has replaced a key, and the five that sign must succeed and keep the purge. The purged bytes must still be refused at the end. | not yet reviewed |
-| The set-ups of `s47_one_command…` and `refound_after_a_merge` | They added nodes at random until the root split. Now and then one half was so large that it split again, and s47 then waited in vain for a third section to die. Each half now gets the same number, which makes the 24 and 20 nodes that they began with. No assertion or limit changed. | not yet reviewed |
+| `root_notice_rolled_back` | Seven commands from a backup had to be refused with "undo a purge". A notice with more purges is now the later one. So the two `announce`s must be refused as too old, also from a backup that has replaced a key, and the five that sign must succeed and keep the purge. The purged bytes must still be refused at the end. | As strict: the refusals were a means to keep the purge, and each command must now keep it, in the folder and on the network. |
+| The set-ups of `s47_one_command…` and `refound_after_a_merge` | They added nodes at random until the root split. Now and then one half was so large that it split again, and s47 then waited in vain for a third section to die. Each half now gets the same number, which makes the 24 and 20 nodes that they began with. No assertion or limit changed. | Sound: the sizes and parameters are the same, and five adults are killed, as they were in a half of ten. |
 | `an_audit_without_a_link_notices_a_lost_record` | It passes now, so it is no longer expected to fail. Its steps are the same. A twin for a record under no name is expected to fail. | not yet reviewed |
 | `filled` and `assert_full_nodes_make_room` in the simulator's `full.rs` | They take a seed, so that expected failures can try several. | Sound: the tests that used them keep their seeds and assertions. |
 | `a_full_disk_refuses_the_chunk_and_harms_no_other` | It put a chunk that was already there, and demanded "full". Such a chunk now needs no room ([L14](bug-sound-copy-never-served.md#the-attack)). It demands "full" for a new chunk, and still that the old one is unharmed by both. | not yet reviewed |
 | `two_holders_that_have_each_other_cleared…`, `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer…`, `every_holder_of_a_full_section…` | Expected failures. The first two passed on some seeds: the first's liars now stagger their complaints, and the second tries twelve seeds. The third is no longer left out as slow. No assertion changed. | not yet reviewed |
-| The set-ups of the lab's flood, and of `s33_a_section_without_quorum…` | Both demand that no entry at all follows, and the flood once failed on an empty one. It came 6.03 s after the set-up's last entry: the heartbeat that is due when an elder has missed a vote (`SUSPECT_GAP`). They now begin once no entry has come for 10 s. What they demand is the same. | not yet reviewed |
+| The set-ups of the lab's flood, and of `s33_a_section_without_quorum…` | Both demand that no entry at all follows, and the flood once failed on an empty one. It came 6.03 s after the set-up's last entry: the heartbeat that is due when an elder has missed a vote (`SUSPECT_GAP`). They now begin once no entry has come for 10 s. What they demand is the same. | As strict. The old set-up could end with an entry due, which the design asks for and the assertion forbids. The flood's load and length, and the comparison of the whole map, are the same, and so an entry that the flood causes still fails it. Neither form has a section vote during the flood on purpose. |
