@@ -22,3 +22,6 @@ Two forks still left no alarm, and both are mended. Two processes that had each 
 entry's own section has, and not for a term that a re-founding has ended (`a_fork_that_only_the_replay_finds_raises_an_alarm_that_is_saved`). That test checks the replay and the saving apart; no test has real nodes fork so.
 
 The reviewer's script passes once its twin of the founder is vouched for. The merge across checkpoints and replaced keys was only read.
+
+A second reviewer looked for a false alarm from the merge, which would stop writes, and found none. `no_two_maps_of_one_history_raise_an_alarm` compares every pair of maps that have followed
+parts of one history through splits, merges, re-foundings and checkpoints.

@@ -58,3 +58,48 @@ fn an_alarm_stays_until_either_has_seen_a_re_founding_or_the_roots_word() {
     past.refound(ROOT, 1);
     assert_eq!(are_forked(&alarmed, &past.map()), [false; 2]);
 }
+
+/// Each process has followed some of the sections for some of the time, from the genesis or from a checkpoint.
+#[test]
+fn no_two_maps_of_one_history_raise_an_alarm() {
+    let steps: [fn(&mut Past); 14] = [
+        |past| past.split(ROOT),
+        |past| past.idle(prefix("1")),
+        |past| drop(past.hand_over(prefix("0"))),
+        |past| past.split(prefix("1")),
+        |past| past.idle(prefix("11")),
+        |past| past.merge(prefix("1")),
+        |past| past.merge(ROOT),
+        |past| past.split(ROOT),
+        |past| drop(past.refound(prefix("1"), 1)),
+        |past| past.idle(prefix("1")),
+        |past| past.merge(ROOT),
+        |past| past.split(ROOT),
+        |past| drop(past.refound(ROOT, 2)),
+        |past| past.idle(ROOT),
+    ];
+    let mut past = Past::new();
+    let mut maps = vec![(past.map(), Notices::default())];
+    for step in steps {
+        let before = past.map();
+        step(&mut past);
+        let notices = past.notices(0);
+        for (at, section) in &past.sections {
+            let mut partly = before.clone();
+            partly.correct(past.network(), &past.correction(&at.first(), 0)).unwrap();
+            let mut skipping = from_notices(before.clone(), &notices);
+            skipping.skip(&at.first());
+            skipping.adopt(section).ok();
+            maps.extend([(partly, Notices::default()), (skipping, notices.clone())]);
+        }
+        maps.push((past.checkpointed(), notices));
+    }
+    for (at, (earlier, older)) in maps.iter().enumerate() {
+        for (later, newer) in &maps[at..] {
+            let notices = if *newer == Notices::default() { older } else { newer };
+            let [mut one, other] = [earlier, later].map(|map| from_notices(map.clone(), notices));
+            one.compare_with(past.network(), &other);
+            assert_eq!(one.forks().next(), None);
+        }
+    }
+}
