@@ -691,13 +691,13 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The made-up nodes in `audit::tests` (`count`) | They also answer the request for a stamp, which an audit now makes before each proof (W5). The one with other bytes gives it too, so the proof must still find it out. The assertions are unchanged. | As strict: the false claim is still found by its proof alone. |
 | `a_purged_chunk_is_not_refused_between_a_later_withdrawal_and_the_purges_list` | It asserted W10's gap as if it were right. `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way` takes the same steps and more, and demands a refusal at each. | Sound. The old test demanded the bug, and the new one demands more at each step. |
 | An outside review's test of L13 with a purge, not adopted | It had the root sign a version's record away without the command. `what_could_be_a_versions_record_is_never_purged` shows that the command never does. | Sound for the command, with the record saved and unsaved. Elders still vote for such a version if the root signs that by other means. |
-| `written_by_one_answer` | It passed without the rule of four holders. A second part now needs that rule, and the first is as it was. | not yet reviewed |
+| `written_by_one_answer` | It passed without the rule of four holders. A second part now needs that rule, and the first is as it was. | Stricter. The first part demands what it did, and in the second only the rule of four holders stands between the spares' stamps and a withdrawal. |
 | `two_prevotes_still_meet_15_entries_later`, now `…15_entries_or_ten_minutes_later` | It asserted that a double vote is missed after 17 entries in no time, which was bug P16. Those two cases now have a minute between entries, and two more try the limit of ten minutes. | Sound, and stricter: it pins both limits from both sides. |
 | `s47_one_command_restarts_two_sections…` | It re-founds two stopped siblings, which the command cannot tell from bug W1 and now refuses. Its command line has gained `--unmerged`. Nothing else has changed. | Sound. It is still one command, and no assertion changed. `refound_after_a_merge` demands the refusal without the flag. |
 | `root_notice_rolled_back` | Seven commands from a backup had to be refused with "undo a purge". A notice with more purges is now the later one. So the two `announce`s must be refused as too old, also from a backup that has replaced a key, and the five that sign must succeed and keep the purge. The purged bytes must still be refused at the end. | As strict: the refusals were a means to keep the purge, and each command must now keep it, in the folder and on the network. |
 | The set-ups of `s47_one_command…` and `refound_after_a_merge` | They added nodes at random until the root split. Now and then one half was so large that it split again, and s47 then waited in vain for a third section to die. Each half now gets the same number, which makes the 24 and 20 nodes that they began with. No assertion or limit changed. | Sound: the sizes and parameters are the same, and five adults are killed, as they were in a half of ten. |
-| `an_audit_without_a_link_notices_a_lost_record` | It passes now, so it is no longer expected to fail. Its steps are the same. A twin for a record under no name is expected to fail. | not yet reviewed |
+| `an_audit_without_a_link_notices_a_lost_record` | It passes now, so it is no longer expected to fail. Its steps are the same. A twin for a record under no name is expected to fail. | As strict: the same steps and assertion, which must now hold. |
 | `filled` and `assert_full_nodes_make_room` in the simulator's `full.rs` | They take a seed, so that expected failures can try several. | Sound: the tests that used them keep their seeds and assertions. |
-| `a_full_disk_refuses_the_chunk_and_harms_no_other` | It put a chunk that was already there, and demanded "full". Such a chunk now needs no room ([L14](bug-sound-copy-never-served.md#the-attack)). It demands "full" for a new chunk, and still that the old one is unharmed by both. | not yet reviewed |
-| `two_holders_that_have_each_other_cleared…`, `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer…`, `every_holder_of_a_full_section…` | Expected failures. The first two passed on some seeds: the first's liars now stagger their complaints, and the second tries twelve seeds. The third is no longer left out as slow. No assertion changed. | not yet reviewed |
+| `a_full_disk_refuses_the_chunk_and_harms_no_other` | It put a chunk that was already there, and demanded "full". Such a chunk now needs no room ([L14](bug-sound-copy-never-served.md#the-attack)). It demands "full" for a new chunk, and still that the old one is unharmed by both. | As strict. It also demands that the refused chunk leaves no file. The one that needs no room is hashed whole and synced before `put` succeeds. |
+| `two_holders_that_have_each_other_cleared…`, `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer…`, `every_holder_of_a_full_section…` | Expected failures. The first two passed on some seeds: the first's liars now stagger their complaints, and the second tries twelve seeds. The third is no longer left out as slow. No assertion changed. | As strict. The liars are stronger, more seeds are tried, and the limit of 900 s and the assertions are the same. |
 | The set-ups of the lab's flood, and of `s33_a_section_without_quorum…` | Both demand that no entry at all follows, and the flood once failed on an empty one. It came 6.03 s after the set-up's last entry: the heartbeat that is due when an elder has missed a vote (`SUSPECT_GAP`). They now begin once no entry has come for 10 s. What they demand is the same. | As strict. The old set-up could end with an entry due, which the design asks for and the assertion forbids. The flood's load and length, and the comparison of the whole map, are the same, and so an entry that the flood causes still fails it. Neither form has a section vote during the flood on purpose. |
