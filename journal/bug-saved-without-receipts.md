@@ -25,4 +25,6 @@ The reviewer's script passes. `restore` broke the rule: it announced a version w
 all that the newest lacks (`Publisher::put_back`), or for everything if they cannot be compared. It passes over what has been taken down, or one withdrawn record would bar a version for good.
 That costs about a `get` of what comes back. Tests: `restore_brings_back_no_record_with_a_chunk_that_is_on_no_node`, `what_is_put_back_is_what_the_current_version_lacks`.
 
-A loss in a part that a change leaves alone does not stop it. To find that would take a read of the whole collection for each version, which is what `audit` is for.
+A loss in a part that a change leaves alone does not stop it, and that breaks no promise. Each chunk there got four receipts for sound bytes when `put`, `cp` or `restore` brought it into the name, and has been in
+every version since. The change does not say that it has saved that chunk again, as a second `put` did. If the chunk is lost, the earlier version has lost it too, and `audit` reports that. To refuse would
+save nothing, and would bar even the changes that replace or remove lost records, unless one change dealt with them all.

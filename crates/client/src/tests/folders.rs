@@ -270,3 +270,27 @@ async fn resumed_get_leaves_part_files() {
         assert_eq!(contents(to.path()), contents(from.path()), "{path}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "a half file stays in a folder that the new version has dropped")]
+async fn a_resumed_get_leaves_no_half_file_in_a_folder_that_is_gone() {
+    let (memory, from, to) = (Memory::new(KIB), tempdir().unwrap(), tempdir().unwrap());
+    let (film, last) = (random(3 * KIB), Address::of_chunk(&random(3 * KIB)[2 * KIB..]));
+    let reader = memory
+        .reader()
+        .with_window(KIB)
+        .with_filter(move |chunk| (chunk != last).then_some(()).ok_or(Error::Unavailable(chunk)));
+    let get = async || {
+        let root = memory.publisher().put(from.path(), |_| {}).await?;
+        reader.get(&root, to.path(), |_| {}).await
+    };
+    let left = || fs::read_dir(to.path().join("data")).map_or(0, Iterator::count);
+    fs::create_dir(from.path().join("data")).unwrap();
+    fs::write(from.path().join("data/film"), film).unwrap();
+    get().await.unwrap_err();
+    assert_eq!(left(), 1, "the half file");
+    fs::remove_dir_all(from.path().join("data")).unwrap();
+    fs::write(from.path().join("film"), "another cut").unwrap();
+    get().await.unwrap();
+    assert_eq!(left(), 0, "a half file stays in a folder that the new version has dropped");
+}

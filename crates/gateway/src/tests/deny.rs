@@ -125,6 +125,27 @@ async fn denied_files_served_after_start() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a new file under a line is served by its own link")]
+async fn a_new_file_under_a_named_line_is_not_served_while_its_version_is_unread() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let first = folder(&memory, &[("private/letter", b"letter".into())]).await;
+    let second = folder(&memory, &[("private/diary", b"diary".into())]).await;
+    let list = dir.path().join("denied");
+    fs::write(&list, "box/private").unwrap();
+    let deny = DenyList::open(list, None).unwrap().into();
+    let site = Site::with(Config { deny, cache_mib: 0, ..Config::default() }, memory.clone()).await;
+    site.publish("box", &first);
+    let _following = site.follow_deny_list();
+    until(&site, &site.save(b"letter").await, 451).await;
+
+    memory.state().unavailable.insert(second.top()[0]);
+    site.publish("box", &second);
+    sleep(Duration::from_secs(100)).await;
+    let status = site.get(&site.save(b"diary").await, &[]).await.status();
+    assert_ne!(status, 200, "a new file under a line is served by its own link");
+}
+
 #[tokio::test]
 async fn one_manifest_that_cannot_be_read_leaves_the_rest_of_its_folder_denied() {
     let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use sectionstore_protocol::chunk::footprint;
+use sectionstore_protocol::chunk::{self, Chunk, Slice, footprint};
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::{Change, Observation, State};
@@ -393,6 +393,71 @@ fn one_neighbour_that_withholds_what_it_offers_does_not_keep_spares_waiting() {
     world.run_for(secs(1));
     world.write(client, chunk).unwrap();
     world.run_until("the spare has it", secs(5), |w| w.disk(spare).has(&address));
+}
+
+/// Alone has these chunks, and passes challenges on all. It sends copies only of the `drips`.
+#[derive(Debug)]
+struct DripFeeder {
+    withheld: Vec<(Address, Chunk)>,
+    drips: Vec<(Address, Chunk)>,
+}
+
+impl Liar for DripFeeder {
+    fn hear(&mut self, cx: &mut Lies, from: PublicKey, message: &Message) -> Option<Reply> {
+        let find = |all: &[(Address, Chunk)], address: &Address| {
+            all.iter().find(|it| it.0 == *address).map(|it| it.1.clone())
+        };
+        let response = match message.request()? {
+            Request::Read { address, range: Some(range) } => {
+                let bytes = find(&self.withheld, address).or(find(&self.drips, address))?.bytes;
+                let (len, tree) = (bytes.len() as u32, chunk::tree(&bytes));
+                Response::Slice(Slice::cut(*address, &bytes[..], len, &tree, range).ok()?)
+            }
+            Request::Custody(custody::Request::Fetch { address, .. }) => {
+                match find(&self.drips, address) {
+                    Some(chunk) => custody::Response::Chunk(chunk.into()).into(),
+                    None => {
+                        find(&self.withheld, address).and(Some(Response::Refused(Refusal::Busy)))?
+                    }
+                }
+            }
+            _ => return Inventor.hear(cx, from, message),
+        };
+        Some(Reply { tip: cx.tip(), response })
+    }
+}
+
+#[test]
+#[should_panic(expected = "two liars keep the spare waiting")]
+fn two_neighbours_that_withhold_what_they_offer_do_not_keep_spares_waiting() {
+    let mut world = one_section(32, 4, 12);
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let (address, spare) = (chunk.0, nearest(&world, &chunk.0, 12)[5]);
+    let beside = nearest(&world, &world.address(spare), 3);
+    let liars = [beside[1], beside[2]];
+    // Of these the spare is a holder, so they are the more pressing.
+    let near = Prefix::of(&world.address(spare), 8);
+    let offer = |world: &mut World, liar, chunks: &[(Address, Chunk)]| {
+        let chunks = chunks.iter().map(|chunk| (chunk.0, 1024)).collect();
+        world.inject_call(liar, spare, custody::Request::Offer { chunks }.into());
+    };
+    // Both claim these, so a drip, which has one copy, is asked for first.
+    let withheld = Vec::from_iter((0..16).map(|_| chunk_under(&mut world, near)));
+    let drips = liars.map(|liar| {
+        let drips = Vec::from_iter((0..20).map(|_| chunk_under(&mut world, near)));
+        world.corrupt(liar, DripFeeder { withheld: withheld.clone(), drips: drips.clone() });
+        offer(&mut world, liar, &withheld);
+        drips
+    });
+    world.run_for(secs(1));
+    world.write(client, chunk).unwrap();
+    for round in 0..20 {
+        for (liar, drips) in liars.iter().zip(&drips) {
+            offer(&mut world, *liar, &drips[round..=round]);
+        }
+        world.run_for(secs(30));
+    }
+    assert!(world.disk(spare).has(&address), "two liars keep the spare waiting");
 }
 
 /// Every node has an upload limit. So many `liars`, which are members and no keepers of the chunk,
