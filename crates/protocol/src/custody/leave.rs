@@ -4,9 +4,9 @@
 //! section. There is no time limit: the node's owner can always just stop it.
 //!
 //! The next holders are the first five adults that stay, not counting any that have been caught
-//! lying. A spare takes the place of one that is full and lacks the chunk. If no chunk has got its
-//! proofs for three minutes, some next holders have failed. Then all the next keepers count, and so do
-//! those who stand in for the full.
+//! lying, by a challenge or an [`inquiry`](super::inquiry). One that is only slow is waited for. A
+//! spare takes the place of one that is full and lacks the chunk. If the spares are full too, and no
+//! chunk has got its proofs for three minutes, so do the adults that stand in for them.
 //!
 //! The node announces that it is leaving, so that its neighbours fetch its chunks, and
 //! [`handoff`](super::handoff) sends its extra copies. From then on it proves no copy to a member. So
@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::inquiry::Inquiries;
 use super::neighbours::{Neighbour, Neighbours};
 use super::peers::Provers;
 use super::proofs::{Attempt, CopyProofs, MOST_ASKED};
@@ -43,8 +44,8 @@ const ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 /// A closed leaver is a holder that gets no copy, and two of them block writes. So one that still
 /// owes chunks after this long opens again, within a writer's patience and the time to repair.
 const CLOSED_FOR: Duration = Duration::from_secs(50);
-/// The time to repair. Holders that are only slow prove some chunk much more often than this.
-const HOLDERS_FIRST_FOR: Duration = Duration::from_secs(180);
+/// The time to repair, in which full keepers may make room.
+const KEEPERS_FIRST_FOR: Duration = Duration::from_secs(180);
 /// How long an adult that is out of view counts as leaving, after it has refused a proof.
 const REFUSAL_LASTS: Duration = Duration::from_secs(120);
 
@@ -74,6 +75,7 @@ pub struct Leave {
     /// Those that are owed and worth an attempt now.
     todo: Vec<Address>,
     proofs: CopyProofs,
+    inquiries: Inquiries,
     ask_at: Time,
     attempt_at: Option<Time>,
     /// The section's, at the last count of the provers.
@@ -187,7 +189,7 @@ impl Leave {
         {
             let is_due = !self.is_proved(&chunk) && !self.proofs.open().contains_key(&chunk);
             if is_due
-                && let Some(attempt) = self.attempt(cx, storage, neighbours, peers, chunk)
+                && let Some(attempt) = self.attempt(cx, storage, neighbours, (peers, nonces), chunk)
                 && let Some(ended) = self.proofs.pursue(cx, (peers, nonces), attempt)
             {
                 self.record(cx, storage, neighbours, ended);
@@ -246,16 +248,16 @@ impl Leave {
     }
 
     fn is_overdue(&self, now: Time) -> bool {
-        self.stalled_since.is_some_and(|since| now - since >= HOLDERS_FIRST_FOR)
+        self.stalled_since.is_some_and(|since| now - since >= KEEPERS_FIRST_FOR)
     }
 
     /// None if too few can have the chunk yet, or its section must be looked up first.
     fn attempt(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         storage: &Storage,
         neighbours: &Neighbours,
-        peers: &mut Provers,
+        (peers, nonces): (&mut Provers, &mut Nonces),
         chunk: Address,
     ) -> Option<Attempt> {
         let aside = storage.set_aside().get(&chunk).copied();
@@ -280,37 +282,48 @@ impl Leave {
         let claims = |(adult, _): &(Address, PublicKey)| {
             neighbours.get(adult).is_none_or(|n| n.answers() && (is_extra || flags.has(n.flag)))
         };
-        let lacks_room = |it: &(Address, PublicKey)| is(&it.0, |n| n.full) && !claims(it);
-        // At first it looks no farther than the spares, where a reader looks even if the full have got
-        // room meanwhile. Of an extra copy's keepers it cannot tell who is full, and so who stands in.
+        let found = |test: fn(&Inquiries, _) -> bool| {
+            let keys = staying.iter().map(|(_, key)| *key);
+            Vec::from_iter(keys.filter(|key| test(&self.inquiries, (chunk, *key))))
+        };
+        let (lying, full) = (found(Inquiries::lies), found(Inquiries::lacks_room));
+        // They are not asked for proofs, so nothing else would show that they have got room.
+        for key in &full {
+            self.inquiries.open(cx, (peers, nonces), ((chunk, *key), tip), len);
+        }
+        let lacks_room = |it: &(Address, PublicKey)| {
+            full.contains(&it.1) || is(&it.0, |n| n.full) && !claims(it)
+        };
         let keepers = cx.network.params().copies().min(staying.len());
-        let reach = if is_extra { MOST_ASKED.max(keepers) } else { keepers };
-        let last_resort = staying.iter().filter(|it| !lacks_room(it)).take(reach);
+        let last_resort = staying.iter().filter(|it| !lacks_room(it)).take(keepers + lying.len());
         if last_resort.clone().count() < RECEIPTS && staying.len() >= RECEIPTS {
             self.meet(HeldUp::Room);
         }
         last_resort.filter(|adult| claims(adult)).nth(RECEIPTS - 1)?;
         self.stalled_since.get_or_insert(cx.now);
-        let (looked_at, next) = match self.is_overdue(cx.now) {
-            true => (staying.len(), reach.min(staying.len())),
-            false => (keepers, HOLDERS.min(keepers)),
-        };
+        // At first it looks no farther than the spares, where a reader looks even if the full have got
+        // room meanwhile.
+        let looked_at = if self.is_overdue(cx.now) { staying.len() } else { keepers };
         staying[..looked_at].sort_by_key(lacks_room);
         if lacks_room(&staying[RECEIPTS - 1]) {
             self.meet(HeldUp::Room);
         }
+        // A liar is passed over, but is still asked, as there may be nobody to take its place.
+        let places = staying.iter().enumerate().filter(|(_, adult)| !lying.contains(&adult.1));
+        let next = places.map(|(at, _)| at + 1).nth(HOLDERS - 1).unwrap_or(staying.len());
         staying[..next].sort_by_key(|adult| (!claims(adult), self.doubted.contains(&adult.1)));
         claims(&staying[RECEIPTS - 1]).then_some(())?;
         staying.truncate(MOST_ASKED.max(next));
 
         let provers = self.proved.get(&chunk).cloned().unwrap_or_default();
+        let tries = staying[..next].iter().filter(|(_, key)| !provers.contains(key)).count();
         let asked = staying.into_iter().map(|(_, key)| key).filter(|key| !provers.contains(key));
-        let (candidates, tries) = (asked.collect(), next.max(HOLDERS) - provers.len());
+        let candidates = asked.collect();
         Some(Attempt { chunk, len, tip, candidates, tries, needed: RECEIPTS, provers })
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
-        self.proofs.awaits(id)
+        self.proofs.awaits(id) || self.inquiries.awaits(id)
     }
 
     /// `neighbours` is none while the node is no member. It counts no proofs then.
@@ -318,13 +331,24 @@ impl Leave {
         &mut self,
         cx: &mut Context,
         (storage, neighbours): (&mut Storage, Option<&Neighbours>),
-        asking: (&mut Provers, &mut Nonces),
+        (peers, nonces): (&mut Provers, &mut Nonces),
         (id, result): (CallId, CallResult),
     ) {
-        if let Some((callee, neighbours)) = self.proofs.callee(id).zip(neighbours) {
-            self.note(cx, neighbours, callee, &result);
+        if self.inquiries.awaits(id) {
+            let is_extra = |chunk: &_| neighbours.is_some_and(|all| !all.is_keeper(chunk));
+            return self.inquiries.handle_reply(cx, peers, is_extra, (id, result));
         }
-        let ended = self.proofs.handle_reply(cx, asking, (id, result));
+        if let Some((key, &Attempt { chunk, len, tip, .. })) = self.proofs.callee(id)
+            && let Some(neighbours) = neighbours
+        {
+            self.note(cx, neighbours, (key, tip), &result);
+            if self.doubted.contains(&key) {
+                self.inquiries.open(cx, (peers, nonces), ((chunk, key), tip), len);
+            } else {
+                self.inquiries.close((chunk, key));
+            }
+        }
+        let ended = self.proofs.handle_reply(cx, (peers, nonces), (id, result));
         if let Some((ended, neighbours)) = ended.zip(neighbours) {
             self.record(cx, storage, neighbours, ended);
         }

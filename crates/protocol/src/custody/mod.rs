@@ -27,6 +27,7 @@ mod catalog;
 mod evict;
 mod flags;
 mod handoff;
+mod inquiry;
 mod inventory;
 mod leave;
 mod neighbours;

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use crate::history::{Generation, Section, Tip};
 use crate::io::{CallId, CallResult, Context};
-use crate::wire::custody::Request;
-use crate::wire::{Reply, Response};
+use crate::wire::{Reply, Request, Response};
 use crate::{Address, Peer, PublicKey, Time};
 
 /// How long one that has failed a call is passed over, so that it costs one timeout and not one for
@@ -71,7 +70,7 @@ impl Provers {
         &self,
         cx: &mut Context,
         (key, tip): (PublicKey, Tip),
-        request: Request,
+        request: impl Into<Request>,
         timeout: Duration,
     ) -> CallId {
         let foreign = self.foreign.iter().find_map(|foreign| foreign.peers.get(&key));

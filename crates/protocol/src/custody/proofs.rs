@@ -73,9 +73,9 @@ impl CopyProofs {
         self.calls.contains_key(&id)
     }
 
-    /// Whom this call went to, and at which generation.
-    pub fn callee(&self, id: CallId) -> Option<(PublicKey, Tip)> {
-        self.calls.get(&id).map(|(chunk, key, _)| (*key, self.attempts[chunk].tip))
+    /// Whom this call went to, and in which attempt.
+    pub fn callee(&self, id: CallId) -> Option<(PublicKey, &Attempt)> {
+        self.calls.get(&id).map(|(chunk, key, _)| (*key, &self.attempts[chunk]))
     }
 
     /// Gives up all attempts.

@@ -530,6 +530,85 @@ fn three_holders_that_deny_a_chunk_do_not_keep_a_leaver_with_an_extra_copy_for_g
     assert_leaves(&mut world, leaver, chunk);
 }
 
+/// Denies one node a chunk in every way, as if it had not fetched it yet.
+#[derive(Debug)]
+struct Hider(PublicKey);
+
+impl Liar for Hider {
+    fn hear(&mut self, cx: &mut Lies, from: PublicKey, message: &Message) -> Option<Reply> {
+        let response = match message.request()? {
+            Request::Read { .. } => Response::Absent,
+            Request::Custody(custody::Request::ListShare { .. }) => {
+                custody::Response::List { chunks: Vec::new(), more: false }.into()
+            }
+            Request::Custody(custody::Request::Prove { .. }) => custody::Response::Missing.into(),
+            _ => return None,
+        };
+        (from == self.0).then(|| Reply { tip: cx.tip(), response })
+    }
+}
+
+/// An open bug: a leaver cannot tell these two from holders that are slow, for which it must wait.
+#[test]
+#[should_panic(expected = "in vain until it has left")]
+fn two_holders_that_hide_a_chunk_from_a_leaver_do_not_keep_it_for_good() {
+    let (mut world, chunk) = with_four_spares();
+    let leaver = nearest(&world, &chunk, 9)[8];
+    world.add_node_under(Prefix::of(&chunk, 10));
+    world.settle();
+    let key = world.key(leaver);
+    world.holders(&chunk)[..2].iter().for_each(|node| world.corrupt(*node, Hider(key)));
+    world.leave(leaver);
+    world.run_until("it has left", secs(600), |w| !w.is_member(leaver));
+}
+
+/// The spares have the chunk at once, and may all be liars. The holders are honest, and slow.
+#[test]
+fn leavers_wait_for_slow_holders_although_four_spares_have_proofs() {
+    let mut setup = Setup::new(76).one_section(4);
+    setup.params.spares = 4;
+    let mut world = World::grown(setup, 30);
+    let (client, (chunk, bytes)) = (world.add_client(), chunk_of_plain_adults(&mut world));
+    world.write(client, (chunk, bytes)).unwrap();
+    world.run_for(secs(5));
+    let near = nearest(&world, &chunk, 18);
+    let (leavers, holders) = (near[..9].to_vec(), near[9..14].to_vec());
+    let slow = world.drop_messages(move |e| {
+        e.is_copy() && (holders.contains(&e.from) || holders.contains(&e.to))
+    });
+    leavers.iter().for_each(|node| world.leave(*node));
+    world.run_for(secs(400));
+    assert!(near[9..14].iter().all(|holder| !world.disk(*holder).has(&chunk)));
+    assert!(near[14..].iter().all(|spare| world.disk(*spare).has(&chunk)));
+    let has_gone = leavers.iter().any(|node| !world.is_member(*node));
+    assert!(!has_gone, "a leaver has gone before any of the next holders had its chunk");
+    world.unfilter(slow);
+    await_leaves(&mut world, leavers, &[chunk]);
+}
+
+#[test]
+fn spares_stand_in_for_the_full_holders_of_a_leavers_extra_copy() {
+    let mut setup = Setup::new(77).one_section(7);
+    setup.params.spares = 4;
+    let mut world = World::grown(setup, 24);
+    let chunk = world.stock(1, 1024)[0];
+    let leaver = nearest(&world, &chunk, 9)[8];
+    world.add_node_under(Prefix::of(&chunk, 10));
+    world.settle();
+    let full = world.holders(&chunk)[..2].to_vec();
+    world.drop_messages(|e| matches!(e.message.custody(), Some(custody::Request::Complain { .. })));
+    for &node in &full {
+        world.kill(node);
+        world.delete_file(node, chunk);
+        world.fill_disk(node, Some(0));
+        world.restart(node);
+    }
+    world.run_for(secs(30));
+    world.leave(leaver);
+    world.run_until("it has left", secs(60), |w| !w.is_member(leaver));
+    assert!(full.iter().all(|node| !world.disk(*node).has(&chunk)));
+}
+
 #[test]
 fn a_leaver_goes_although_all_but_three_of_the_next_keepers_are_full() {
     let mut world = one_section(66, 7, 30);
