@@ -16,10 +16,16 @@ who *said* that they had it, which leavers do, and it never looked at those agai
 
 A trial fix remembered who had said yes. That closes the cycle, but keeps two rules, and takes a file's length for a sound copy.
 
-**What is not exact.** A prover may have begun to leave without this node having heard, and an adult of another section proves its copy even while it leaves, as it cannot tell this node from an auditor.
-Neither can close a cycle: such a prover owes the chunk itself, and cannot count on this node. And no stranger gets a byte of a *withdrawn* chunk. So if that belongs to another section, four holders' word must do.
+**What is not exact.** A prover may have begun to leave without this node having heard.
+That cannot close a cycle: such a prover owes the chunk itself, and cannot count on this node. And no stranger gets a byte of a *withdrawn* chunk. So if that belongs to another section, four holders' word must do.
 
 **Tests.** `later_leavers_do_not_count_on_earlier_ones_that_count_on_them`, `an_extra_copy_needs_four_proofs_too`, `a_proof_counts_only_while_its_prover_stays`.
 `a_leaver_does_not_wait_for_proofs_of_a_withdrawn_chunk_that_no_stranger_gets` guards the exception.
 
-**Cost.** Four proofs of a kilobyte for each extra copy. By the estimate in [leaving.md](leaving.md), that is two more minutes for each 17 GB of them on a home link. `status.json` has a new field, `held_up`.
+**Cost.** Four proofs of a kilobyte for each extra copy. By the estimate in [leaving.md](leaving.md), that is two more minutes for each 17 GB of them on a home link. An audit needs one more request for each copy on a leaver. `status.json` has a new field, `held_up`.
+
+## The attack
+
+The exception for other sections was real: a node gave up its copy on the proofs of adults who had all asked to leave (`a_leaver_does_not_count_on_leavers_in_another_section`). A leaver now proves
+nothing to anyone, and an audit reads from it instead (`a_holder_that_is_leaving_counts_until_it_has_gone`). Splits, merges, late requests and chunks that arrive after closing were attacked by reading, and by
+new seeds of `sim exodus`, `sweep`, `defaults` and `cramped`. They showed no cycle.

@@ -20,7 +20,7 @@ use futures_util::stream::{self, StreamExt};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::notice::Takedowns;
-use sectionstore_protocol::wire::{Request, Response, custody};
+use sectionstore_protocol::wire::{Refusal, Request, Response, custody};
 use sectionstore_protocol::{Address, Network, Params, Prefix, PublicKey};
 use tokio::time::{Instant, timeout_at};
 
@@ -273,7 +273,14 @@ impl<N: Nodes> MemberCheck<'_, N> {
             let start = RandomState::new().hash_one(address) as u32 % below;
             let range = start..start + 1;
             let request = custody::Request::Prove { address, range: range.clone() };
-            let Response::Custody(custody::Response::Proof(slice)) = self.ask(request).await?
+            let mut answer = self.ask(request).await?;
+            // A node that is leaving gives no proofs, but it has the copy until it has gone.
+            if answer == Response::Refused(Refusal::NotResponsible) {
+                let read = Request::Read { address, range: Some(range.clone()) };
+                answer = self.nodes.ask(self.section, self.key, read).await?;
+            }
+            let (Response::Custody(custody::Response::Proof(slice)) | Response::Slice(slice)) =
+                answer
             else {
                 return Some(false);
             };

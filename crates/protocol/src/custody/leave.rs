@@ -9,10 +9,10 @@
 //! chunk has got its proofs for three minutes, so do the adults that stand in for them.
 //!
 //! The node announces that it is leaving, so that its neighbours fetch its chunks, and
-//! [`handoff`](super::handoff) sends its extra copies. From then on it proves no copy to a member. So
+//! [`handoff`](super::handoff) sends its extra copies. From then on it proves no copy to anyone. So
 //! of two nodes that leave, the later cannot count on the earlier, and nobody deletes a copy because
-//! a leaving node has one. A prover may begin to leave before this node hears of it, and one in another
-//! section does not say. That is safe: it owes the same chunk then, and cannot count on this node.
+//! a leaving node has one. A prover may begin to leave before this node hears of it. That is safe: it
+//! owes the same chunk then, and cannot count on this node.
 //!
 //! If too few adults stay, the elders merge the section. The root section waits for more to join.
 //!
@@ -370,6 +370,11 @@ impl Leave {
                 if neighbours.with_key(&key).is_none() =>
             {
                 if self.refusing.insert(key, cx.now + REFUSAL_LASTS).is_none() {
+                    // A recount sees only the provers of this section.
+                    for provers in self.proved.values_mut().filter(|it| it.contains(&key)) {
+                        provers.retain(|prover| *prover != key);
+                        self.owed = None;
+                    }
                     self.recount(cx, neighbours);
                 }
             }

@@ -181,9 +181,7 @@ impl Custody {
             {
                 return cx.out.reply(id, wire::Response::Refused(Refusal::Busy));
             }
-            wire::Request::Custody(Request::Prove { .. })
-                if self.leave.is_some() && cx.section.knows(&from.key) =>
-            {
+            wire::Request::Custody(Request::Prove { .. }) if self.leave.is_some() => {
                 return cx.out.reply(id, wire::Response::Refused(Refusal::NotResponsible));
             }
             // We are about to delete this copy, perhaps on a proof that the asker gave before it

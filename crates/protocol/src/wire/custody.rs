@@ -27,7 +27,7 @@ pub enum Request {
     /// Gives [`Response::List`].
     List { prefix: Prefix, after: Option<Address> },
     /// A range of a chunk, as proof of a copy. Gives [`Response::Proof`] or [`Response::Missing`].
-    /// A node that is leaving refuses it to members.
+    /// A node that is leaving refuses it, so that nobody counts on its copy.
     Prove { address: Address, range: Range<u32> },
     /// Digests of the node's chunks in `share` under `prefix`, and the caller's suspicions about
     /// other members. Gives [`Response::Digests`].

@@ -195,6 +195,29 @@ fn three_silent_holders_in_another_section_do_not_keep_a_leaver_for_good() {
 }
 
 #[test]
+fn a_leaver_does_not_count_on_leavers_in_another_section() {
+    let (mut world, away) = lopsided(26);
+    let (chunk, cut) = strand(&mut world, away);
+    world.run_until("the split", secs(60), |w| w.sections().len() == 2);
+    let leaver = world.keepers(&chunk)[0];
+    let unproved = world
+        .drop_messages(|e| matches!(e.message.custody(), Some(custody::Request::Prove { .. })));
+    world.unfilter(cut);
+    assert_returns(&mut world, chunk);
+    world.run_for(secs(30));
+    // All of its section ask to leave, but do not get far.
+    let others = world.members(world.history().section(&chunk));
+    world.drop_messages(|e| e.is_copy() || e.is_member_request() || e.kind == Kind::Consensus);
+    others.iter().for_each(|node| world.leave(*node));
+    world.run_for(secs(5));
+    world.unfilter(unproved);
+    world.leave(leaver);
+    world.run_for(secs(90));
+    let is_waiting = world.node(leaver).unwrap().owed().is_some() && world.disk(leaver).has(&chunk);
+    assert!(is_waiting, "it has given its copy up on the proofs of nodes that do not stay");
+}
+
+#[test]
 fn a_leaver_does_not_wait_for_proofs_of_a_withdrawn_chunk_that_no_stranger_gets() {
     let (mut world, chunk, leaver) = with_a_stray_copy(4..7);
     let notices = withdrawing(&world, world.notices().clone(), &[chunk]);

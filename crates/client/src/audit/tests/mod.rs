@@ -311,6 +311,8 @@ enum Keeps {
     CopyAfterRestart,
     /// It lists the chunk, and has other bytes.
     Claim,
+    /// It has a copy, and has asked to leave.
+    Leaving,
     Nothing,
     Silence,
 }
@@ -326,7 +328,18 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
         let rank = closest.iter().position(|(_, member)| *member == key).unwrap();
         let keeps =
             Some(*kept.get(rank).unwrap_or(&Keeps::Nothing)).filter(|k| *k != Keeps::Silence)?;
-        let Request::Custody(request) = request else { unreachable!() };
+        let request = match request {
+            Request::Read { range: Some(range), .. } if keeps == Keeps::Leaving => {
+                return Slice::cut(chunk, &bytes[..], len, &chunk::tree(&bytes), &range)
+                    .ok()
+                    .map(Response::Slice);
+            }
+            Request::Custody(custody::Request::Prove { .. }) if keeps == Keeps::Leaving => {
+                return Some(Response::Refused(Refusal::NotResponsible));
+            }
+            Request::Custody(request) => request,
+            _ => unreachable!(),
+        };
         Some(Response::Custody(match request {
             custody::Request::Prove { .. } | custody::Request::Stamp { .. }
                 if keeps == Keeps::Nothing =>
@@ -346,8 +359,11 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
                 custody::Response::Proof(slice.unwrap())
             }
             _ => {
-                let listed = matches!(keeps, Keeps::Copy | Keeps::CopyAfterRestart | Keeps::Claim)
-                    .then_some((chunk, len));
+                let listed = matches!(
+                    keeps,
+                    Keeps::Copy | Keeps::CopyAfterRestart | Keeps::Claim | Keeps::Leaving
+                )
+                .then_some((chunk, len));
                 custody::Response::List { chunks: Vec::from_iter(listed), more: false }
             }
         }))
@@ -358,6 +374,13 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
         copies::count(&members, &story.cast.network, sections, (&scope, &[], &<_>::default()))
             .await;
     (copies, closest.iter().map(|(address, _)| *address).collect())
+}
+
+#[tokio::test]
+async fn a_holder_that_is_leaving_counts_until_it_has_gone() {
+    use Keeps::*;
+    let (copies, _) = count(&[Copy, Leaving, Copy, Copy, Copy], true, true).await;
+    assert_eq!(copies.short, []);
 }
 
 #[tokio::test]
