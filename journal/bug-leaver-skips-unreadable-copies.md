@@ -8,8 +8,11 @@
 
 **Fix.** Copies that are set aside are owed like all others. Proofs are checked against the address, so the leaver need not read its own. If nobody else has the chunk, it waits until a read succeeds, and says so.
 
-It does not wait for a copy that it *can* read, and whose bytes are wrong in six passes in a row, which take over a minute. That one is rotten, and waiting would be for ever.
+**Tests.** `leaver_skips_unreadable_copies`, `a_leaver_waits_for_a_last_copy_that_reads_wrong_until_others_have_the_chunk`.
 
-**Tests.** `leaver_skips_unreadable_copies`. `a_leaver_does_not_wait_for_ever_for_a_copy_whose_bytes_are_wrong` guards the exception.
+**Cost.** A node whose last copy of a chunk never reads again, is rotten, or has a damaged stamp, does not finish leaving until the chunk is put again. Its owner can stop it, and should keep the folder.
 
-**Cost.** A node whose last copy of a chunk never reads again, or has a damaged stamp, never finishes leaving. Its owner can stop it, and should keep the folder.
+## The attack
+
+The first fix let a node go with a last copy that six reads in a row had found corrupt. By reading, such a copy may well be sound. The system's cache answers all six from one read of the disk,
+so one bad transfer is enough. And a file that has only lost its end reads as corrupt too, although all of the chunk's bytes are in it. The exception is gone.

@@ -238,8 +238,7 @@ impl Leave {
         };
         let held = catalog.under(Prefix::ROOT, None).filter(|(_, known)| known.held);
         let held = held.filter(|(chunk, known)| !is_vouched_for(chunk, known.confirmed));
-        let aside = storage.set_aside().keys().filter(|chunk| !storage.is_rotten(chunk));
-        let files = held.map(|(chunk, _)| chunk).chain(aside);
+        let files = held.map(|(chunk, _)| chunk).chain(storage.set_aside().keys());
         files.filter(|chunk| !self.is_proved(chunk)).copied().collect()
     }
 

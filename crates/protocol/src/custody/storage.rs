@@ -27,9 +27,6 @@ use crate::{Address, Hash, Time};
 /// pass at once, and doubles, as a failing read is hard on a disk.
 const SALVAGE_REST: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 
-/// A copy is rotten once so many passes in a row have read wrong bytes, which takes over a minute.
-const ROTTEN_AFTER: u8 = 6;
-
 /// What to do with a chunk.
 #[derive(Clone, Debug)]
 pub enum Work {
@@ -109,15 +106,12 @@ struct SetAside {
     passes: u32,
     rests_until: Time,
     reading: bool,
-    /// How many passes in a row have found wrong bytes in each.
-    mismatches: BTreeMap<Address, u8>,
 }
 
 impl SetAside {
     fn insert(&mut self, address: Address, len: u32) {
         self.remove(&address);
         self.lens.insert(address, len);
-        self.mismatches.remove(&address);
         self.bytes += footprint(len);
     }
 
@@ -136,13 +130,6 @@ impl SetAside {
 
     fn rest(&mut self, now: Time, passes: u32) {
         (self.passes, self.rests_until) = (passes, now + back_off(SALVAGE_REST, passes));
-    }
-
-    fn count_mismatch(&mut self, address: Address, result: &DiskResult) {
-        let before = self.mismatches.remove(&address).unwrap_or(0);
-        if matches!(result, Err(DiskError::Corrupt)) && self.lens.contains_key(&address) {
-            self.mismatches.insert(address, before.saturating_add(1));
-        }
     }
 }
 
@@ -199,11 +186,6 @@ impl Storage {
     /// Whether storing the chunk would replace a file, and so needs no room.
     pub fn has_file(&self, address: &Address) -> bool {
         self.catalog.holds(address) || self.aside.lens.contains_key(address)
-    }
-
-    /// Whether a copy that is set aside can be read, and its bytes are wrong time after time.
-    pub fn is_rotten(&self, address: &Address) -> bool {
-        self.aside.mismatches.get(address).is_some_and(|count| *count >= ROTTEN_AFTER)
     }
 
     /// The bytes that all files take up.
@@ -322,7 +304,6 @@ impl Storage {
             self.submit(cx, address, Work::Salvage, Purpose::Nobody);
         } else {
             aside.rest(cx.now, aside.passes + 1);
-            aside.mismatches.retain(|address, _| aside.lens.contains_key(address));
         }
     }
 
@@ -343,9 +324,6 @@ impl Storage {
         mut result: DiskResult,
     ) -> Option<(Job, DiskResult)> {
         let job = self.running.remove(&id)?;
-        if matches!(job.work, Work::Salvage) {
-            self.aside.count_mismatch(job.address, &result);
-        }
         let address = job.address;
         let is_aside = matches!(job.work, Work::Salvage | Work::LoadAside);
         if is_aside {

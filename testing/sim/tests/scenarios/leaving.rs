@@ -396,13 +396,24 @@ fn leaver_skips_unreadable_copies() {
     }
 }
 
+/// The fault may be in a cable, or only in the end of the file. No number of reads can tell.
 #[test]
-fn a_leaver_does_not_wait_for_ever_for_a_copy_whose_bytes_are_wrong() {
+fn a_leaver_waits_for_a_last_copy_that_reads_wrong_until_others_have_the_chunk() {
     let (mut world, chunk, leaver) = last_copy(63);
+    let Response::Custody(custody::Response::Chunk(sound)) = world
+        .ask(leaver, custody::Request::Fetch { address: chunk, need: custody::Need::Spare }.into())
+        .unwrap()
+        .response
+    else {
+        panic!("it has a sound copy")
+    };
     world.damage(leaver, chunk);
     let client = world.add_client();
     assert!(world.read(client, chunk).is_err());
     world.leave(leaver);
+    assert_waits(&mut world, leaver, 300);
+    assert_eq!(world.node(leaver).unwrap().held_up(), Some(HeldUp::Unreadable));
+    world.write(client, (chunk, *sound)).unwrap();
     world.run_until("it has left", secs(180), |w| has_left(w, leaver));
 }
 
