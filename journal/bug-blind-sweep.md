@@ -20,3 +20,8 @@ The stricter judge at once found [the last stayers](bug-last-stayers.md) and [th
 **Tests.** The plant `leavers-hand-nothing-over`, which the sweep must catch (10 of its first 24 seeds do), and the unit tests in `check/copies.rs`.
 
 **Cost.** None to the product.
+
+## The attack
+
+The judge was compared with the old one, by reading. It has one new excuse: after the calm, a write may be refused as full while some node has a capacity. No older random run ends with one, so only `sim cramped` has it.
+The judge does not look at *whose* proofs a leaver has, so it did not catch the first fix of [liars that keep a leaver](bug-liars-keep-a-leaver.md).

@@ -17,3 +17,8 @@ and on real processes `a_leaver_says_that_it_waits_for_more_nodes_and_goes_once_
 
 **Cost.** A new rule for entries, so an older history that drained a section no longer verifies. The last leavers wait for as long as there is no merge and nobody joins.
 A section of five still has only four elders.
+
+## The attack
+
+By reading: a leave in one batch with removals, demotions or other leaves, and a request that is decided late. The floor is checked on the state after the whole batch, so none gets round it.
+It counts adults that are dead and not yet removed, so a section can still fall to four by their removal. In a root section of under five, only a node without chunks can go.

@@ -11,3 +11,7 @@
 **Test.** `leavers_do_not_go_while_fewer_than_four_would_keep_their_chunks`.
 
 **Cost.** The last nodes of a network that is being wound up wait for ever, and their owners must stop them.
+
+## The attack
+
+By reading, and with new seeds of `sim exodus`, which first showed it. No path asks for fewer than four proofs.

@@ -11,3 +11,7 @@
 **Test.** `elders_leave_only_once_their_successors_have_the_handover_on_disk`.
 
 **Cost.** An elder takes half a second longer to leave, and as long as its successors' disks need.
+
+## The attack
+
+By reading only: a successor that restarts between the two questions, and one that answers "busy". Neither counts, and the second answer does wait for the journal. Nothing was found.

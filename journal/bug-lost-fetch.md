@@ -15,3 +15,8 @@ A lower limit on the patience would be simpler. But a link under about 1 Mbit/s 
 **Test.** `a_holder_whose_fetches_were_lost_for_long_has_its_chunks_soon_after_that_ends`. The seed takes another course now, so it shows nothing.
 
 **Cost.** One more transfer at a time, while one is over a minute old. A link that delivers chunks slowly gets none.
+
+## The attack
+
+By reading only. A hedge that succeeds also ends slow transfers that were getting on, but each success brings a chunk, so that cannot go on for ever. On a link too slow for any hedge, it takes one share among
+the transfers. New seeds of `sim exodus` showed no late repair.

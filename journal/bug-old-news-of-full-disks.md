@@ -18,3 +18,7 @@ proofs, and without a quorum most of those were dead. They now ask those that an
 
 **Cost.** Near a full disk, a `Compare` of under a kilobyte to each neighbour every 20 s, and the connections for it. A member that falsely says that it is full can cause that among its neighbours.
 A `Compare` is up to 8 KB longer while over a hundred neighbours are unusable.
+
+## The attack
+
+By reading, and with new seeds of `sim cramped` and `sim defaults`. No other cause of old news was found.

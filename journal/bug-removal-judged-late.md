@@ -14,3 +14,7 @@ lied only about chunks, and h33 really was down. The entry was judged 40 s later
 **Test.** `a_removal_is_judged_as_of_its_first_proposal_even_if_a_liar_made_that`.
 
 **Cost.** None.
+
+## The attack
+
+By reading only. A valid draft needs a quorum's reports, so a liar cannot have a removal judged at a moment when an honest elder could not have proposed it.

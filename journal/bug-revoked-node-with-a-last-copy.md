@@ -18,3 +18,8 @@ sends exactly the same for a chunk that it has just made, and any rule that take
 a lasting list of all saved addresses, or the steward would have to sign a list of those that a revocation spares. Neither has been tried. The copy is never deleted meanwhile.
 
 **Cost.** None in speed or format.
+
+## The attack
+
+By reading only. A thief can put its revoked stamp on a chunk that a holder misses, also while the only others that have it are leaving or silent. The bytes are checked, and no sound copy is replaced.
+It cannot fill a disk that way, as only members' claims make an address known.
