@@ -724,6 +724,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_leaver_does_not_leave_an_extra_copy_to_three_that_may_all_lie` | It cuts two holders off from `Prove` as well as from `Has`, as a leaver now needs proofs of its extra copies ([L1](bug-leavers-in-a-cycle.md)). It demands the same. | As strict: three holders answer, and the leaver must wait. |
 | `the_last_member_of_a_side_notices…`, `a_seal_outlives_elders_that_had_left…` | Their set-ups had leavers drain a section below five adults, which was the bug [L8](bug-drained-section.md). The elders still leave, and the other adults fail. They demand the same. | As strict. Only the set-ups have changed. |
 | `a_batch_of_more_than_128_changes_is_refused` | Its section has ten adults where it had eight, as its batch takes five away and five must remain ([L8](bug-drained-section.md)). | As strict. The limit is tested on both sides, as before. |
+| `a_proof_counts_only_while_its_prover_stays` | On some seeds its leaver was an elder, whose request the set-up cannot hold back. Its chunk now has no elder among its keepers. It demands the same. | not yet reviewed |
 | `a_leaver_does_not_wait_for_ever_for_a_copy_whose_bytes_are_wrong`, now `a_leaver_waits_for_a_last_copy_that_reads_wrong…` | It demanded that a leaver go with a last copy that reads as corrupt, which may be sound ([L9](bug-leaver-skips-unreadable-copies.md)). It now demands that it wait, and go once others have the chunk. | not yet reviewed |
 | `s48_the_root_undoes_false_relays…`, and `replace_steward` in `upkeep.py` | `replace-key steward` now needs `--lift` to end a thief's withdrawal. The test also checks that it is refused without. | not yet reviewed |
 | `a_member_can_still_hand_on…`, `a_used_invite_lets_a_thief…`, `a_section_that_the_thief_has_captured…`, `a_replaced_key_can_still…`, `s48_a_false_checkpoint_misleads…` | Each asserted a bug as if it were right. That assertion is now an expected failure of its own, and the rest of each test stays. The thief of an invite gets its 120 s in full. `s48` still needs a misled reader, in order to show the cure. | not yet reviewed |

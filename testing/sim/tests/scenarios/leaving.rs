@@ -349,7 +349,10 @@ fn an_extra_copy_needs_four_proofs_too() {
 #[test]
 fn a_proof_counts_only_while_its_prover_stays() {
     let mut world = one_section(61, 4, 30);
-    let chunk = world.stock(1, 1024)[0];
+    // An elder's request to leave could not be detained.
+    let (client, (chunk, bytes)) = (world.add_client(), chunk_of_plain_adults(&mut world));
+    world.write(client, (chunk, bytes)).unwrap();
+    world.run_for(secs(5));
     let mut provers = nearest(&world, &chunk, 7);
     let leaver = provers.remove(0);
     let detained = world.drop_messages(Envelope::is_member_request);
