@@ -652,9 +652,9 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `with_any_tenth_of_all_nodes_run_low…`, `nor_if_that_tenth…` | The two nodes that die were chosen by their distance from one chunk. On 6 and 1 of 20 seeds they shared too little with the low nodes, and on 3 one was a chunk's only keeper that was not low. They are now those that share the most, short of that. Both pass seeds 101 to 130. | Sound, and no easier: the low nodes have more to repair. A chunk whose running keepers are all low is refused to readers by design. No assertion changed. |
 | `s49_two_publishers…` | It once ended before the two had raced. They now go on until they have, for 100 more rounds at most. Every round is judged as before. | Sound, by reading. It still fails if there was no race, and only adds rounds. |
 | `skipped_chunks_are_not_written_and_the_link_is_the_same` | Removed with `Publisher::skipping`, which was the bug (L6). `a_link_is_put_again_only_if_each_of_its_chunks_is_acknowledged` stands in its place. | Right: the function was the bug. The new test fails each chunk in turn, on both sides. |
-| The simulator's judge: `check/copies.rs`, `world/settle.rs`, `load.rs` | Stricter, as it was blind to leavers and excused every full disk ([J1](bug-blind-sweep.md)). Its unit tests were rewritten with it. | not yet reviewed |
-| The simulator's judge of removals, `world/watch.rs` | A valid draft is judged when it is first proposed, also if a liar proposes it. It raised a false alarm ([J4](bug-removal-judged-late.md)). | not yet reviewed |
-| `a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails`, now `…only_adults_that_were_to_stay_fail` | Its set-up was the bug [L7](bug-last-stayers.md): leavers that go with one copy left. Five stay now, and all five fail. What it demands is the same. | not yet reviewed |
+| The simulator's judge: `check/copies.rs`, `world/settle.rs`, `load.rs` | Stricter, as it was blind to leavers and excused every full disk ([J1](bug-blind-sweep.md)). Its unit tests were rewritten with it. | Stricter. Its one new excuse, a write that is refused as full, applies only while a capacity is set, as in the new `sim cramped`. |
+| The simulator's judge of removals, `world/watch.rs` | A valid draft is judged when it is first proposed, also if a liar proposes it. It raised a false alarm ([J4](bug-removal-judged-late.md)). | As strict. The old alarm was false, and an invalid draft still gets no verdict. |
+| `a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails`, now `…only_adults_that_were_to_stay_fail` | Its set-up was the bug [L7](bug-last-stayers.md): leavers that go with one copy left. Five stay now, and all five fail. What it demands is the same. | As strict. The old set-up can no longer be built. |
 | `versions_that_a_re_founding_has_undone_are_brought_back_one_by_one` | It asserted that the versions stay undone when their nodes come back, which was bug L12. Those nodes now stay away, and the rest is as it was. | Sound. The old assertion was the bug. Bringing versions back by hand is judged as before, and the case with the nodes back has tests of its own. |
 | The checker's Placement (J3) | It no longer excuses a node at its capacity in a section without a quorum, which hid 610 chunks with four copies. Only stricter, with a doctored record ([journal](bug-checker-excused-crammed-disks.md)). | Only stricter. The old record of `full` was judged again, and has the 1,308 violations. |
 | The checker's Survival (J4) | A chunk may be missing from one census if four holders failed in one window, some by being off and not all for a night, and the first census after their return has it. The old rule failed what promise 1 allows. Five doctored records ([journal](bug-checker-failed-sound-runs.md)). | The old rule was wrong, and by reading the new one excuses no loss. It shares the old rule's long repair windows ([X5](bug-judges-excuse-too-much.md)). |
@@ -662,37 +662,13 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `testing/promises`: the recorder's leavers | A node whose `node leave` gave up, and that then left and ended by itself, is now recorded as gone. It was taken to be running, so a calm lasted its full 200 s, and the judge could overrate a quorum. | Right, and stricter, as that folder no longer counts. It did not count the copies that such a leaver left behind (D22), and now does. |
 | `testing/promises`: the doctor's record for B7 | It was missed when nodes were still leaving in the clean record, as that puts the three minutes off. The doctor now takes those out. The judge is unchanged. | Right. But what it had missed was a real gap: a leaver that went over 20 s into a calm of 200 s left B7 unjudged. That is mended in the recorder. |
 | `testing/promises`: B1 and the logs, among liars | New with the scenario `liars`, whose first run failed without it: a liar counts as having a copy, since its receipt cannot be checked. What a liar logs, and its ending, do not count. A run without liars is judged as before. | The old rule was wrong, but the new one was far weaker: six liars of any kind made up the four copies of any chunk, and a liar's panic passed. Five doctored records got past it. Made strict again. |
-| `a_gateway_that_was_killed_serves_from_its_disk_while_no_node_runs`, now `…_what_no_node_has` | It demanded what W10 forbids: records served by a gateway that hears from no node. At the point where it killed the nodes, it now deletes every copy of all eight chunks. So the bytes can still come only from the cache. The rest is unchanged. | not yet reviewed |
-| `a_gateway_serves_from_the_committed_cache_while_no_node_runs`, now `…_what_no_node_has` | The same. The committed node runs, with all its chunks deleted, and the gateway must have fetched no byte. | not yet reviewed |
-| `a_line_holds_before_it_has_been_followed` | It demanded 200 for a file beside a line that had not been followed, which is W13: that file may be a copy of the denied one. It now demands 503 then, and 200 once the line is followed. | not yet reviewed |
-| `nothing_is_read_ahead_without_a_cache_or_for_a_head_or_if_it_is_denied` | Its set-up now lets the gateway follow the deny list first, as nothing is served before that (W13). The requests and the count of reads are the same. | not yet reviewed |
-| `eight_sources_that_send_rubbish…` | It asserted a bug as if it were right. What holds is now `a_few_sources_of_rubbish…`, and what does not is in two expected failures. | not yet reviewed |
-| The simulator's meter (`count_traffic`) | It follows the transport's new rule for a node's own calls. | not yet reviewed |
-| `a_write_says_what_stops_it` | On 2 of 20 seeds one of its two full holders had a spare copy, rightly deleted it, and took the write. It now draws a chunk whose first two holders have none. It passes seeds 101 to 120. | not yet reviewed |
-| `with_any_tenth_of_all_nodes_run_low…`, `nor_if_that_tenth…` | The two nodes that die were chosen by their distance from one chunk. On 6 and 1 of 20 seeds they shared too little with the low nodes, and on 3 one was a chunk's only keeper that was not low. They are now those that share the most, short of that. Both pass seeds 101 to 130. | not yet reviewed |
-| `s49_two_publishers…` | It once ended before the two had raced. They now go on until they have, for 100 more rounds at most. Every round is judged as before. | not yet reviewed |
-| `skipped_chunks_are_not_written_and_the_link_is_the_same` | Removed with `Publisher::skipping`, which was the bug (L6). `a_link_is_put_again_only_if_each_of_its_chunks_is_acknowledged` stands in its place. | Right: the function was the bug. The new test fails each chunk in turn, on both sides. |
-| The simulator's judge: `check/copies.rs`, `world/settle.rs`, `load.rs` | Stricter, as it was blind to leavers and excused every full disk ([J1](bug-blind-sweep.md)). Its unit tests were rewritten with it. | not yet reviewed |
-| The simulator's judge of removals, `world/watch.rs` | A valid draft is judged when it is first proposed, also if a liar proposes it. It raised a false alarm ([J4](bug-removal-judged-late.md)). | not yet reviewed |
-| `a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails`, now `…only_adults_that_were_to_stay_fail` | Its set-up was the bug [L7](bug-last-stayers.md): leavers that go with one copy left. Five stay now, and all five fail. What it demands is the same. | not yet reviewed |
-| `skipped_chunks_are_not_written_and_the_link_is_the_same` | Removed with `Publisher::skipping`, which was the bug (L6). `a_link_is_put_again_only_if_each_of_its_chunks_is_acknowledged` stands in its place. | not yet reviewed |
-| The simulator's judge: `check/copies.rs`, `world/settle.rs`, `load.rs` | Stricter, as it was blind to leavers and excused every full disk ([J1](bug-blind-sweep.md)). Its unit tests were rewritten with it. | Stricter. Its one new excuse, a write that is refused as full, applies only while a capacity is set, as in the new `sim cramped`. |
-| The simulator's judge of removals, `world/watch.rs` | A valid draft is judged when it is first proposed, also if a liar proposes it. It raised a false alarm ([J4](bug-removal-judged-late.md)). | As strict. The old alarm was false, and an invalid draft still gets no verdict. |
-| `a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails`, now `…only_adults_that_were_to_stay_fail` | Its set-up was the bug [L7](bug-last-stayers.md): leavers that go with one copy left. Five stay now, and all five fail. What it demands is the same. | As strict. The old set-up can no longer be built. |
-| The checker's Placement (J3) | It no longer excuses a node at its capacity in a section without a quorum, which hid 610 chunks with four copies. Only stricter, with a doctored record ([journal](bug-checker-excused-crammed-disks.md)). | not yet reviewed |
-| The checker's Survival (J4) | A chunk may be missing from one census if four holders failed in one window, some by being off and not all for a night, and the first census after their return has it. The old rule failed what promise 1 allows. Five doctored records ([journal](bug-checker-failed-sound-runs.md)). | not yet reviewed |
-| The checker's Durability and Quorum, for certificates (J4) | The votes must be older than the acceptance by the node that gave the certificate, and the observer prefers the first node to accept. The old rule dated one node's certificate by another's acceptance. Two doctored records ([journal](bug-checker-failed-sound-runs.md)). | not yet reviewed |
-| `versions_that_a_re_founding_has_undone_are_brought_back_one_by_one` | It asserted that the versions stay undone when their nodes come back, which was bug L12. Those nodes now stay away, and the rest is as it was. | not yet reviewed |
-| `testing/promises`: the recorder's leavers | A node whose `node leave` gave up, and that then left and ended by itself, is now recorded as gone. It was taken to be running, so a calm lasted its full 200 s, and the judge could overrate a quorum. | not yet reviewed |
-| `testing/promises`: the doctor's record for B7 | It was missed when nodes were still leaving in the clean record, as that puts the three minutes off. The doctor now takes those out. The judge is unchanged. | not yet reviewed |
-| `testing/promises`: B1 and the logs, among liars | New with the scenario `liars`, whose first run failed without it: a liar counts as having a copy, since its receipt cannot be checked. What a liar logs, and its ending, do not count. A run without liars is judged as before. | not yet reviewed |
 | `a_gateway_that_was_killed_serves_from_its_disk_while_no_node_runs`, now `…_what_no_node_has` | It demanded what W10 forbids: records served by a gateway that hears from no node. At the point where it killed the nodes, it now deletes every copy of all eight chunks. So the bytes can still come only from the cache. The rest is unchanged. | As strict: no copy is left that could hide a miss, before or after the restart. |
 | `a_gateway_serves_from_the_committed_cache_while_no_node_runs`, now `…_what_no_node_has` | The same. The committed node runs, with all its chunks deleted, and the gateway must have fetched no byte. | As strict, and it also counts the fetched bytes. |
 | `a_line_holds_before_it_has_been_followed` | It demanded 200 for a file beside a line that had not been followed, which is W13: that file may be a copy of the denied one. It now demands 503 then, and 200 once the line is followed. | Right: the old 200 was the bug. It still demands 451 at once, and 200 in the end. |
 | `nothing_is_read_ahead_without_a_cache_or_for_a_head_or_if_it_is_denied` | Its set-up now lets the gateway follow the deny list first, as nothing is served before that (W13). The requests and the count of reads are the same. | As strict: the count begins after the set-up. |
-| `a_leaver_does_not_leave_an_extra_copy_to_three_that_may_all_lie` | It cuts two holders off from `Prove` as well as from `Has`, as a leaver now needs proofs of its extra copies ([L1](bug-leavers-in-a-cycle.md)). It demands the same. | not yet reviewed |
-| `the_last_member_of_a_side_notices…`, `a_seal_outlives_elders_that_had_left…` | Their set-ups had leavers drain a section below five adults, which was the bug [L8](bug-drained-section.md). The elders still leave, and the other adults fail. They demand the same. | not yet reviewed |
-| `a_batch_of_more_than_128_changes_is_refused` | Its section has ten adults where it had eight, as its batch takes five away and five must remain ([L8](bug-drained-section.md)). | not yet reviewed |
+| `a_leaver_does_not_leave_an_extra_copy_to_three_that_may_all_lie` | It cuts two holders off from `Prove` as well as from `Has`, as a leaver now needs proofs of its extra copies ([L1](bug-leavers-in-a-cycle.md)). It demands the same. | As strict: three holders answer, and the leaver must wait. |
+| `the_last_member_of_a_side_notices…`, `a_seal_outlives_elders_that_had_left…` | Their set-ups had leavers drain a section below five adults, which was the bug [L8](bug-drained-section.md). The elders still leave, and the other adults fail. They demand the same. | As strict. Only the set-ups have changed. |
+| `a_batch_of_more_than_128_changes_is_refused` | Its section has ten adults where it had eight, as its batch takes five away and five must remain ([L8](bug-drained-section.md)). | As strict. The limit is tested on both sides, as before. |
 | `s48_the_root_undoes_false_relays…`, and `replace_steward` in `upkeep.py` | `replace-key steward` now needs `--lift` to end a thief's withdrawal. The test also checks that it is refused without. | Sound, and stricter by the refusal. `upkeep.py` was read and not run. |
 | `a_member_can_still_hand_on…`, `a_used_invite_lets_a_thief…`, `a_section_that_the_thief_has_captured…`, `a_replaced_key_can_still…`, `s48_a_false_checkpoint_misleads…` | Each asserted a bug as if it were right. That assertion is now an expected failure of its own, and the rest of each test stays. The thief of an invite gets its 120 s in full. `s48` still needs a misled reader, in order to show the cure. | Sound. Every assertion that was right is kept. The simulator's expected failures failed as stated on six more seeds. |
 | `a_wrong_key_or_notice_is_refused…`, and the staff's guide in `system/staff.rs` | The root key is now in `steward.root-key`. Only the path has changed. | Sound. |
@@ -717,30 +693,8 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | An outside review's test of L13 with a purge, not adopted | It had the root sign a version's record away without the command. `what_could_be_a_versions_record_is_never_purged` shows that the command never does. | Sound for the command, with the record saved and unsaved. Elders still vote for such a version if the root signs that by other means. |
 | `written_by_one_answer` | It passed without the rule of four holders. A second part now needs that rule, and the first is as it was. | Stricter. The first part demands what it did, and in the second only the rule of four holders stands between the spares' stamps and a withdrawal. |
 | `written_by_one_answer` | It passed without the rule of four holders. A second part now needs that rule, and the first is as it was. | not yet reviewed |
-| `a_gateway_that_was_killed_serves_from_its_disk_while_no_node_runs`, now `…_what_no_node_has` | It demanded what W10 forbids: records served by a gateway that hears from no node. At the point where it killed the nodes, it now deletes every copy of all eight chunks. So the bytes can still come only from the cache. The rest is unchanged. | not yet reviewed |
-| `a_gateway_serves_from_the_committed_cache_while_no_node_runs`, now `…_what_no_node_has` | The same. The committed node runs, with all its chunks deleted, and the gateway must have fetched no byte. | not yet reviewed |
-| `a_line_holds_before_it_has_been_followed` | It demanded 200 for a file beside a line that had not been followed, which is W13: that file may be a copy of the denied one. It now demands 503 then, and 200 once the line is followed. | not yet reviewed |
-| `nothing_is_read_ahead_without_a_cache_or_for_a_head_or_if_it_is_denied` | Its set-up now lets the gateway follow the deny list first, as nothing is served before that (W13). The requests and the count of reads are the same. | not yet reviewed |
-| `a_leaver_does_not_leave_an_extra_copy_to_three_that_may_all_lie` | It cuts two holders off from `Prove` as well as from `Has`, as a leaver now needs proofs of its extra copies ([L1](bug-leavers-in-a-cycle.md)). It demands the same. | As strict: three holders answer, and the leaver must wait. |
-| `the_last_member_of_a_side_notices…`, `a_seal_outlives_elders_that_had_left…` | Their set-ups had leavers drain a section below five adults, which was the bug [L8](bug-drained-section.md). The elders still leave, and the other adults fail. They demand the same. | As strict. Only the set-ups have changed. |
-| `a_batch_of_more_than_128_changes_is_refused` | Its section has ten adults where it had eight, as its batch takes five away and five must remain ([L8](bug-drained-section.md)). | As strict. The limit is tested on both sides, as before. |
 | `a_proof_counts_only_while_its_prover_stays` | On some seeds its leaver was an elder, whose request the set-up cannot hold back. Its chunk now has no elder among its keepers. It demands the same. | not yet reviewed |
 | `a_leaver_does_not_wait_for_ever_for_a_copy_whose_bytes_are_wrong`, now `a_leaver_waits_for_a_last_copy_that_reads_wrong…` | It demanded that a leaver go with a last copy that reads as corrupt, which may be sound ([L9](bug-leaver-skips-unreadable-copies.md)). It now demands that it wait, and go once others have the chunk. | not yet reviewed |
-| `s48_the_root_undoes_false_relays…`, and `replace_steward` in `upkeep.py` | `replace-key steward` now needs `--lift` to end a thief's withdrawal. The test also checks that it is refused without. | not yet reviewed |
-| `a_member_can_still_hand_on…`, `a_used_invite_lets_a_thief…`, `a_section_that_the_thief_has_captured…`, `a_replaced_key_can_still…`, `s48_a_false_checkpoint_misleads…` | Each asserted a bug as if it were right. That assertion is now an expected failure of its own, and the rest of each test stays. The thief of an invite gets its 120 s in full. `s48` still needs a misled reader, in order to show the cure. | not yet reviewed |
-| `a_wrong_key_or_notice_is_refused…`, and the staff's guide in `system/staff.rs` | The root key is now in `steward.root-key`. Only the path has changed. | not yet reviewed |
-| the dialogue in `system/joining.rs` | The browser is given a file that leads to the page, so the test looks for the address in that file. | not yet reviewed |
-| `testing/promises`: D1 and D6 | Whether a section had a quorum to remove its dead is now asked just before the last census, and not up to its end. `drained` starts its dead elders in the same millisecond, and so failed for a section that had had no quorum. The rule gains its first doctored record. | not yet reviewed |
-| `two_founders_with_one_key_fork…`, the twins of `years.rs`, `a_node_starts_from_the_committed_folder…`, the staff's guide, and the lab's founder | Each starts a copy of a lone elder's folder, which no longer votes. Their set-up now runs `node vouch` on it. No assertion changed. | not yet reviewed |
-| The sweep's fault "old disk" | Every other node now notices that its journal is a copy. It counts among the f as before, and the dice are the same. | not yet reviewed |
-| `a_book_refuses_a_contact_that_is_forged_or_no_newer` | It demanded that the first of two contacts with one version stays, which was the bug. Now the one with the greater signature does, and the other is refused. | not yet reviewed |
-| `a_map_from_an_old_disk_is_never_shown_as_current` | It took the old map from a lone restored node, which now gives none. It asserts that, and then restores a second node, so that the two give the old map. All earlier assertions follow. | not yet reviewed |
-| `ways_to_read` in the simulator's `takedowns.rs` | It counted the refusal "still catching up" as getting bytes. A node that has just restarted now says that to reads. Its proofs and fetches must still be refused. | not yet reviewed |
-| `rings` in the simulator's `successors.rs` | Its set-up failed if one of the first nodes, which may be an elder, happened to lie among the rings. It now draws a chunk with none so near. | not yet reviewed |
-| `the_thief_of_the_stewards_key_can_destroy_a_record…`, now `a_record_outlasts_a_thief_who_surrounds_it…` | It asserted the loss as if that were right. It now demands an honest copy, and is expected to fail. Its steps are the same. | not yet reviewed |
-| `a_purged_chunk_is_not_refused_between_a_later_withdrawal_and_the_purges_list` | It asserted W10's gap as if it were right. `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way` takes the same steps and more, and demands a refusal at each. | not yet reviewed |
-| `s49_two_publishers…` (real processes), and the lab's load on names | Their commands get the hidden `--no-wait`. A command now waits 5 s before it announces a version (W8), which would have thinned out their races. With the flag, their pace and their judges are as before. | not yet reviewed |
-| The made-up nodes in `audit::tests` (`count`) | They also answer the request for a stamp, which an audit now makes before each proof (W5). The one with other bytes gives it too, so the proof must still find it out. The assertions are unchanged. | not yet reviewed |
 | `two_prevotes_still_meet_15_entries_later`, now `…15_entries_or_ten_minutes_later` | It asserted that a double vote is missed after 17 entries in no time, which was bug P16. Those two cases now have a minute between entries, and two more try the limit of ten minutes. | Sound, and stricter: it pins both limits from both sides. |
 | `s47_one_command_restarts_two_sections…` | It re-founds two stopped siblings, which the command cannot tell from bug W1 and now refuses. Its command line has gained `--unmerged`. Nothing else has changed. | Sound. It is still one command, and no assertion changed. `refound_after_a_merge` demands the refusal without the flag. |
 | `root_notice_rolled_back` | Seven commands from a backup had to be refused with "undo a purge". A notice with more purges is now the later one. So the two `announce`s must be refused as too old, also from a backup that has replaced a key, and the five that sign must succeed and keep the purge. The purged bytes must still be refused at the end. | As strict: the refusals were a means to keep the purge, and each command must now keep it, in the folder and on the network. |
