@@ -692,8 +692,8 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_purged_chunk_is_not_refused_between_a_later_withdrawal_and_the_purges_list` | It asserted W10's gap as if it were right. `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way` takes the same steps and more, and demands a refusal at each. | Sound. The old test demanded the bug, and the new one demands more at each step. |
 | An outside review's test of L13 with a purge, not adopted | It had the root sign a version's record away without the command. `what_could_be_a_versions_record_is_never_purged` shows that the command never does. | Sound for the command, with the record saved and unsaved. Elders still vote for such a version if the root signs that by other means. |
 | `written_by_one_answer` | It passed without the rule of four holders. A second part now needs that rule, and the first is as it was. | Stricter. The first part demands what it did, and in the second only the rule of four holders stands between the spares' stamps and a withdrawal. |
-| `a_proof_counts_only_while_its_prover_stays` | On some seeds its leaver was an elder, whose request the set-up cannot hold back. Its chunk now has no elder among its keepers. It demands the same. | not yet reviewed |
-| `a_leaver_does_not_wait_for_ever_for_a_copy_whose_bytes_are_wrong`, now `a_leaver_waits_for_a_last_copy_that_reads_wrong…` | It demanded that a leaver go with a last copy that reads as corrupt, which may be sound ([L9](bug-leaver-skips-unreadable-copies.md)). It now demands that it wait, and go once others have the chunk. | not yet reviewed |
+| `a_proof_counts_only_while_its_prover_stays` | On some seeds its leaver was an elder, whose request the set-up cannot hold back. Its chunk now has no elder among its keepers. It demands the same. | As strict: only the choice of the chunk has changed. |
+| `a_leaver_does_not_wait_for_ever_for_a_copy_whose_bytes_are_wrong`, now `a_leaver_waits_for_a_last_copy_that_reads_wrong…` | It demanded that a leaver go with a last copy that reads as corrupt, which may be sound ([L9](bug-leaver-skips-unreadable-copies.md)). It now demands that it wait, and go once others have the chunk. | The old one demanded that a possibly sound last copy be given up. The new one is stricter on keeping it, and has the same 180 s for leaving once others have the chunk. |
 | `two_prevotes_still_meet_15_entries_later`, now `…15_entries_or_ten_minutes_later` | It asserted that a double vote is missed after 17 entries in no time, which was bug P16. Those two cases now have a minute between entries, and two more try the limit of ten minutes. | Sound, and stricter: it pins both limits from both sides. |
 | `s47_one_command_restarts_two_sections…` | It re-founds two stopped siblings, which the command cannot tell from bug W1 and now refuses. Its command line has gained `--unmerged`. Nothing else has changed. | Sound. It is still one command, and no assertion changed. `refound_after_a_merge` demands the refusal without the flag. |
 | `root_notice_rolled_back` | Seven commands from a backup had to be refused with "undo a purge". A notice with more purges is now the later one. So the two `announce`s must be refused as too old, also from a backup that has replaced a key, and the five that sign must succeed and keep the purge. The purged bytes must still be refused at the end. | As strict: the refusals were a means to keep the purge, and each command must now keep it, in the folder and on the network. |
