@@ -11,6 +11,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | What went wrong, and how we look for it | |
 |---|---|
 | [bugs.md](bugs.md) | Every bug that was fixed up to 9196d54. Later ones have [a file each](#the-bugs-of-the-last-round). The open ones are in [docs/known-issues.md](../docs/known-issues.md). |
+| [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the last round's fixes cost the commands in time. |
 | [simulator.md](simulator.md) | How the simulator works, what it cannot see, and its sweeps. |
 | [checker.md](checker.md) | Judging real processes from outside, and every run. |
 | [planted-bugs.md](planted-bugs.md) | Whether the checks can fail, and which bugs got through. |
@@ -143,9 +144,9 @@ Numbers with K or X are that review's for what this journal had already admitted
 | W10 | [Nodes served withdrawn and purged records](bug-nodes-serve-what-is-taken-down.md) | partly fixed |
 | W11 | [`withdraw` reported a notice that the network had discarded](bug-withdrawal-reported-but-lost.md) | fixed |
 | W12 | [A revoked grant went on writing](bug-revoked-grant-writes.md) | partly fixed |
-| W13 | [A denied folder's files were served by their own links](bug-denied-files.md) | fixed |
+| W13 | [A denied folder's files were served by their own links](bug-denied-files.md) | partly fixed |
 | W14 | [A resumed download was half of each version, and five smaller wrong answers](bug-small-wrong-answers.md) | fixed |
-| W15 | [A resumed `get` left half files in a folder that it called verified](bug-half-files.md) | fixed |
+| W15 | [A resumed `get` left half files in a folder that it called verified](bug-half-files.md) | partly fixed |
 | W16 | [An entry ended up on no running node](bug-entry-on-no-node.md) | fixed |
 | W17 | [`put` said that the disks were full when they were not](bug-disks-are-full.md) | partly fixed |
 | W18 | [A distant fork raises no alarm, and a captured section takes over its sibling](bug-unnoticed-fork-and-false-absorb.md) | open |
@@ -153,7 +154,7 @@ Numbers with K or X are that review's for what this journal had already admitted
 | S2 | [One elder stranded half of a splitting section](bug-stranded-child.md) | fixed |
 | S3 | [A stranger's 21 MB made a node take 1.6 GB](bug-decoding-memory.md) | fixed |
 | S4 | [An old copy of the steward's folder undid what the newest had signed](bug-old-copy-of-the-stewards-folder.md) | partly fixed |
-| S5 | [One member stopped all repair at its neighbours](bug-invented-chunks.md) | fixed |
+| S5 | [One member stopped all repair at its neighbours](bug-invented-chunks.md) | partly fixed |
 | S6 | [A few requests for a very deep folder stopped a gateway](bug-deep-path.md) | fixed |
 | S7 | [One address filled a relay for good](bug-silent-connections-fill-a-relay.md) | fixed |
 | S8 | [One stranger held all of a node's handshakes](bug-held-handshakes.md) | fixed |

@@ -18,3 +18,5 @@ checks afterwards that the journal's name still leads to the file that was opene
 `cp -R backup/. node` during a pause leaves the journal the same file, so no look noticed it. The node resumed with its open database, did not know that it was a copy, and panicked in its first write.
 A resting node now keeps its journal closed, and opens the folder anew after every rest (`a_backup_that_is_written_over_a_paused_node_is_a_copy`, which was seen to fail first). Each resume costs one more check of the journal.
 A backup that is written over a *running* node can still damage its journal.
+
+By a second reading, `node pause` returns a moment before the node has closed its journal. A backup that is written over the folder in that moment meets a running node. That was not run.

@@ -33,3 +33,5 @@ Broken in three ways, each shown by a test before it was mended.
 - A purge that ended between noting its chunks and signing left them for any later purge to delete, unshown and without a look (`a_purge_that_was_never_signed_does_not_ride_on_the_next`).
 
 By reading, a `mv` or a publisher's own program can still give a withdrawn chunk a new path after the last look. That is a few seconds, or as long as a signed notice waits to be delivered.
+
+By a second reading, if the steward gives up a whole name, a thief's version can still shadow an honest one that is nested over 112 folders deep. That was not run.

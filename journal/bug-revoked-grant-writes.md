@@ -31,3 +31,5 @@ earlier round, as others may be locked on it. So a version that was being decide
 The tests are `a_liars_proposal_under_a_revoked_grant_or_invite_gets_no_vote…` and `an_elder_does_not_propose_work_that_has_been_revoked_since`. They drive one voter, and no whole section was run with such a liar.
 
 By reading, a member that answers the greeting and then stalls holds a node's list up for 10 s, after which the next is asked. Strangers are not asked while a member is connected.
+
+A second reader of the voter's new rule found, only by reading, that a thief of the steward's key might stall a section with it until the key is replaced. Two groups of elders would need different whole lists, behind a newer list that never comes. That was not run.

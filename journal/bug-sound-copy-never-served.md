@@ -23,3 +23,5 @@ A copy whose file could not be moved aside, as on a disk with no room for a name
 (`a_copy_that_could_not_be_moved_aside_is_taken_back_on_a_full_disk_too`). The review's script for the damaged stamp passes on real processes.
 
 A power cut while the tail is mended was only read. The chunk's bytes are not written, and a node that mends its own copy writes the same stamp again. If the stamp is another, the chunk has just come from elsewhere.
+
+By a second reading, if the sync fails after a file's tail was mended in place, a second try may trust the tail that is in the cache. The chunk's own bytes are never rewritten. That was not run.
