@@ -9,14 +9,14 @@
 //! a node while one elder too many is dead, or cannot sync. None may. A storm seldom shows that, as
 //! its faults overlap and then leave too few elders even for a wrong decision.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use sectionstore_checker::judge::{self, REPAIR_MS};
 use sectionstore_checker::record::{Event, Kind, Millis, now};
@@ -182,18 +182,28 @@ pub fn run(options: &Options) -> Result<()> {
     }
     let runtime = Runtime::new()?;
     let _entered = runtime.enter();
-    let result = Run::start(options, data.path().into()).and_then(Run::rounds);
+    let (port, _reserved) = reserve_ports()?;
+    let result = Run::start(options, data.path().into(), port).and_then(Run::rounds);
     if options.isolate {
         process::output(Command::new("umount").arg("--lazy").arg(data.path()))?;
     }
     result
 }
 
+/// The first of 500 ports that no other run on this machine takes while the listener lives.
+///
+/// A node that is down holds no port, so that a port is free does not show that it is nobody's. They are
+/// below those that the system hands out, and those that the tests pick for themselves.
+fn reserve_ports() -> Result<(u16, TcpListener)> {
+    let reserve = |first| Some((first, TcpListener::bind((LOOPBACK, first + 499)).ok()?));
+    let reserved = (10_000..20_000).step_by(500).find_map(reserve);
+    let (first, listener) = reserved.context("too many runs at once: give --isolate")?;
+    Ok((free_port(LOOPBACK, first)?, listener))
+}
+
 impl<'a> Run<'a> {
-    fn start(options: &'a Options, data: PathBuf) -> Result<Self> {
+    fn start(options: &'a Options, data: PathBuf, port: u16) -> Result<Self> {
         let (kinds, recorder) = (options.kinds()?, Recorder::open(&options.out)?);
-        // Below the ports that the system hands out, so that a killed node's stays free.
-        let port = free_port(LOOPBACK, 10_000 + fastrand::u16(..40) * 500)?;
         let town = options.homes.then(Town::new).transpose()?;
         let (founder, ip) = match town {
             Some(_) => (Town::founder(), Ipv4Addr::UNSPECIFIED.into()),

@@ -155,10 +155,10 @@ pub fn is_private(path: &Path) -> bool {
     fs::metadata(path).unwrap().permissions().mode() & 0o077 == 0
 }
 
-/// A port that nothing uses, below those that the system hands to other tests' nodes.
+/// A port that nothing uses, between the lab's and those that the system hands to other tests' nodes.
 pub fn free_port() -> u16 {
     static TRIED: AtomicU32 = AtomicU32::new(0);
     let next = || std::process::id() * 8 + TRIED.fetch_add(1, Ordering::Relaxed);
-    let mut ports = std::iter::repeat_with(|| 10_000 + (next() % 20_000) as u16);
+    let mut ports = std::iter::repeat_with(|| 20_000 + (next() % 12_000) as u16);
     ports.find(|port| UdpSocket::bind(("127.0.0.1", *port)).is_ok()).unwrap()
 }
