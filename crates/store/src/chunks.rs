@@ -72,10 +72,24 @@ impl Chunks {
 
     /// Stores a chunk that has been verified, in place of any other copy of it.
     pub fn put(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
-        match self.write_afresh(address, chunk) {
-            Err(DiskError::Full) => self.take_back(address, chunk).or(Err(DiskError::Full)),
-            written => written,
-        }
+        let path = self.path(address);
+        let temporary = self.tmp.join(self.puts.fetch_add(1, Ordering::Relaxed).to_string());
+        let staged = if self.free()? < chunk.bytes.len().max(1) as u64 {
+            Err(DiskError::Full)
+        } else {
+            let tail = chunk_file::tail(address, chunk);
+            files::stage(&temporary, &[&chunk.bytes, &tail]).map_err(fail(&path))
+        };
+        // Only before any sync. One that has failed may succeed at a second try, with nothing written.
+        let file = match staged {
+            Err(DiskError::Full) => return self.take_back(address, chunk).or(Err(DiskError::Full)),
+            staged => staged?,
+        };
+        files::commit(file, &temporary, &path).map_err(fail(&path))?;
+        // The chunk is safe whatever happens here, and after the next start a leftover is tried again.
+        let aside = self.aside(address);
+        files::remove(&aside).map_err(fail(&aside)).ok();
+        Ok(())
     }
 
     /// Puts a copy that has been set aside back in its place, if its bytes read well. That needs no
@@ -102,20 +116,6 @@ impl Chunks {
             files::sync_parent(&path)
         };
         mend().map_err(fail(&aside))
-    }
-
-    fn write_afresh(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
-        let path = self.path(address);
-        if self.free()? < chunk.bytes.len().max(1) as u64 {
-            return Err(DiskError::Full);
-        }
-        let temporary = self.tmp.join(self.puts.fetch_add(1, Ordering::Relaxed).to_string());
-        let tail = chunk_file::tail(address, chunk);
-        files::replace(&temporary, &path, &[&chunk.bytes, &tail]).map_err(fail(&path))?;
-        // The chunk is safe whatever happens here, and after the next start a leftover is tried again.
-        let aside = self.aside(address);
-        files::remove(&aside).map_err(fail(&aside)).ok();
-        Ok(())
     }
 
     /// The bytes of chunks that the disk could still take.

@@ -8,14 +8,25 @@ pub use sectionstore_os::{allocate, rename, space, sync_parent};
 
 /// Puts a file of `parts` at `path`, whole or not at all, by way of `temporary`.
 pub fn replace(temporary: &Path, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
+    commit(stage(temporary, parts)?, temporary, path)
+}
+
+/// The first half of [`replace`], which syncs nothing.
+pub fn stage(temporary: &Path, parts: &[&[u8]]) -> io::Result<File> {
     let write = || {
         let mut file = File::create(temporary)?;
         parts.iter().try_for_each(|part| file.write_all(part))?;
-        file.sync_data()?;
-        drop(file);
-        rename(temporary, path)
+        Ok(file)
     };
     write().or_else(|error| remove(temporary).and(Err(error)))
+}
+
+/// The second half, for the `file` that [`stage`] has written at `temporary`.
+pub fn commit(file: File, temporary: &Path, path: &Path) -> io::Result<()> {
+    let synced = file.sync_data();
+    drop(file);
+    let named = synced.and_then(|()| rename(temporary, path));
+    named.or_else(|error| remove(temporary).and(Err(error)))
 }
 
 /// Writes `text` over the file at `path`, with spaces for the rest of it. On most file systems that
