@@ -2,7 +2,7 @@
 
 **L10. Partly fixed.** Elders that were restored from backups voted before they had caught up, so two publishers were each acknowledged for one version.
 
-Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it; so can most of a section that is restored at once; and a restored elder can contradict a vote that only liars hold. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `most_of_a_section_that_is_restored_together_forks_nothing`, `a_copy_contradicts_no_vote_that_only_a_liar_holds`.
+Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it; so can most of a section that is restored at once; and a restored elder can contradict a vote that only liars hold. And if restored and dead elders together are over a third, the section now waits for the dead, or for a re-founding. Expected to fail: `a_section_goes_on_after_one_elder_has_died_and_f_have_come_back_from_backups`, `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `most_of_a_section_that_is_restored_together_forks_nothing`, `a_copy_contradicts_no_vote_that_only_a_liar_holds`.
 
 ## How it showed
 
@@ -39,6 +39,8 @@ A new key for each copy was rejected: a false alarm would then cost a seat, and 
 - The founder's folder needs `node vouch` once, after its move. So does its folder after any move or false alarm while it is the only elder.
 - A false alarm, as on a disk whose inodes change with each mount, costs a round trip if all elders are up, and otherwise one entry. If that leaves no quorum and an elder is gone too, the section takes no writes until that elder is back or an owner vouches.
   The same holds if false alarms leave no quorum and half of the members without a seat are gone.
+- Real backups cost the same, and their owners must not vouch. If they and the dead elders are more than f, the section decides nothing until the dead are back or it is re-founded. Before the fix it went on, at the risk of a fork.
+  The outside check's `movers` met that with one wiped elder and two restored ones of seven, and so missed promise 5. Nothing was lost. We keep the fix, as a fork is worse.
 - A new elder votes a round trip later, or up to 3 s if another is silent and not yet suspected.
 - Each synced vote or head also renames a file, without a sync. The folder has one more file and the journal one more value. No message has changed.
 

@@ -204,6 +204,22 @@ fn a_false_alarm_ends_when_an_entry_is_decided_without_the_elder() {
     assert!(is_trusted(&world, adult) && world.is_adult(sitting[1]));
 }
 
+/// Open. The four others are no quorum, and the copies wait for the answer of an elder that is gone for good.
+#[test]
+#[should_panic(expected = "the copies wait for ever")]
+fn a_section_goes_on_after_one_elder_has_died_and_f_have_come_back_from_backups() {
+    let mut world = one_section(10, 7, 16);
+    let sitting = elders(&world);
+    let old = backups(&world, &sitting[1..3]);
+    decide_something(&mut world);
+    let generation = root(&world).generation;
+    sitting[..3].iter().for_each(|node| world.kill(*node));
+    old.into_iter().for_each(|(node, disk)| world.restart_from_copy(node, disk));
+    world.run_for(secs(600));
+    assert!(sitting[1..].iter().all(|node| world.is_up_to_date(*node)));
+    assert!(root(&world).generation > generation, "the copies wait for ever");
+}
+
 #[test]
 fn a_whole_section_restarts_after_a_power_cut_though_all_take_their_disks_for_copies() {
     for nodes in [7, 16] {
