@@ -704,3 +704,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `two_holders_that_have_each_other_cleared…`, `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer…`, `every_holder_of_a_full_section…` | Expected failures. The first two passed on some seeds: the first's liars now stagger their complaints, and the second tries twelve seeds. The third is no longer left out as slow. No assertion changed. | As strict. The liars are stronger, more seeds are tried, and the limit of 900 s and the assertions are the same. |
 | The set-ups of the lab's flood, and of `s33_a_section_without_quorum…` | Both demand that no entry at all follows, and the flood once failed on an empty one. It came 6.03 s after the set-up's last entry: the heartbeat that is due when an elder has missed a vote (`SUSPECT_GAP`). They now begin once no entry has come for 10 s. What they demand is the same. | As strict. The old set-up could end with an entry due, which the design asks for and the assertion forbids. The flood's load and length, and the comparison of the whole map, are the same, and so an entry that the flood causes still fails it. Neither form has a section vote during the flood on purpose. |
 | The ports of `lab run`, and `free_port` in the tests | Two runs at once could draw the same block of ports, and one then took the port of the other's node while that was down. That failed the storm with liars in `.ci/run`. Each run now reserves its block, and the tests' own ports lie above those. No limit, timing, workload or seed changes. | not yet reviewed |
+| The ports of the three plans for a fleet (`play`) | They began at a port that the system had handed out, so any socket could take that of a node which was off. That failed `a_planted_fleet_of_homes…` in `.ci/run`. They now reserve a block as `lab run` does. Nothing else changes. | not yet reviewed |

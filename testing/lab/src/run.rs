@@ -194,7 +194,7 @@ pub fn run(options: &Options) -> Result<()> {
 ///
 /// A node that is down holds no port, so that a port is free does not show that it is nobody's. They are
 /// below those that the system hands out, and those that the tests pick for themselves.
-fn reserve_ports() -> Result<(u16, TcpListener)> {
+pub fn reserve_ports() -> Result<(u16, TcpListener)> {
     let reserve = |first| Some((first, TcpListener::bind((LOOPBACK, first + 499)).ok()?));
     let reserved = (10_000..20_000).step_by(500).find_map(reserve);
     let (first, listener) = reserved.context("too many runs at once: give --isolate")?;

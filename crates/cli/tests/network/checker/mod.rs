@@ -5,7 +5,7 @@ mod made_up;
 mod names;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::UdpSocket;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use clap::Parser;
@@ -17,7 +17,7 @@ use sectionstore_checker::record::{
 };
 use sectionstore_lab::kit::Kit;
 use sectionstore_lab::plan::Plan;
-use sectionstore_lab::run::{Options, run};
+use sectionstore_lab::run::{Options, reserve_ports, run};
 use sectionstore_protocol::history::{Authority, Certified, Change, Entry, Header, Observation};
 use sectionstore_protocol::{Address, Hash, Signature};
 
@@ -381,12 +381,12 @@ fn play(plan: &str) -> tempfile::TempDir {
     out.disable_cleanup(true);
     eprintln!("if this fails, the records and the logs are in {:?}", out.path());
     let (binary, dir) = (env!("CARGO_BIN_EXE_sectionstore"), out.path().to_str().unwrap());
-    let founder = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let (port, _reserved) = reserve_ports().unwrap();
+    let founder = (Ipv4Addr::LOCALHOST, port).into();
     let chunk_kib = if plan.contains("plant") { 1024 } else { 16 };
     let parameters = format!("--elders 4 --split-at 8 --merge-at 7 --chunk-kib {chunk_kib}");
     let kit = Kit::found(binary.as_ref(), &out.path().join("kit"), founder, &parameters, 30);
     kit.unwrap().list_scans(32).unwrap();
-    let port = founder.port();
     let line = format!("fleet --kit {dir}/kit --out {dir} --data {dir}/data --port {port} {plan}");
     Plan::parse_from(line.split(' ').chain(["--binary", binary])).play().unwrap();
     out
