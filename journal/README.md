@@ -109,7 +109,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 ## The bugs of the last round
 
 An outside review of 9196d54 listed 86 bugs. L is lost data, W a wrong answer, S a security hole, H a crash or hang, P another broken promise, and J a fault in a judge.
-Numbers with K or X are that review's for what this journal had already admitted, and for what the judges excused.
+W19 was found since. Numbers with K or X are that review's for what this journal had already admitted, and for what the judges excused.
 
 | | bug | |
 |---|---|---|
@@ -150,6 +150,7 @@ Numbers with K or X are that review's for what this journal had already admitted
 | W16 | [An entry ended up on no running node](bug-entry-on-no-node.md) | fixed |
 | W17 | [`put` said that the disks were full when they were not](bug-disks-are-full.md) | partly fixed |
 | W18 | [A distant fork raises no alarm, and a captured section takes over its sibling](bug-unnoticed-fork-and-false-absorb.md) | open |
+| W19 | [Four dead adults made a command say that no node answers](bug-four-dead-adults-stop-a-command.md) | fixed |
 | S1 | [One elder stopped its section with a padded entry](bug-padded-entry.md) | fixed |
 | S2 | [One elder stranded half of a splitting section](bug-stranded-child.md) | fixed |
 | S3 | [A stranger's 21 MB made a node take 1.6 GB](bug-decoding-memory.md) | fixed |

@@ -453,3 +453,15 @@ fn a_wrong_key_or_notice_is_refused_and_changes_nothing() -> Result<()> {
     assert!(keys.iter().all(|key| key.is_some_and(|key| key.epoch == 1)));
     Ok(())
 }
+
+/// Each try begins with the few adults nearest to a random address.
+#[test]
+fn notices_are_fetched_although_the_first_adults_that_are_asked_are_dead() -> Result<()> {
+    let network = start("--nodes 12 --elders 4 --gateways 0");
+    let (runtime, ticket) = (tokio::runtime::Runtime::new()?, network.dev()?.ticket.parse()?);
+    let client = runtime.block_on(sectionstore_client::Client::connect(&ticket, None))?;
+    runtime.block_on(client.fetch_notices())?;
+    network.nodes()?[1..].iter().try_for_each(|node| network.kill(node))?;
+    let tries = futures_util::future::try_join_all((0..24).map(|_| client.fetch_notices()));
+    Ok(runtime.block_on(tries).map(drop)?)
+}

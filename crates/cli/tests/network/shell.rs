@@ -108,7 +108,10 @@ impl Shell {
 /// What `command` prints, if it succeeds.
 pub fn printed(mut command: Command) -> Result<String> {
     let (output, words) = (command.output()?, command.get_args().collect::<Vec<_>>());
-    ensure!(output.status.success(), "{words:?}: {}", String::from_utf8_lossy(&output.stderr));
+    let [said, complained] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    // A line of bash may have sent its errors to the standard output.
+    let why = if complained.is_empty() { said } else { complained };
+    ensure!(output.status.success(), "{words:?}: {why}");
     Ok(String::from_utf8(output.stdout)?.trim_end().to_owned())
 }
 
