@@ -235,7 +235,13 @@ fn written_by_one_answer() -> Result<()> {
     shell.write("stolen", shell.run("steward grant")?);
     let (map, nodes) = (network.settle()?, network.nodes()?);
     // Without its one elder, the section cannot replace the silent holders.
+    let mut draws = 0..200;
     let holders = loop {
+        // An elder that is alone in its half of the addresses is first or last for every chunk.
+        if draws.next().is_none() {
+            drop(archive);
+            return written_by_one_answer();
+        }
         archive.scan("letter", 3000)?;
         let holders = map.holders(&archive.address("letter")?.parse()?);
         if holders[1..].iter().any(|holder| map.elders().contains(holder)) {
