@@ -11,3 +11,8 @@
 **Test.** `notices_are_fetched_although_the_first_adults_that_are_asked_are_dead` fails without the fix.
 
 **Cost.** Where no node answers at all, such a command takes up to ten seconds longer to say so. No format has changed.
+
+## The attack
+
+Only by reading. No caller's time limit is broken. But `put` and `audit` allow five seconds for the notices, which four silent adults use up, so the second try does not help them. They then go by the lists that they had, as they did
+before this fix, and `put` could publish a version with chunks that were purged meanwhile. That has no test yet. Beginning the second try after a second should narrow it.
