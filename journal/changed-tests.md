@@ -674,7 +674,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_wrong_key_or_notice_is_refused…`, and the staff's guide in `system/staff.rs` | The root key is now in `steward.root-key`. Only the path has changed. | Sound. |
 | the dialogue in `system/joining.rs` | The browser is given a file that leads to the page, so the test looks for the address in that file. | Sound, by reading. `page_secret_in_arguments` follows that file in a browser. |
 | `testing/promises`: D1 and D6 | Whether a section had a quorum to remove its dead is now asked just before the last census, and not up to its end. `drained` starts its dead elders in the same millisecond, and so failed for a section that had had no quorum. The rule gains its first doctored record. | As strict. Both rules let one section's lost quorum excuse all the others, which is mended. |
-| `testing/promises`: liars, D1 and D6, and the length of a calm | Only a holder whose present lie gives false receipts counts as a copy, and a liar may end only for its ban. A lost quorum excuses only its own section. A calm that does not settle lasts 200 s from its last leaver. Six more doctored records, which the judge had missed. | Stricter, by reading: each excuse is a part of the one before, and a calm is only made longer, while the judge's three minutes stay. `liars` has not been run under it. |
+| `testing/promises`: liars, D1 and D6, and the length of a calm | Only a holder whose present lie gives false receipts counts as a copy, and a liar may end only for its ban. A lost quorum excuses only its own section. A calm that does not settle lasts 200 s from its last leaver. Six more doctored records, which the judge had missed. | Stricter, by reading: each excuse is a part of the one before, and a calm is only made longer, while the judge's three minutes stay. A second reviewer ran it: the old judge misses exactly those six records, this one catches all 73, and `liars` passes twice. Accepted, with three gaps. A forger counts as a copy, though its receipts are true or invalid (both runs pass without that excuse). Only the time after the last leaver is judged, so a leaver that goes in the added time can erase a miss that the old rule would have reported. And a leaver whose command was ended after 400 s is not seen to go, which failed `slow-wild`. |
 | The checker's Durability and Quorum, at the first acceptance | Some quorum must have been able to vote by then, whichever certificate the record has. An innocent record in `a_run_under_faults…` forbade any violation of Quorum, and now only the one about signers, as its partition can also cut an earlier term of two or three elders. | Sound. The new check only adds objections, and the doctored records still demand the old ones by their words. The innocent record does cut the quorum of an early term, and `an_entry_that_no_quorum_can_have_made…` demands no objection at all to one that does not. |
 | The checker's `lacks_room`, and the simulator's judge of revocations | Only stricter ([X4 and X10](bug-judges-excuse-too-much.md)). | Only stricter: `lacks_room` counts no more bytes than before, and the judge of revocations accepts only some of what it did. |
 | `two_founders_with_one_key_fork…`, the twins of `years.rs`, `a_node_starts_from_the_committed_folder…`, the staff's guide, and the lab's founder | Each starts a copy of a lone elder's folder, which no longer votes. Their set-up now runs `node vouch` on it. No assertion changed. | Sound. Each starts a copy on purpose, and no assertion changed. |
