@@ -2,10 +2,11 @@
 
 use std::time::Instant;
 
-use anyhow::Result;
-use sectionstore_lab::{Content, Network, Node, wait_for, wait_for_repair, wait_until};
+use anyhow::{Context, Result, ensure};
+use sectionstore_lab::{Census, Content, Network, Node, wait_for, wait_for_repair, wait_until};
 use sectionstore_protocol::Ticket;
 use sectionstore_protocol::history::JUMP;
+use serde_json::Value;
 
 use crate::shell::Shell;
 use crate::start;
@@ -88,6 +89,24 @@ fn refound_keeps_every_chunk_and_old_elders_who_return_yield() -> Result<()> {
     Ok(())
 }
 
+/// The report on the histories, if the audit objects to nothing but chunks of which no copy was `left`.
+/// It rightly misses those if a name that has survived still leads to them.
+fn audit_what_is_left(network: &Network, left: &Census) -> Result<String> {
+    if let Err(error) = network.audit(&["--json"]) {
+        let said = error.to_string();
+        ensure!(said.contains("not on all five holders"), "{said}");
+        let json = &said[said.find('{').context("no report")?..];
+        let mut reports = serde_json::Deserializer::from_str(json).into_iter::<Value>();
+        let report = reports.next().context("no report")??;
+        for short in report["copies"]["short"].as_array().context("no copies")? {
+            let chunk = short["chunk"].as_str().context("no chunk")?.parse()?;
+            ensure!(short["copies"] == 0 && left.copies(&chunk).is_empty(), "{short} is short");
+        }
+        eprintln!("the audit misses only what the deaths have destroyed");
+    }
+    network.audit(&["--histories-only"])
+}
+
 /// One section keeps a fifth of its adults, and another none.
 #[test]
 #[ignore = "slow: .ci/run runs it"]
@@ -132,7 +151,8 @@ fn s47_one_command_restarts_two_sections_and_every_chunk_that_is_left_is_repaire
 
     let (refounded, more) = (Instant::now(), Content::series(2, 20, 1000));
     saved.extend(wait_for("writes to resume", || Ok(gateway.save_all(&more)?))?);
-    let report = wait_for_repair("every copy", refounded, || network.audit(&[]))?;
+    let report =
+        wait_for_repair("every copy", refounded, || audit_what_is_left(&network, &census))?;
     for prefix in [&thinned.prefix, &lost.prefix] {
         assert!(report.contains(&format!("RE-FOUNDED /{prefix} ")), "{report}");
     }
