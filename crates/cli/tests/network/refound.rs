@@ -3,7 +3,9 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use sectionstore_lab::{Census, Content, Network, Node, wait_for, wait_for_repair, wait_until};
+use sectionstore_lab::{
+    Census, Content, Network, Node, Record, wait_for, wait_for_repair, wait_until,
+};
 use sectionstore_protocol::Ticket;
 use sectionstore_protocol::history::JUMP;
 use serde_json::Value;
@@ -91,7 +93,7 @@ fn refound_keeps_every_chunk_and_old_elders_who_return_yield() -> Result<()> {
 
 /// The report on the histories, if the audit objects to nothing but chunks of which no copy was `left`.
 /// It rightly misses those if a name that has survived still leads to them.
-fn audit_what_is_left(network: &Network, left: &Census) -> Result<String> {
+fn audit_what_is_left(network: &Network, left: &Census, saved: &[Record]) -> Result<String> {
     if let Err(error) = network.audit(&["--json"]) {
         let said = error.to_string();
         ensure!(said.contains("not on all five holders"), "{said}");
@@ -101,6 +103,10 @@ fn audit_what_is_left(network: &Network, left: &Census) -> Result<String> {
         for short in report["copies"]["short"].as_array().context("no copies")? {
             let chunk = short["chunk"].as_str().context("no chunk")?.parse()?;
             ensure!(short["copies"] == 0 && left.copies(&chunk).is_empty(), "{short} is short");
+            ensure!(
+                saved.iter().all(|it| it.content.address() != chunk),
+                "{short} was saved since"
+            );
         }
         eprintln!("the audit misses only what the deaths have destroyed");
     }
@@ -152,7 +158,7 @@ fn s47_one_command_restarts_two_sections_and_every_chunk_that_is_left_is_repaire
     let (refounded, more) = (Instant::now(), Content::series(2, 20, 1000));
     saved.extend(wait_for("writes to resume", || Ok(gateway.save_all(&more)?))?);
     let report =
-        wait_for_repair("every copy", refounded, || audit_what_is_left(&network, &census))?;
+        wait_for_repair("every copy", refounded, || audit_what_is_left(&network, &census, &saved))?;
     for prefix in [&thinned.prefix, &lost.prefix] {
         assert!(report.contains(&format!("RE-FOUNDED /{prefix} ")), "{report}");
     }
