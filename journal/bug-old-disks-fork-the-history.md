@@ -2,7 +2,7 @@
 
 **L10. Partly fixed.** Elders that were restored from backups voted before they had caught up, so two publishers were each acknowledged for one version.
 
-Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it; so can most of a section that is restored at once; and a restored elder can contradict a vote that only liars hold. And if restored and dead elders together are over a third, the section now waits for the dead, or for a re-founding. Expected to fail: `a_section_goes_on_after_one_elder_has_died_and_f_have_come_back_from_backups`, `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `most_of_a_section_that_is_restored_together_forks_nothing`, `a_copy_contradicts_no_vote_that_only_a_liar_holds`.
+Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`.
 
 ## How it showed
 
@@ -20,7 +20,8 @@ An elder whose backup was from just before its handover did not even ask, as it 
 The journal's own inode would have missed the commonest restore, `cp -R backup/. node`, which writes over the files in place. A time of change would have raised an alarm at each `chown`.
 The finding lasts through restarts.
 
-**Waiting** (`node/copy_check.rs`). A node with a copy signs no vote and no confirmation until an entry is decided without it, every elder has answered, or its owner has run `node vouch`. Two readings of that would have been unsound:
+**Waiting** (`node/copy_check.rs`). A node with a copy signs no vote and no confirmation until an entry is decided without it, every elder has answered, or its owner has run `node vouch`
+([the second fix](#the-second-fix) has refined that). Two readings of that would have been unsound:
 
 - An entry whose certificate lacks its signature may be an old one. So a quorum of the others must first confirm a generation in this run, and the entry must come after that.
 - All elders may be copies, and answer each other. So if no quorum confirms, most of the other members must be at the same entry too, and a section's only elder waits for its owner.
@@ -34,27 +35,52 @@ A new key for each copy was rejected: a false alarm would then cost a seat, and 
 `scenarios/old_disks.rs` has the fork, the founder, all elders at once, the false alarms and the three ways out. `a_journal_that_is_put_back_in_any_way…` restores real files in seven ways, and
 `a_copy_of_the_founder_admits_nobody…` runs real processes.
 
+## The second fix
+
+The first left three cases that it need not have, and one of them was its own doing. The rule is now: **a copy votes in the open slot only if its section cannot do without it.**
+
+- **A vote that only a liar holds.** A copy was cleared as soon as every elder had answered, so one liar could have it contradict itself, and be banned. If a quorum of the others confirms, it now asks them for an empty entry (`Message::Restored`)
+  and waits for that. `a_copy_contradicts_no_vote_that_only_a_liar_holds` passes.
+- **The stall.** With one elder dead and f restored, the copies waited for ever. The outside check's `movers` met that. But if more than f elders that are no copies confirm, one of them is in any quorum that could have decided. So the copy votes after a wait:
+  45 s, doubled for each confirmation that a quorum lacks. With only f it never does (`no_wait_lets_f_elders_clear_a_copy`). `a_section_goes_on_after_one_elder_has_died…` passes, and so does `false_alarms_cost_no_quorum_for_good…`.
+- **Two stalls behind that one.** A section without a quorum has a height running, so an elder that is restored then has forgotten a prevote, and abstained for good. It now casts that same prevote again. And its old prevote can
+  make the others precommit, after which they confirm nothing. So more than f that have precommitted one value count as well. `copies_that_have_forgotten_a_prevote_cast_it_again` fails without either.
+- **Most of a section at once.** Members that were copies themselves bore the elders out. Now most members must be originals at the same entry, or else every member must be there. `most_of_a_section_that_is_restored_together…` passes.
+  The same is asked before a wait ends, so a decision that the members have heard of cannot be hidden (`liars_hide_no_decision_from_copies_if_the_members…`).
+
+**The wait has a price,** which the first fix did not have: see [below](#why-no-fix-is-possible). We pay it because the stall needed no liar, and random faults reached it. Its only way out was a re-founding, which drops a hidden decision just the same.
+
 ## What it cost
 
 - The founder's folder needs `node vouch` once, after its move. So does its folder after any move or false alarm while it is the only elder.
-- A false alarm, as on a disk whose inodes change with each mount, costs a round trip if all elders are up, and otherwise one entry. If that leaves no quorum and an elder is gone too, the section takes no writes until that elder is back or an owner vouches.
-  The same holds if false alarms leave no quorum and half of the members without a seat are gone.
-- Real backups cost the same, and their owners must not vouch. If they and the dead elders are more than f, the section decides nothing until the dead are back or it is re-founded. Before the fix it went on, at the risk of a fork.
-  The outside check's `movers` met that with one wiped elder and two restored ones of seven, and so missed promise 5. Nothing was lost. We keep the fix, as a fork is worse.
+- A false alarm, as on a disk whose inodes change with each mount, costs an elder a few seconds, and its section two empty entries. If the others are no quorum, it costs 5 s with every elder up, and otherwise from 90 s to 48 minutes, in which the section takes no writes.
+- The section waits for the missing, or for owners to vouch, if it needs a copy's vote and half of its members without a seat are copies or gone, with at least one gone. So it does if an elder is gone and no more than f others are originals.
+  The owners of real backups must not vouch, so for them that takes a re-founding.
 - A new elder votes a round trip later, or up to 3 s if another is silent and not yet suspected.
-- Each synced vote or head also renames a file, without a sync. The folder has one more file and the journal one more value. No message has changed.
+- Each synced vote or head also renames a file, without a sync. The folder has one more file and the journal one more value. There is one new message, and one new record in the log of votes. A liar can use that message to have an empty entry decided every 1.2 s, as it could with a draft of its own.
 
 ## What is left
 
-**A file system that has itself gone back:** a snapshot of a machine, an image of a disk, or the original disk after its copy has run. Take two runs. In one, seven elders were switched off at the time of the snapshot, and six others have died.
-The promises make the seven vote. In the other, they went on, voted with those six, and were rolled back. Their disks are the same in both, bit for bit, and so is every message that they get. No rule can tell the two apart.
-Such an elder still asks a quorum for its votes, and counts among the f. On Windows, where only times tell files apart, a tool that puts a whole folder back with its times of creation is the same case.
+The three cases of the next section, and one more. **A copy that has forgotten a vote beyond the first prevote** abstains for that slot, as it may have lost a lock. If its section needs it, that waits for the dead or for a re-founding.
+It takes a section that loses its quorum in the middle of a decision, and then has an elder restored. To recall such a vote, the elder would have to enter Malachite in that round with its old lock, and its peers keep only its latest vote. That was not tried.
 
-**A forgotten vote that only liars hold.** An elder that is cleared as every elder has answered does not learn of it, and may contradict it. To abstain until the next entry in every case would close that, but then seven false alarms would cost the quorum for good.
-So in that one slot it counts among the f. The same goes for a node whose owner vouches for a backup.
+On Windows, where only times tell files apart, a tool that puts a whole folder back with its times of creation is not noticed.
 
-**Most of a section at once.** If a quorum of the elders and most other members are restored together, and no elder is further on, they bear each other out. They do not wait for the remaining members,
-as a power cut with false alarms looks the same, and those may be dead.
+## Why no fix is possible
+
+Each case is a pair of runs that look the same to the restored elders. The promises make them vote in the first, and voting does the harm in the second. They are for seven elders, so f is 2 and a quorum is 5.
+
+**A file system that has itself gone back:** a snapshot of a machine, an image of a disk, or the original disk after its copy has run. In the first run, three elders were switched off at the time of the snapshot, two others were cut off from then on, and the last two and the other
+members have died. Five honest elders reach each other, so they must go on. In the second, the three went on, decided an entry with the last two, and were rolled back, and those who know of the entry are cut off. The five have the same disks in both, bit for bit, and get the same messages. Their clocks are the same too.
+To treat every restart as a restore would stop the second run, and the first with it: a section would not come back from a power cut in which one elder had died. Such an elder still asks a quorum for its votes, catches up with any member that is further on, and counts among the f.
+The same goes for a node whose owner vouches for a backup, and for a section of which every node is restored.
+
+**A vote that only liars hold, where the section needs the copy.** In the first run, an elder has a false alarm, and two liars answer questions but cast no votes. It is one of only five honest elders, so it must vote. In the second it is a backup, which has forgotten a vote that reached only those two.
+Its disk and its messages are the same. It may then vote otherwise, and be banned. A vote that only silent elders hold is the same case. While copies, liars and silent elders are at most f together, the others decide without it, and this does not arise.
+
+**A decision that only liars and silent elders know of.** In the first run, one elder has died and two are restored. The other four confirm, and the copies must vote, or the quorum is lost for good. In the second, the copies had decided an entry with two of those four, which lie,
+and with the silent one, which was cut off before the members heard of the entry. The copies get the same answers in both, for as long as the cut lasts. So a rule either stalls for good in the first run, or forks in the second, and can only choose how long the cut must last.
+If k elders confirm, it takes k - f liars among them: among 19 with one too few, that is all six. With every elder answering, it takes liars and copies that are a quorum by themselves, and no rule that lets a section restart with false alarms can stop those.
 
 ## The attack
 
@@ -66,5 +92,5 @@ A second developer found three more ways for an old disk to vote. Each test was 
   (`a_folder_that_is_put_back_from_before_its_first_start_is_a_copy`).
 - **A backup that was written over a paused node** was not noticed: see [L15](bug-paused-node-keeps-a-deleted-journal.md#the-attack).
 
-The vote that only liars hold, and the restore of most of a section, now have expected failures. Merges, seals, re-foundings and crashes around `node vouch` were only read, and nothing was found. A false alarm makes no elder abstain, as its log has all its votes.
-But more than f real backups that have each forgotten a vote of the open slot do all abstain, and then need a re-founding. On a file system without times of birth, a restore that keeps the times and gets the same inode again is not noticed.
+Merges, seals, re-foundings and crashes around `node vouch` were only read, and nothing was found. A false alarm makes no elder abstain, as its log has all its votes.
+On a file system without times of birth, a restore that keeps the times and gets the same inode again is not noticed.

@@ -18,6 +18,8 @@ pub enum Message {
     Proposal(Proposal),
     /// Votes of one slot and round: the sender's own, or those that it passes on.
     Votes(Vec<SignedVote>),
+    /// The sender's journal is a copy, and it will vote again once this slot is filled without it.
+    Restored(Slot),
 }
 
 impl Message {
@@ -25,7 +27,7 @@ impl Message {
     pub fn slot(&self) -> Option<Slot> {
         match self {
             Self::Work(draft) | Self::Proposal(Proposal { draft, .. }) => Some(draft.header.slot()),
-            Self::Heartbeat(slot) => Some(*slot),
+            Self::Heartbeat(slot) | Self::Restored(slot) => Some(*slot),
             Self::Votes(votes) => Some(votes.first()?.vote.slot),
         }
     }
@@ -96,6 +98,9 @@ pub enum Input {
     Value(Draft),
     /// A step of the current round has taken too long.
     Timeout(RoundStep),
+    /// Our own prevote of round 0, which a backup had lost and another elder has shown us. It is
+    /// cast in the place of any other.
+    Recalled(SignedVote),
 }
 
 /// One record of the write-ahead log.

@@ -181,6 +181,7 @@ pub fn notes(parts: &Parts) -> Vec<Note> {
         NoteBody::Ahead,
         NoteBody::Consensus(consensus::Message::Work(proposal.draft.clone())),
         NoteBody::Consensus(consensus::Message::Heartbeat(slot)),
+        NoteBody::Consensus(consensus::Message::Restored(slot)),
         NoteBody::Consensus(consensus::Message::Proposal(proposal.clone())),
         NoteBody::Consensus(consensus::Message::Votes(vec![*vote])),
         NoteBody::Report(Report::new(network, &node, slot, [Observation::SiblingWaits].into())),

@@ -7,35 +7,59 @@
 //!
 //! - **An entry is decided without it.** A quorum of the other elders confirms a generation, which
 //!   no copy does. The original cannot have got beyond that, so it has voted on the next entry at
-//!   most. The node is clear once that entry is decided, and at once if it has no seat.
-//! - **Every elder answers,** and none is further on. One that holds a forgotten vote makes the
-//!   voter abstain, as after any restart. If no quorum of them confirms, they may all be copies, so
-//!   most of the section's other members must be at the same entry too. A section's only elder,
-//!   as the founder is at first, is never cleared so: it has needed nobody's vote to go on.
+//!   most. The node asks for that entry, and is clear once it is decided, or at once if it has no seat.
 //! - **Its owner says that it is no backup.** The driver sees to that.
+//!
+//! Those two are safe whatever liars hide. A section that cannot do without the node has two more:
+//!
+//! - **More than f elders have confirmed, and nothing has been decided for a long time.** Every
+//!   quorum has one of them in it, so only liars among them can hide a decision. The fewer they are,
+//!   the fewer liars that takes, and the longer the node waits for the elders that are silent. More
+//!   than f that are no copies and have precommitted one value do as well, as their locks let no
+//!   other be decided.
+//! - **Every elder answers, but no quorum confirms.** They may all be copies.
+//!
+//! For either, the members without a seat must be at the same entry, as they are told of each
+//! decision: most of them with journals that are no copies, or else all. And neither is for a section's
+//! only elder, as the founder is at first, which has needed nobody's vote to go on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::consensus::Message;
+use crate::elder::Elder;
 use crate::history::{Generation, Tip};
 use crate::io::{CallId, CallResult, Context, back_off};
-use crate::wire::{Reply, Request, Response};
+use crate::wire::{NoteBody, Refusal, Reply, Request, Response};
 use crate::{PublicKey, Time};
 
-/// Enough for a dial, and for an elder that answers only after a decision.
-const TIMEOUT: Duration = Duration::from_secs(5);
+/// Enough for a dial, and for an elder that holds the request for 10 s, as it has precommitted.
+const TIMEOUT: Duration = Duration::from_secs(13);
+/// How long the confirmations of a quorum may take, once every elder has answered.
+const STRAGGLING: Duration = Duration::from_secs(5);
 /// The least and the most time between rounds of questions.
 const GAPS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
 /// Calls that may be open before no more members are asked. Each costs a handshake.
 const MAX_CALLS: usize = 32;
+/// How long a quorum has to decide an entry without the node: enough to pass over f dead proposers.
+/// It doubles for each confirmation that a quorum lacks. So one too few takes 90 s, which leaves time
+/// for promise 5, and six too few among 19 take 48 minutes, which is before a re-founding could begin.
+const PATIENCE: Duration = Duration::from_secs(45);
 
 /// The asking. It exists for as long as the journal is not to be trusted.
 #[derive(Debug, Default)]
 pub struct CopyCheck {
     /// A generation that was current at some moment of this run.
     current: Option<Generation>,
-    /// The elders that have confirmed the node's generation, and the other members that are in it.
-    agreeing: BTreeSet<PublicKey>,
+    /// Those who are at the node's entry.
+    level: BTreeSet<PublicKey>,
+    /// Of those, the elders that have confirmed it, and the other members that are no copies.
+    witnesses: BTreeSet<PublicKey>,
+    /// The elders that are no copies, and could not confirm when they were last asked.
+    busy: BTreeSet<PublicKey>,
+    /// When an elder last answered or confirmed for the first time. The wait begins anew with each,
+    /// or the first few to be reached after a long partition would do.
+    since: Time,
     calls: BTreeMap<CallId, PublicKey>,
     /// The member that was asked last. The next round goes on from there.
     cursor: Option<PublicKey>,
@@ -44,22 +68,36 @@ pub struct CopyCheck {
 }
 
 impl CopyCheck {
+    pub fn new(now: Time) -> Self {
+        Self { since: now, next_round: now, ..Self::default() }
+    }
+
     /// What was said of the last section says nothing of this one.
     pub fn handle_section(&mut self, cx: &mut Context) {
         self.calls.keys().for_each(|id| cx.out.cancel(*id));
-        *self = Self { current: self.current, next_round: cx.now, ..Self::default() };
+        *self = Self { current: self.current, ..Self::new(cx.now) };
     }
 
-    /// Whether the node may vote from now on. `all_have_answered` is for its voter to say.
-    pub fn is_cleared(&self, cx: &Context, all_have_answered: bool) -> bool {
-        if let Some(current) = self.current {
-            return cx.section.generation > current || !cx.is_seated() || all_have_answered;
-        } else if !all_have_answered || cx.section.authority.seats.len() == 1 {
-            return false;
+    /// Whether the node may vote from now on.
+    pub fn is_cleared(&self, cx: &Context, elder: Option<&Elder>) -> bool {
+        let authority = &cx.section.authority;
+        if self.current.is_some_and(|current| cx.section.generation > current || !cx.is_seated()) {
+            return true;
         }
+        let Some(elder) = elder.filter(|_| authority.seats.len() > 1) else { return false };
+        let count = self.confirmed(cx).max(elder.locked(&(&self.witnesses | &self.busy)));
+        let (lacking, waited) = (authority.quorum().saturating_sub(count), cx.now - self.since);
+        let patience = PATIENCE.saturating_mul(2u32.saturating_pow(lacking as u32));
+        let is_in_every_quorum = count + authority.quorum() > authority.seats.len();
+        let is_needed = is_in_every_quorum && waited >= patience
+            || lacking > 0 && elder.all_have_answered() && waited >= STRAGGLING;
+        is_needed && self.members_agree(cx)
+    }
+
+    fn members_agree(&self, cx: &Context) -> bool {
         let members = plain_members(cx);
-        let agreeing = members.iter().filter(|key| self.agreeing.contains(key)).count();
-        members.is_empty() || 2 * agreeing > members.len()
+        let witnesses = members.iter().filter(|key| self.witnesses.contains(key)).count();
+        2 * witnesses > members.len() || members.iter().all(|key| self.level.contains(key))
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
@@ -75,44 +113,68 @@ impl CopyCheck {
     ) -> Option<(PublicKey, Tip)> {
         let (from, Reply { tip, response }) = self.calls.remove(&id).zip(result.ok())?;
         let authority = &cx.section.authority;
-        let agrees = matches!(response, Response::Confirmed(_)) || !authority.has(&from);
-        if agrees && tip == cx.section.tip() {
-            self.agreeing.insert(from);
+        if tip == cx.section.tip() {
+            if self.level.insert(from) && authority.has(&from) {
+                self.since = cx.now;
+            }
+            self.busy.remove(&from);
+            match (authority.has(&from), response) {
+                (true, Response::Refused(Refusal::Busy)) => drop(self.busy.insert(from)),
+                (true, Response::Confirmed(_)) => {
+                    self.witnesses.insert(from);
+                    self.since = cx.now;
+                }
+                (false, Response::Refused(Refusal::NotResponsible)) => {
+                    self.witnesses.insert(from);
+                }
+                _ => {}
+            }
         }
-        if self.agreeing.iter().filter(|key| authority.has(key)).count() >= authority.quorum() {
-            self.current.get_or_insert(cx.section.generation);
+        if self.current.is_none() && self.confirmed(cx) >= authority.quorum() {
+            (self.current, self.next_round) = (Some(cx.section.generation), cx.now);
         }
         Some((from, tip))
     }
 
-    pub fn poll_timeout(&self) -> Option<Time> {
-        self.current.is_none().then_some(self.next_round)
+    pub fn poll_timeout(&self) -> Time {
+        self.next_round
     }
 
-    /// Asks those who have not agreed yet: the elders, and once `all_have_answered` the members.
-    pub fn handle_timeout(&mut self, cx: &mut Context, all_have_answered: bool) {
+    /// Asks the elders to confirm, and once a quorum has, for the next entry. If that takes long,
+    /// it also asks the members.
+    pub fn handle_timeout(&mut self, cx: &mut Context) {
         self.next_round = cx.now + back_off(GAPS, self.rounds);
         self.rounds = self.rounds.saturating_add(1);
         let (section, own) = (cx.section, cx.key.public());
         if !section.knows(&own) {
             return;
+        } else if self.current.is_some() {
+            cx.notify_elders(&NoteBody::Consensus(Message::Restored(section.slot())));
+        } else {
+            for seat in section.authority.seats.iter().filter(|seat| seat.key != own) {
+                self.ask(cx, seat.key, Request::Confirm { nonce: section.head() });
+            }
         }
-        for seat in section.authority.seats.iter().filter(|seat| seat.key != own) {
-            self.ask(cx, seat.key, Request::Confirm { nonce: section.head() });
-        }
-        let mut members = if all_have_answered { plain_members(cx) } else { Vec::new() };
+        let is_slow = cx.is_seated() && cx.now - self.since >= STRAGGLING / 2;
+        let mut members = if is_slow { plain_members(cx) } else { Vec::new() };
         let asked = members.iter().position(|key| Some(*key) == self.cursor);
         members.rotate_left(asked.map_or(0, |at| at + 1));
         for key in members {
             if self.calls.len() < MAX_CALLS {
-                self.ask(cx, key, Request::Ping);
+                // A member refuses that, and how it does says whether it is a copy too.
+                self.ask(cx, key, Request::OwnVotes);
                 self.cursor = Some(key);
             }
         }
     }
 
+    /// How many elders have confirmed the node's generation.
+    fn confirmed(&self, cx: &Context) -> usize {
+        self.witnesses.iter().filter(|key| cx.section.authority.has(key)).count()
+    }
+
     fn ask(&mut self, cx: &mut Context, key: PublicKey, request: Request) {
-        if !self.agreeing.contains(&key) && !self.calls.values().any(|callee| *callee == key) {
+        if !self.witnesses.contains(&key) && !self.calls.values().any(|callee| *callee == key) {
             self.calls.insert(cx.call(key, request, TIMEOUT), key);
         }
     }

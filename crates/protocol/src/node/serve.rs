@@ -99,6 +99,10 @@ impl Node {
                 self.take_refounding(now, &entry, contacts);
                 Response::Noted
             }
+            // A copy is no witness for an elder that is one too: see `copy_check`.
+            Request::OwnVotes if self.elder.is_none() && self.copy_check.is_some() => {
+                Response::Refused(Refusal::Starting)
+            }
             Request::Join(_)
             | Request::Publish(_)
             | Request::OwnVotes

@@ -1,5 +1,7 @@
 //! Nodes come back with old disks: copies, which they notice, and snapshots, which they cannot.
 
+use std::time::Duration;
+
 use sectionstore_protocol::history::VoteKind;
 use sectionstore_protocol::node::Stall;
 use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
@@ -95,9 +97,8 @@ fn elders_that_all_have_old_disks_wait_for_the_other_members() {
     assert_works(&mut world);
 }
 
-/// They see just what they would after a power cut with false alarms, in which the others had died.
+/// The members that are copies too bear nobody out.
 #[test]
-#[should_panic(expected = "fork: ")]
 fn most_of_a_section_that_is_restored_together_forks_nothing() {
     let mut world = one_section(10, 7, 16);
     let side = [elders(&world), adults(&world)[4..].to_vec()].concat();
@@ -165,11 +166,10 @@ impl Liar for HidesVotes {
     }
 }
 
-/// The restored elder sees just what it would after a false alarm, and would then have to vote.
-#[test]
-#[should_panic(expected = "it may vote again where it has forgotten a vote")]
-fn a_copy_contradicts_no_vote_that_only_a_liar_holds() {
-    let mut world = one_section(10, 4, 10);
+/// An elder casts a vote that only a liar gets, and is restored. The liar's own votes reach nobody.
+/// Gives whether the elder may vote in that slot again within `wait`.
+fn may_contradict_itself(seats: u8, wait: Duration) -> bool {
+    let mut world = one_section(10, seats, 2 * usize::from(seats) + 2);
     let [elder, liar] = elders(&world)[..2].try_into().unwrap();
     let (backup, section, key) = (world.disk(elder).clone(), root(&world), world.key(elder));
     world.corrupt(liar, HidesVotes);
@@ -178,6 +178,8 @@ fn a_copy_contradicts_no_vote_that_only_a_liar_holds() {
         two.contains(&e.from) && !two.contains(&e.to) && !votes(e).is_empty()
     });
     let cast = world.record(move |e| e.from == elder && votes(e).iter().any(|v| v.voter == key));
+    // The slot is still open when the elder is back.
+    let held = world.drop_messages(move |e| !two.contains(&e.from) && !votes(e).is_empty());
     world.leave(adults(&world)[0]);
     world.run_until("it has voted", secs(10), |_| cast.count() > 0);
 
@@ -185,10 +187,43 @@ fn a_copy_contradicts_no_vote_that_only_a_liar_holds() {
     world.kill(elder);
     world.run_for(secs(1));
     world.restart_from_copy(elder, backup);
-    let (end, may_vote) = (world.now() + secs(30), |w: &World| stall(w, elder).is_none());
-    world.step_until("it may vote, or has waited", secs(40), |w| may_vote(w) || w.now() >= end);
+    let may_vote = |w: &World| stall(w, elder).is_none();
+    let is_over = |w: &World, end| may_vote(w) || w.now() >= end;
+    let (soon, end) = (world.now() + secs(10), world.now() + wait);
+    world.step_until("it may vote, or has asked", secs(20), |w| is_over(w, soon));
     assert_eq!(root(&world), section);
-    assert!(!may_vote(&world), "it may vote again where it has forgotten a vote");
+    world.unfilter(held);
+    world.step_until("it may vote, or has waited", wait + secs(10), |w| is_over(w, end));
+    may_vote(&world) && root(&world) == section
+}
+
+#[test]
+fn a_copy_contradicts_no_vote_that_only_a_liar_holds() {
+    for (seats, wait) in [(4, secs(30)), (7, secs(600))] {
+        let may = may_contradict_itself(seats, wait);
+        assert!(!may, "it may vote again where it has forgotten a vote");
+    }
+}
+
+/// The restored elder sees just what it would after a false alarm, and would then have to vote.
+#[test]
+#[should_panic(expected = "it may vote again where it has forgotten a vote")]
+fn a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds() {
+    let may = may_contradict_itself(4, secs(600));
+    assert!(!may, "it may vote again where it has forgotten a vote");
+}
+
+/// An idle section decides an entry for it.
+#[test]
+fn a_false_alarm_costs_an_elder_seconds_if_the_others_are_a_quorum() {
+    let mut world = one_section(10, 7, 16);
+    let (elder, generation) = (elders(&world)[0], root(&world).generation);
+    false_alarm(&mut world, &[elder]);
+    world.step_until("the elder is trusted", secs(10), |w| is_trusted(w, elder));
+    assert_eq!(root(&world).generation, generation + 1);
+    // One more shows the others that it votes again.
+    world.run_for(secs(120));
+    assert!(root(&world).generation <= generation + 2);
 }
 
 #[test]
@@ -204,9 +239,8 @@ fn a_false_alarm_ends_when_an_entry_is_decided_without_the_elder() {
     assert!(is_trusted(&world, adult) && world.is_adult(sitting[1]));
 }
 
-/// Open. The four others are no quorum, and the copies wait for the answer of an elder that is gone for good.
+/// The four others are no quorum, and one elder will never answer.
 #[test]
-#[should_panic(expected = "the copies wait for ever")]
 fn a_section_goes_on_after_one_elder_has_died_and_f_have_come_back_from_backups() {
     let mut world = one_section(10, 7, 16);
     let sitting = elders(&world);
@@ -218,6 +252,106 @@ fn a_section_goes_on_after_one_elder_has_died_and_f_have_come_back_from_backups(
     world.run_for(secs(600));
     assert!(sitting[1..].iter().all(|node| world.is_up_to_date(*node)));
     assert!(root(&world).generation > generation, "the copies wait for ever");
+}
+
+#[test]
+fn false_alarms_cost_no_quorum_for_good_while_more_than_f_elders_confirm() {
+    for (seats, dead, copies) in [(4, 1, 1), (7, 2, 2), (7, 1, 3), (19, 6, 1)] {
+        let mut world = one_section(10, seats, 2 * usize::from(seats) + 2);
+        let (sitting, generation) = (elders(&world), root(&world).generation);
+        sitting[..dead].iter().for_each(|node| world.kill(*node));
+        false_alarm(&mut world, &sitting[dead..dead + copies]);
+        world.run_until("an entry", secs(240), |w| root(w).generation > generation);
+        assert_works(&mut world);
+    }
+}
+
+/// They are restored while the section waits for a quorum, and so have each forgotten a prevote.
+#[test]
+fn copies_that_have_forgotten_a_prevote_cast_it_again() {
+    for first in 0..7 {
+        let mut world = one_section(10, 7, 16);
+        let (mut sitting, generation) = (elders(&world), root(&world).generation);
+        sitting.rotate_left(first);
+        let old = backups(&world, &sitting[3..5]);
+        sitting[..3].iter().for_each(|node| world.kill(*node));
+        let cast = world.record(|e| !votes(e).is_empty());
+        world.leave(adults(&world)[0]);
+        world.run_for(secs(20));
+        let cast = Vec::from_iter(cast.take().iter().flat_map(votes).map(|vote| vote.voter));
+        assert!(sitting[3..5].iter().all(|node| cast.contains(&world.key(*node))));
+        old.into_iter().for_each(|(node, disk)| world.restart_from_copy(node, disk));
+        world.run_for(secs(10));
+        sitting[1..3].iter().for_each(|node| world.restart(*node));
+        world.run_for(secs(240));
+        assert!(root(&world).generation > generation, "the copies abstain for ever");
+        assert_works(&mut world);
+    }
+}
+
+/// It may have lost a lock with the votes of earlier rounds, and the two others are no quorum.
+#[test]
+#[should_panic(expected = "the copy abstains for ever")]
+fn a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round() {
+    let mut world = one_section(10, 4, 10);
+    let (sitting, generation) = (elders(&world), root(&world).generation);
+    let (backup, key) = (world.disk(sitting[0]).clone(), world.key(sitting[0]));
+    let held = world.drop_messages(|e| e.kind == Kind::Consensus && votes(e).is_empty());
+    let cast = world.record(move |e| votes(e).iter().any(|v| v.voter == key && v.vote.round > 1));
+    world.leave(adults(&world)[0]);
+    world.run_until("it has voted in a later round", secs(60), |_| cast.count() > 0);
+    world.kill(sitting[3]);
+    world.run_for(secs(1));
+    world.restart_from_copy(sitting[0], backup);
+    world.run_for(secs(10));
+    world.unfilter(held);
+    world.run_for(secs(1800));
+    assert!(root(&world).generation > generation, "the copy abstains for ever");
+}
+
+/// Two copies, two liars and one other elder decide an entry. That one is then cut off for minutes.
+fn hide_a_decision(members_miss_it: bool) -> World {
+    let mut world = one_section(10, 7, 16);
+    let (sitting, generation) = (elders(&world), root(&world).generation);
+    let (forgetful, liars) = (&sitting[2..6], &sitting[4..6]);
+    let (old, members) = (backups(&world, forgetful), adults(&world));
+    let members = if members_miss_it { &members[..] } else { &[] };
+    world.partition(&[&sitting[..2], members].concat(), Direction::Both);
+    world.step_until("an entry", secs(60), |w| root(w).generation > generation);
+    world.run_for(secs(1));
+
+    forgetful.iter().for_each(|node| world.kill(*node));
+    world.heal();
+    world.partition(&[&sitting[..6], members].concat(), Direction::Both);
+    // The lie is to act as if nothing had happened since. The copies count as faulty too, or the judge
+    // would stop at their first false confirmation.
+    for (node, mut disk) in old {
+        disk.journal.is_copy = !liars.contains(&node);
+        world.restart_from(node, disk);
+    }
+    world.run_for(secs(300));
+    world
+}
+
+#[test]
+fn liars_hide_no_decision_from_copies_if_the_members_have_heard_of_it() {
+    let world = hide_a_decision(false);
+    assert_eq!(world.nodes().into_iter().filter(|node| !is_trusted(&world, *node)).count(), 2);
+}
+
+/// The copies see just what they would if the silent elder had died, and nobody lied.
+#[test]
+#[should_panic(expected = "fork: ")]
+fn liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off() {
+    hide_a_decision(true);
+}
+
+/// The f that confirm have missed an entry, and those who decided it are copies or cut off.
+#[test]
+fn no_wait_lets_f_elders_clear_a_copy() {
+    let mut world = restore_beside_those_cut_off(7, 0, World::restart_from_copy);
+    world.run_for(secs(3600));
+    assert_eq!(world.nodes().into_iter().filter(|node| !is_trusted(&world, *node)).count(), 3);
 }
 
 #[test]

@@ -53,6 +53,7 @@ struct Host {
     drafts: BTreeMap<Hash, Draft>,
     deadlines: BTreeMap<RoundStep, Time>,
     wants_value: bool,
+    recalled: Option<SignedVote>,
     outputs: Vec<Output>,
 }
 
@@ -68,8 +69,9 @@ impl Engine {
         };
         // No room in the queue for later heights, which would hold unverified messages.
         let state = consensus::State::new(Bft, Only, proposers.clone(), params, 0, 0);
-        let (drafts, deadlines, outputs) = Default::default();
-        let host = Host { slot, round: 0, drafts, deadlines, wants_value: false, outputs };
+        let (drafts, deadlines, recalled, outputs) = Default::default();
+        let host =
+            Host { slot, round: 0, drafts, deadlines, wants_value: false, recalled, outputs };
         let mut engine = Self { state, host };
         let no_extensions = bft::VoteExtensionPolicy::Disabled;
         engine
@@ -114,6 +116,10 @@ impl Engine {
                 self.host.wants_value = false;
                 let value = self.host.keep(draft);
                 consensus::Input::Propose(LocallyProposedValue::new(Only, round, value))
+            }
+            Input::Recalled(vote) => {
+                self.host.recalled = Some(*vote);
+                return Ok(Vec::new());
             }
             Input::Timeout(step) => {
                 self.host.deadlines.remove(step);
@@ -168,8 +174,13 @@ impl Host {
     fn perform(&mut self, cx: &Context, effect: Effect<Bft>) -> Resume<Bft> {
         match effect {
             Effect::SignVote(vote, _) => {
-                let signature = cx.network.sign(cx.key, &vote.in_slot(self.slot));
-                let signed = SignedMessage::new(vote, signature);
+                let new = vote.in_slot(self.slot);
+                let is_same =
+                    |old: &SignedVote| (old.vote.round, old.vote.kind) == (new.round, new.kind);
+                let signed = match self.recalled.filter(is_same) {
+                    Some(old) => to_bft(&old),
+                    None => SignedMessage::new(vote, cx.network.sign(cx.key, &new)),
+                };
                 self.outputs.push(Output::Cast(from_bft(self.slot, &signed)));
                 return Resume::SignedVote(signed);
             }

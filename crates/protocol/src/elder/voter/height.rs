@@ -4,7 +4,8 @@
 //! there is a change to decide. Then the proposer of round 0 starts at once, and its proposal wakes
 //! the others. Any other elder that has a change waits for [`GRACE`] first, and then starts and
 //! sends its draft to all. An elder that has only heard of another's draft waits longer still, so
-//! that one liar cannot make entries come as fast as it likes.
+//! that one liar cannot make entries come as fast as it likes. So does one that is asked for an entry by
+//! an elder whose journal is a copy.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -101,6 +102,12 @@ impl Height {
         &mut self.inbox.ballots
     }
 
+    /// The latest vote of `elder` among them.
+    pub fn latest_vote(&self, elder: &PublicKey) -> Option<&SignedVote> {
+        let cast = self.inbox.ballots.iter().filter(|signed| signed.voter == *elder);
+        cast.max_by_key(|signed| (signed.vote.round, signed.vote.kind))
+    }
+
     /// Ends the height, and gives its votes.
     pub fn into_ballots(self) -> Ballots {
         self.inbox.ballots
@@ -130,6 +137,11 @@ impl Height {
     /// The error that has made us abstain, once.
     pub fn take_error(&mut self) -> Option<String> {
         self.error.take().map(|error| error.0)
+    }
+
+    /// Says whether the journal is a copy, which signs nothing.
+    pub fn set_copy(&mut self, is_copy: bool) {
+        self.inbox.may_recall = is_copy;
     }
 
     /// Takes an elder's message for this slot.
@@ -205,7 +217,7 @@ impl Height {
     pub fn advance(&mut self, cx: &mut Context, log: &mut Log, absent: &BTreeSet<PublicKey>) {
         if let HeightPhase::Asleep(alarm) = &mut self.phase {
             let heeded = *alarm != Alarm::Off || self.quiet_until + OTHERS_WORK_WAITS <= cx.now;
-            if self.inbox.calls_for_height(cx.section) || heeded && self.inbox.work.is_some() {
+            if self.inbox.calls_for_height(cx.section) || heeded && self.inbox.is_wanted() {
                 self.start(cx, log);
             } else {
                 if matches!(*alarm, Alarm::At(at) if at <= cx.now) {
@@ -225,7 +237,7 @@ impl Height {
     pub fn poll_timeout(&self) -> Option<Time> {
         match &self.phase {
             HeightPhase::Asleep(Alarm::At(at)) => Some(*at),
-            HeightPhase::Asleep(Alarm::Off) if self.inbox.work.is_some() => {
+            HeightPhase::Asleep(Alarm::Off) if self.inbox.is_wanted() => {
                 Some(self.quiet_until + OTHERS_WORK_WAITS)
             }
             HeightPhase::Running(running) => {
@@ -297,6 +309,9 @@ impl Height {
     fn apply(&mut self, cx: &mut Context, log: &mut Log, input: Input) {
         if !matches!(self.phase, HeightPhase::Running(_)) {
             return;
+        }
+        if let Some(vote) = self.inbox.recalled.take() {
+            self.apply(cx, log, Input::Recalled(vote));
         }
         let outputs = match self.step(cx, &input) {
             Ok(outputs) => outputs,

@@ -33,6 +33,13 @@ pub struct Inbox {
     pub work: Option<Draft>,
     /// The elders who have voted or have asked for a height.
     pub callers: BTreeSet<PublicKey>,
+    /// Whether a forgotten first prevote may be cast again: the journal is a copy, and so nothing
+    /// has been signed in this run.
+    pub may_recall: bool,
+    /// That prevote, until the engine has it.
+    pub recalled: Option<SignedVote>,
+    /// Whether an elder waits for this slot to be filled without it.
+    is_awaited: bool,
     proposals: BTreeMap<u32, Vec<Signature>>,
     polkas: BTreeSet<u32>,
 }
@@ -40,10 +47,27 @@ pub struct Inbox {
 impl Inbox {
     /// For the slot after `section`.
     pub fn new(section: &Section) -> Self {
-        let (backlog, callers, proposals, polkas) = Default::default();
+        let (backlog, work, callers, proposals, polkas) = Default::default();
         let ballots = Ballots::new(section.slot(), section.authority.clone());
         let proposers = proposers(section);
-        Self { ballots, proposers, backlog, work: None, callers, proposals, polkas }
+        let (may_recall, recalled, is_awaited) = Default::default();
+        Self {
+            ballots,
+            proposers,
+            backlog,
+            work,
+            callers,
+            may_recall,
+            recalled,
+            is_awaited,
+            proposals,
+            polkas,
+        }
+    }
+
+    /// Whether some elder has a reason for a height, if only for an empty one.
+    pub fn is_wanted(&self) -> bool {
+        self.work.is_some() || self.is_awaited
     }
 
     /// Whether to start the height at once: round 0's proposer has proposed a real change, or more
@@ -70,6 +94,7 @@ impl Inbox {
                 }
             }
             Message::Heartbeat(_) => drop(self.callers.insert(from)),
+            Message::Restored(_) => self.is_awaited = true,
             Message::Proposal(proposal) => self.admit_proposal(cx, proposal, current),
             Message::Votes(votes) => return self.admit_votes(cx, votes, current),
         }
@@ -86,7 +111,7 @@ impl Inbox {
                 }
             }
             Input::Value(draft) => self.adopt(draft),
-            Input::Vote(vote) => drop(self.count(*vote)),
+            Input::Vote(vote) | Input::Recalled(vote) => drop(self.count(*vote)),
             Input::Polka(_) | Input::Skip(_) | Input::Timeout(_) => {}
         }
     }
@@ -150,8 +175,19 @@ impl Inbox {
             return Ok(());
         };
         let own = cx.key.public();
-        if votes.iter().any(|vote| vote.voter == own && !self.ballots.contains(vote)) {
-            return Err(Forgotten);
+        for signed in votes.iter().filter(|vote| vote.voter == own) {
+            if self.ballots.contains(signed) {
+                continue;
+            }
+            // No elder gets beyond this vote while its section has no quorum, and then none can be
+            // spared. It takes no lock, so to cast the same one again is all that it asks of us.
+            let is_first = (signed.vote.round, signed.vote.kind) == (0, VoteKind::Prevote)
+                && self.ballots.iter().all(|vote| vote.voter != own);
+            if !(self.may_recall && is_first) {
+                return Err(Forgotten);
+            }
+            self.count(*signed);
+            self.recalled = Some(*signed);
         }
         let (round, authority) = (first.vote.round, &cx.section.authority);
         if is_far(round, current) {

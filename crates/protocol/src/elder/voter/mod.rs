@@ -6,7 +6,8 @@
 //! - **It never contradicts itself.** Nothing that it signs leaves before the [`log`] that led to it
 //!   is durable. After a restart it replays the log and asks the others for its own votes ([`vote_recovery`]). If
 //!   anyone shows it an own vote that it has forgotten, it abstains for the rest of the slot. If its
-//!   journal is a copy, it signs nothing until its owner [trusts](Voter::trust) that again.
+//!   journal is a copy, it signs nothing until its owner [trusts](Voter::trust) that again. If all
+//!   that it has forgotten is its first prevote, it then casts that one again.
 //! - **It confirms a generation only while it has precommitted no value after it.**
 //! - **It is quiet with nothing to decide.** A [`height`] starts for valid work, or at the wish of
 //!   more than f elders, who ask for an empty one now and then to check [`missed_votes`].
@@ -41,7 +42,7 @@ use vote_recovery::VoteRecovery;
 use crate::consensus::{Logged, Message};
 use crate::disk::DiskResult;
 use crate::elder::Stall;
-use crate::history::{Change, Draft, Entry, Equivocation, Tip};
+use crate::history::{Change, Draft, Entry, Equivocation, Tip, VoteKind};
 use crate::io::{CallId, CallResult, Context, DiskId, RequestId, earliest};
 use crate::wire::{Refusal, Reply, Request, Response};
 use crate::{Address, Network, PublicKey, Time};
@@ -165,6 +166,10 @@ impl Voter {
             Request::OwnVotes => {
                 cx.out.reply(id, Response::OwnVotes(self.latest_votes_of(cx.network, from)));
             }
+            // Another copy must not take this one for an elder that remembers its locks.
+            Request::Confirm { .. } if self.is_copy => {
+                cx.out.reply(id, Response::Refused(Refusal::Starting))
+            }
             Request::Confirm { nonce } => self.confirmations.hold(cx, id, nonce),
             _ => cx.out.reply(id, Response::Refused(Refusal::Nonsense)),
         }
@@ -174,6 +179,18 @@ impl Voter {
     /// Whether every other elder has said what it holds of this one's votes in this slot.
     pub fn all_have_answered(&self) -> bool {
         self.vote_recovery.as_ref().is_some_and(VoteRecovery::all_have_answered)
+    }
+
+    /// The most of `elders` whose latest votes are one and the same precommit of a value.
+    pub fn locked(&self, elders: &BTreeSet<PublicKey>) -> usize {
+        let latest = elders.iter().filter_map(|elder| Some(self.height.latest_vote(elder)?.vote));
+        let locks =
+            Vec::from_iter(latest.filter(|v| v.kind == VoteKind::Precommit && v.value.is_some()));
+        locks
+            .iter()
+            .map(|lock| locks.iter().filter(|same| *same == lock).count())
+            .max()
+            .unwrap_or(0)
     }
 
     /// The journal is no longer taken for a copy.
@@ -319,6 +336,7 @@ impl Voter {
         cx.section.authority.index_of(&from)?;
         let slot = message.slot()?;
         if slot == self.height.slot() {
+            self.height.set_copy(self.is_copy);
             self.height.admit(cx, &mut self.log, from, message);
         } else if !self.recent_votes.has(slot) {
             return Some(message);
@@ -333,9 +351,8 @@ impl Voter {
     /// The latest vote that we hold of `elder`. One is enough, as a log that has it also has all
     /// earlier ones. If we are an entry behind, it is among the early messages, which have not been
     /// verified yet.
-    fn latest_votes_of(&mut self, network: &Network, elder: PublicKey) -> Vec<Message> {
-        let cast = self.height.ballots().iter().filter(|signed| signed.voter == elder);
-        let last = cast.max_by_key(|signed| (signed.vote.round, signed.vote.kind));
+    fn latest_votes_of(&self, network: &Network, elder: PublicKey) -> Vec<Message> {
+        let last = self.height.latest_vote(&elder);
         let early = self.early.get(&elder).into_iter().flatten().filter_map(|message| {
             let Message::Votes(votes) = message else { return None };
             let own = votes.iter().filter(|signed| signed.voter == elder);
