@@ -17,3 +17,9 @@ finds no room is used without being remembered, and a start that finds the disk 
 ## The attack
 
 By reading, and by running the outside review's script again. Nothing broke the fix. `node vouch` needs one free block, and fails with an error on a disk that has none.
+
+## The reserve went all at once
+
+`full_disk_hides_the_node` then failed 2 times in 24: a start waited for its disk for good. The journal's unused pages are holes in its file, so even opening it can need a block. The journal had freed its whole reserve of 1 MiB
+for the first such block, and the program that keeps the disk full had taken the rest. Now the reserve is given up 32 KiB at a time. With that the unchanged test passed 150 times of 150.
+`the_reserve_pays_for_many_writes_on_a_disk_that_is_kept_full` fails without it. The cost is that a full disk has the database opened again for each slice. Once the reserve is spent, a node still waits for room, and says so.

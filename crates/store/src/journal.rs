@@ -31,6 +31,8 @@ type LogTable = TableDefinition<'static, u64, &'static [u8]>;
 const CACHE_BYTES: usize = 128 * 1024;
 /// Enough for a hundred entries after someone else has filled the disk.
 const RESERVE_BYTES: u64 = 1 << 20;
+/// How much of it is given up at a time. Whoever has filled the disk takes what is not used at once.
+const SLICE_BYTES: u64 = 32 << 10;
 
 /// The node's key, its votes and its section's history. They share one file, so that a node
 /// which has lost its votes has also lost the key with which it could contradict them.
@@ -205,7 +207,7 @@ impl JournalFile {
         self.with(|database| read(&database.begin_read()?))
     }
 
-    /// Does `work`, and once more with the reserve's space if the disk is full.
+    /// Does `work`, and again with more of the reserve's space for as long as the disk is full.
     fn with<T>(
         &mut self,
         work: impl Fn(&Database) -> Result<T, redb::Error>,
@@ -220,7 +222,7 @@ impl JournalFile {
             let reserve = self.reserve();
             match done.map_err(explain(&self.path)) {
                 Err(StoreError::Full(_))
-                    if files::remove(&reserve).map_err(StoreError::at(&reserve))? =>
+                    if give_up_slice(&reserve).map_err(StoreError::at(&reserve))? =>
                 {
                     warn!("the disk is full, and the journal is now using its reserve");
                 }
@@ -233,10 +235,10 @@ impl JournalFile {
         self.path.with_file_name("reserve")
     }
 
-    /// Sets the reserve aside if it is gone and the disk can easily spare it.
+    /// Sets the reserve aside if any of it is gone and the disk can easily spare it.
     fn keep_reserve(&self) {
         let reserve = self.reserve();
-        if reserve.exists()
+        if reserve.metadata().is_ok_and(|file| file.len() >= RESERVE_BYTES)
             || files::space(&self.path).is_ok_and(|space| space.free < 4 * RESERVE_BYTES)
         {
             return;
@@ -245,6 +247,17 @@ impl JournalFile {
             warn!("the journal has no reserve against a full disk: {error}");
         });
     }
+}
+
+/// Says whether anything was left of the reserve.
+fn give_up_slice(reserve: &Path) -> std::io::Result<bool> {
+    let shorten = || {
+        let file = File::options().write(true).open(reserve).ok()?;
+        let rest = file.metadata().ok()?.len().checked_sub(SLICE_BYTES).filter(|rest| *rest > 0)?;
+        file.set_len(rest).ok()
+    };
+    // A full file system that copies on write may delete a file, and yet not shorten it.
+    if shorten().is_some() { Ok(true) } else { files::remove(reserve) }
 }
 
 fn folder_of(journal: &Path) -> &Path {

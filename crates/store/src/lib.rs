@@ -7,7 +7,7 @@
 //! | `journal.redb` | the node's key together with its votes and history: see [`JournalFile`] |
 //! | `mark-N` | nothing; it shows whether the journal is a copy: see `mark.rs` |
 //! | `no-backup` | the owner's word that a copy is the latest, until the folder is next opened |
-//! | `reserve` | space that is given up when the journal finds the disk full |
+//! | `reserve` | space that is given up, a little at a time, when the journal finds the disk full |
 //! | `chunks/` | one file for each chunk: see [`Chunks`] |
 //! | `damaged/` | copies that could not be read, as `ADDRESS.bad`, until they are replaced |
 //! | `tmp/` | files that are not complete yet; emptied at every start |

@@ -187,6 +187,18 @@ fn an_append_uses_the_reserve_once_and_is_then_refused_and_can_be_tried_again() 
     assert_eq!(cut_power(&disk).1.journal.load().unwrap().votes, votes);
 }
 
+/// Whoever has filled the disk takes all that is freed, so each write finds it full again.
+#[test]
+fn the_reserve_pays_for_many_writes_on_a_disk_that_is_kept_full() {
+    let (disk, mut store) = fresh(&Cast::new(Params::default()));
+    // Unlike an append, this does not renew the reserve from the real disk's room.
+    for port in 1..=16 {
+        with_failing_syncs(0, 1, || store.remember_port(port)).unwrap().unwrap();
+        assert_eq!(store.port().unwrap(), Some(port));
+    }
+    assert!(fs::metadata(disk.path().join("node/reserve")).unwrap().len() >= 1 << 19);
+}
+
 #[test]
 fn a_vote_and_a_head_survive_once_they_are_appended() {
     let cast = Cast::new(Params::default());
