@@ -24,11 +24,11 @@ A copy whose file could not be moved aside, as on a disk with no room for a name
 
 A power cut while the tail is mended was only read. The chunk's bytes are not written, and a node that mends its own copy writes the same stamp again. If the stamp is another, the chunk has just come from elsewhere.
 
-By a second reading, if the sync fails after a file's tail was mended in place, a second try may trust the tail that is in the cache. The chunk's own bytes are never rewritten. That was not run.
+By a second reading, if the sync fails after a file's tail was mended in place, a second try may trust the tail that is in the cache. The chunk's own bytes are never rewritten. That was real, and is [fixed](bug-second-sync-trusted.md).
 
 The fix had also made a new bug, which `.ci/run` found: a `put` whose sync failed for lack of room took its own file back, synced again, and succeeded. A second sync can succeed with nothing written. A copy is now taken back only
 if there was no room to write, before any sync (`a_put_whose_sync_fails_is_refused_and_harms_no_earlier_copy`, unchanged).
 
 A reviewer ran the store's tests on that change, and saw `power_loss` catch the plants `unsynced-chunk` and `unsynced-name`. No single `put` now syncs again after a failure. Two things were only read.
-If the sync of the folder fails, a later `put` on a full disk takes that file back and trusts a second sync of the folder, though the file's bytes were synced before it got its name.
+If the sync of the folder fails, a later `put` on a full disk takes that file back and trusts a second sync of the folder, though the file's bytes were synced before it got its name. That too is [fixed](bug-second-sync-trusted.md).
 And a disk that claims to have room, and says that it is full only at a sync, gets no copy taken back. The copy is still kept, and served to readers.

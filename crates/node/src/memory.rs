@@ -1,8 +1,8 @@
 //! Keeps an idle node small after a burst of chunks, and a busy process from mapping each chunk anew.
 //!
 //! glibc gives each thread an arena, and keeps what is freed there for good: about 11 MiB after
-//! one large `put`. No safe crate wraps the calls that prevent it, so they are the project's
-//! only unsafe code. They act on the whole process, and do nothing with other C libraries.
+//! one large `put`. No safe crate wraps the calls that prevent it, so this module
+//! has unsafe code. They act on the whole process, and do nothing with other C libraries.
 #![allow(unsafe_code)]
 
 /// Must come before the first thread is started, as [`give_back`] leaves the ends of other arenas.

@@ -22,6 +22,20 @@ pub fn sync_parent(path: &Path) -> io::Result<()> {
     sync_dir(parent.unwrap_or(Path::new(".")))
 }
 
+/// Makes `file` read as the disk has it. After a sync has failed, Linux keeps what it could not write
+/// in its cache, and counts it as written. So it reads well, and the next sync succeeds without it.
+/// What is still waiting to be written is not affected.
+#[allow(unsafe_code)]
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn drop_cache(file: &File) {
+    #[cfg(target_os = "linux")]
+    {
+        use std::os::fd::AsRawFd;
+        // SAFETY: it takes no pointer, and the file is open. It fails only where there is no cache.
+        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+    }
+}
+
 /// What tells a file from its copies, and stays when it is written or renamed: its number and its time
 /// of birth, as far as the system gives them. Some file systems make up new ones at every mount.
 pub type FileId = (Option<u64>, Option<Duration>);

@@ -5,8 +5,8 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, RwLock};
 
 use sectionstore_os::{FileExt, Space, Unmapped};
 use sectionstore_protocol::chunk::{Chunk, Slice};
@@ -34,6 +34,9 @@ pub fn free_bytes(dir: &Path) -> io::Result<u64> {
 ///
 /// A file that cannot be read may be the last copy, and may read well tomorrow. So it is not
 /// deleted but set aside, under another name in another folder, where no count of copies finds it.
+///
+/// A sync that has failed is never made good by another: the system may count what it could not write
+/// as written. So whatever it may have lost is undone, and the next try does it again.
 #[derive(Debug)]
 pub struct Chunks {
     dir: PathBuf,
@@ -41,13 +44,47 @@ pub struct Chunks {
     tmp: PathBuf,
     max_len: usize,
     puts: AtomicU64,
+    syncs: FolderSyncs,
     _lock: Arc<File>,
+}
+
+/// The syncs of `chunks/`. Threads share the folder, so the one that hears of a failure need not be
+/// the only one whose name is lost.
+#[derive(Debug, Default)]
+struct FolderSyncs {
+    /// Held for reading by each sync, until its failure is counted.
+    running: RwLock<()>,
+    failures: AtomicU64,
+}
+
+impl FolderSyncs {
+    /// Every sync of the folder must be within such `work`.
+    fn watch(&self, work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let _running = self.running.read();
+        work().inspect_err(|_| _ = self.failures.fetch_add(1, Ordering::SeqCst))
+    }
+
+    /// Renames durably, or fails if any sync that may have covered the new name has failed.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let before = self.failures.load(Ordering::SeqCst);
+        self.watch(|| files::rename(from, to))?;
+        drop(self.running.write());
+        if self.failures.load(Ordering::SeqCst) != before {
+            return Err(io::Error::other("another sync of its folder has failed meanwhile"));
+        }
+        Ok(())
+    }
+
+    fn sync_parent(&self, path: &Path) -> io::Result<()> {
+        self.watch(|| files::sync_parent(path))
+    }
 }
 
 impl Chunks {
     pub(crate) fn new(folder: &Path, tmp: PathBuf, max_len: usize, lock: Arc<File>) -> Self {
         let (dir, damaged) = (folder.join("chunks"), folder.join("damaged"));
-        Self { dir, damaged, tmp, max_len, puts: AtomicU64::new(0), _lock: lock }
+        let (puts, syncs) = Default::default();
+        Self { dir, damaged, tmp, max_len, puts, syncs, _lock: lock }
     }
 
     /// The address and length of every chunk. It sets aside files whose length no chunk can have.
@@ -85,11 +122,24 @@ impl Chunks {
             Err(DiskError::Full) => return self.take_back(address, chunk).or(Err(DiskError::Full)),
             staged => staged?,
         };
-        files::commit(file, &temporary, &path).map_err(fail(&path))?;
+        files::commit(file, &temporary, || self.name(&temporary, &path)).map_err(fail(&path))?;
         // The chunk is safe whatever happens here, and after the next start a leftover is tried again.
         let aside = self.aside(address);
         files::remove(&aside).map_err(fail(&aside)).ok();
         Ok(())
+    }
+
+    /// Gives the durable file at `from` the name `path`. If that fails, the name is taken back, or a
+    /// later start would find it and vouch for the chunk. A name that an earlier copy had stays, as
+    /// the disk then has it for one file or the other.
+    fn name(&self, from: &Path, path: &Path) -> io::Result<()> {
+        let is_new = !path.exists();
+        self.syncs.rename(from, path).inspect_err(|_| {
+            if is_new && path.exists() {
+                let undone = files::rename(path, from).and(self.syncs.sync_parent(path));
+                undone.map_err(fail(path)).ok();
+            }
+        })
     }
 
     /// Puts a copy that has been set aside back in its place, if its bytes read well. That needs no
@@ -110,10 +160,9 @@ impl Chunks {
                 file.seek(SeekFrom::Start(chunk.bytes.len() as u64))?;
                 file.write_all(&tail)?;
             }
-            file.sync_data()?;
+            file.sync_data().inspect_err(|_| files::drop_cache(&file))?;
             drop(file);
-            files::rename(&aside, &path)?;
-            files::sync_parent(&path)
+            self.name(&aside, &path)
         };
         mend().map_err(fail(&aside))
     }
@@ -140,7 +189,7 @@ impl Chunks {
             Err(error) if error.kind() == io::ErrorKind::NotFound && !path.exists() => Ok(()),
             moved => {
                 warn!("{} cannot be read, and is set aside until it is replaced", path.display());
-                moved.and_then(|()| files::sync_parent(&path)).map_err(fail(&path))
+                moved.and_then(|()| self.syncs.sync_parent(&path)).map_err(fail(&path))
             }
         }
     }
@@ -188,7 +237,7 @@ impl Chunks {
     pub fn delete(&self, address: Address) -> Result<(), DiskError> {
         let (path, aside) = (self.path(address), self.aside(address));
         files::remove(&aside).map_err(fail(&aside))?;
-        files::remove(&path).and_then(|_| files::sync_parent(&path)).map_err(fail(&path))
+        files::remove(&path).and_then(|_| self.syncs.sync_parent(&path)).map_err(fail(&path))
     }
 
     fn path(&self, address: Address) -> PathBuf {

@@ -4,11 +4,11 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
-pub use sectionstore_os::{allocate, rename, space, sync_parent};
+pub use sectionstore_os::{allocate, drop_cache, rename, space, sync_parent};
 
 /// Puts a file of `parts` at `path`, whole or not at all, by way of `temporary`.
 pub fn replace(temporary: &Path, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
-    commit(stage(temporary, parts)?, temporary, path)
+    commit(stage(temporary, parts)?, temporary, || rename(temporary, path))
 }
 
 /// The first half of [`replace`], which syncs nothing.
@@ -21,11 +21,16 @@ pub fn stage(temporary: &Path, parts: &[&[u8]]) -> io::Result<File> {
     write().or_else(|error| remove(temporary).and(Err(error)))
 }
 
-/// The second half, for the `file` that [`stage`] has written at `temporary`.
-pub fn commit(file: File, temporary: &Path, path: &Path) -> io::Result<()> {
+/// The second half, for the `file` that [`stage`] has written at `temporary`. It calls `name` once
+/// the bytes are durable.
+pub fn commit(
+    file: File,
+    temporary: &Path,
+    name: impl FnOnce() -> io::Result<()>,
+) -> io::Result<()> {
     let synced = file.sync_data();
     drop(file);
-    let named = synced.and_then(|()| rename(temporary, path));
+    let named = synced.and_then(|()| name());
     named.or_else(|error| remove(temporary).and(Err(error)))
 }
 

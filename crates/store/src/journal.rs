@@ -213,7 +213,7 @@ impl JournalFile {
         work: impl Fn(&Database) -> Result<T, redb::Error>,
     ) -> Result<T, StoreError> {
         loop {
-            let opened = self.database.take().map_or_else(|| builder().open(&self.path), Ok);
+            let opened = self.database.take().map_or_else(|| open_from_disk(&self.path), Ok);
             let done = opened.map_err(redb::Error::from).and_then(|database| {
                 let value = work(&database)?;
                 self.database = Some(database);
@@ -262,6 +262,13 @@ fn give_up_slice(reserve: &Path) -> std::io::Result<bool> {
 
 fn folder_of(journal: &Path) -> &Path {
     journal.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// A commit whose sync has failed, in this process or an earlier one, may be whole in the system's
+/// cache and nowhere else. Later commits must not be built on its pages.
+fn open_from_disk(path: &Path) -> Result<Database, redb::DatabaseError> {
+    files::drop_cache(&File::open(path)?);
+    builder().open(path)
 }
 
 fn builder() -> redb::Builder {

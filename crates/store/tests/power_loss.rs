@@ -4,15 +4,18 @@
 //! its own `fsync` and `fdatasync`, which the linker prefers to the C library's. They note what the
 //! file or folder holds at that moment, and a [`cut_power`] leaves that and nothing else: the least
 //! that POSIX allows.
+//!
+//! A sync can also fail as Linux's does: what it should have written stays in the cache, counts as
+//! written, and is left out by every later sync.
 #![cfg(target_os = "linux")]
 #![allow(clippy::unwrap_used)]
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ffi::{OsString, c_int};
 use std::fs::{self, File, Metadata};
 use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
@@ -28,15 +31,58 @@ use tempfile::{TempDir, tempdir};
 /// A device and an inode.
 type Id = (u64, u64);
 
+const PAGE: usize = 4096;
+
+#[derive(Clone)]
 enum Content {
     File(Vec<u8>),
     Folder(BTreeMap<OsString, Id>),
 }
 
+impl Content {
+    fn of(path: &str) -> Self {
+        if Path::new(path).is_dir() {
+            let entries = fs::read_dir(path).unwrap().map(Result::unwrap);
+            Self::Folder(entries.map(|e| (e.file_name(), id(&e.metadata().unwrap()))).collect())
+        } else {
+            Self::File(fs::read(path).unwrap())
+        }
+    }
+
+    /// This, which is on the disk, with the pages or names that differ between `clean` and `now`.
+    fn updated(self, clean: &Self, now: &Self) -> Self {
+        match (self, clean, now) {
+            (Self::File(mut disk), Self::File(clean), Self::File(now)) => {
+                disk.resize(now.len(), 0);
+                for (at, page) in (0..).step_by(PAGE).zip(now.chunks(PAGE)) {
+                    if clean.get(at..at + page.len()) != Some(page) {
+                        disk[at..at + page.len()].copy_from_slice(page);
+                    }
+                }
+                Self::File(disk)
+            }
+            (Self::Folder(mut disk), Self::Folder(clean), Self::Folder(now)) => {
+                disk.retain(|name, _| now.contains_key(name) || !clean.contains_key(name));
+                let changed = now.iter().filter(|(name, id)| clean.get(*name) != Some(id));
+                disk.extend(changed.map(|(name, id)| (name.clone(), *id)));
+                Self::Folder(disk)
+            }
+            _ => unreachable!("an inode that is open keeps its kind"),
+        }
+    }
+}
+
 /// Each file and folder as it was last synced. It stays open, so that no other gets its inode.
 static SYNCED: Mutex<BTreeMap<Id, (Content, File)>> = Mutex::new(BTreeMap::new());
 
+/// What the cache takes to be on the disk, for those of them that have had a sync [lost](losing_sync).
+static CLEAN: Mutex<BTreeMap<Id, Content>> = Mutex::new(BTreeMap::new());
+
 thread_local! {
+    /// Whether this thread's failing syncs are lost.
+    static LOSES: Cell<bool> = const { Cell::new(false) };
+    /// What happens just before this thread's next sync of a folder.
+    static MEANWHILE: RefCell<Option<Box<dyn FnOnce()>>> = RefCell::default();
     /// Whether each of this thread's next syncs is to fail.
     static FAILS: RefCell<VecDeque<bool>> = RefCell::default();
 }
@@ -49,6 +95,14 @@ fn with_failing_syncs<T>(sound: usize, count: usize, work: impl FnOnce() -> T) -
     (FAILS.take().len() < count).then_some(result)
 }
 
+/// The same for one sync, whose changes no later one writes.
+fn losing_sync<T>(sound: usize, work: impl FnOnce() -> T) -> Option<T> {
+    LOSES.set(true);
+    let result = with_failing_syncs(sound, 1, work);
+    LOSES.set(false);
+    result
+}
+
 fn id(metadata: &Metadata) -> Id {
     (metadata.dev(), metadata.ino())
 }
@@ -57,20 +111,42 @@ fn id(metadata: &Metadata) -> Id {
 #[allow(unsafe_code)]
 #[unsafe(no_mangle)]
 extern "C" fn fsync(descriptor: c_int) -> c_int {
+    let path = format!("/proc/self/fd/{descriptor}");
+    let metadata = fs::metadata(&path).unwrap();
+    if metadata.is_dir() {
+        MEANWHILE.take().into_iter().for_each(|event| event());
+    }
+    let (id, now) = (id(&metadata), Content::of(&path));
+    let (mut synced, mut clean) = (SYNCED.lock().unwrap(), CLEAN.lock().unwrap());
     if FAILS.with_borrow_mut(VecDeque::pop_front) == Some(true) {
+        if LOSES.get() && synced.contains_key(&id) {
+            clean.insert(id, now);
+        }
         // This sets errno to ENOSPC.
         File::create("/dev/full").unwrap().write_all(b"x").unwrap_err();
         return -1;
     }
-    let path = format!("/proc/self/fd/{descriptor}");
-    let metadata = fs::metadata(&path).unwrap();
-    let content = if metadata.is_dir() {
-        let entries = fs::read_dir(&path).unwrap().map(Result::unwrap);
-        Content::Folder(entries.map(|e| (e.file_name(), id(&e.metadata().unwrap()))).collect())
-    } else {
-        Content::File(fs::read(&path).unwrap())
+    let content = match clean.get_mut(&id) {
+        Some(clean) => synced[&id].0.clone().updated(&std::mem::replace(clean, now.clone()), &now),
+        None => now,
     };
-    SYNCED.lock().unwrap().insert(id(&metadata), (content, File::open(&path).unwrap()));
+    synced.insert(id, (content, File::open(&path).unwrap()));
+    0
+}
+
+/// Drops a file's clean pages from the cache, so that they read as the disk has them.
+// SAFETY: as above.
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+extern "C" fn posix_fadvise(descriptor: c_int, from: i64, len: i64, advice: c_int) -> c_int {
+    assert_eq!((from, len, advice), (0, 0, 4), "all of it is not needed");
+    let path = format!("/proc/self/fd/{descriptor}");
+    let (id, synced) = (id(&fs::metadata(&path).unwrap()), SYNCED.lock().unwrap());
+    if let Some(clean) = CLEAN.lock().unwrap().remove(&id)
+        && let Content::File(bytes) = synced[&id].0.clone().updated(&clean, &Content::of(&path))
+    {
+        File::options().write(true).open(&path).unwrap().write_all_at(&bytes, 0).unwrap();
+    }
     0
 }
 
@@ -167,6 +243,107 @@ fn a_copy_that_is_being_set_aside_or_replaced_is_never_in_neither_folder() {
         if with_failing_syncs(sound, 1, || store.chunks.put(address, &chunk)).is_some() {
             assert_eq!(store.chunks.list_set_aside().unwrap(), [(address, 6)]);
         }
+    }
+}
+
+/// Leaves the first hundred puts no room for a second file.
+fn fill(disk: &TempDir) {
+    for put in 0..100 {
+        let temporary = disk.path().join(format!("node/tmp/{put}"));
+        std::os::unix::fs::symlink("/dev/full", temporary).unwrap();
+    }
+}
+
+#[test]
+fn a_name_whose_sync_was_lost_gets_no_receipt_on_a_full_disk_or_after_a_restart() {
+    let cast = Cast::new(Params::default());
+    let (address, chunk) = record(&cast);
+    for restarts in [false, true] {
+        let (disk, mut store) = fresh(&cast);
+        losing_sync(1, || store.chunks.put(address, &chunk)).unwrap().unwrap_err();
+        let is_vouched_for = if restarts {
+            drop(store);
+            store = Store::open(&disk.path().join("node"), None).unwrap();
+            !store.chunks.list().unwrap().is_empty()
+        } else {
+            fill(&disk);
+            store.chunks.put(address, &chunk).is_ok()
+        };
+        let survives = cut_power(&disk).1.chunks.get(address).is_ok();
+        assert!(survives || !is_vouched_for, "the power cut took a chunk (restart: {restarts})");
+    }
+}
+
+/// The system reports a failure once, to whichever sync comes first.
+#[test]
+fn a_put_is_refused_if_the_sync_of_another_has_lost_its_name() {
+    let cast = Cast::new(Params::default());
+    let ((disk, store), (address, chunk)) = (fresh(&cast), record(&cast));
+    let chunks = std::sync::Arc::new(store.chunks);
+    let (other, elsewhere) = (chunks.clone(), Address::of_chunk(b"another record"));
+    let delete = move || losing_sync(0, || other.delete(elsewhere)).unwrap().unwrap_err();
+    MEANWHILE.set(Some(Box::new(|| _ = std::thread::spawn(delete).join().unwrap())));
+    let is_stored = chunks.put(address, &chunk).is_ok();
+    let survives = cut_power(&disk).1.chunks.get(address).is_ok();
+    assert!(survives || !is_stored, "the power cut took a chunk");
+    chunks.put(address, &chunk).unwrap();
+    assert_eq!(cut_power(&disk).1.chunks.get(address), Ok(chunk));
+}
+
+#[test]
+fn a_copy_that_is_taken_back_at_the_second_try_survives_whichever_sync_of_the_first_was_lost() {
+    let cast = Cast::new(Params::default());
+    let (address, chunk) = record(&cast);
+    for sound in 0.. {
+        let (disk, store) = fresh(&cast);
+        store.chunks.put(address, &chunk).unwrap();
+        let path = disk.path().join(format!("node/chunks/{address}"));
+        let mut bytes = fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(&path, bytes).unwrap();
+        File::open(&path).unwrap().sync_all().unwrap();
+        store.chunks.set_aside(address).unwrap();
+        fill(&disk);
+        if losing_sync(sound, || store.chunks.put(address, &chunk)).is_none() {
+            return assert!(sound >= 2, "the tail and the name are both synced");
+        }
+        assert!(cut_power(&disk).1.chunks.salvage(address).is_ok(), "sync {sound} took the copy");
+        store.chunks.put(address, &chunk).unwrap();
+        let survivor = cut_power(&disk).1.chunks.get(address);
+        assert!(survivor.as_ref() == Ok(&chunk), "the power cut took a chunk (sync {sound})");
+    }
+}
+
+#[test]
+fn votes_that_are_appended_after_a_lost_sync_survive() {
+    let cast = Cast::new(Params::default());
+    let slot = Section::genesis(&cast.network).slot();
+    for sound in 0.. {
+        let (disk, mut store) = fresh(&cast);
+        // They take several pages.
+        let votes = Vec::from_iter((0..200).map(|round| {
+            let vote = Vote { slot, round, kind: VoteKind::Prevote, value: None };
+            Logged::Cast(SignedVote::new(&cast.network, &store.identity.key, vote))
+        }));
+        let records = Vec::from_iter(votes.iter().cloned().map(Record::Vote));
+        // With the reserve gone, the journal does not try again by itself.
+        for has_reserve in [true, false] {
+            let reserve = disk.path().join("node/reserve");
+            let records = &records[if has_reserve { 0..100 } else { 100..200 }];
+            if !has_reserve {
+                fs::remove_file(reserve).ok();
+            }
+            match losing_sync(sound, || store.journal.append(records)) {
+                None => return assert!(sound > 0),
+                Some(result) => assert_eq!(result.is_ok(), has_reserve),
+            }
+        }
+        drop(store);
+        let mut store = Store::open(&disk.path().join("node"), None).unwrap();
+        store.journal.append(&[Record::Vote(votes[0].clone())]).unwrap();
+        let believed = store.journal.load().unwrap().votes;
+        assert!(believed.starts_with(&votes[..100]));
+        assert!(cut_power(&disk).1.journal.load().unwrap().votes == believed, "votes are gone");
     }
 }
 

@@ -1,0 +1,22 @@
+# The store trusted a second sync after a failed one
+
+**L23. Fixed.** After a sync had failed, a node could give a receipt for a chunk, or send a vote, that a power cut would take.
+
+**How it showed.** A reviewer of [L14](bug-sound-copy-never-served.md#the-attack) found it by reading. The tests' disk now has a way to fail as Linux does: what the sync should have
+written stays in the cache, counts as written, and is left out by every later sync. That showed it in five places.
+
+| the sync that failed | what then trusted another | fix |
+|---|---|---|
+| of `chunks/`, in a `put` | the next `put` on a full disk, which took the file back | A new name is taken away again if its sync fails. |
+| the same | the next start, which listed the file | the same |
+| of `chunks/`, in another thread | a `put` whose name was already there, and whose own sync came second | A `put` waits for the folder's other syncs that are under way, and fails if any has failed since it renamed. |
+| of a tail that was mended in place | the next try, which found the tail sound in the cache | The file is dropped from the cache. |
+| of the journal | the retry with the reserve, and the next start: both built on the failed commit's pages, and after a power cut the journal could not be opened | The journal is dropped from the cache whenever it is opened. |
+
+**Tests.** In `crates/store/tests/power_loss.rs`: `a_name_whose_sync_was_lost_gets_no_receipt_on_a_full_disk_or_after_a_restart`, `a_put_is_refused_if_the_sync_of_another_has_lost_its_name`,
+`a_copy_that_is_taken_back_at_the_second_try_survives_whichever_sync_of_the_first_was_lost` and `votes_that_are_appended_after_a_lost_sync_survive`. All four fail without the fix.
+
+**Cost.** A `put` may wait for one more sync of the folder, and fails if another's does. A start reads the journal from the disk and not from memory. Neither was measured. No format has changed.
+
+**Limits.** No real disk was made to fail. The cache is dropped only on Linux. A name stays if the disk refuses to take it away too, or if the node is killed in that instant.
+Moving a copy to `damaged/` relies on the file system to keep one of the two names when a sync fails.
