@@ -29,8 +29,11 @@ pub struct Quota {
 struct Usage {
     used: usize,
     issued: u64,
-    sources: BTreeMap<Source, Holding<PublicKey, Holding<u64, Reservation>>>,
+    sources: BTreeMap<Source, Keys>,
 }
+
+/// One source's claims, by key and number.
+type Keys = Holding<PublicKey, Holding<u64, Reservation>>;
 
 /// Parts, and the sum of their amounts.
 #[derive(Debug)]
@@ -102,18 +105,22 @@ impl Usage {
     /// The claim to cancel in order to make room for `amount`. Its holder must have more than the
     /// claimant would then have, so that two equals do not keep evicting each other. Of its claims
     /// the newest goes, as that has moved the fewest bytes.
+    ///
+    /// But a source's first claim comes before any other source's second, however small that is.
+    /// Otherwise many sources that each hold a little would leave no room for a whole chunk.
     fn victim(&self, source: Source, key: &PublicKey, amount: usize) -> Option<ClaimId> {
         let (of_source, of_key) = self.held(source, key);
-        let others = self.sources.iter().filter(|(_, keys)| keys.amount > of_source + amount);
-        let (source, keys, least) = match others.max_by_key(|(_, keys)| keys.amount) {
-            Some((other, keys)) => (*other, keys, 0),
-            None => (source, self.sources.get(&source)?, of_key + amount),
-        };
-        let newest = |(key, claims): (&PublicKey, &Holding<u64, Reservation>)| {
-            let (number, _) = claims.parts.iter().rfind(|(_, part)| part.evict.is_some())?;
-            (claims.amount > least).then_some((claims.amount, *number, *key))
-        };
-        keys.parts.iter().filter_map(newest).max().map(|(_, number, key)| (source, key, number))
+        let others = self.sources.iter().filter_map(|(other, keys)| {
+            let has_several = keys.parts.values().flat_map(|it| it.parts.keys()).nth(1).is_some();
+            let has_more = keys.amount > of_source + amount;
+            let gives_way =
+                if of_source == 0 { has_several || has_more } else { has_several && has_more };
+            gives_way.then_some(((has_several, keys.amount), *other, keys))
+        });
+        let mut others = Vec::from_iter(others);
+        others.sort_by_key(|(greed, ..)| *greed);
+        let of_another = others.iter().rev().find_map(|(_, other, keys)| newest(*other, keys, 0));
+        of_another.or_else(|| newest(source, self.sources.get(&source)?, of_key + amount))
     }
 
     fn insert(&mut self, source: Source, key: PublicKey, part: Reservation) -> ClaimId {
@@ -142,6 +149,15 @@ impl Usage {
         }
         Some(part)
     }
+}
+
+/// The newest claim that can be evicted, of the greediest key of `source` that holds more than `least`.
+fn newest(source: Source, keys: &Keys, least: usize) -> Option<ClaimId> {
+    let of_key = |(key, claims): (&PublicKey, &Holding<u64, Reservation>)| {
+        let (number, _) = claims.parts.iter().rfind(|(_, part)| part.evict.is_some())?;
+        (claims.amount > least).then_some((claims.amount, *number, *key))
+    };
+    keys.parts.iter().filter_map(of_key).max().map(|(_, number, key)| (source, key, number))
 }
 
 impl Claim {
@@ -194,6 +210,26 @@ mod tests {
             .map(|(source, key)| fill(&quota, origin(source, key), Priority::Agreement));
         let kept = held.each_ref().map(|c| c.iter().filter(|c| !c.1.is_cancelled()).count());
         assert_eq!(kept, [1, 4, 1, 1, 1]);
+    }
+
+    #[test]
+    fn a_sources_only_claim_displaces_smaller_ones_and_is_not_displaced_by_them() {
+        let (quota, evict) = (Quota::new(80, 80), CancellationToken::new());
+        let fill = |source| fill(&quota, origin(source, source), Priority::Agreement);
+        let _held = [1, 2, 3, 4].map(fill);
+        let _large = quota.claim(origin(9, 9), Priority::Agreement, 40, &evict).unwrap();
+        let _more = [1, 2, 3, 4].map(fill);
+        assert!(!evict.is_cancelled());
+    }
+
+    #[test]
+    fn a_source_whose_claims_the_machine_has_shields_no_other() {
+        let quota = Quota::new(80, 80);
+        let claim = |by, amount| quota.claim(by, Priority::Agreement, amount, &Default::default());
+        let settled = [20, 30].map(|amount| claim(origin(1, 1), amount).unwrap());
+        settled.iter().for_each(|claim| claim.settle().unwrap());
+        let _rest = fill(&quota, origin(2, 2), Priority::Agreement);
+        claim(origin(3, 3), 10).unwrap();
     }
 
     #[test]

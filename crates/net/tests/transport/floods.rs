@@ -38,9 +38,8 @@ async fn keys_that_each_hold_a_little_do_not_keep_a_reader_or_a_writer_out() {
     node.serve_during(calls).await;
 }
 
-/// Only a source that holds more than a whole chunk has to make room for one.
+/// None of them holds as much as the reader asks for.
 #[tokio::test]
-#[should_panic(expected = "the reader is refused")]
 async fn many_sources_that_each_hold_a_little_do_not_keep_a_reader_out() {
     let (mut node, mut held) = (Party::node(0).await, Vec::new());
     for number in 1..=80 {
@@ -52,6 +51,26 @@ async fn many_sources_that_each_hold_a_little_do_not_keep_a_reader_out() {
             to.write_all(&frame(0, 16_000, 0, &[])).await.unwrap();
             held.push((rogue.clone(), to, from));
         }
+    }
+    until(|| node.transport.stats().refused > 0).await;
+    let (peer, mut honest) = (node.peer.clone(), Party::node(1).await);
+    let read = node.serve_during(honest.call(&peer, read(MIB))).await;
+    let is_served = read.is_ok_and(|read| read.response == Response::Whole(bytes(MIB)));
+    assert!(is_served, "the reader is refused");
+}
+
+/// Open: journal/bug-stolen-keys-and-many-sources.md. Each does just what a reader on a slow link does.
+#[tokio::test]
+#[should_panic(expected = "the reader is refused")]
+async fn many_sources_that_each_read_one_chunk_slowly_do_not_keep_a_reader_out() {
+    let (mut node, mut held) = (Party::node(0).await, Vec::new());
+    for number in 1..=40 {
+        let (listen, download) = (([127, 0, 1, number], 0).into(), Some(1000));
+        let mut slow = Party::new(Config { listen, download, ..flooder(number.into()) }).await;
+        slow.begin_within(&node.peer, read(MIB), 100 * PATIENCE);
+        let (id, request) = node.request().await;
+        node.answer(id, &request);
+        held.push(slow);
     }
     until(|| node.transport.stats().refused > 0).await;
     let (peer, mut honest) = (node.peer.clone(), Party::node(1).await);
