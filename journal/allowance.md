@@ -26,8 +26,8 @@ shrinks all later hours, and a quiet night enlarges them. In the unit tests' mon
 never makes the node step aside.
 
 **A source** gets a chunk only if it then has had no more than remains. So one takes at most half, and it takes about ten in turn to leave less than a chunk.
-Everything else that it moves counts too, and at three quarters of the budget it is shut out for the hour. What it moves beyond its share is taken from all the hours that are left.
-While that was taken from this hour alone, two sources that sent rubbish left readers nothing.
+Other answers and stored uploads count as chunks do. What it moves beyond its share is rubbish, which has [a budget of its own](bug-rubbish-uses-up-an-allowance.md#the-fix), and is taken from
+all the hours that are left. A source that moves too much of that is shut out for the hour.
 
 ## What we rejected
 
@@ -59,8 +59,7 @@ of the seven keepers of a chunk that is read every second. No read fails, no chu
 
 ## Limits
 
-- Eight sources that read or send rubbish leave readers nothing, and with rubbish they make a node step aside within the month ([years-review.md](years-review.md#not-closed)).
-  Two that send it all month shrink the later hours' budgets, to nothing in the last ten or so.
+- About ten sources that read leave other readers nothing for the hour, and some two hundred that send rubbish have all strangers shut out ([why](bug-rubbish-uses-up-an-allowance.md#why-no-fix-is-possible-for-the-rest)).
 - If all of a chunk's keepers are low and nobody has an extra copy, it cannot be read until one steps aside or the month ends.
 - A gateway is one source. Whoever crawls through it uses its half, and its other readers then wait for the next hour if all keepers say so.
 - Repair is not rationed, so a member can draw on its neighbours until they step aside.

@@ -1,21 +1,56 @@
-# Eight addresses use up a node's allowance
+# Eight addresses used up a node's allowance
 
-**S17. Open.** Each source may move three quarters of the hour's budget in rubbish, and nothing bounds their sum.
+**S17. Fixed.** Each source could move three quarters of the hour's budget in rubbish, which counted as reading, and nothing bounded their sum.
 
-Still open: about eight addresses can use up what a node's monthly allowance has for readers, and so hide its records, and make it step aside within the month. Expected to fail: `a_few_dozen_sources_of_rubbish_leave_a_reader_a_chunk`, `strangers_alone_never_make_a_node_step_aside`.
+## How it showed
 
-## How it shows
-
-With 500 GB, eight sources that send until they are shut out leave a reader no chunk in that hour. If they do so every hour, the node steps aside after 584 hours, and with a hundred after 50.
-No chunk is lost, as stepping aside hands over first.
+With 500 GB, eight sources that sent until they were shut out left a reader no chunk in that hour. If they did so every hour, the node stepped aside after 584 hours, and with a hundred after 50.
+No chunk was lost, as stepping aside hands over first.
 
 ## The cause
 
-`Allowance::shuts_out` looks at one source alone, and does not tell the chunks that it was given from what it sent unasked.
+`Allowance::shuts_out` looked at one source alone, and did not tell the chunks that it was given from what it sent unasked.
 
-By reading, it has a sibling: a direct handshake does not show the dialler's key in time. So a member that shares its address with a source that is shut out cannot dial the node for that hour, though the node can dial it.
+## The fix
 
-## What to try
+A stranger's bytes are now of two kinds. Its *share* is chunks, other answers, and uploads that the node has stored, with a sixth more for headers. That comes from the readers' budget, and one source gets half at most, as before.
+All else is *rubbish*, which takes nothing from the hour's readers, and has a budget of its own:
 
-No fix has been tried. Shut a source out once what it has moved, beyond the chunks that it was given or has had stored, passes a few MB in the hour. And shut all strangers out at a level below that of stepping aside.
-Other sections' nodes and publishers are strangers too, so those that show a live invite or grant must be let in. For anonymous readers hiding cannot be ended: the allowance is a hard limit, and enough addresses take any budget by honest reads.
+| with 500 GB | rubbish in an hour |
+|---|---|
+| one source alone | 41 MB, as a node that is low has always allowed |
+| each further one | half as much for each tenth of the whole that the others have used, down to 81 KB |
+| all together | what is left between three quarters and nine tenths of the allowance, divided by the hours that are left, and 166 MB at most |
+
+Bytes are counted after they have come, so a source can pass its limit in a burst. In the first version of the fix one such burst had everyone shut out, which `a_node_that_runs_low_refuses_readers…` caught.
+Now no source uses up over an eighth of the whole (`a_few_bursts_of_any_size_shut_no_other_source_out`), and the connections are read four times a second.
+
+Once the whole is used, all strangers' connections are closed for the hour. A first packet does not say whose it is, so each source may still make three handshakes, and a member gets in by those.
+
+**Tests.** `a_few_dozen_sources_of_rubbish_leave_a_reader_a_chunk` and `strangers_alone_never_make_a_node_step_aside` were the expected failures. New are
+`a_hundred_sources_of_rubbish_leave_a_reader_its_way_in_and_its_chunks_all_month`, `a_thousand_sources_neither_make_a_node_step_aside_nor_keep_a_member_out`,
+`uploads_that_are_stored_are_no_rubbish_up_to_the_sources_share`, and on real connections `a_strangers_uploads_are_rubbish_only_if_they_are_not_stored` and `a_member_still_gets_in_once_all_strangers_are_shut_out`.
+
+## The cost
+
+Only nodes with an allowance pay it, and no format has changed.
+
+- An upload is rubbish until it is stored. So a publisher with more than 41 MB on its way to one such node, or 8 MB if that has 100 GB, is shut out for the hour, and under attack sooner. It then writes through another member.
+- So is one that has sent half of the hour's budget and those 41 MB, where it could send three quarters. The same goes for an audit's proofs.
+- Some two hundred sources can have the node close all strangers' connections for an hour, and nine can if each gets 20 MB through in a quarter of a second. That includes those of publishers and of other sections. Before, those could still talk to it until it stepped aside.
+
+## Why no fix is possible for the rest
+
+**Reading.** About ten sources can still take the hour's budget by reading chunks, and so hide a record all of whose keepers have an allowance. Take two runs: in one, honest readers at so many addresses read those
+chunks, and in the other one attacker does. Readers are anonymous, so the node sees the same packets in both, and must do the same. If it serves them, the next reader finds the budget gone. If it keeps some
+back, then the same holds with more addresses, since the owner's limit is finite and each address that it cannot tell from a first reader must get something. A fix can change only the number, or make readers show a credential.
+
+**Bursts.** What a source sends before its connection is closed has crossed the owner's link, whatever the node does. Nine bursts an hour of 70 MB each make it step aside. That takes a link of 2 Gbit/s.
+
+**Knocking.** Members come from any address, so the node must shake hands with an address that it has never seen. Each costs it up to 40 KB an hour. A thousand addresses so take 29 GB a month, which the test above
+absorbs, and four thousand take 118, which can make a node step aside. They could as well send packets that belong to no connection, which the owner pays for and no node can stop.
+
+## Limits
+
+By reading, a member that shares its address with a source that is shut out cannot dial the node directly for that hour, though the node can dial it. Beyond 4,096 sources in an hour, all further ones count as one such.
+Rubbish is taken from the later hours' budgets, so a flood that lasts all month leaves readers some 40% less.

@@ -5,11 +5,16 @@
 //! unasked. It is read from the connections now and then, and under a limit also after every
 //! [`READ_EVERY`] bytes of messages, which wait for that. So no burst can outrun it.
 
+use std::time::Duration;
+
 use sectionstore_protocol::allowance::Allowance;
 use sectionstore_protocol::io::Source;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 const READ_EVERY: u64 = 1 << 20;
+/// Packets that carry no message wait for nothing, so this bounds how far a stranger can pass its limit.
+const READ_WITHIN: Duration = Duration::from_millis(250);
 /// What a handshake that comes to no connection is taken to cost, with its repeated packets.
 pub(crate) const HANDSHAKE_BYTES: u64 = 10_000;
 /// What staying in touch with one relay costs each second, outside any connection. Two were measured
@@ -67,9 +72,10 @@ impl Meter {
         });
     }
 
-    /// Waits until messages wait for a reading.
+    /// Waits until there is a limit, and messages wait for a reading or the last is old.
     pub(crate) async fn reading_due(&self) {
-        self.until(|books| books.unread >= READ_EVERY).await;
+        self.until(|books| books.allowance.limit.is_some()).await;
+        timeout(READ_WITHIN, self.until(|books| books.unread >= READ_EVERY)).await.ok();
     }
 
     /// All connections have been read.
@@ -112,6 +118,20 @@ impl Meter {
             false
         });
         is_given
+    }
+
+    /// The node has answered a stranger with so many bytes, which are no chunk, and has `stored` so
+    /// many of its. Neither is rubbish, as far as the source's share goes.
+    pub(crate) fn served(&self, source: Source, answer: u64, stored: Option<u64>) {
+        self.0.send_if_modified(|books| {
+            stored.into_iter().for_each(|bytes| books.allowance.accept(source, bytes));
+            books.allowance.give(source, answer);
+            false
+        });
+    }
+
+    pub(crate) fn ignores(&self, source: Source) -> bool {
+        self.look(|books| books.allowance.ignores(source))
     }
 
     pub(crate) fn shuts_out(&self, source: Source) -> bool {

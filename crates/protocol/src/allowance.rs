@@ -10,6 +10,10 @@
 //! | 92% to 100% | The node [steps aside](Level::SteppingAside): it leaves, in the usual way. |
 //! | 100% | It is [spent](Level::Spent), and closes its socket. |
 //!
+//! What a stranger moves beyond its share of that budget is *rubbish*, be it sent unasked or an answer that
+//! the node gives all the same. It has a budget of its own, so it takes nothing from the hour's readers, and
+//! ends below the level of stepping aside. A source that has moved too much of it is [shut out](Allowance::shuts_out).
+//!
 //! The state machine knows nothing of all this. It is for the transport, which sees the bytes, and
 //! for the driver. `journal/allowance.md` has the reasons.
 
@@ -18,7 +22,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::io::Source;
-use crate::wire::{Response, custody};
+use crate::wire::{Forwarded, Request, Response, custody};
 
 /// Less would be little more than `IN_FLIGHT_BYTES`, and is surely a slip.
 pub const LEAST_BYTES: u64 = 100_000_000;
@@ -30,9 +34,25 @@ const IN_FLIGHT_BYTES: u64 = 64_000_000;
 const READERS_UP_TO: u64 = 75;
 /// In percent. The rest pays for handing over, which is mostly proofs.
 const STEP_ASIDE_AT: u64 = 92;
-/// However low the node is, a source may move this part of the allowance in an hour, to ask the
-/// way or to hear "busy". One that does so all month takes a sixteenth.
-const LEAST_FOR_A_SOURCE: u64 = 16 * 31 * 24;
+/// In percent. Rubbish is spread over the hours so that it ends here.
+const RUBBISH_UP_TO: u64 = 90;
+/// A source may move this part of the allowance as rubbish in an hour, to ask the way or to hear
+/// "busy", if no other does. One that does so all month takes a sixteenth.
+const RUBBISH_OF_A_SOURCE: u64 = 16 * 31 * 24;
+/// But this much however small the allowance is. An idle node costs far more.
+const LEAST_RUBBISH_BYTES: u64 = 256_000;
+/// All sources together may move as much as so many alone.
+const RUBBISH_SOURCES: u64 = 4;
+/// A source's limit is halved so many times as the others use the hour's rubbish up. So a dozen sources
+/// leave each further one a megabyte of 500 GB, and it takes over two hundred to leave nothing.
+const RUBBISH_HALVINGS: u64 = 10;
+/// Bytes are counted only after they have come, so a source can pass its limit in one burst. However
+/// large that is, it uses up no more than this part of what the others may move.
+const LARGEST_BURST: u64 = 8;
+/// Three handshakes. Only a handshake tells a member from a stranger, so any source may make a few.
+const KNOCKING_BYTES: u64 = 30_000;
+/// Headers, acknowledgments and parity add at most this part to a chunk, through a relay too.
+const OVERHEAD: u64 = 6;
 /// What may move in an hour on connections that the node has dialled, before it counts against their
 /// sources. An admission takes under a tenth of it. It is less than an idle node costs in that time,
 /// so a stranger gains little by having the node dial it.
@@ -69,8 +89,12 @@ pub struct Allowance {
 struct Hour {
     /// The month's hours from this one on.
     left: u32,
-    /// What does not count against this hour: the earlier ones' bytes, and those beyond a source's share.
+    /// What does not count against this hour: the earlier ones' bytes, and rubbish.
     used_before: u64,
+    /// The sum of the accounts' `rubbish`.
+    rubbish: u64,
+    /// The sum of the accounts' `blamed`.
+    blamed: u64,
     /// The sum of the accounts' `promised`.
     promised: u64,
     /// Of [`DIALLED_BYTES`].
@@ -87,6 +111,12 @@ struct Account {
     /// Bytes that have been allowed and not yet counted as sent. Without this, a hundred reads at
     /// once would each find the whole budget free.
     promised: u64,
+    /// What may still move with those, as their [`OVERHEAD`].
+    overhead: u64,
+    /// The part of `moved` that was neither.
+    rubbish: u64,
+    /// That, up to the [`LARGEST_BURST`].
+    blamed: u64,
 }
 
 impl Allowance {
@@ -124,17 +154,39 @@ impl Allowance {
 
     /// Counts bytes that have moved, to or from a member or else a `stranger`.
     pub fn count(&mut self, stranger: Option<Source>, bytes: u64) {
-        let remains = self.remains();
         self.used = self.used.saturating_add(bytes);
         if let Some(source) = stranger.filter(|_| self.limit.is_some()) {
+            let most_blamed = self.rubbish_limits().1 / LARGEST_BURST;
             let account = self.hour.accounts.entry(self.hour.name(source)).or_default();
             let kept = account.promised.min(bytes);
-            // What it could not have been given is taken from all hours, and not from this one's readers.
-            let fair = remains.saturating_sub(account.moved + account.promised) / 2;
-            self.hour.used_before += (bytes - kept).saturating_sub(fair);
-            (account.moved, account.promised) = (account.moved + bytes, account.promised - kept);
+            let overhead = account.overhead.min(bytes - kept);
+            let rubbish = bytes - kept - overhead;
+            account.moved += bytes;
+            account.promised -= kept;
+            account.overhead -= overhead;
+            account.rubbish += rubbish;
+            self.hour.blamed -= account.blamed;
+            account.blamed = account.rubbish.min(most_blamed);
+            self.hour.blamed += account.blamed;
             self.hour.promised -= kept;
+            self.hour.rubbish += rubbish;
+            // It is taken from all hours, and not from this one's readers.
+            self.hour.used_before += rubbish;
         }
+    }
+
+    /// The node has stored an upload of so many `bytes`, which have been counted as they came or soon
+    /// will be. They are no rubbish, if the source could have been given as many.
+    pub fn accept(&mut self, source: Source, bytes: u64) {
+        let Some(account) = self.hour.accounts.get_mut(&self.hour.name(source)) else { return };
+        let counted = account.rubbish.min(bytes + bytes / OVERHEAD);
+        account.moved -= counted;
+        account.rubbish -= counted;
+        self.hour.rubbish -= counted;
+        self.hour.used_before -= counted;
+        self.used -= counted;
+        self.give(source, bytes);
+        self.count(Some(source), counted);
     }
 
     /// Whether so many `bytes`, which have moved to or from a stranger that the node has itself
@@ -167,17 +219,36 @@ impl Allowance {
         let is_fair = account.moved + account.promised + bytes <= remains;
         if is_fair {
             account.promised += bytes;
+            account.overhead += bytes / OVERHEAD;
             self.hour.promised += bytes;
         }
         is_fair
     }
 
-    /// Whether `source` has moved so much in this hour that the node must no longer talk to it.
-    /// Chunks never take it that far, but questions, uploads and rubbish can.
+    /// Whether the node must no longer talk to the strangers at `source`, as they have moved too much
+    /// rubbish in this hour, or all strangers have.
     pub fn shuts_out(&self, source: Source) -> bool {
-        let most = (self.budget() / 4 * 3).max(self.usable() / LEAST_FOR_A_SOURCE);
-        let account = self.hour.accounts.get(&self.hour.name(source));
-        self.limit.is_some() && account.is_some_and(|account| account.moved > most)
+        if self.limit.is_none() {
+            return false;
+        }
+        let ((of_one, of_all), own) = (self.rubbish_limits(), self.hour.account(source));
+        let halvings = RUBBISH_HALVINGS * (self.hour.blamed - own.blamed) / of_all;
+        self.hour.blamed > of_all || own.rubbish > of_one >> halvings
+    }
+
+    /// Whether it must not even begin a handshake with `source`, though a member may be calling.
+    pub fn ignores(&self, source: Source) -> bool {
+        self.shuts_out(source) && self.hour.account(source).rubbish > KNOCKING_BYTES
+    }
+
+    /// This hour's, for one source alone and for all together.
+    fn rubbish_limits(&self) -> (u64, u64) {
+        let Hour { left, used_before, rubbish, .. } = self.hour;
+        let of_one = (self.usable() / RUBBISH_OF_A_SOURCE).max(LEAST_RUBBISH_BYTES);
+        let from = (used_before - rubbish).max(self.percent(READERS_UP_TO));
+        let spread = self.percent(RUBBISH_UP_TO).saturating_sub(from) / u64::from(left.max(1));
+        let of_all = spread.clamp(RUBBISH_SOURCES * LEAST_RUBBISH_BYTES, RUBBISH_SOURCES * of_one);
+        (of_one.min(of_all), of_all)
     }
 
     /// Of this hour's budget.
@@ -197,6 +268,10 @@ impl Allowance {
 }
 
 impl Hour {
+    fn account(&self, source: Source) -> Account {
+        self.accounts.get(&self.name(source)).copied().unwrap_or_default()
+    }
+
     /// Whose account `source` is charged to.
     fn name(&self, source: Source) -> Source {
         let has_own = self.accounts.len() < MAX_SOURCES || self.accounts.contains_key(&source);
@@ -213,6 +288,23 @@ pub fn read_bytes(response: &Response) -> Option<u64> {
         Response::Custody(custody::Response::Chunk(chunk)) => Some(chunk.bytes.len() as u64),
         _ => None,
     }
+}
+
+/// The bytes of the chunk that `request` brings the node, if it is such a one.
+pub fn upload_bytes(request: &Request) -> Option<u64> {
+    match request {
+        Request::Write { chunk, .. }
+        | Request::Forward { request: Forwarded::Write { chunk, .. }, .. } => {
+            chunk.as_ref().map(|chunk| chunk.bytes.len() as u64)
+        }
+        Request::Custody(custody::Request::Store { chunk, .. }) => Some(chunk.bytes.len() as u64),
+        _ => None,
+    }
+}
+
+/// Whether `response` to such a request says that the chunk is stored.
+pub fn is_stored(response: &Response) -> bool {
+    matches!(response, Response::Receipt(_) | Response::Custody(custody::Response::Noted { .. }))
 }
 
 #[cfg(test)]
@@ -325,9 +417,7 @@ mod tests {
         assert!(allowance.level() <= Level::Low);
     }
 
-    /// Open: journal/bug-rubbish-uses-up-an-allowance.md.
     #[test]
-    #[should_panic(expected = "8 sources hide the node's records")]
     fn a_few_dozen_sources_of_rubbish_leave_a_reader_a_chunk() {
         for sources in [8, 32] {
             let mut allowance = Allowance::new(Some(500 * GB), 0, HOURS);
@@ -337,9 +427,8 @@ mod tests {
         }
     }
 
-    /// Open, as above. `docs/volunteers.md` says: "So readers alone never make it rest."
+    /// `docs/volunteers.md` says: "So readers alone never make it rest."
     #[test]
-    #[should_panic(expected = "8 sources make it step aside")]
     fn strangers_alone_never_make_a_node_step_aside() {
         for sources in [8, 100] {
             let mut allowance = Allowance::new(Some(500 * GB), 0, HOURS);
@@ -349,6 +438,61 @@ mod tests {
                 assert!(allowance.level() <= Level::Low, "{sources} sources make it step aside");
             }
         }
+    }
+
+    #[test]
+    fn a_hundred_sources_of_rubbish_leave_a_reader_its_way_in_and_its_chunks_all_month() {
+        let mut allowance = Allowance::new(Some(500 * GB), 0, HOURS);
+        for left in (1..=HOURS).rev() {
+            allowance.set_hours_left(left);
+            flood(&mut allowance, 100);
+            allowance.count(Some(source(9999)), 20_000);
+            let read = drain(&mut allowance, source(9999));
+            allowance.count(Some(source(9999)), read / 8);
+            assert!(read > 50 * CHUNK && !allowance.shuts_out(source(9999)), "{left} hours left");
+        }
+    }
+
+    /// They also read all that they can, and knock until they are ignored.
+    #[test]
+    fn a_thousand_sources_neither_make_a_node_step_aside_nor_keep_a_member_out() {
+        for limit in [300 * GB, 500 * GB] {
+            let mut allowance = Allowance::new(Some(limit), 0, HOURS);
+            for left in (1..=HOURS).rev() {
+                allowance.set_hours_left(left);
+                for source in (0..1000).map(source) {
+                    let read = drain(&mut allowance, source);
+                    allowance.count(Some(source), read / OVERHEAD);
+                    while !allowance.ignores(source) {
+                        let is_shut_out = allowance.shuts_out(source);
+                        allowance.count(Some(source), if is_shut_out { 10_000 } else { 50_000 });
+                    }
+                }
+                assert!(allowance.level() <= Level::Low, "{left} hours before the end");
+                assert!(!allowance.ignores(source(9999)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_few_bursts_of_any_size_shut_no_other_source_out() {
+        let mut allowance = Allowance::new(Some(500 * GB), 0, HOURS);
+        (0..7).for_each(|number| allowance.count(Some(source(number)), GB));
+        allowance.count(Some(source(9999)), 20_000);
+        assert!(!allowance.shuts_out(source(9999)) && allowance.give(source(9999), CHUNK));
+    }
+
+    #[test]
+    fn uploads_that_are_stored_are_no_rubbish_up_to_the_sources_share() {
+        let mut allowance = Allowance::new(Some(500 * GB), 0, HOURS);
+        let (budget, mut sent) = (allowance.budget(), 0);
+        while !allowance.shuts_out(source(1)) {
+            allowance.count(Some(source(1)), CHUNK + CHUNK / 10);
+            allowance.accept(source(1), CHUNK);
+            sent += CHUNK + CHUNK / 10;
+        }
+        assert!((budget / 2..budget / 4 * 3).contains(&sent), "{sent} of {budget}");
+        assert_eq!(allowance.used(), sent);
     }
 
     #[test]

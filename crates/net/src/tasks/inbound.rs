@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use iroh::endpoint::RecvStream;
-use sectionstore_protocol::allowance::read_bytes;
+use sectionstore_protocol::allowance::{is_stored, read_bytes, upload_bytes};
 use sectionstore_protocol::wire::{Call, Priority, Reply, Request, Response};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -157,11 +157,7 @@ impl Caller {
         match (&call.request, self.conn.relay) {
             (Request::Notices(theirs), _) => {
                 let response = Response::Notices(gossip::answer(&self.shared, theirs).into());
-                return Ok(Frame::new(
-                    self.conn.protocol,
-                    header.priority,
-                    Reply { tip: call.known, response },
-                ));
+                return self.ration(header.priority, Reply { tip: call.known, response }, None);
             }
             // A zone is recorded for good, and the connection may be from before the node was removed.
             (Request::Join(_), Some(relay)) => {
@@ -171,16 +167,30 @@ impl Caller {
             }
             _ => {}
         }
+        let upload = upload_bytes(&call.request);
         let answer = self.deliver(room, |room| Delivery::request(origin, call, room));
         let reply = answer.await?.await.map_err(|_| Fault::Abandoned)?;
-        // Only now is its length known. And "not here" is of more use to a reader than "busy".
-        if let Some(bytes) = read_bytes(&reply.response)
-            && !self.shared.peers.is_member(&origin.key)
-            && !self.shared.config.meter.give(origin.source(), bytes)
-        {
-            return Err(Fault::Busy);
+        self.ration(header.priority, reply, upload)
+    }
+
+    /// Frames the `reply` to a request that has brought an `upload`, if the allowance gives it.
+    fn ration(
+        &self,
+        priority: Priority,
+        reply: Reply,
+        upload: Option<u64>,
+    ) -> Result<Frame, Fault> {
+        let (read, stored) =
+            (read_bytes(&reply.response), upload.filter(|_| is_stored(&reply.response)));
+        let frame = Frame::new(self.conn.protocol, priority, reply);
+        let (meter, source) = (&self.shared.config.meter, self.conn.origin.source());
+        match read {
+            _ if self.shared.peers.is_member(&self.session.key) => {}
+            // Only now is its length known. And "not here" is of more use to a reader than "busy".
+            Some(bytes) => meter.give(source, bytes).then_some(()).ok_or(Fault::Busy)?,
+            None => meter.served(source, frame.header.len() as u64, stored),
         }
-        Ok(Frame::new(self.conn.protocol, header.priority, reply))
+        Ok(frame)
     }
 
     /// Makes room for the message that `header` announces, and reads it.

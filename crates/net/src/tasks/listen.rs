@@ -158,7 +158,7 @@ impl FirstPacketSender {
         is_crowded: bool,
     ) -> Decision {
         let Some((ip, is_proved)) = self.address(shared) else { return Decision::Admit };
-        let is_shut_out = |ip| shared.config.meter.shuts_out(Source::of(ip));
+        let is_shut_out = |ip| shared.config.meter.ignores(Source::of(ip));
         if !is_proved && (is_crowded || is_shut_out(UNPROVED)) {
             Decision::Retry
         } else if ip == Some(shared.config.listen.ip()) {

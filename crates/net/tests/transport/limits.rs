@@ -4,11 +4,12 @@ use std::time::{Duration, Instant};
 
 use sectionstore_net::Config;
 use sectionstore_protocol::allowance::{Allowance, LEAST_BYTES};
-use sectionstore_protocol::io::NetOp;
+use sectionstore_protocol::io::{NetOp, Source};
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::testing::Cast;
-use sectionstore_protocol::wire::{Request, custody};
-use sectionstore_protocol::{Hash, Notices, Params, Peer};
+use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
+use sectionstore_protocol::{Hash, Notices, Params, Peer, codec};
+use tokio::time::timeout;
 
 use crate::party::*;
 
@@ -143,6 +144,52 @@ async fn a_low_allowance_does_not_hold_back_a_hand_over_to_another_section() {
     let Request::Write { address, chunk: Some(chunk), .. } = write(MIB) else { unreachable!() };
     let store = custody::Request::Store { address, chunk: chunk.into(), join: None };
     assert_eq!(calls_until_closed(&mut node, &other, store.into()).await, 16);
+}
+
+/// A node that allows one source 0.8 MB of rubbish in this hour, and 5 MB of chunks.
+async fn modest_node() -> Party {
+    let (config, allowance) = (config(0), Allowance::new(Some(100 * LEAST_BYTES), 0, 720));
+    config.meter.update(|books| (books.allowance, books.credit) = (allowance, u64::MAX));
+    Party::new(config).await
+}
+
+#[tokio::test]
+async fn a_strangers_uploads_are_rubbish_only_if_they_are_not_stored() {
+    let receipt = Response::Receipt(codec::decode(&[0; 64]).unwrap());
+    for (response, is_stored) in [(receipt, true), (Response::Refused(Refusal::Nonsense), false)] {
+        let (mut node, mut publisher) = (modest_node().await, Party::node(1).await);
+        let mut is_shut_out = false;
+        for _ in 0..12 {
+            publisher.begin(&node.peer, write(MIB / 4));
+            let Ok((id, _)) = timeout(PATIENCE / 4, node.request()).await else {
+                is_shut_out = true;
+                break;
+            };
+            let reply = Reply { tip: Default::default(), response: response.clone() };
+            node.transport.execute(NetOp::Reply { id, reply });
+            publisher.result().await.1.ok();
+            node.transport.read_meter();
+        }
+        assert_eq!(is_shut_out, !is_stored);
+    }
+}
+
+#[tokio::test]
+async fn a_member_still_gets_in_once_all_strangers_are_shut_out() {
+    let config = config(0);
+    let mut allowance = Allowance::new(Some(100 * LEAST_BYTES), 0, 720);
+    for host in 0..20 {
+        allowance.count(Some(Source::of(Some([10, 0, 0, host].into()))), LEAST_BYTES);
+    }
+    config.meter.update(|books| (books.allowance, books.credit) = (allowance, u64::MAX));
+    let at =
+        |host: u8| Config { listen: ([127, 0, 0, host], 0).into(), ..self::config(host.into()) };
+    let (mut node, mut member, mut stranger) =
+        tokio::join!(Party::new(config), Party::new(at(2)), Party::new(at(3)));
+    node.transport.set_members([member.peer.key].into());
+    let node = node.serve();
+    assert!(stranger.call(&node, read(1)).await.is_err());
+    member.ping(&node).await;
 }
 
 /// Open: journal/bug-starved-machines-and-owners-limits.md. The answers alone would take ten minutes.

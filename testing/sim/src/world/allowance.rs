@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use sectionstore_protocol::allowance::{Allowance, Level, read_bytes};
+use sectionstore_protocol::allowance::{Allowance, Level, is_stored, read_bytes, upload_bytes};
+use sectionstore_protocol::codec;
 use sectionstore_protocol::io::Source;
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::{Refusal, Reply, Request, Response};
 
 use super::{Event, World};
-use crate::host::{HostId, Input};
+use crate::host::{Asked, HostId, Input};
 use crate::{Envelope, secs};
 
 /// As often as the real driver does.
@@ -83,14 +84,20 @@ impl World {
         true
     }
 
-    /// Puts "busy" in the place of a chunk that the allowance of `node` does not give `asker`.
-    pub(super) fn ration(&mut self, node: HostId, asker: HostId, reply: &mut Reply) {
+    /// Puts "busy" in the place of a chunk that the allowance of `node` does not give the asker. Other
+    /// answers, and chunks that are stored, count towards the asker's share as far as that goes.
+    pub(super) fn ration(&mut self, node: HostId, asked: &Asked, reply: &mut Reply) {
         let weight = self.setup.chunk_weight;
-        if let Some(bytes) = read_bytes(&reply.response)
-            && let Some((allowance, Some(source))) = self.meter(node, asker)
-            && !allowance.give(source, bytes * weight)
-        {
-            reply.response = Response::Refused(Refusal::Busy);
+        let Some((allowance, Some(source))) = self.meter(node, asked.by) else { return };
+        if let Some(bytes) = read_bytes(&reply.response) {
+            if !allowance.give(source, bytes * weight) {
+                reply.response = Response::Refused(Refusal::Busy);
+            }
+            return;
         }
+        if let Some(bytes) = upload_bytes(&asked.request).filter(|_| is_stored(&reply.response)) {
+            allowance.accept(source, bytes * weight);
+        }
+        allowance.give(source, codec::encoded_len(reply) as u64);
     }
 }

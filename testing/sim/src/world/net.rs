@@ -138,7 +138,7 @@ impl World {
 
     fn answer(&mut self, from: HostId, id: RequestId, mut reply: Reply) {
         let asked = self.process(from).asked.remove(&id).expect("a request is answered only once");
-        self.ration(from, asked.by, &mut reply);
+        self.ration(from, &asked, &mut reply);
         let (reply, delay) = match self.host(from).liar {
             Some(_) => self.lie(from, |liar, cx| liar.reply(cx, &asked.request, reply)),
             None => (Some(reply), Duration::ZERO),
