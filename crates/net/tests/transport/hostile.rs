@@ -16,7 +16,7 @@ use crate::party::*;
 
 const BUSY: Response = Response::Refused(Refusal::Busy);
 
-fn alpn(version: u32) -> Vec<u8> {
+pub fn alpn(version: u32) -> Vec<u8> {
     format!("sectionstore/{version}/{}", config(0).network.id()).into_bytes()
 }
 

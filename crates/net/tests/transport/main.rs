@@ -1,6 +1,7 @@
 //! Transports that talk to each other over loopback.
 #![allow(clippy::unwrap_used)]
 
+mod acknowledgments;
 mod calls;
 mod connections;
 // Only Linux gives loopback more than one address.
