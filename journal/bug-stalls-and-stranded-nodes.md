@@ -21,4 +21,4 @@ Two runs of the [outside check](../testing/promises/RESULTS.md), both at seed 30
 
 ## The abort
 
-Three nodes panicked inside noq 1.6 under a setting that has since been taken out ([packets.md](packets.md)). It has not been seen again. The cause was only read, and no test provokes it.
+Three nodes panicked inside noq 1.6 under a setting that has since been taken out ([packets.md](packets.md)). Tracing that has found a worse one, and [both are fixed](bug-acknowledgments-overflow-a-packet.md).

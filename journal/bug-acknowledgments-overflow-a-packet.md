@@ -1,0 +1,24 @@
+# Any stranger could abort any node
+
+**S25. Fixed.** The QUIC library wrote acknowledgments without checking that they fitted the packet, and a peer decides how long they are.
+
+**How it showed.** Three nodes had once panicked inside noq 1.6, under a setting that has since been taken out ([H12](bug-stalls-and-stranded-nodes.md#the-abort)). We read `populate_packet` to trace that, and
+listed the frames that it writes with no look at the room that is left:
+
+| frame | can it pass the end? |
+|---|---|
+| HANDSHAKE_DONE, PING, IMMEDIATE_ACK | No. They come first, and take a byte each. |
+| ACK_FREQUENCY | Yes. The second of two loss probes may be no longer than the first, which can be one byte of frames. That fits the old panics. The frame is sent only under that setting, and no peer can ask for it. |
+| ACK | **Yes.** It lists up to 64 ranges for each of 8 paths, and all go in one packet. |
+
+A test then opened eight paths to a node, and sent 65 packets on each with gaps of 70 between their numbers. That needs no invite and no grant. The node panicked in `PathAckEncoder::encode`, and the process aborted.
+By reading, a node could do the same to a gateway or a command that had dialled it.
+
+**Fix.** There is no later release, and iroh does not allow fewer paths. So [`vendor/noq-proto`](../vendor/README.md) is a copy with two changes. An acknowledgment leaves out its oldest ranges until it fits, or else
+waits for the next packet. And ACK_FREQUENCY waits for a packet that has room for it.
+
+**Test.** `gaps_on_many_paths_do_not_make_the_quic_library_panic`, which aborts without the fix. Nothing tests the second change, as we never send that frame.
+
+**Cost.** We keep 1.9 MB of another project's source, and its releases no longer reach us by `cargo update`. A peer may send a packet again whose acknowledgment was left out. No format has changed.
+
+**Limits.** Only the code that fills a packet was read, and the library's own tests were not run on the copy. Any other panic in it aborts the process too. Its authors have not been told yet.
