@@ -26,5 +26,5 @@ simulator no entry came in 20 minutes. Any elder could make such a draft, as an 
 - An entry may have two proofs for each invite or grant in it, and no more (`an_entry_has_no_more_proofs_than_its_invites_and_grants_can_need`). A large draft now takes many real grants, invites or reports.
 - A draft is sent again at about 1 Mbit/s at most (`one_elder_cannot_stop_a_section_on_slow_links_with_a_large_entry`). That section now goes on after a minute. The cost: with 19 elders, a lost draft of over 6 KB is repeated later.
 
-By reading, the real transport also gives a note up after 5 s, which the simulator does not. So a locked draft waits for a proposer whose uplink sends it to a quorum in that time: 4 Mbit/s for 120 KB, and 15 for the largest.
+The real transport also gave a note up after 5 s, which the simulator did not. That undid the second point, and is [fixed](bug-large-notes-never-arrived.md).
 This was not tried on real processes. Each test above fails without its fix, but for that of the fullest batch, which only checks a sum.

@@ -15,4 +15,4 @@ An honest host's is a broken promise, `Violation::TooLarge`, so that it cannot p
 
 ## The attack
 
-The test fails without the fix. By reading, the simulator still differs in one limit: the real transport gives a note up after 5 s, and the simulator carries it however long it takes.
+The test fails without the fix. The simulator still differed in one limit: it carried a note however long that took. It now gives one up when the transport would, which has shown [another bug](bug-large-notes-never-arrived.md).

@@ -10,7 +10,7 @@ use sectionstore_protocol::Peer;
 use sectionstore_protocol::codec;
 use sectionstore_protocol::io::{CallError, CallResult, Origin};
 use sectionstore_protocol::wire::{
-    Call, Note, Priority, Refusal, Reply, Request, Response, custody,
+    Call, Note, Priority, Refusal, Reply, Request, Response, custody, note_timeout,
 };
 use tokio::time::timeout;
 use tracing::debug;
@@ -29,8 +29,6 @@ use crate::stream::{ReplyReceiver, Sender};
 use crate::sync::lock;
 use crate::turns::Initiator;
 
-/// By then a note is out of date, and its sender has repeated it if it mattered.
-const NOTE_TIMEOUT: Duration = Duration::from_secs(5);
 /// One connection may be dead and the next be closed as unused just as we pick it.
 const CONNECTIONS_TRIED: usize = 3;
 
@@ -143,7 +141,8 @@ pub fn notify(shared: &Arc<Shared>, to: Peer, note: Note) {
     };
     let sender = shared.clone();
     shared.scope.spawn(shared.notes.track_future(async move {
-        let sent = timeout(NOTE_TIMEOUT, notify_peer(&sender, &session, &to, note)).await;
+        let limit = note_timeout(codec::encoded_len(&note));
+        let sent = timeout(limit, notify_peer(&sender, &session, &to, note)).await;
         if let Err(fault) = sent.unwrap_or(Err(Fault::Slow)) {
             debug!(peer = ?to.key, "a note is lost: {fault}");
         }

@@ -52,6 +52,15 @@ pub fn max_message_bytes(params: &Params) -> usize {
     MAX_CONTROL_BYTES.max(params.chunk_bytes() + params.chunk_bytes() / 64 + 4096)
 }
 
+/// How long the transport tries to send a note of so many `bytes`. By then a short one is out of date,
+/// and its sender has repeated it if it mattered.
+pub fn note_timeout(bytes: usize) -> Duration {
+    /// A draft's share of an uplink of 1 Mbit/s, on which it goes to all elders at once. If it were
+    /// given up sooner, it would never arrive, however often it was sent.
+    const BYTES_PER_SECOND: u32 = 5000;
+    Duration::from_secs(5) + Duration::from_secs(bytes as u64) / BYTES_PER_SECOND
+}
+
 /// The order on a busy link, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {

@@ -79,6 +79,8 @@ enum Event {
     Arrive(Box<Envelope>),
     /// A transfer may have finished on one of the host's links.
     Carried(HostId),
+    /// The time for sending a note is up.
+    GiveUp(crate::link::TransferId),
     /// A deadline of this life of the host may have come.
     Wake(HostId, u32),
     /// An overloaded host gets the processor.
@@ -238,6 +240,7 @@ impl World {
         match event {
             Event::Send(envelope) => self.send(envelope),
             Event::Arrive(envelope) => self.arrive(*envelope),
+            Event::GiveUp(transfer) => self.abort_transfer(Some(transfer)),
             Event::Beat => self.beat(),
             Event::Meter(node) => self.follow_allowance(node),
             Event::Carried(host) => self.finish_transfers(host),

@@ -2,13 +2,14 @@
 //!
 //! A call that reaches nobody times out, as over UDP. Only one that cannot even be dialled, for
 //! want of a socket or an open connection, fails at once. A message that the real transport would
-//! refuse for its size is dropped, and an honest host that sends one breaks a promise.
+//! refuse for its size is dropped, and an honest host that sends one breaks a promise. A note that the links
+//! have not carried when the real transport would give it up is dropped too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sectionstore_protocol::io::{CallError, CallId, NetOp, Origin, RequestId};
-use sectionstore_protocol::wire::{Call, Note, Priority, Reply, Request};
+use sectionstore_protocol::wire::{Call, Note, Priority, Reply, Request, note_timeout};
 use sectionstore_protocol::{Peer, PublicKey, Time};
 
 use super::{Event, World, require};
@@ -254,6 +255,9 @@ impl World {
         let (now, id) = (self.now, self.issue());
         if let Some(pending) = self.pending(&envelope) {
             pending.transfer = Some(id);
+        }
+        if let Message::Note(_) = envelope.message {
+            self.queue.push(now + note_timeout(bytes as usize), Event::GiveUp(id));
         }
         for (direction, host) in [envelope.from, envelope.to].into_iter().enumerate() {
             self.host_mut(host).links[direction].start(now, id, envelope.priority, bytes);

@@ -26,6 +26,21 @@ fn the_simulator_carries_no_message_that_the_transport_would_refuse() {
     }
 }
 
+#[test]
+fn the_simulator_gives_a_note_up_when_the_transport_would() {
+    for (up, total) in [(2000, 0), (4000, 1)] {
+        let mut world = World::grown(Setup::new(1).one_section(4), 6);
+        let (from, to, tip) = (world.add_client(), world.nodes()[0], root(&world).tip());
+        world.set_bandwidth(from, Bandwidth { up, ..Bandwidth::HOME });
+        let carried = world.record(move |e| e.kind == Kind::Suspect && e.from == from);
+        // 32 KB may take 11.4 s.
+        let body = NoteBody::Suspect(vec![world.address(to); 1000]);
+        world.inject(from, to, Message::Note(Note { tip, body }));
+        world.run_for(secs(30));
+        assert_eq!(carried.count(), total);
+    }
+}
+
 /// A section that has adopted a notice of the root, and has not adopted the steward's latest. It
 /// never will, as that one revokes nothing new.
 fn section_with_notices(elders: u8) -> World {
@@ -129,12 +144,22 @@ fn a_page_of_large_entries_fits_a_message() {
 /// which takes its uplink several seconds.
 #[test]
 fn one_elder_cannot_stop_a_section_on_slow_links_with_a_large_entry() {
+    // 4 Mbit/s up.
+    lock_on_a_large_entry(500_000);
+}
+
+/// At 2 Mbit/s that takes longer than a short note may.
+#[test]
+fn nor_on_links_that_take_over_five_seconds_to_carry_it() {
+    lock_on_a_large_entry(250_000);
+}
+
+fn lock_on_a_large_entry(up: u64) {
     let mut world = one_section(1, 19, 25);
     world.run_for(secs(10));
     let (section, mut honest) = (root(&world), elders(&world));
     let liar = honest.remove(section.generation as usize % honest.len());
-    // 4 Mbit/s up.
-    let slow = Bandwidth { up: 500_000, ..Bandwidth::HOME };
+    let slow = Bandwidth { up, ..Bandwidth::HOME };
     world.nodes().into_iter().for_each(|node| world.set_bandwidth(node, slow));
     world.set_bandwidth(liar, Bandwidth::UNLIMITED);
     world.restart_from(liar, world.disk(liar).clone());
