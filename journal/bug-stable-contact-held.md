@@ -8,7 +8,7 @@
 
 **Test.** `stable_contact_held`.
 
-**Limits.** 64 sources can still hold all places. The metrics port and the node's own page still serve in turn.
+**Limits.** 64 sources can still hold all places. The node's own page still serves in turn.
 
 **Cost.** Beyond 64 at once, a question is turned away where it used to wait. An answer takes one round trip, so that takes a large crowd.
 

@@ -709,3 +709,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `s47_one_command_restarts_two_sections…` | It kills 22 of 24 nodes, which destroys chunks of the sample collection. `audit` now looks for those if the name has survived, and rightly fails; it used to see only chunks that had a copy. The test now lets it miss chunks of which the census after the deaths found no copy, and nothing else. | The old test was wrong. The first replacement also excused records that were saved after the census. It no longer does, on which condition it was approved, by reading. |
 | `a_copy_contradicts_no_vote_that_only_a_liar_holds` | It was an expected failure, with four seats and 30 s. That case is kept, and seven seats for 600 s are added. The honest elders' votes are now held for the first 10 s, so that the slot is open when the copy is back, and after that an entry without the copy ends the test. Four seats for 600 s still fail, as `a_copy_that_its_section_cannot_do_without…`. | not yet reviewed |
 | The simulator's transport, and `one_elder_cannot_stop_a_section_on_slow_links_with_a_large_entry` | The simulator now gives a note up when the transport would ([H17](bug-large-notes-never-arrived.md)), and counts answers and stored uploads against an allowance as the transport does ([S17](bug-rubbish-uses-up-an-allowance.md)). The test's body has become a function of the uplink's speed, and is otherwise as it was. | not yet reviewed |
+| `what_the_machine_has_is_not_evicted_and_what_is_evicted_does_not_reach_it` | Its one source gave seven eighths of the quota to the machine, which is [no longer allowed](bug-places-that-one-source-could-hold.md). A third source now has one of those eighths. The assertions are as they were. | not yet reviewed |

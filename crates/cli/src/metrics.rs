@@ -16,8 +16,10 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+use sectionstore_net::Places;
+use sectionstore_protocol::io::Source;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::spawn_blocking;
+use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
@@ -74,12 +76,26 @@ impl Args {
                 .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))
         };
         let routes = axum::Router::new().route("/metrics", get(answer));
-        serve_in_turns(listener, &routes, CONNECTIONS);
+        tokio::spawn(serve_by_source(listener, routes, CONNECTIONS));
         Ok(())
     }
 }
 
-/// Serves `routes` in the background, on so many `connections` at a time.
+/// Serves `routes` on so many `connections` at a time, which are shared by source. None waits its turn,
+/// as a stranger could fill the queue.
+pub async fn serve_by_source(listener: TcpListener, routes: axum::Router, connections: usize) {
+    let mut places = Places::new(connections);
+    loop {
+        let (stream, from) = accept(&listener).await;
+        if let Some(place) = places.take(Source::of(Some(from.ip()))) {
+            tokio::spawn(place.run(serve_once(stream, routes.clone())));
+        }
+        // The connection that has lost its place must close before the next one opens.
+        yield_now().await;
+    }
+}
+
+/// Serves `routes` in the background, on so many `connections` at a time. It is for loopback, where all are one source.
 pub fn serve_in_turns(listener: TcpListener, routes: &axum::Router, connections: usize) {
     let listener = Arc::new(listener);
     for _ in 0..connections {
@@ -95,7 +111,7 @@ async fn serve_in_turn(listener: Arc<TcpListener>, routes: axum::Router) {
 }
 
 /// The next connection, and where it comes from.
-pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok(accepted) => return accepted,
@@ -108,7 +124,7 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 }
 
 /// Answers one request, if that comes in time.
-pub async fn serve_once(stream: TcpStream, routes: axum::Router) {
+async fn serve_once(stream: TcpStream, routes: axum::Router) {
     let (stream, service) = (TokioIo::new(stream), TowerToHyperService::new(routes));
     let visit = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
     let ended = timeout(LONGEST_VISIT, visit).await;

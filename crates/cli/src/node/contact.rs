@@ -4,17 +4,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use axum::http::{StatusCode, Uri, header};
-use sectionstore_net::Places;
-use sectionstore_protocol::io::Source;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
-use tokio::task::yield_now;
 use tokio::time::sleep;
 use tracing::warn;
 
-use crate::metrics::{accept, serve_once};
+use crate::metrics::serve_by_source;
 
-/// Each is held for five seconds at most. None waits its turn, as a stranger could fill the queue.
+/// Each is held for five seconds at most.
 const CONNECTIONS: usize = 64;
 /// A port that is taken must not keep the node from storing.
 const RETRY: Duration = Duration::from_secs(30);
@@ -36,15 +33,7 @@ pub fn serve(socket: SocketAddr) -> watch::Sender<(String, Vec<u8>)> {
             }
             sleep(RETRY).await;
         };
-        let mut places = Places::new(CONNECTIONS);
-        loop {
-            let (stream, from) = accept(&listener).await;
-            if let Some(place) = places.take(Source::of(Some(from.ip()))) {
-                tokio::spawn(place.run(serve_once(stream, routes.clone())));
-            }
-            // The connection that has lost its place must close before the next one opens.
-            yield_now().await;
-        }
+        serve_by_source(listener, routes, CONNECTIONS).await;
     });
     sender
 }

@@ -44,6 +44,19 @@ fn a_mistake_in_the_file_is_named() {
 }
 
 #[test]
+fn one_address_does_not_hide_the_metrics() -> Result<()> {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    let node = shell.spawn("node --dir founder --metrics 127.0.0.1:0", "log");
+    let said = node.says("/metrics")?;
+    let socket = said.split('/').nth_back(1).context("no socket")?;
+    node.says("Elder")?;
+    let _idle = (0..100).map(|_| TcpStream::connect(socket)).collect::<Result<Vec<_>, _>>()?;
+    // Served in turn, those would take two minutes.
+    shell.script(&format!("curl -s -m 30 --interface 127.0.0.3 http://{socket}/metrics")).map(drop)
+}
+
+#[test]
 fn idle_connections_for_metrics_do_not_use_up_a_nodes_files() -> Result<()> {
     let shell = Shell::new();
     shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;

@@ -31,11 +31,12 @@ pub(super) struct CopiesQuery {
 
 pub(super) async fn get(
     State(site): State<Arc<Site>>,
+    visitor: super::Visitor,
     Query(asked): Query<CopiesQuery>,
 ) -> Result<Response, Problem> {
     let (mut asked, reader) =
         (asked.link.trim().parse::<Reference>()?, Reader::new(site.shared.cache.clone()));
-    let _turn = site.asking.try_acquire().map_err(|_| Problem::Busy)?;
+    let _turn = site.asking.begin(visitor).ok_or(Problem::Busy)?;
     let find = async {
         let (deny, most) = (&site.shared.deny, CHUNKS_SHOWN + 1);
         let place = loop {

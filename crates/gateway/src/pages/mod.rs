@@ -6,22 +6,22 @@ mod network;
 mod releases;
 mod section;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-use axum::Router;
 use axum::routing::get;
+use axum::{Extension, Router};
 use maud::{Markup, html};
 use quick_cache::sync::Cache;
 use sectionstore_client::Root;
 use sectionstore_protocol::history::Entry;
+use sectionstore_protocol::io::{Party, Source};
 use sectionstore_protocol::{Address, Hash, Prefix};
-use tokio::sync::Semaphore;
 
 use crate::health::SectionCondition;
 use crate::html::number;
 use crate::shared::Shared;
 
-/// Anyone may open the pages that ask nodes, so only this many do that at once.
+/// Anyone may open the pages that ask nodes, so only this many do that at once, and then one for each further source.
 const ASKING_AT_ONCE: usize = 8;
 /// Histories that are kept, each up to a node's page of entries.
 const HISTORIES: usize = 16;
@@ -31,13 +31,42 @@ const ROBOTS: &str = "User-agent: *\nDisallow: /section/\nDisallow: /copies\n";
 struct Site {
     shared: Shared,
     collection: Option<Root>,
-    asking: Semaphore,
+    asking: Asking,
     /// By the hash of their last entry.
     histories: Cache<Hash, Arc<Vec<Entry>>>,
 }
 
+/// Where a request comes from, if it has come over a connection.
+type Visitor = Option<Extension<Source>>;
+
+/// For whom the pages are asking nodes.
+#[derive(Default)]
+struct Asking(Mutex<Vec<Party>>);
+
+/// A place among those, until it is dropped.
+struct Turn<'a>(&'a Asking, Party);
+
+impl Asking {
+    fn begin(&self, visitor: Visitor) -> Option<Turn<'_>> {
+        let by = Party::Stranger(visitor.map_or(Source::of(None), |source| source.0));
+        let mut askers = self.0.lock().expect("no task has panicked");
+        by.has_place(askers.iter().copied(), ASKING_AT_ONCE, 1).then(|| {
+            askers.push(by);
+            Turn(self, by)
+        })
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let mut askers = self.0.0.lock().expect("no task has panicked");
+        let at = askers.iter().position(|by| *by == self.1).expect("it was counted");
+        askers.swap_remove(at);
+    }
+}
+
 pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
-    let (asking, histories) = (Semaphore::new(ASKING_AT_ONCE), Cache::new(HISTORIES));
+    let (asking, histories) = (Asking::default(), Cache::new(HISTORIES));
     let front = Router::new().route("/", get(network::get));
     if collection.is_none() { front } else { Router::new() }
         .route("/network", get(network::get))
@@ -91,4 +120,19 @@ fn words(condition: SectionCondition) -> &'static str {
 /// One figure of a row of them.
 fn figure(name: &str, value: impl maud::Render, remark: impl maud::Render) -> Markup {
     html! { div { dt { (name) } dd { strong { (value) } small { (remark) } } } }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_source_does_not_hold_all_turns_to_ask_nodes() {
+        let asking = Asking::default();
+        let begin = |host| asking.begin(Some(Extension(Source::of(Some([10, 0, 0, host].into())))));
+        let held = Vec::from_iter(std::iter::from_fn(|| begin(1)));
+        assert!(held.len() == ASKING_AT_ONCE && begin(2).is_some());
+        drop(held);
+        assert!(begin(1).is_some());
+    }
 }

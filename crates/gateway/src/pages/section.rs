@@ -9,7 +9,7 @@ use sectionstore_client::audit::glance;
 use sectionstore_protocol::history::{Batch, Change, Entry, Intent, Observation, Role, Section};
 use sectionstore_protocol::{Address, Network, Prefix, Radius};
 
-use super::{Site, badge, figure, home, number, section_link, short};
+use super::{Site, Visitor, badge, figure, home, number, section_link, short};
 use crate::health::NetworkHealth;
 use crate::html::{page, size};
 use crate::problem::Problem;
@@ -18,12 +18,13 @@ const ENTRIES_SHOWN: usize = 30;
 /// The members of one change that are named.
 const NAMED: usize = 4;
 
-pub(super) async fn root(site: State<Arc<Site>>) -> Result<Response, Problem> {
-    get(site, Path(String::new())).await
+pub(super) async fn root(site: State<Arc<Site>>, visitor: Visitor) -> Result<Response, Problem> {
+    get(site, visitor, Path(String::new())).await
 }
 
 pub(super) async fn get(
     State(site): State<Arc<Site>>,
+    visitor: Visitor,
     Path(prefix): Path<String>,
 ) -> Result<Response, Problem> {
     let prefix: Prefix = prefix.parse().map_err(|_| Problem::Prefix)?;
@@ -31,24 +32,24 @@ pub(super) async fn get(
     let body = match health.map.anchors().get(&prefix).map(|anchor| anchor.section()) {
         Some(Some(section)) => html! {
             (summary(&health, section))
-            h2 { "History" } (history(&site, section).await)
+            h2 { "History" } (history(&site, visitor, section).await)
             h2 { "Members" } (members(&health, section))
         },
         Some(None) => html! { p { "This section has not been reached yet." } },
-        None => bygone(&site, &health, prefix).await,
+        None => bygone(&site, visitor, &health, prefix).await,
     };
     let title = format!("Section /{prefix}");
     Ok(page(&title, html! { (home()) h1 { (title) } div #section data-live { (body) } }))
 }
 
 /// Someone who has the page open when its section ends keeps the history that they were reading.
-async fn bygone(site: &Site, health: &NetworkHealth, prefix: Prefix) -> Markup {
+async fn bygone(site: &Site, visitor: Visitor, health: &NetworkHealth, prefix: Prefix) -> Markup {
     let heirs = health.map.anchors().iter().filter(|(heir, _)| heir.overlaps(prefix));
     html! {
         p { "It has split or merged. Its addresses now belong to:" }
         p .copies { @for (heir, _) in heirs.clone() { (section_link(*heir)) } }
         @if let Some(heir) = heirs.clone().find_map(|(_, anchor)| anchor.section()) {
-            h2 { "History, as it goes on in /" (heir.prefix()) } (history(site, heir).await)
+            h2 { "History, as it goes on in /" (heir.prefix()) } (history(site, visitor, heir).await)
         }
     }
 }
@@ -114,10 +115,10 @@ fn members(health: &NetworkHealth, section: &Section) -> Markup {
     }
 }
 
-async fn history(site: &Site, section: &Section) -> Markup {
+async fn history(site: &Site, visitor: Visitor, section: &Section) -> Markup {
     let client = &site.shared.monitor.client;
     let fetch = async {
-        let _turn = site.asking.try_acquire().map_err(drop)?;
+        let _turn = site.asking.begin(visitor).ok_or(())?;
         let mut entries = glance::history(client, section).await.ok_or(())?;
         entries.truncate(ENTRIES_SHOWN);
         Ok::<_, ()>(Arc::new(entries))

@@ -161,11 +161,17 @@ fn newest(source: Source, keys: &Keys, least: usize) -> Option<ClaimId> {
 }
 
 impl Claim {
-    /// Puts it beyond eviction, unless that has come first.
+    /// Puts it beyond eviction, unless that has come first. A source cannot put over three quarters
+    /// of the quota there, or a slow disk would let it hold all.
     pub fn settle(&self) -> Result<(), Fault> {
         let ((source, key, number), mut ledger) = (self.id, lock(&self.quota.ledger));
-        let claims = ledger.sources.get_mut(&source).and_then(|keys| keys.parts.get_mut(&key));
-        claims.and_then(|claims| claims.parts.get_mut(&number)).ok_or(Fault::Busy)?.evict = None;
+        let keys = &mut ledger.sources.get_mut(&source).ok_or(Fault::Busy)?.parts;
+        let parts = keys.values().flat_map(|claims| claims.parts.values());
+        let settled: usize =
+            parts.filter(|part| part.evict.is_none()).map(|part| part.amount).sum();
+        let part = keys.get_mut(&key).and_then(|claims| claims.parts.get_mut(&number));
+        let fits = |part: &&mut Reservation| settled + part.amount <= self.quota.size / 4 * 3;
+        part.filter(fits).ok_or(Fault::Busy)?.evict = None;
         Ok(())
     }
 }
@@ -233,8 +239,19 @@ mod tests {
     }
 
     #[test]
+    fn one_source_cannot_hold_all_through_the_machine() {
+        let quota = Quota::new(80, 80);
+        let greedy = fill(&quota, origin(1, 1), Priority::Agreement);
+        greedy.iter().for_each(|(claim, _)| _ = claim.settle());
+        assert!(!fill(&quota, origin(2, 2), Priority::Reader).is_empty());
+    }
+
+    #[test]
     fn what_the_machine_has_is_not_evicted_and_what_is_evicted_does_not_reach_it() {
         let quota = Quota::new(80, 80);
+        let other =
+            quota.claim(origin(3, 3), Priority::Agreement, 10, &Default::default()).unwrap();
+        other.settle().unwrap();
         let greedy = fill(&quota, origin(1, 1), Priority::Agreement);
         greedy[1..].iter().for_each(|(claim, _)| claim.settle().unwrap());
         assert_eq!(fill(&quota, origin(2, 2), Priority::Agreement).len(), 1);

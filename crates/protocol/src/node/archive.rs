@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use crate::disk::{DiskOp, DiskResult, Done, Position, Record};
 use crate::history::{Change, Entry, Section};
-use crate::io::{CallId, CallResult, Context, DiskId, RequestId};
+use crate::io::{CallId, CallResult, Context, DiskId, Origin, Party, RequestId};
 use crate::lookup::RoutingTable;
 use crate::wire::{MAX_CONTROL_BYTES, Refusal, Reply, Request, Response, fitting};
 use crate::{Hash, Peer, PublicKey, Time};
@@ -27,7 +27,8 @@ pub const KEEP_ENTRIES: u32 = 3072;
 const FIRST_PAGE_BYTES: u32 = 2 * 1024;
 /// The entry that passes this is sent too, if it fits the message.
 const MAX_PAGE_BYTES: u32 = (MAX_CONTROL_BYTES / 4) as u32;
-/// Pages being read for others at once. Strangers get half, so that they cannot shut members out.
+/// Pages being read at once for members, and half as many for strangers. Beyond that, only for those
+/// who have none.
 const MAX_SERVING: usize = 8;
 /// Long enough for a page at the lowest priority on a slow link.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
@@ -70,7 +71,7 @@ pub struct Archive {
     page_bytes: u32,
     failures: u32,
     hope_until: Time,
-    serving: BTreeMap<DiskId, RequestId>,
+    serving: BTreeMap<DiskId, (RequestId, Party)>,
 }
 
 impl Archive {
@@ -159,15 +160,19 @@ impl Archive {
         &mut self,
         cx: &mut Context,
         id: RequestId,
-        from: &PublicKey,
+        from: Origin,
         last: Hash,
         max_bytes: u32,
     ) {
-        if self.serving.len() >= MAX_SERVING / if cx.section.knows(from) { 1 } else { 2 } {
+        let (by, is_member) =
+            (Party::of(cx.section, from), |by: &Party| matches!(by, Party::Member(_)));
+        let alike =
+            self.serving.values().map(|(_, by)| *by).filter(|it| is_member(it) == is_member(&by));
+        if !by.has_place(alike, MAX_SERVING / if is_member(&by) { 1 } else { 2 }, 1) {
             return cx.out.reply(id, Response::Refused(Refusal::Busy));
         }
         let max_bytes = max_bytes.min(MAX_PAGE_BYTES) as usize;
-        self.serving.insert(cx.out.disk(DiskOp::ReadEntries { last, max_bytes }), id);
+        self.serving.insert(cx.out.disk(DiskOp::ReadEntries { last, max_bytes }), (id, by));
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -201,7 +206,7 @@ impl Archive {
             Ok(Done::Entries(entries)) => Some(entries),
             _ => None,
         };
-        if let Some(request) = self.serving.remove(&id) {
+        if let Some((request, _)) = self.serving.remove(&id) {
             let page = entries.map(|entries| fitting(entries, 0));
             let failed = Response::Refused(Refusal::DiskFailed);
             return cx.out.reply(request, page.map_or(failed, Response::Entries));
@@ -304,5 +309,33 @@ fn absorbed(entry: &Entry) -> Option<&Section> {
     match &*entry.change {
         Change::CommitMerge { sealed, .. } => Some(sealed),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Params;
+    use crate::testing::{Cast, key};
+
+    #[test]
+    fn no_source_or_member_holds_all_places_for_pages() {
+        let mut cast = Cast::new(Params::default());
+        let section = &cast.grow(&Section::genesis(&cast.network), 1..4).1;
+        let (network, own, address) = (&cast.network, &key("node", 0), cast.address(0));
+        let (book, notices, now) = (&Default::default(), &Default::default(), Time::default());
+        let out = &mut Default::default();
+        let cx = &mut Context { now, network, key: own, address, section, book, notices, out };
+        let mut archive = Archive::new(now, BTreeMap::new(), None);
+        let mut is_served = |kind, number: u8| {
+            let (key, ip) = (key(kind, number.into()).public(), Some([10, 0, 0, number].into()));
+            let before = archive.serving.len();
+            archive.serve(cx, RequestId(0), Origin { key, ip }, section.head(), 0);
+            archive.serving.len() > before
+        };
+        for kind in ["stranger", "node"] {
+            assert!((0..100).filter(|_| is_served(kind, 1)).count() <= MAX_SERVING);
+            assert!(is_served(kind, 2), "one {kind} keeps the others out");
+        }
     }
 }

@@ -60,7 +60,7 @@ impl Node {
                 let Some(last) = chain.step_in(slot).map(|step| step.header.hash()) else {
                     return Some(Response::Entries(vec![]));
                 };
-                self.archive.serve(&mut chain.cx(now), id, &from.key, last, 0);
+                self.archive.serve(&mut chain.cx(now), id, from, last, 0);
                 return None;
             }
             Request::Contacts(_) if !chain.section.knows(&from.key) => {
@@ -73,7 +73,7 @@ impl Node {
                 Response::Contacts(fitting(ours, 0))
             }
             Request::Entries { last, max_bytes } => {
-                self.archive.serve(&mut chain.cx(now), id, &from.key, last, max_bytes);
+                self.archive.serve(&mut chain.cx(now), id, from, last, max_bytes);
                 return None;
             }
             Request::Read { .. } | Request::Write { .. } | Request::Custody(_) => {

@@ -43,7 +43,7 @@ use crate::consensus::{Logged, Message};
 use crate::disk::DiskResult;
 use crate::elder::Stall;
 use crate::history::{Change, Draft, Entry, Equivocation, Tip, VoteKind};
-use crate::io::{CallId, CallResult, Context, DiskId, RequestId, earliest};
+use crate::io::{CallId, CallResult, Context, DiskId, Origin, Party, RequestId, earliest};
 use crate::wire::{Refusal, Reply, Request, Response};
 use crate::{Address, Network, PublicKey, Time};
 
@@ -159,18 +159,20 @@ impl Voter {
         &mut self,
         cx: &mut Context,
         id: RequestId,
-        from: PublicKey,
+        from: Origin,
         request: Request,
     ) {
         match request {
             Request::OwnVotes => {
-                cx.out.reply(id, Response::OwnVotes(self.latest_votes_of(cx.network, from)));
+                cx.out.reply(id, Response::OwnVotes(self.latest_votes_of(cx.network, from.key)));
             }
             // Another copy must not take this one for an elder that remembers its locks.
             Request::Confirm { .. } if self.is_copy => {
                 cx.out.reply(id, Response::Refused(Refusal::Starting))
             }
-            Request::Confirm { nonce } => self.confirmations.hold(cx, id, nonce),
+            Request::Confirm { nonce } => {
+                self.confirmations.hold(cx, id, Party::of(cx.section, from), nonce)
+            }
             _ => cx.out.reply(id, Response::Refused(Refusal::Nonsense)),
         }
         self.advance(cx);

@@ -8,7 +8,7 @@ use crate::contact::Book;
 use crate::disk::{DiskOp, Done, Record};
 use crate::elder::voter::{Voter, VoterEvent};
 use crate::history::{Batch, Change, Entry, Generation, Section, SignedVote, Slot, Vote, VoteKind};
-use crate::io::{CallError, CallId, CallResult, Context, DiskId, NetOp, Outbox, RequestId};
+use crate::io::{CallError, CallId, CallResult, Context, DiskId, NetOp, Origin, Outbox, RequestId};
 use crate::testing::Cast;
 use crate::wire::{Note, NoteBody, Request, Response};
 use crate::{Hash, Params, PublicKey, Time};
@@ -166,7 +166,12 @@ impl Council {
     pub fn ask_to_confirm(&mut self, i: usize, nonce: Hash) {
         let from = self.elders[i].key;
         self.act(i, |voter, cx| {
-            voter.handle_request(cx, RequestId(0), from, Request::Confirm { nonce })
+            voter.handle_request(
+                cx,
+                RequestId(0),
+                Origin { key: from, ip: None },
+                Request::Confirm { nonce },
+            )
         });
     }
 
@@ -214,7 +219,7 @@ impl Council {
         self.lend(i, |voter, cx| voter.as_mut().map_or((), |voter| work(voter, cx)));
     }
 
-    fn act(&mut self, i: usize, work: impl FnOnce(&mut Voter, &mut Context)) {
+    pub fn act(&mut self, i: usize, work: impl FnOnce(&mut Voter, &mut Context)) {
         self.with_voter(i, work);
         self.settle(i);
     }
@@ -236,6 +241,7 @@ impl Council {
             }
             Event::Note(..) => unreachable!("voters send nothing else"),
             Event::Call(id, from) => {
+                let from = Origin { key: from, ip: None };
                 self.act(i, |v, cx| v.handle_request(cx, id, from, Request::OwnVotes))
             }
             Event::Reply(id, result) => self.act(i, |voter, cx| voter.handle_reply(cx, id, result)),

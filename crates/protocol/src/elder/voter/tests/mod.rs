@@ -7,11 +7,12 @@ mod solo;
 
 use council::Council;
 
-use crate::Hash;
 use crate::consensus::{Input, Logged, Message, Proposal};
 use crate::elder::Stall;
 use crate::history::{Change, Draft, SignedVote, Vote, VoteKind};
-use crate::wire::{Confirmation, NoteBody, Refusal, Response};
+use crate::io::{Origin, RequestId};
+use crate::wire::{Confirmation, NoteBody, Refusal, Request, Response};
+use crate::{Hash, PublicKey};
 
 const NONCE: Hash = Hash([7; 32]);
 const MINUTE: u64 = 60_000;
@@ -239,6 +240,20 @@ fn a_confirmation_waits_for_the_decision_after_a_precommit() {
     let statement = Confirmation { slot: elder.section.slot(), nonce: NONCE };
     let signature = council.cast.network.sign(council.cast.secret(&elder.key), &statement);
     assert_eq!(elder.answers, [Response::Confirmed(signature)]);
+}
+
+#[test]
+fn one_source_does_not_hold_all_places_for_confirmations() {
+    let (mut council, _) = stuck_after_precommitting();
+    for key in 0..3000 {
+        let key = PublicKey(Hash::of("key", &u32::to_le_bytes(key)).0);
+        let from = Origin { key, ip: Some([10, 0, 0, 1].into()) };
+        let request = Request::Confirm { nonce: NONCE };
+        council.act(1, |voter, cx| voter.handle_request(cx, RequestId(0), from, request));
+    }
+    let refused = council.elders[1].answers.len();
+    council.ask_to_confirm(1, NONCE);
+    assert!(refused > 0 && council.elders[1].answers.len() == refused, "another is refused");
 }
 
 #[test]

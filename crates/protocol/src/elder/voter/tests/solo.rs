@@ -9,7 +9,7 @@ use crate::contact::Book;
 use crate::disk::{DiskOp, Done, Record};
 use crate::elder::voter::{Voter, VoterEvent};
 use crate::history::{Batch, Change, Draft, Section, SignedVote, Tip, Vote, VoteKind};
-use crate::io::{CallId, Context, DiskId, NetOp, Outbox, RequestId};
+use crate::io::{CallId, Context, DiskId, NetOp, Origin, Outbox, RequestId};
 use crate::testing::{Cast, key};
 use crate::wire::{Note, NoteBody, Reply, Request, Response};
 use crate::{Hash, Notices, PublicKey, SecretKey, Time};
@@ -172,6 +172,7 @@ impl Solo {
 
     pub fn ask(&mut self, from: usize, request: Request) {
         let from = self.key(from).public();
+        let from = Origin { key: from, ip: None };
         self.act(|voter, cx| voter.handle_request(cx, RequestId(0), from, request));
     }
 
