@@ -11,6 +11,7 @@ use sectionstore_protocol::wire::{
     self, Call, Note, NoteBody, Priority, Refusal, Request, Response,
 };
 use sectionstore_protocol::{Address, Peer, codec};
+use tokio::net::UdpSocket;
 
 use crate::party::*;
 
@@ -215,4 +216,35 @@ async fn a_member_is_heard_before_strangers_who_asked_first() {
     until(|| heard(&node) == 102 * ping_bytes).await;
     let Incoming::Request(_, origin, _) = node.next().await else { panic!() };
     assert_eq!(origin.key, member.peer.key);
+}
+
+/// A relay is handed the same packets as this forwarder is.
+#[tokio::test]
+async fn whoever_carries_the_packets_can_neither_read_nor_change_them() {
+    let mut node = Party::node(0).await;
+    let (between, real) =
+        (UdpSocket::bind("127.0.0.1:0").await.unwrap(), node.peer.reach.sockets[0]);
+    let peer = peer_at(0, vec![between.local_addr().unwrap()]);
+    let (secret, mut changed) = (bytes(16), 0);
+    let carry = async {
+        let (mut packet, mut caller) = ([0; 2000], None);
+        for count in 1u32.. {
+            let (len, from) = between.recv_from(&mut packet).await.unwrap();
+            assert!(!packet[..len].windows(secret.len()).any(|it| it == secret), "it can read");
+            // Those of the handshake are left alone, as repeating them takes seconds.
+            if count % 5 == 0 && packet[0] & 0x80 == 0 {
+                packet[len / 2] ^= 1;
+                changed += 1;
+            }
+            let to = if from == real { caller.unwrap() } else { real };
+            caller = caller.or(Some(from));
+            between.send_to(&packet[..len], to).await.unwrap();
+        }
+    };
+    let mut reader = Party::node(1).await;
+    let reply = tokio::select! {
+        reply = node.serve_during(reader.call(&peer, read(50_000))) => reply.unwrap(),
+        () = carry => unreachable!(),
+    };
+    assert!(reply.response == Response::Whole(bytes(50_000)) && changed > 0);
 }

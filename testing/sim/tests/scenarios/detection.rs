@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sectionstore_protocol::consensus::Message as Consensus;
-use sectionstore_protocol::history::{Batch, Change, Observation, Report, Section, State};
-use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request};
+use sectionstore_protocol::history::{
+    Batch, Change, Intent, MemberRequest, Observation, Report, Section, State,
+};
+use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, custody};
 use sectionstore_protocol::{Prefix, Zone};
 use sectionstore_sim::liar::{Liar, Lies, Slanderer};
 use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Message, Setup, World, secs};
@@ -55,6 +57,46 @@ fn s35_elders_that_accuse_everyone_get_nobody_removed() {
     survives_a_suspicious_elder(|world, _| {
         elders(world)[..2].iter().for_each(|elder| world.corrupt(*elder, Slanderer));
     });
+}
+
+/// They are former members, and more than a quorum. Each signs with its own key.
+#[test]
+fn nothing_that_strangers_say_gets_a_node_removed() {
+    let mut world = one_section(35, 7, 24);
+    let strangers = adults(&world)[..7].to_vec();
+    remove(&mut world, &strangers);
+    let (start, network) = (world.now(), world.network().clone());
+    for _ in 0..60 {
+        let (section, victim) = (root(&world), adults(&world)[0]);
+        let (address, tip) = (world.address(victim), section.tip());
+        let since = section.members[&address].since;
+        for (stranger, elder) in strangers
+            .iter()
+            .flat_map(|s| elders(&world).into_iter().map(|e| (*s, e)))
+            .collect::<Vec<_>>()
+        {
+            let key = world.secret_key(stranger);
+            let report = Report::new(
+                &network,
+                key,
+                section.slot(),
+                [Observation::Unreachable(address)].into(),
+            );
+            let leave = MemberRequest::new(&network, key, address, since, Intent::Leave);
+            for body in [
+                NoteBody::Suspect(vec![address]),
+                NoteBody::Report(report),
+                NoteBody::MemberRequest(leave),
+            ] {
+                world.inject(stranger, elder, Message::Note(Note { tip, body }));
+            }
+            let complaint = custody::Request::Complain { holder: address, chunk: address };
+            world.inject_call(stranger, elder, complaint.into());
+        }
+        world.run_for(secs(2));
+        assert_eq!(root(&world).members, section.members);
+    }
+    assert_eq!(entries(&world, start, is_removal).len(), 0);
 }
 
 #[test]
