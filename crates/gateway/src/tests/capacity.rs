@@ -58,6 +58,25 @@ async fn reads_that_queue_for_the_network_leave_memory_for_what_is_cached() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "no read was refused at once")]
+async fn a_gateway_whose_nodes_are_slow_refuses_at_once() {
+    // There are turns for 1,024 of these. They come 400 a second for 10 s, and none is answered.
+    let site = Site::new(0, 1024).await;
+    let mut paths = Vec::new();
+    for number in 0..4000u32 {
+        paths.push(site.save(&number.to_le_bytes()).await);
+    }
+    site.memory.state().delay = Duration::from_secs(15);
+    let answers = join_all(paths.iter().zip(0..).map(async |(path, number)| {
+        tokio::time::sleep(Duration::from_micros(2500) * number).await;
+        let asked = tokio::time::Instant::now();
+        (site.get(path, &[]).await.status(), asked.elapsed())
+    }));
+    let is_refused_at_once = |(status, took)| status == 503 && took < Duration::from_secs(2);
+    assert!(answers.await.into_iter().any(is_refused_at_once), "no read was refused at once");
+}
+
+#[tokio::test(start_paused = true)]
 async fn chunks_that_never_come_do_not_keep_their_turns() {
     let site = Site::new(0, 1024).await;
     let (large, small) = (site.save(&random(CHUNK)).await, site.save(b"record").await);
