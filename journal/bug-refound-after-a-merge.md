@@ -1,27 +1,31 @@
 # Two sections owned the same addresses after a re-founding
 
-**W1. Partly fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
-
-Still open: if the staff wrongly pass `--unmerged`, or an elder that consents is lying, or a merge happens between gathering and delivering a re-founding, two sections own the same addresses until the root re-founds their parent. Expected to fail: `a_merged_section_yields_to_a_re_founding_of_one_of_its_sides`.
+**W1. Fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
 
 **How it showed.** An outside review ran it on real processes, with no liar. Five members of /1 were off while it merged, and came back while all others were off. `steward refound /1` went through. When the others returned, / and /1 each had a quorum.
 
 **Cause.** The command needed no word from the sibling if it knew some state of the section. And a map refuses an order for a part of one of its anchors, as the rest would have no owner. So the merged section never yields.
 
-**Fix.** The command now needs a reason to believe that there was no merge. Either a quorum confirms some section under the sibling, or so many of the section's own elders consent at its last state that the rest cannot have
-gone on, and that state cannot be followed by a seal. Otherwise it tells the staff to name the parent, to which every branch yields.
+**The first fix.** The command now needs a reason to believe that there was no merge. Either a quorum confirms some section under the sibling, or so many of the section's own elders answer from its last state that the rest cannot have
+gone on, and that state cannot be followed by a seal. Otherwise it tells the staff to name the parent, to which every branch yields. It checks this again at `--deliver`.
 
 It does not move to the parent by itself. After a loss of most nodes everywhere, that would end at the root, with a state too large for a message. So `--unmerged` lets the staff say that they know better.
 
-**What has not been tried.** The merged section's nodes could stop confirming and deciding once they are shown such an order, whose split is in their own past. They would have to store it and pass it on to their elders. Both sides would
-then wait for the root to name the parent. An order that was signed and never delivered could then stop a healthy section, which needs thought. To stop the re-founded side instead is not enough: a re-founded 0-side sees no conflict.
+That check can be passed wrongly: by `--unmerged`, by a merge just after it, or by one liar. If the absent elders are one short of a quorum, a liar that has gone on with them and answers from the old state gets past it.
+No count can allow for f liars, as it would then take a quorum.
 
-**Test.** `refound_after_a_merge`, on real processes.
+**The second fix** does not depend on the check. The merged section stops.
 
-**Cost.** Two siblings that have both lost most of their elders are re-founded as one section, or with one more flag.
+- An order's header now says by which generation its prefix had been split off (in `since`, which meant nothing there). So any map, even one from a checkpoint, can tell a wider section that has absorbed the prefix from one
+  that has yet to split. If that section's history lacks the order, the map raises the alarm (`Map::has_bypassed`). That holds too if the other side was re-founded with a higher number.
+- A node with that alarm stores it, gives up its seat, and shows the order to its elders every ten seconds. They then decide and confirm nothing. Reads go on.
+- The re-founded section shows the order to its old elders, with its reminders, and to any node of a wider section that a lookup meets.
 
-## The attack
+The re-founded side is then the only owner of its addresses, and the other side takes no writes until the root re-founds the parent. To stop the re-founded side instead is not enough: a re-founded 0-side sees no conflict.
+As after any re-founding, the old elders can acknowledge writes until word reaches them. Nothing can prevent that while the two are apart.
 
-The test fails without the check, because the side is re-founded, and the review's script now passes. By reading, a sealed sibling confirms nothing, and so does not pass for one that is at work.
-But the count of consenting elders trusts each of them. If the absent ones are one short of a quorum, a single liar that has gone on with them and consents at the old state gets past the check.
-No count can allow for f liars, as it would then take a quorum. The test's set-up, and that of `s47`, depended on how the addresses fell, and no longer do.
+**Tests.** `refound_after_a_merge` and `a_merged_section_stops_after_a_side_is_wrongly_re_founded`, on real processes. `a_merged_section_stops_once_any_member_is_shown_the_re_founding_of_a_side` in the simulator.
+`a_merged_section_yields_to_a_re_founding_of_one_of_its_sides` and `only_a_merge_without_a_genuine_re_founding_stops_a_section` for the map.
+
+**Cost.** Two siblings that have both lost most of their elders are re-founded as one section, or with one more flag. An order that was signed and never delivered can stop the section that its prefix has merged into,
+as it could have replaced that prefix before. So delete such a file. There is one new note on the wire.

@@ -647,6 +647,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | test | change, and why | verdict |
 |---|---|---|
 | `eight_sources_that_send_rubbish…` | It asserted a bug as if it were right. What holds is now `a_few_sources_of_rubbish…`, and what does not is in two expected failures. | Sound. The three counts and the month with two sources are demanded as before, and the rest was the bug. |
+| `a_side_that_has_been_absorbed_is_re_founded_only_as_part_of_its_parent`, and the simulator's check for false alarms | The first demanded that such an order raise no alarm, which was bug W1. It now demands the alarm, the same anchors, and that the parent's order clears it. The simulator allows an alarm only about a re-founding that the scenario has ordered. | not yet reviewed |
 | The simulator's meter (`count_traffic`) | It follows the transport's new rule for a node's own calls. | Sound. It is a model and no judge, and excuses no more than the transport does. |
 | `a_write_says_what_stops_it` | On 2 of 20 seeds one of its two full holders had a spare copy, rightly deleted it, and took the write. It now draws a chunk whose first two holders have none. It passes seeds 101 to 120. | Sound. A holder that can make room is not full. The assertion is the same, and it passed six more seeds. |
 | `with_any_tenth_of_all_nodes_run_low…`, `nor_if_that_tenth…` | The two nodes that die were chosen by their distance from one chunk. On 6 and 1 of 20 seeds they shared too little with the low nodes, and on 3 one was a chunk's only keeper that was not low. They are now those that share the most, short of that. Both pass seeds 101 to 130. | Sound, and no easier: the low nodes have more to repair. A chunk whose running keepers are all low is refused to readers by design. No assertion changed. |

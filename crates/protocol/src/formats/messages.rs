@@ -193,6 +193,7 @@ pub fn notes(parts: &Parts) -> Vec<Note> {
         NoteBody::Decided { entry: entries[0].clone(), contacts: vec![contact.clone()] },
         NoteBody::Moved(contact.clone()),
         NoteBody::Leaving,
+        NoteBody::Refounded(entries[0].certified.clone()),
     ];
     bodies.map(|body| Note { tip: tip(), body }).into()
 }

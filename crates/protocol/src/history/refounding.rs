@@ -177,9 +177,13 @@ impl RefoundingProposal {
             |key| self.candidates.iter().find(|c| c.join.key == key).map(|c| c.consent);
         let consents = seats.iter().filter_map(|seat| consent_of(seat.key)).collect();
         let outcomes = vec![state.outcome()];
+        let known = self.stopped.iter().chain(&self.neighbour);
+        let since_split = known.filter(|section| section.splits.starts_with(&state.splits));
+        let split_by = since_split.map(|section| section.generation).min();
         let change = Arc::new(Change::Refound(state.into()));
-        // The header's authority never sat. It names the nodes whose consents the approval has.
-        let (authority, parent) = (term(generation - 1), network.id());
+        // The header's authority never sat. It names the nodes whose consents the approval has, and
+        // dates the prefix: a wider section of that generation or a later one comes from a merge.
+        let (authority, parent) = (term(split_by.unwrap_or(generation - 1)), network.id());
         let header =
             Header { authority, generation, parent, change: change.hash(), outcomes, permit: None };
         let by_root = network.sign(root, &Approving(header.hash()));
@@ -292,6 +296,15 @@ impl State {
     /// Whether the history behind this state has a re-founding in it.
     pub fn was_refounded(&self) -> bool {
         self.generation >= JUMP
+    }
+
+    /// Whether its history has the re-founding of `prefix` with this `number` in it, or one that
+    /// outranks that. If it no longer remembers so far back, it is taken to have.
+    pub fn has_obeyed(&self, number: u32, prefix: Prefix) -> bool {
+        let has_forgotten = self.refoundings.len() >= Refounding::KEPT
+            && self.refoundings.iter().all(|kept| kept.number > number);
+        let outranks = |kept: &Refounding| kept.number >= number && kept.prefix.overlaps(prefix);
+        has_forgotten || self.refoundings.iter().any(outranks)
     }
 
     /// Whether the old elders who are not among `consenting` are a quorum. If so, they may only be

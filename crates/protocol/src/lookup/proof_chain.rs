@@ -73,7 +73,7 @@ impl ProofChain {
     }
 
     /// The steps that lead to the term with this id, newest first.
-    pub fn proof(&self, authority: &Hash) -> impl Iterator<Item = &Arc<Certified>> {
+    pub fn proof(&self, authority: &Hash) -> impl Iterator<Item = &Arc<Certified>> + use<'_> {
         // Follows each step back to the one that installed its signers, which must have an earlier
         // generation. Otherwise a step that claims to have installed the founder would make a loop.
         let installer = |step: &&Arc<Certified>| {

@@ -30,8 +30,8 @@ pub(super) struct FromNotices {
     checkpoint: Option<(Epoch, Checkpoint)>,
     /// See [`RootNotice::cleared`](crate::notice::RootNotice::cleared).
     cleared: BTreeSet<Hash>,
-    /// Whether an anchor has been moved since [`Map::take_moved`].
-    moved: bool,
+    /// Whether the map has changed since [`Map::take_moved`] in a way that its steps do not show.
+    pub moved: bool,
 }
 
 impl From<&Section> for Point {
@@ -128,7 +128,7 @@ impl Map {
         self.from_notices.moved = true;
     }
 
-    /// Whether an anchor has changed other than by a step since the last call.
+    /// Whether the map has changed other than by a step since the last call.
     pub(crate) fn take_moved(&mut self) -> bool {
         std::mem::take(&mut self.from_notices.moved)
     }

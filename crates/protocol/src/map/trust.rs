@@ -7,7 +7,9 @@
 //! cannot leave a step out.
 //!
 //! A re-founding is the one step that no trusted term certifies. It replaces every anchor under its
-//! prefix if its generation is above them all, and no later word of their elders counts.
+//! prefix if its generation is above them all, and no later word of their elders counts. If the
+//! prefix has been absorbed without it, the rest of the merged section would have no owner. That
+//! raises the alarm instead, and the merged section [stops](Map::bypassed_refounding).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -335,11 +337,19 @@ impl Map {
                 accepted,
                 conflicting: certified.clone(),
             }]));
+        } else if self.has_bypassed(header) {
+            verify()?;
+            let (prefix, anchor) = self.anchor(&prefix.first());
+            if self.bypassed_refounding(&prefix.first()).is_none() {
+                let fork = Fork { prefix, accepted: anchor.head, conflicting: certified.clone() };
+                self.forks.insert(prefix, fork);
+                self.from_notices.moved = true;
+            }
+            return Err(Rejected::Fork);
         } else if self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation) {
             return Ok(());
         } else if !prefix.contains(self.anchor(&prefix.first()).0) {
-            // Either the splits that made the prefix are not known yet, or it has been absorbed.
-            // To take it would leave the rest of the wider anchor's addresses without an owner.
+            // The splits that made the prefix are not known yet.
             return Err(Rejected::Unconnected(prefix));
         }
         verify()?;
@@ -352,6 +362,29 @@ impl Map {
         self.ended.insert(number, end);
         self.forks.retain(|part, _| !prefix.contains(*part));
         Ok(())
+    }
+
+    /// Whether the map has followed a merge that absorbed the prefix of the re-founding `order`, in a
+    /// history without that order.
+    fn has_bypassed(&self, order: &Header) -> bool {
+        let part = order.authority.prefix;
+        let (prefix, anchor) = self.anchor(&part.first());
+        let number = (order.generation / JUMP).try_into().unwrap_or(u32::MAX);
+        // The other side may have been re-founded too, and with a higher number.
+        let lacks_it = anchor.generation < order.generation
+            || anchor.section().is_some_and(|section| !section.has_obeyed(number, part));
+        !part.contains(prefix) && anchor.generation >= order.authority.since && lacks_it
+    }
+
+    /// A re-founding of a part of the section of `address`, which has merged without it. Another section
+    /// owns that part, so this one must decide and confirm nothing until it is re-founded as a whole.
+    pub fn bypassed_refounding(&self, address: &Address) -> Option<&Arc<Certified>> {
+        let (prefix, _) = self.anchor(address);
+        self.forks().map(|fork| &fork.conflicting).find(|order| {
+            order.approval.is_some()
+                && prefix.contains(order.header.authority.prefix)
+                && self.has_bypassed(&order.header)
+        })
     }
 
     /// Whether an anchor already stands at this very step. That happens if it came from a

@@ -7,12 +7,12 @@ use super::archive::KEEP_ENTRIES;
 use super::directory::contacts_of;
 use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
-use crate::history::{Certified, Entry, Generation, Invalid, Seat, Section, Slot};
+use crate::history::{Certified, Entry, Generation, Invalid, Seat, Section, Slot, Tip};
 use crate::io::{Context, Outbox};
 use crate::lookup::{ProofChain, Resolver, RoutingTable};
 use crate::map::{Correction, Map};
 use crate::wire::{NoteBody, fitting};
-use crate::{Address, Contact, Network, Notices, PublicKey, Release, Time, codec};
+use crate::{Address, Contact, Network, Notices, Peer, PublicKey, Release, Time, codec};
 
 /// Members of its other half that a node asks first, if it expects news and knows nobody outside.
 const OTHER_HALF: usize = 2;
@@ -107,7 +107,27 @@ impl Chain {
     /// Whether it has a seat in which it can vote. Under rules that it does not know, it would
     /// vote for entries that are invalid, and so count among the f.
     pub fn is_seated(&self) -> bool {
-        !self.section.sealed && self.section.authority.has(&self.key()) && self.knows_rules()
+        !self.section.sealed
+            && self.section.authority.has(&self.key())
+            && self.knows_rules()
+            && self.bypassed_refounding().is_none()
+    }
+
+    /// The re-founding that has [stopped](Map::bypassed_refounding) the section, if one has.
+    pub fn bypassed_refounding(&self) -> Option<&Arc<Certified>> {
+        self.resolver.map().bypassed_refounding(&self.address)
+    }
+
+    /// If `peer` is in a section that contains this one, it may have merged without a re-founding that
+    /// this one comes from. Nobody there would ever ask, so it is told.
+    pub fn show_refounding(&mut self, peer: Peer, theirs: Tip) {
+        let own = self.section.prefix();
+        if self.section.was_refounded() && theirs.prefix != own && theirs.prefix.contains(own) {
+            let mut proof = self.proof_chain.proof(&self.section.authority.id());
+            if let Some(order) = proof.find(|step| step.approval.is_some()) {
+                self.out.notify(peer, NoteBody::Refounded(order.clone()));
+            }
+        }
     }
 
     /// Whether it is its network's only node.
@@ -137,8 +157,8 @@ impl Chain {
     }
 
     /// Shows the map an entry that is not the next, in case it conflicts with one that it has.
-    pub fn compare(&mut self, entry: &Entry) {
-        let steps = vec![entry.certified.clone()];
+    pub fn compare(&mut self, entry: &Arc<Certified>) {
+        let steps = vec![entry.clone()];
         self.take_proof(&Correction { steps, section: None, contacts: Vec::new() });
     }
 

@@ -11,9 +11,10 @@
 //! can set the patience to zero, and the node then consents whatever the elders say.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::history::{Candidate, Join, Section, SignedConsent};
+use crate::history::{Candidate, Certified, Join, Section, SignedConsent};
 use crate::io::{CallId, CallResult, Context, earliest};
 use crate::wire::{ConsentStatus, NoteBody, Reply, Request, Response};
 use crate::{Address, Contact, Invite, Peer, Time, Zone};
@@ -47,6 +48,9 @@ pub struct QuorumWatch {
     /// The old elders that a re-founding has replaced in their absence. They must be told: if they
     /// were only cut off, they have removed everyone else by now, and would never ask.
     deposed: Vec<Peer>,
+    /// That re-founding. If they have merged meanwhile, no lookup of theirs would bring it.
+    order: Option<Arc<Certified>>,
+    next_stop: Time,
     reminders: u32,
     next_reminder: Option<Time>,
     next_look: Time,
@@ -54,9 +58,25 @@ pub struct QuorumWatch {
 
 impl QuorumWatch {
     pub fn new(now: Time) -> Self {
-        let (quorum_check, deposed, reminders, next_reminder) = Default::default();
-        let next_look = now + LOOK_OUTSIDE_EVERY;
-        Self { patience: REFOUND_AFTER, quorum_check, deposed, reminders, next_reminder, next_look }
+        Self {
+            patience: REFOUND_AFTER,
+            quorum_check: None,
+            deposed: Vec::new(),
+            order: None,
+            next_stop: now,
+            reminders: 0,
+            next_reminder: None,
+            next_look: now + LOOK_OUTSIDE_EVERY,
+        }
+    }
+
+    /// The section has merged without `order`. Its elders stop once they are shown that, so they are,
+    /// again and again. This needs no timer of its own, as probes wake a node often enough.
+    pub fn stop_elders(&mut self, cx: &mut Context, order: Arc<Certified>) {
+        if self.next_stop <= cx.now {
+            self.next_stop = cx.now + PERIOD;
+            cx.notify_elders(&NoteBody::Refounded(order));
+        }
     }
 
     /// Answers [`Request::Consent`].
@@ -88,6 +108,7 @@ impl QuorumWatch {
         if is_refounded && cx.section.authority.has(&cx.key.public()) {
             let absent = before.authority.seats.iter().filter(|seat| !cx.section.knows(&seat.key));
             self.deposed = absent.map(|seat| cx.book.peer(seat.key)).collect();
+            self.order.clone_from(&cx.section.certified);
             (self.reminders, self.next_reminder) = (0, Some(cx.now));
         }
     }
@@ -122,7 +143,8 @@ impl QuorumWatch {
         }
         let depth = cx.section.prefix().depth();
         if cx.now.reached(self.next_reminder) {
-            self.deposed.iter().for_each(|elder| cx.out.notify(elder.clone(), NoteBody::Ahead));
+            let note = self.order.clone().map_or(NoteBody::Ahead, NoteBody::Refounded);
+            self.deposed.iter().for_each(|elder| cx.out.notify(elder.clone(), note.clone()));
             self.reminders += 1;
             self.next_reminder =
                 (self.reminders < REMINDERS).then(|| cx.now + PERIOD * self.reminders);

@@ -140,6 +140,8 @@ impl Node {
         let (tip, own) = (note.tip, self.chain.section.tip());
         match note.body {
             NoteBody::Ahead => {}
+            NoteBody::Refounded(order) if order.approval.is_some() => self.chain.compare(&order),
+            NoteBody::Refounded(_) => {}
             NoteBody::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
             // The node that asks to leave may have the last copy of entries that this one lacks. It
             // will ask again, and meanwhile counts as leaving.

@@ -13,6 +13,8 @@ mod versions;
 use std::ops::Range;
 use std::time::Duration;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +25,8 @@ use crate::chunk::{BadChunk, Chunk, Slice};
 use crate::contact::NodeInfo;
 use crate::crypto::Statement;
 use crate::history::{
-    Candidate, Entry, Equivocation, Generation, Invalid, Join, MemberRequest, Report, Slot, Tip,
+    Candidate, Certified, Entry, Equivocation, Generation, Invalid, Join, MemberRequest, Report,
+    Slot, Tip,
 };
 use crate::map::Correction;
 use crate::names::StampedVersion;
@@ -342,6 +345,8 @@ pub enum NoteBody {
     Moved(Contact),
     /// To elders: the sender will ask to leave once others have its chunks.
     Leaving,
+    /// To a section that may have merged without it: the re-founding of one of its parts.
+    Refounded(Arc<Certified>),
 }
 
 /// A holder's statement that it has a chunk on disk.

@@ -99,6 +99,7 @@ impl Signatures<'_> {
         match (body, self.history.section_at(*tip)) {
             (NoteBody::Consensus(message), _) => self.consensus(message),
             (NoteBody::Equivocation(evidence), _) => self.equivocation(evidence),
+            (NoteBody::Refounded(order), _) => self.certified(order),
             (NoteBody::Moved(contact), _) => self.contacts([contact]),
             (NoteBody::Decided { entry, contacts }, _) => {
                 self.entry(entry).and_then(|()| self.contacts(contacts))

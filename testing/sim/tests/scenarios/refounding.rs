@@ -3,9 +3,9 @@
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::history::{Entry, JUMP, RefoundingProposal, Section};
 use sectionstore_protocol::node::REFOUND_AFTER;
-use sectionstore_protocol::wire::{ConsentStatus, Request, Response};
+use sectionstore_protocol::wire::{ConsentStatus, Note, NoteBody, Request, Response};
 use sectionstore_protocol::{Address, Contact, Prefix};
-use sectionstore_sim::{Direction, HostId, Setup, World, secs};
+use sectionstore_sim::{Direction, HostId, Message, Setup, World, secs};
 
 use crate::words::*;
 
@@ -369,5 +369,43 @@ fn nodes_whose_owner_says_so_replace_elders_that_still_answer() {
     deliver(&mut world, refounding, fresh[0]);
     assert_works(&mut world);
     assert!(world.history().section(&captured.prefix().first()).was_refounded());
+    read_all(&mut world, client, &chunks);
+}
+
+/// However the order came to be signed: by a wrong `--unmerged`, past a liar, or before the merge.
+#[test]
+fn a_merged_section_stops_once_any_member_is_shown_the_re_founding_of_a_side() {
+    let mut world = sides(Setup::new(12).sections(4, 8, 7), [9, 8]);
+    let (side, client) = (world.sections()[1].clone(), world.add_client());
+    let chunks = world.save(client, 10);
+    let mut cast = world.cast().clone();
+    let numbers = (5000..).filter(|number| side.prefix().covers(&cast.address(*number)));
+    let numbers = Vec::from_iter(numbers.take(4));
+    let order = cast.proposal(&side, numbers).approve(world.network(), cast.root(), 1).unwrap();
+    let leavers = world.plain_adults(&side)[..2].to_vec();
+    see_off(&mut world, &leavers);
+    world.run_until("a merge", secs(600), |world| world.sections().len() == 1);
+    world.calm_down();
+
+    world.expect_refounding(&order);
+    let (merged, members) = (root(&world), adults(&world));
+    let note = Note { tip: side.tip(), body: NoteBody::Refounded(order.certified) };
+    world.inject(members[0], members[1], Message::Note(note));
+    world.run_for(secs(5));
+    for _ in 0..2 {
+        let chunk = chunk_under(&mut world, side.prefix());
+        assert!(world.write(client, chunk).is_err(), "two sections own these addresses");
+        let all = world.members(&merged);
+        all.iter().for_each(|node| world.kill(*node));
+        all.iter().for_each(|node| world.restart(*node));
+        world.run_for(secs(30));
+    }
+    read_all(&mut world, client, &chunks);
+
+    let all = world.members(&merged);
+    wait(&mut world, &all);
+    let whole = sign(&mut world, proposal(&merged), &all, 2);
+    deliver(&mut world, whole, all[0]);
+    assert_works(&mut world);
     read_all(&mut world, client, &chunks);
 }

@@ -57,7 +57,7 @@ pub struct Args {
     #[arg(long)]
     force: bool,
     /// Go on although a section may have merged with its sibling among the absent nodes. If it has, and
-    /// they return, two sections will own its addresses
+    /// they return, the merged section stops until it is re-founded too
     #[arg(long)]
     unmerged: bool,
     #[command(flatten)]
@@ -130,22 +130,30 @@ impl Args {
         let overlap = |(at, one): (usize, &Prefix)| prefixes[..at].iter().any(|p| p.overlaps(*one));
         ensure!(!prefixes.iter().enumerate().any(overlap), "name each section only once");
         let gatherer = &gatherer;
-        let checked = |plan: Plan<RefoundingProposal>| match self.unmerged {
-            true => Ok(plan),
-            false => gatherer.check_unmerged(&plan.what).map(|()| plan),
+        let plan = async |prefix| {
+            let plan = gatherer.plan(prefix).await?;
+            self.check_unmerged(gatherer, prefix).await.map(|()| plan)
         };
-        let plans = stream::iter(prefixes)
-            .map(async |prefix| (prefix, gatherer.plan(prefix).await.and_then(checked)));
+        let plans = stream::iter(prefixes).map(async |prefix| (prefix, plan(prefix).await));
         Ok(plans.buffered(SECTIONS_AT_ONCE).collect().await)
+    }
+
+    async fn check_unmerged(&self, gatherer: &Gatherer<'_>, prefix: Prefix) -> Result<()> {
+        if self.unmerged { Ok(()) } else { gatherer.check_unmerged(prefix).await }
     }
 
     async fn refound(&self, client: &Client) -> Result<Plans<Entry>> {
         let plans = if let Some(file) = &self.deliver {
-            // The elders may have come back since the consents were gathered.
+            // The elders may have come back since the consents were gathered, and may even have merged.
             let (plans, now) = (self.read(SIGNED, file)?, Gatherer::new(client, &[], self.force));
             let now = now.await?;
-            let check = |(prefix, plan)| (prefix, now.parts(prefix).and(plan));
-            plans.into_iter().map(check).collect()
+            let check = async |prefix| {
+                now.parts(prefix)?;
+                self.check_unmerged(&now, prefix).await
+            };
+            let checked = stream::iter(plans)
+                .map(async |(prefix, plan)| (prefix, check(prefix).await.and(plan)));
+            checked.buffered(SECTIONS_AT_ONCE).collect().await
         } else {
             self.approve(self.gather(client).await?)?
         };
@@ -210,7 +218,10 @@ impl Args {
             secret::replace(file, &codec::to_word(kind, &ready))?;
             let (program, file) = (program(), quoted(file));
             let force = if self.force { "--force " } else { "" };
-            note(format_args!("Next, {place}:\n  {program} steward refound {force}{flags} {file}"));
+            let unmerged = if self.unmerged { "--unmerged " } else { "" };
+            note(format_args!(
+                "Next, {place}:\n  {program} steward refound {force}{unmerged}{flags} {file}"
+            ));
         }
         Ok(())
     }

@@ -105,12 +105,12 @@ fn a_side_that_has_been_absorbed_is_re_founded_only_as_part_of_its_parent() {
     past.merge(ROOT);
     let mut map = past.map();
     for step in steps {
-        let side = step.header.authority.prefix;
-        assert_eq!(offer(&past, &mut map, step), Err(Rejected::Unconnected(side)));
+        assert_eq!(offer(&past, &mut map, step), Err(Rejected::Fork));
         assert_eq!(map.anchors(), past.map().anchors());
     }
     past.refound(ROOT, 2);
     assert_eq!(past.show(&mut map, ROOT), Ok(()));
+    assert_eq!(map.forks().count(), 0);
 }
 
 /// The proof of a merged section leads through the merge target, and skips the other side's steps.
@@ -192,9 +192,8 @@ fn captured_elders_cannot_count_past_the_re_founding_that_would_replace_them() {
     assert_eq!(claim(2 * JUMP, forged), unapproved);
 }
 
-/// The command refuses such a re-founding if it can tell. If it is signed all the same, both sections go on.
+/// The command refuses such a re-founding if it can tell. But it may be signed all the same.
 #[test]
-#[should_panic(expected = "the merged section does not yield")]
 fn a_merged_section_yields_to_a_re_founding_of_one_of_its_sides() {
     let mut past = Past::new();
     past.split(ROOT);
@@ -205,4 +204,36 @@ fn a_merged_section_yields_to_a_re_founding_of_one_of_its_sides() {
     apart.show(&mut map, prefix("1")).ok();
     let yields = map.is_forked(&address) || map.section(&address) != Some(&past.sections[&ROOT]);
     assert!(yields, "the merged section does not yield");
+}
+
+#[test]
+fn only_a_merge_without_a_genuine_re_founding_stops_a_section() {
+    let (mut past, one) = (Past::new(), prefix("1"));
+    let stops = |past: &Past, mut map: Map, order: &Arc<Certified>| {
+        offer(past, &mut map, order.clone()).ok();
+        let has_stopped = map.bypassed_refounding(&ROOT.first()).is_some();
+        assert_eq!(map.is_forked(&ROOT.first()), has_stopped);
+        has_stopped
+    };
+    past.split(ROOT);
+    past.merge(ROOT);
+    let before_the_split = past.map();
+    past.split(ROOT);
+    let mut apart = past.clone();
+    let order = apart.refound(one, 1).certified;
+    assert!(!stops(&past, before_the_split, &order));
+
+    // The other side's own re-founding takes the merged section past the order's generation.
+    let mut outranking = past.clone();
+    outranking.refound(prefix("0"), 2);
+    [&mut past, &mut apart, &mut outranking].into_iter().for_each(|past| past.merge(ROOT));
+    assert!(stops(&past, past.map(), &order) && stops(&past, past.checkpointed(), &order));
+    assert!(stops(&past, outranking.map(), &order));
+    assert!(!stops(&past, apart.map(), &order));
+
+    let mut forged = Certified::clone(&order);
+    forged.header.generation += JUMP;
+    assert!(!stops(&past, past.map(), &forged.into()));
+    past.refound(ROOT, 2);
+    assert!(!stops(&past, past.map(), &order));
 }
