@@ -364,8 +364,8 @@ the same merge by leaving. Now a demotion may take a section one under the merge
 they then took a section under five adults before its merge. The sweep had since learnt to wait for them.
 
 **A node kept the steps of every section that it had ever looked up.** A proof leads back to the parent at a split and to the
-0-child at an absorb, so only one chain for each bit of its prefix can ever be part of its own. It now keeps only those. Test:
-`a_node_keeps_only_the_steps_that_can_prove_its_own_section`.
+0-child at an absorb, so only one chain for each bit of its prefix can ever be part of its own. It then kept only those. That was undone when
+proofs came to lead [through both sides of a merge](bug-unnoticed-fork-and-false-absorb.md#the-false-absorb).
 
 **A seal left with its elders** (by its pattern, sweep seeds 1000500028 and 1000500121: one entry lost at a merge). Elders
 that have left still decide the seal, and stopped as soon as it was absorbed. Members that had missed the push had only its

@@ -1,7 +1,7 @@
 # Telling a rival from an old entry
 
 Each section's state names the 32 entries before it. So a reader who meets two rival histories within that distance raises the alarm,
-whichever is the longer. Rivals that lie further apart can still pass unnoticed for a while.
+whichever is the longer. Rivals that lie further apart show by [a list in each step](bug-unnoticed-fork-and-false-absorb.md#the-fork), which came later.
 
 ## The problem
 
@@ -42,7 +42,4 @@ covers only the addresses that both sets of elders decide for.
 
 ## Limits
 
-- Rivals that lie more than 32 entries apart, where one has yet to end the term in which they parted, still raise no alarm. A
-  shorter one is refused, and a longer one is followed. After a merge the two sides share the 32.
-- A checkpoint has no ancestry. Until a reader has fetched the section, it tells only a longer rival that is still in the same term.
-- A longer rival's steps are accepted before its state shows it up. The map then stands at the last step, with the alarm raised.
+- A checkpoint has no ancestry. Until a reader has fetched the section, it tells only a longer rival.

@@ -36,7 +36,5 @@ Taking it back would need the other side's consent, which is the rollback that w
 
 ## A false absorb
 
-This is still [open](../docs/known-issues.md). A proof has an absorb's header and not the seal. So a quorum of lying elders in a 0-child can claim to have
-absorbed their sibling, and the real sibling's entries then pass for those before its seal. See the absorb in
-`an_absorb_cannot_undo_its_siblings_entries`, which has no seal. The seal alone would not cure it, as the liars can invent its signers. A proof
-would need the sibling's steps up to the seal too, and so become a tree.
+A proof used to have an absorb's header and not the seal. So a quorum of lying elders in a 0-child could claim to have absorbed their sibling. The seal alone would not cure that, as the liars can
+invent its signers. A proof now has the sibling's steps up to the seal too ([the fix](bug-unnoticed-fork-and-false-absorb.md#the-false-absorb)).

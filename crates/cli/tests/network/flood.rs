@@ -94,6 +94,8 @@ fn bloated(network: &Network) -> Vec<u8> {
         change: Hash([0; 32]),
         outcomes: Vec::new(),
         permit: None,
+        earlier: Vec::new(),
+        merge: None,
     };
     let certified = Certified { header, certificate: Default::default(), approval: None }.into();
     let change = Change::Batch(Batch { notices: Some(Box::default()), ..Batch::default() }).into();

@@ -169,7 +169,13 @@ fn check_stored(fixtures: &mut Fixtures, parts: &Parts) {
     let anchor = Anchor { authority, generation: 9, head, last_seen, epoch: Some(2) };
     let map = Map::from_anchors(BTreeMap::from([(Prefix::ROOT, anchor)]));
     check(fixtures, "maps", &[Map::new(&cast.network), map.unwrap()]);
-    let end = |cause| TermEnd { since: 1, generation: 2, entry: NONCE, cause };
+    let end = |cause| TermEnd {
+        since: 1,
+        generation: 2,
+        entry: NONCE,
+        cause,
+        earlier: Some([NONCE].into()),
+    };
     check(
         fixtures,
         "map-term-ends",
@@ -207,6 +213,7 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
         variants::<BadChunk>(),
         variants::<TermEndCause>(),
         variants::<Change>(),
+        variants::<MergePart>(),
         variants::<Observation>(),
         variants::<Input>(),
         variants::<Invalid>(),

@@ -29,6 +29,11 @@ impl Ancestry {
         self.0.iter().find(is_fork).map(|(.., hash)| *hash)
     }
 
+    /// The hashes of those after `generation`, oldest first.
+    pub(super) fn after(&self, generation: Generation) -> impl Iterator<Item = Hash> {
+        self.0.iter().filter(move |(at, ..)| *at > generation).map(|(.., hash)| *hash)
+    }
+
     /// Adds the last entry of `parent`, and the ancestors of that.
     pub(super) fn descend_from(&mut self, parent: &Section) {
         self.0.extend(&parent.ancestry.0);

@@ -14,7 +14,7 @@ use crate::notice::{ListProof, Notices};
 use crate::wire::MAX_CONTROL_BYTES;
 use crate::{Address, Hash, Invite, Network, PublicKey, Radius, SecretKey, Signature, Zone, codec};
 
-/// What one entry does: it changes members, or authority, never both.
+/// What one entry does: it changes members, or who sits, never both.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Change {

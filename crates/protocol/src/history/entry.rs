@@ -39,13 +39,19 @@ pub struct Authority {
     pub prefix: Prefix,
     /// The generation of the entry that installed it.
     pub since: Generation,
-    /// The parent of that entry, which makes every term's id different.
+    /// A hash of that entry's parent and change. It makes every term's id different, even if two rival
+    /// entries seat the same elders.
     pub origin: Hash,
     /// The elders, in the order of their addresses.
     pub seats: Vec<Seat>,
 }
 
 impl Authority {
+    /// A term ends with this many entries at the latest, if need be by seating the same elders again. So
+    /// every entry is in the [ancestry](super::Ancestry) of its term's later states, and its term's last
+    /// entry can [list](Header::earlier) it.
+    pub const LONGEST_TERM: usize = super::Ancestry::LENGTH;
+
     /// Names this term. Every vote covers it, so a vote counts in no other term.
     pub fn id(&self) -> Hash {
         Hash::of("authority", self)
@@ -152,6 +158,15 @@ pub struct Outcome {
     pub state: Hash,
 }
 
+/// An entry's part in a merge, which a map must see without the change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MergePart {
+    /// It is a seal.
+    Seal,
+    /// It absorbs the seal that has this [digest](Header::digest).
+    Commit(Hash),
+}
+
 /// What elders sign. It is enough to follow authority from term to term without the changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
@@ -169,13 +184,38 @@ pub struct Header {
     /// a re-founded sibling must, as it takes the later generation. It then has here the root's
     /// signature on that re-founding's number.
     pub permit: Option<Box<Refounding>>,
+    /// In a step, the hashes of the other entries that its signers have decided, oldest first. A proof
+    /// skips those, and without this list could not show that one of them has a rival.
+    pub earlier: Vec<Hash>,
+    /// Its part in a merge.
+    pub merge: Option<MergePart>,
 }
 
 impl Header {
     /// The entry's hash. Certificates differ between elders, so they are not part of it.
     pub fn hash(&self) -> Hash {
-        let Self { authority, generation, parent, change, outcomes, permit } = self;
-        Hash::of("entry", &(authority.id(), generation, parent, change, outcomes, permit))
+        if self.is_seal() { seal_hash(self.digest()) } else { self.digest() }
+    }
+
+    /// The hash of its fields. A seal's own hash is made from this, so that a commit which gives the
+    /// digest proves the entry to be a seal, even to a map that knows only its hash.
+    pub fn digest(&self) -> Hash {
+        let Self { authority, generation, parent, change, outcomes, permit, earlier, merge } = self;
+        let id = authority.id();
+        Hash::of("entry", &(id, generation, parent, change, outcomes, permit, earlier, merge))
+    }
+
+    /// Whether it is the last entry of a section that is to be absorbed.
+    pub fn is_seal(&self) -> bool {
+        self.merge == Some(MergePart::Seal)
+    }
+
+    /// The hash of the seal that it claims to absorb.
+    pub fn absorbed_seal(&self) -> Option<Hash> {
+        match self.merge? {
+            MergePart::Commit(digest) => Some(seal_hash(digest)),
+            MergePart::Seal => None,
+        }
     }
 
     /// The slot that this entry fills.
@@ -190,12 +230,16 @@ impl Header {
         signers.parent().filter(absorbs).unwrap_or(signers)
     }
 
-    /// Whether it is a *step*: an entry that installs a new authority. That is a handover, split,
-    /// merge commit or re-founding. A chain of steps proves who the elders are.
+    /// Whether it is a *step*: an entry that ends a term. That is a handover, split, seal, merge commit
+    /// or re-founding, or the last entry that a term may have. A chain of steps proves who the elders are.
     pub fn is_step(&self) -> bool {
         let signer = self.authority.id();
-        self.outcomes.iter().any(|outcome| outcome.authority != signer)
+        self.is_seal() || self.outcomes.iter().any(|outcome| outcome.authority != signer)
     }
+}
+
+fn seal_hash(digest: Hash) -> Hash {
+    Hash::of("seal", &digest)
 }
 
 /// What a vote is.

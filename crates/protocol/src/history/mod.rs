@@ -27,8 +27,8 @@ pub use change::{
 };
 pub(crate) use entry::are_quorum;
 pub use entry::{
-    Authority, BadCertificate, Certificate, Certified, Draft, Entry, Header, Outcome, Seat,
-    SeatIndex, SignedVote, Slot, Term, Vote, VoteKind,
+    Authority, BadCertificate, Certificate, Certified, Draft, Entry, Header, MergePart, Outcome,
+    Seat, SeatIndex, SignedVote, Slot, Term, Vote, VoteKind,
 };
 pub use refounding::{
     Candidate, Consent, JUMP, Refounding, RefoundingApproval, RefoundingProposal, SignedConsent,

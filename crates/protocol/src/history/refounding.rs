@@ -184,8 +184,18 @@ impl RefoundingProposal {
         // The header's authority never sat. It names the nodes whose consents the approval has, and
         // dates the prefix: a wider section of that generation or a later one comes from a merge.
         let (authority, parent) = (term(split_by.unwrap_or(generation - 1)), network.id());
-        let header =
-            Header { authority, generation, parent, change: change.hash(), outcomes, permit: None };
+        let (permit, earlier, merge) = Default::default();
+        let hash = change.hash();
+        let header = Header {
+            authority,
+            generation,
+            parent,
+            change: hash,
+            outcomes,
+            permit,
+            earlier,
+            merge,
+        };
         let by_root = network.sign(root, &Approving(header.hash()));
         let approval = Some(Arc::new(RefoundingApproval { consents, by_root }));
         let certificate = Certificate::default();

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use super::{
     Authority, BadCertificate, Batch, Change, Departure, Draft, Entry, Equivocation, Generation,
-    Header, Intent, Join, Member, MemberRequest, Observation, Ready, Report, Role, Seat, SeatIndex,
-    Section, State, are_quorum,
+    Header, Intent, Join, Member, MemberRequest, MergePart, Observation, Ready, Report, Role, Seat,
+    SeatIndex, Section, State, are_quorum,
 };
 use crate::names::{Version, most_names};
 use crate::network::HOLDERS;
 use crate::radius::Coverage;
-use crate::{Address, Network, Params, Prefix, PublicKey, Radius, Signature, codec};
+use crate::{Address, Hash, Network, Params, Prefix, PublicKey, Radius, Signature, codec};
 
 /// Why a change cannot follow a state.
 #[derive(
@@ -109,14 +109,27 @@ impl Section {
 
     fn header(&self, change: &Change, states: &[State]) -> Header {
         let jumps = states[0].refounding_number() > self.refounding_number();
-        Header {
+        let merge = match change {
+            Change::Seal { .. } => Some(MergePart::Seal),
+            Change::CommitMerge { sealed, .. } => {
+                sealed.certified.as_ref().map(|seal| MergePart::Commit(seal.header.digest()))
+            }
+            _ => None,
+        };
+        let mut header = Header {
             authority: self.authority.clone(),
             generation: states[0].generation,
             parent: self.head(),
             change: change.hash(),
             outcomes: states.iter().map(State::outcome).collect(),
             permit: states[0].refoundings.last().filter(|_| jumps).map(|last| Box::new(*last)),
+            earlier: Vec::new(),
+            merge,
+        };
+        if header.is_step() && self.generation > self.authority.since {
+            header.earlier.extend(self.ancestry.after(self.authority.since).chain([header.parent]));
         }
+        header
     }
 
     /// Checks every signature that `change` relies on.
@@ -214,7 +227,7 @@ impl Section {
             Change::Batch(batch) => next.apply_batch(network, self, batch)?,
             Change::Handover { .. } => {
                 let seats = self.due_handover(params).ok_or(Invalid::NotDue)?;
-                self.install(&mut next, self.prefix(), seats);
+                self.install(change, &mut next, self.prefix(), seats);
             }
             Change::Split { .. } => {
                 let children = self.due_split(params).ok_or(Invalid::NotDue)?;
@@ -222,7 +235,7 @@ impl Section {
                 return Ok(Vec::from(children.map(|(prefix, seats)| {
                     let mut child = next.clone();
                     child.restrict(network, prefix);
-                    self.install(&mut child, prefix, seats);
+                    self.install(change, &mut child, prefix, seats);
                     child
                 })));
             }
@@ -248,15 +261,19 @@ impl Section {
                 // Keeps the later of the two sides' notices, or a merge could bring a stolen key
                 // back into use.
                 next.notices.merge(network, &sealed.notices);
-                self.install(&mut next, parent, self.authority.seats.clone());
+                self.install(change, &mut next, parent, self.authority.seats.clone());
             }
             Change::Refound(_) => return Err(Invalid::Uncertified),
+        }
+        let entries = next.generation.saturating_sub(next.authority.since);
+        if entries >= Authority::LONGEST_TERM as Generation && !next.sealed {
+            self.install(change, &mut next, self.prefix(), self.authority.seats.clone());
         }
         Ok(vec![next])
     }
 
-    fn install(&self, next: &mut State, prefix: Prefix, seats: Vec<Seat>) {
-        let (since, origin) = (next.generation, self.head());
+    fn install(&self, change: &Change, next: &mut State, prefix: Prefix, seats: Vec<Seat>) {
+        let (since, origin) = (next.generation, Hash::of("origin", &(self.head(), change.hash())));
         next.authority = Authority { prefix, since, origin, seats }.into();
     }
 }

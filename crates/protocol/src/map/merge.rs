@@ -47,7 +47,8 @@ impl Map {
         self.anchors.extend(anchors.map(|(prefix, anchor)| (*prefix, anchor.clone())));
         // The terms go with the anchors that they lead to. Those above several regions may be both maps'.
         self.ended.retain(|(prefix, _), _| !later.iter().any(|region| region.contains(*prefix)));
-        self.ended.extend(other.ended.iter().filter(|((prefix, _), _)| is_later(prefix)));
+        let ended = other.ended.iter().filter(|((prefix, _), _)| is_later(prefix));
+        self.ended.extend(ended.map(|(term, end)| (*term, end.clone())));
     }
 
     /// Raises the alarms of `other`, but for those that this map knows to be over.

@@ -4,7 +4,8 @@
 //! commit gives an authority one successor, a split two, and a seal none. A map is a cut through
 //! that tree: one trusted authority for each part of the address space. It moves only forwards, and
 //! only by a step that a trusted authority has certified. Each vote names its authority, so a proof
-//! cannot leave a step out.
+//! cannot leave a step out. A merge commit counts only once the map has followed the other side to
+//! its seal, or a captured section could take over its sibling.
 //!
 //! A re-founding is the one step that no trusted term certifies. It replaces every anchor under its
 //! prefix if its generation is above them all, and no later word of their elders counts. If the
@@ -20,10 +21,12 @@ use super::anchor::Anchor;
 use super::checkpoint::FromNotices;
 use super::forks::Fork;
 use super::tiles;
-use crate::history::{BadCertificate, Certified, Generation, Header, JUMP, Section, Term, Tip};
+use crate::history::{
+    Authority, BadCertificate, Certified, Generation, Header, JUMP, Section, Term, Tip,
+};
 use crate::{Address, Contact, Hash, Network, Prefix};
 
-/// Ended terms serve only to recognise a forked past. This many take 2.6 MB, and are three days'
+/// Ended terms serve only to recognise a forked past. This many take 10 MB, and are three days'
 /// handovers in 400 sections. A conflicting entry from before them is refused, but raises no alarm.
 const MAX_ENDED: usize = 32 * 1024;
 
@@ -40,16 +43,29 @@ pub struct Correction {
 }
 
 /// How a term that was trusted ended.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TermEnd {
     /// When the term that ended it had begun. A conflicting step may lie anywhere after that.
     pub since: Generation,
     pub generation: Generation,
     pub entry: Hash,
     pub cause: TermEndCause,
+    /// Its [other entries](Header::earlier), if its own last one has been seen.
+    pub earlier: Option<Arc<[Hash]>>,
 }
 
-/// What ended a term. Unless that was its own step, its last entries may never have been seen.
+impl TermEnd {
+    /// Whether `header`, which names this term as its signers, cannot be one of its entries.
+    fn excludes(&self, header: &Header) -> bool {
+        let hash = header.hash();
+        let is_earlier = header.generation < self.generation
+            && !header.is_step()
+            && self.earlier.as_ref().is_none_or(|earlier| earlier.contains(&hash));
+        !is_earlier && hash != self.entry && self.cause != TermEndCause::Refounding
+    }
+}
+
+/// What ended a term, or came of its seal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum TermEndCause {
     OwnStep,
@@ -220,9 +236,14 @@ impl Map {
             return Ok(());
         }
         let anchors = self.overlapping(certified.header.scope());
-        let found = Fork::by_ancestry(anchors, certified, state);
+        let mut found = Fork::by_ancestry(anchors, certified, state);
         if found.is_empty() {
             return Ok(());
+        }
+        // After a split, only some of the parts may still list the entry among their ancestors.
+        if let Some(end) = self.end_of(signers).filter(|end| end.excludes(&certified.header)) {
+            let (prefix, conflicting) = (signers.prefix, certified.clone());
+            found.push(Fork { prefix, accepted: end.entry, conflicting });
         }
         certified.verify(network)?;
         Err(self.raise_alarm(found))
@@ -282,9 +303,7 @@ impl Map {
             return self.accept_refounding(certified, verify);
         }
         let contradicted = if let Some(end) = self.end_of(&header.authority) {
-            let earlier = header.generation < end.generation
-                && (end.cause != TermEndCause::OwnStep || !header.is_step());
-            if earlier || hash == end.entry || end.cause == TermEndCause::Refounding {
+            if !end.excludes(header) {
                 return Ok(());
             }
             verify()?;
@@ -299,7 +318,11 @@ impl Map {
             if header.generation / JUMP > anchor.generation / JUMP && header.permit.is_none() {
                 return Err(Rejected::Malformed);
             }
-            self.contradicted_by(header, anchor)
+            let contradicted = self.contradicted_by(header, anchor);
+            if contradicted.is_none() {
+                self.check_seal(header)?;
+            }
+            contradicted
         } else if self.is_installer(header, hash) {
             return Ok(());
         } else {
@@ -356,9 +379,10 @@ impl Map {
         check_outcomes(header)?;
         self.advance(certified, header.authority.id(), hash);
         let since = generation.saturating_sub(1);
-        let end = TermEnd { since, generation, entry: hash, cause: TermEndCause::Refounding };
+        let cause = TermEndCause::Refounding;
+        let end = TermEnd { since, generation, entry: hash, cause, earlier: None };
         let earlier = self.ended.iter_mut().filter(|((part, _), _)| prefix.contains(*part));
-        earlier.for_each(|(_, earlier)| *earlier = end);
+        earlier.for_each(|(_, earlier)| *earlier = end.clone());
         self.ended.insert(number, end);
         self.forks.retain(|part, _| !prefix.contains(*part));
         Ok(())
@@ -405,8 +429,26 @@ impl Map {
         if sealed || (follows == Some(1) && header.parent != anchor.head) {
             return Some(anchor.head);
         }
+        let seen = anchor.last_seen.iter().map(|seen| (seen.generation, seen.head()));
+        let left_out = seen.chain([(anchor.generation, anchor.head)]).find(|(generation, hash)| {
+            header.is_step()
+                && *generation > header.authority.since
+                && !header.earlier.contains(hash)
+        });
         let replaced = header.outcomes.iter().flat_map(|outcome| self.overlapping(outcome.prefix));
-        replaced.map(|(_, a)| a).find(|a| a.generation >= header.generation).map(|a| a.head)
+        let overtaken = replaced.map(|(_, a)| a).find(|a| a.generation >= header.generation);
+        overtaken.map(|a| a.head).or(left_out.map(|(_, hash)| hash))
+    }
+
+    /// If `header` absorbs the sibling, the map must have followed that to the seal which it names.
+    fn check_seal(&self, header: &Header) -> Result<(), Rejected> {
+        let signers = header.authority.prefix;
+        let Some(sibling) = signers.sibling().filter(|_| header.scope() != signers) else {
+            return Ok(());
+        };
+        let has_sealed =
+            self.anchors.get(&sibling).is_some_and(|a| Some(a.head) == header.absorbed_seal());
+        has_sealed.then_some(()).ok_or(Rejected::Unconnected(sibling))
     }
 
     /// The anchors that share an address with `prefix`.
@@ -431,15 +473,21 @@ impl Map {
         if header.is_step() {
             let replaced: BTreeMap<_, _> = (header.outcomes.iter())
                 .flat_map(|outcome| self.overlapping(outcome.prefix))
-                .map(|(prefix, anchor)| (*prefix, anchor.authority))
+                .map(|(prefix, anchor)| {
+                    (*prefix, (anchor.authority, anchor.generation, anchor.head))
+                })
                 .collect();
             let since = header.authority.since.min(generation.saturating_sub(1));
-            let end = |cause| TermEnd { since, generation, entry: head, cause };
-            for (prefix, term) in replaced {
+            for (prefix, (term, generation, entry)) in replaced {
                 self.anchors.remove(&prefix);
-                self.ended.insert((prefix, term), end(TermEndCause::CommitMerge));
+                // An absorbed side has ended in its seal, which the map may have from a checkpoint.
+                let (since, cause) = (generation.saturating_sub(1), TermEndCause::CommitMerge);
+                let end = TermEnd { since, generation, entry, cause, earlier: None };
+                self.ended.entry((prefix, term)).or_insert(end).cause = cause;
             }
-            self.ended.insert((header.authority.prefix, signer), end(TermEndCause::OwnStep));
+            let (cause, earlier) = (TermEndCause::OwnStep, Some(header.earlier[..].into()));
+            let end = TermEnd { since, generation, entry: head, cause, earlier };
+            self.ended.insert((header.authority.prefix, signer), end);
             self.fresh_steps.push(certified.clone());
             self.forget_oldest_terms();
         }
@@ -465,10 +513,13 @@ fn check_outcomes(header: &Header) -> Result<(), Rejected> {
     let signer = header.authority.id();
     let renewed = header.outcomes.iter().all(|outcome| outcome.authority != signer);
     let possible = match header.outcomes[..] {
+        [only] if header.is_seal() => only.prefix == prefix && !renewed && prefix.is_one_child(),
+        _ if header.is_seal() => false,
         [only] if only.prefix == prefix => true,
         [only] => renewed && Some(only.prefix) == prefix.parent() && !prefix.is_one_child(),
         [zero, one] => renewed && Some([zero.prefix, one.prefix]) == prefix.children(),
         _ => false,
     };
-    possible.then_some(()).ok_or(Rejected::Malformed)
+    let is_bounded = header.earlier.len() < Authority::LONGEST_TERM;
+    (possible && is_bounded).then_some(()).ok_or(Rejected::Malformed)
 }

@@ -7,10 +7,10 @@ use super::archive::KEEP_ENTRIES;
 use super::directory::contacts_of;
 use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
-use crate::history::{Certified, Entry, Generation, Invalid, Seat, Section, Slot, Tip};
+use crate::history::{Certified, Change, Entry, Generation, Invalid, Seat, Section, Slot, Tip};
 use crate::io::{Context, Outbox};
 use crate::lookup::{ProofChain, Resolver, RoutingTable};
-use crate::map::{Correction, Map};
+use crate::map::{Anchor, Correction, Map};
 use crate::wire::{NoteBody, fitting};
 use crate::{Address, Contact, Network, Notices, Peer, PublicKey, Release, Time, codec};
 
@@ -46,7 +46,7 @@ impl Chain {
     ) -> Self {
         let (mut proof_chain, mut book) = (ProofChain::default(), Book::default());
         let mut map = journal.base.clone().unwrap_or_else(|| Map::new(&network));
-        journal.old_steps.iter().for_each(|step| proof_chain.insert(step));
+        journal.old_steps.iter().for_each(|step| _ = proof_chain.insert(step));
         // The base has forgotten old terms, and may be ahead of the head. What it therefore refuses,
         // the node's first lookup makes up for.
         for step in &journal.steps {
@@ -123,7 +123,7 @@ impl Chain {
     pub fn show_refounding(&mut self, peer: Peer, theirs: Tip) {
         let own = self.section.prefix();
         if self.section.was_refounded() && theirs.prefix != own && theirs.prefix.contains(own) {
-            let mut proof = self.proof_chain.proof(&self.section.authority.id());
+            let mut proof = self.proof_chain.proof(own, self.section.authority.id());
             if let Some(order) = proof.find(|step| step.approval.is_some()) {
                 self.out.notify(peer, NoteBody::Refounded(order.clone()));
             }
@@ -143,8 +143,13 @@ impl Chain {
     /// Puts the outcome of the next entry on the map.
     pub fn apply(&mut self, entry: &Entry) -> Result<(), Invalid> {
         let sections = self.section.advance(&self.network, entry)?;
+        if let Change::CommitMerge { sealed, .. } = &*entry.change {
+            let section = Some(sealed.clone());
+            self.take_proof(&Correction { steps: Vec::new(), section, contacts: Vec::new() });
+        }
         let map = self.resolver.map_mut();
-        // The map refuses only what conflicts with what it has, and keeps that as an alarm.
+        // The map refuses a conflicting entry, which it keeps as an alarm, and a merge commit if it
+        // does not know the elders who have sealed.
         sections.iter().try_for_each(|section| map.adopt(section)).map_err(|_| Invalid::Stale)
     }
 
@@ -168,12 +173,11 @@ impl Chain {
         self.resolver.map_mut().correct(&self.network, proof).ok();
     }
 
-    /// The records of the steps that the map has accepted since the last call, if worth keeping.
+    /// The records of the steps that the map has accepted since the last call.
     /// If steps are dropped, or the map has moved without one, they replace all that was stored.
     pub fn take_steps(&mut self) -> Vec<Record> {
-        let mut steps = self.resolver.map_mut().take_steps();
-        steps.retain(|step| ProofChain::concerns(step, &self.address));
-        steps.iter().for_each(|step| self.proof_chain.insert(step));
+        let steps = self.resolver.map_mut().take_steps();
+        steps.iter().for_each(|step| _ = self.proof_chain.insert(step));
         let terms = self.proof_chain.terms();
         if terms >= self.trim_at && self.resolver.map().checkpoint().is_some() {
             self.proof_chain.trim(self.resolver.map(), self.keep_steps);
@@ -194,11 +198,7 @@ impl Chain {
     /// from yesterday's checkpoint gets the rest of the month's proof in this way.
     pub fn keep_old_steps(&mut self, entries: &[Entry]) -> Vec<Record> {
         let mut steps = Vec::from_iter(entries.iter().map(|entry| entry.certified.clone()));
-        steps.retain(|step| {
-            let is_new = step.header.outcomes.iter().any(|o| !self.proof_chain.has(&o.authority));
-            step.header.is_step() && is_new && ProofChain::concerns(step, &self.address)
-        });
-        steps.iter().for_each(|step| self.proof_chain.insert(step));
+        steps.retain(|step| step.header.is_step() && self.proof_chain.insert(step));
         steps.into_iter().map(Record::OldStep).collect()
     }
 
@@ -222,10 +222,17 @@ impl Chain {
     /// section may only be a little behind that, so it is spared until the node `has_looked`.
     pub fn recheck(&mut self, has_looked: bool) {
         let map = self.resolver.map_mut();
-        let point = map.checkpoint().map(|checkpoint| checkpoint.point(&self.address).1.authority);
-        let own = map.anchor(&self.address).1.authority;
+        let (prefix, Anchor { authority, .. }) = map.anchor(&self.address);
+        let passes = |address: Address| {
+            let point = map.checkpoint().map(|checkpoint| checkpoint.point(&address).1.authority);
+            self.proof_chain
+                .proof(prefix, *authority)
+                .any(|s| Some(s.header.authority.id()) == point)
+        };
+        // After a merge, the elders come from the side with the first address.
         if map.rests_on_replaced_key(&self.address)
-            && self.proof_chain.proof(&own).any(|s| Some(s.header.authority.id()) == point)
+            && passes(self.address)
+            && passes(prefix.first())
         {
             map.vouch(&self.address);
         }

@@ -132,7 +132,7 @@ fn two_sides_that_have_each_lost_all_of_their_leads_still_merge() {
 }
 
 #[test]
-fn a_node_keeps_only_the_steps_that_can_prove_its_own_section() {
+fn a_node_keeps_the_steps_of_the_side_that_its_section_has_absorbed() {
     let mut world = two_sections(5);
     let (merge_targets, side) = (nodes_under(&world, prefix("0")), world.sections().remove(1));
     let elders = world.elders(&side);
@@ -141,9 +141,15 @@ fn a_node_keeps_only_the_steps_that_can_prove_its_own_section() {
     see_off(&mut world, &leavers);
     world.calm_down();
     assert_eq!(world.sections().len(), 1);
+    let headers = world.history().decisions().iter().map(|decision| decision.entry.header());
+    let theirs =
+        headers.filter(|header| header.is_step() && header.authority.prefix == side.prefix());
+    let theirs = Vec::from_iter(theirs);
+    assert!(theirs.len() > 1 && theirs[theirs.len() - 1].is_seal());
     for node in merge_targets {
         let steps = &world.disk(node).journal.steps;
-        assert!(steps.iter().all(|step| step.header.authority.prefix != side.prefix()));
+        let kept = steps.iter().map(|step| &step.header);
+        assert!(kept.filter(|h| h.authority.prefix == side.prefix()).eq(theirs.iter().copied()));
     }
     world.nodes().into_iter().for_each(|node| world.restart(node));
     assert_works(&mut world);

@@ -394,7 +394,8 @@ fn a_split_leaves_each_child_only_its_own_and_a_merge_loses_none_of_it() {
     let (generation, authority, ancestry) =
         (zero.generation + 1, merged.authority.clone(), merged.ancestry.clone());
     assert_eq!(*merged.state, State { generation, authority, ancestry, ..State::clone(&root) });
-    assert_eq!((merged.authority.since, merged.authority.origin), (generation, zero.head()));
+    let origin = Hash::of("origin", &(zero.head(), absorb(&cast, &zero, &sealed).hash()));
+    assert_eq!((merged.authority.since, merged.authority.origin), (generation, origin));
     for side in [&zero, &sealed, &one] {
         assert_eq!(merged.ancestry.conflict_with(side.tip(), Hash([1; 32])), Some(side.head()));
     }

@@ -225,9 +225,9 @@ fn a_proof_is_cut_only_behind_both_what_is_kept_and_a_true_checkpoint() {
     let cases = [(Notices::default(), 10), (thief.notices(0), 10), (old, 6), (past.notices(0), 2)];
     for (notices, left) in cases {
         let mut proof_chain = ProofChain::default();
-        past.steps.iter().for_each(|step| proof_chain.insert(step));
+        past.steps.iter().for_each(|step| _ = proof_chain.insert(step));
         proof_chain.trim(&from_notices(past.map(), &notices), 2);
-        assert_eq!(proof_chain.proof(&past.sections[&ROOT].authority.id()).count(), left);
+        assert_eq!(proof_chain.proof(ROOT, past.sections[&ROOT].authority.id()).count(), left);
     }
 }
 
@@ -244,4 +244,28 @@ fn a_renewed_checkpoint_repeats_the_last_one_wherever_a_section_is_left_out() {
     assert_eq!(Checkpoint::renew(None, &fresh), None);
     let expected = [(prefix("0"), fresh[&prefix("0")]), (prefix("1"), last.points()[&prefix("1")])];
     assert_eq!(Checkpoint::renew(Some(&last), &fresh), Checkpoint::new(expected.into()));
+}
+
+/// It is up to date for the side that it asks about, and nodes have dropped what it lacks of the other.
+#[test]
+fn a_map_takes_the_checkpoint_for_either_side_of_a_merge_alone() {
+    for (known, other) in [("0", "1"), ("1", "0")].map(|(a, b)| (prefix(a), prefix(b))) {
+        let mut past = Past::new();
+        past.split(ROOT);
+        let map = past.map();
+        [known, other].into_iter().for_each(|side| past.age(side, 8));
+        let (map, notices) = (look_up(map, &past, known.first()).1, past.notices(0));
+        past.age(other, 1);
+        past.merge(ROOT);
+        let mut proof_chain = ProofChain::default();
+        past.steps.iter().for_each(|step| _ = proof_chain.insert(step));
+        proof_chain.trim(&from_notices(past.map(), &notices), 2);
+        let (all, head) = (past.steps.len(), past.sections[&ROOT].head());
+        past.steps = proof_chain.steps();
+        assert!(past.steps.len() < all / 2);
+
+        assert_eq!(look_up(map.clone(), &past, known.first()).0, Err(LookupError::Unproved));
+        let (verdict, map) = look_up(from_notices(map, &notices), &past, known.first());
+        assert_eq!((verdict, self::head(&map)), (Ok(()), head));
+    }
 }

@@ -118,7 +118,6 @@ fn a_fork_from_one_side_of_a_merged_section_raises_the_alarm_only_for_that_side(
 }
 
 #[test]
-#[should_panic(expected = "shown the longer, and shown the shorter")]
 fn a_fork_raises_the_alarm_however_far_apart_its_branches_are() {
     let mut past = Past::new();
     let mut fork = past.clone();
@@ -130,7 +129,6 @@ fn a_fork_raises_the_alarm_however_far_apart_its_branches_are() {
 }
 
 #[test]
-#[should_panic(expected = "the lookup gave Ok(())")]
 fn a_captured_section_cannot_absorb_a_sibling_that_has_not_sealed() {
     let (mut past, [zero, one]) = (Past::new(), ["0", "1"].map(prefix));
     past.split(ROOT);
@@ -150,4 +148,54 @@ fn a_captured_section_cannot_absorb_a_sibling_that_has_not_sealed() {
         Some(&past.sections[&one]),
         "the lookup gave {verdict:?}"
     );
+}
+
+#[test]
+fn a_fork_raises_the_alarm_wherever_it_lies_in_its_term_and_however_the_term_ends() {
+    let one = prefix("1");
+    let ends: [fn(&mut Past); 4] = [
+        |_| {},
+        |past| drop(past.hand_over(prefix("1"))),
+        |past| past.split(prefix("1")),
+        |past| past.merge(ROOT),
+    ];
+    for (before, end) in [0, 1, 29, 30, 31, 32].into_iter().flat_map(|n| ends.map(|end| (n, end))) {
+        let mut past = Past::new();
+        past.split(ROOT);
+        (0..before).for_each(|_| past.idle(one));
+        let mut fork = past.clone();
+        let elder = fork.sections[&one].authority.seats[0].address;
+        fork.decide(one, |cast, section| cast.find(section, &[Observation::Inactive(elder)]));
+        past.idle(one);
+        end(&mut past);
+        let last = past.section(&ROOT.last()).prefix();
+        (0..3 * Ancestry::LENGTH).for_each(|_| past.idle(last));
+        for (known, shown) in [(&fork, &past), (&past, &fork)] {
+            let (verdict, map) = look_up(known.map(), shown, ROOT.last());
+            let found = (verdict, map.is_forked(&ROOT.last()));
+            assert_eq!(
+                found,
+                (Err(LookupError::Fork), true),
+                "after {before} entries, in {last:?}"
+            );
+        }
+    }
+}
+
+/// Both sides have had many terms with the same generations, and the map knows little of one.
+#[test]
+fn a_long_proof_through_both_sides_of_a_merge_comes_in_pages() {
+    let (mut past, sides) = (Past::new(), ["0", "1"].map(prefix));
+    past.split(ROOT);
+    let mut maps = vec![past.map()];
+    let start = past.clone();
+    for _ in 0..150 {
+        sides.into_iter().for_each(|side| drop(past.hand_over(side)));
+    }
+    maps.extend(sides.map(|side| look_up(start.map(), &past, side.first()).1));
+    past.merge(ROOT);
+    for (map, side) in maps.iter().flat_map(|map| sides.map(|side| (map.clone(), side))) {
+        let (verdict, map) = look_up(map, &past, side.first());
+        assert_eq!((verdict, map.anchors()), (Ok(()), past.map().anchors()));
+    }
 }

@@ -122,7 +122,7 @@ impl Past {
     /// What a node of the section of `address` would answer.
     fn correction(&self, address: &Address, since: Generation) -> Correction {
         let mut proof_chain = ProofChain::default();
-        self.steps.iter().for_each(|step| proof_chain.insert(step));
+        self.steps.iter().for_each(|step| _ = proof_chain.insert(step));
         proof_chain.correction(self.section(address), since, Vec::new)
     }
 

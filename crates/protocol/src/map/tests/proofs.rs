@@ -41,7 +41,7 @@ fn a_large_section_travels_apart_from_its_steps() {
     let past = aged(1);
     let contact = Contact::new(past.network(), &key("node", 0), <_>::default(), 1);
     let mut proof_chain = ProofChain::default();
-    past.steps.iter().for_each(|step| proof_chain.insert(step));
+    past.steps.iter().for_each(|step| _ = proof_chain.insert(step));
     let answer = |since| {
         proof_chain.correction(past.section(&anywhere()), since, || vec![contact.clone(); 3000])
     };

@@ -5,7 +5,7 @@
 
 use super::*;
 use crate::Hash;
-use crate::history::{Authority, BadCertificate, Draft, Header, JUMP, Outcome};
+use crate::history::{Authority, BadCertificate, Draft, Header, JUMP, MergePart, Outcome};
 
 const ROOT: Prefix = Prefix::ROOT;
 const FORGED: Result<(), Rejected> = Err(Rejected::Certificate(BadCertificate::Forged));
@@ -157,7 +157,10 @@ fn an_older_section_never_takes_the_place_of_a_later_one() {
 fn a_header_is_refused_unless_it_keeps_splits_or_absorbs_its_prefix() {
     let mut past = Past::halves();
     past.split(prefix("0"));
-    let generation = past.sections[&prefix("00")].generation + 1;
+    let open = past.clone();
+    past.seal(prefix("01"));
+    let seal = past.sections[&prefix("01")].certified.clone().unwrap();
+    let generation = seal.header.generation + 1;
     // With a `=`, the signers stay in their term.
     let cases: [(&str, &[&str], bool); 16] = [
         ("00", &["=00"], true),
@@ -183,9 +186,10 @@ fn a_header_is_refused_unless_it_keeps_splits_or_absorbs_its_prefix() {
             Some(bits) => Outcome { authority, ..renewed(bits) },
             None => renewed(bits),
         };
-        let step = past.lie(signers, |header| {
+        let step = open.lie(signers, |header| {
             (header.generation, header.outcomes) =
                 (generation, outcomes.iter().map(outcome).collect());
+            header.merge = Some(MergePart::Commit(seal.header.digest()));
         });
         let expected = if possible { Ok(()) } else { Err(Rejected::Malformed) };
         assert_eq!(past.offer(&mut past.checkpointed(), &step), expected, "{signers} {outcomes:?}");
@@ -227,7 +231,8 @@ fn retired_elders_can_neither_go_on_nor_end_their_term_otherwise() {
         past.assert_fork(&map, &retired.lie("", handover(generation)));
     }
     past.assert_ignored(&map, &step);
-    past.assert_ignored(&map, &retired.lie("", |header| header.generation = end - 1));
+    past.assert_fork(&map, &retired.lie("", |header| header.generation = end - 1));
+    past.assert_ignored(&map, retired.sections[&ROOT].certified.as_ref().unwrap());
 }
 
 #[test]
@@ -246,10 +251,15 @@ fn a_sealed_section_cannot_go_on() {
 fn a_merge_commit_cannot_undo_its_siblings_entries_nor_the_sibling_outlive_it() {
     let mut past = Past::halves();
     (0..3).for_each(|_| past.idle(prefix("1")));
-    let (mut map, last) = (past.checkpointed(), past.sections[&prefix("1")].generation);
+    let open = past.clone();
+    past.seal(prefix("1"));
+    let seal = past.sections[&prefix("1")].certified.as_ref().unwrap();
+    let (mut map, last) = (open.checkpointed(), seal.header.generation);
+    assert_eq!(past.offer(&mut map, seal), Ok(()));
     let absorb = |generation| {
         past.lie("0", |header| {
-            (header.generation, header.outcomes) = (generation, vec![renewed("")])
+            (header.generation, header.outcomes) = (generation, vec![renewed("")]);
+            header.merge = Some(MergePart::Commit(seal.header.digest()));
         })
     };
     past.assert_fork(&map, &absorb(last));
@@ -259,9 +269,45 @@ fn a_merge_commit_cannot_undo_its_siblings_entries_nor_the_sibling_outlive_it() 
     assert_eq!(past.offer(&mut informed, &absorb(last + 2)), Ok(()));
     assert_eq!(informed.anchor(&ROOT.last()).1.last_seen, None, "it was only a half");
 
-    // A proof of the merged section skips the last steps of the absorbed side.
-    past.assert_ignored(&map, &past.lie("1", handover(last + 1)));
-    past.assert_fork(&map, &past.lie("1", handover(last + 2)));
+    past.assert_ignored(&map, open.sections[&prefix("1")].certified.as_ref().unwrap());
+    for generation in [last - 1, last + 1, last + 2] {
+        past.assert_fork(&map, &open.lie("1", handover(generation)));
+    }
+}
+
+#[test]
+fn a_merge_commit_needs_the_seal_that_the_sibling_stands_at() {
+    let (mut past, one) = (Past::halves(), prefix("1"));
+    past.idle(one);
+    let open = past.clone();
+    past.seal(one);
+    let digest = |past: &Past| past.sections[&one].certified.as_ref().unwrap().header.digest();
+    let absorb = |known: &Past, named: Option<Hash>| {
+        let commit = past.lie("0", |header| {
+            (header.generation, header.outcomes) = (header.generation + 100, vec![renewed("")]);
+            header.merge = named.map(MergePart::Commit);
+        });
+        [known.map(), known.checkpointed()].map(|mut map| past.offer(&mut map, &commit))
+    };
+    let refused = [Err(Rejected::Unconnected(one)); 2];
+    assert_eq!(absorb(&past, Some(digest(&past))), [Ok(()); 2]);
+    assert_eq!(absorb(&past, None), refused);
+    assert_eq!(absorb(&open, Some(digest(&past))), refused);
+    assert_eq!(absorb(&open, Some(digest(&open))), refused, "that entry is no seal");
+}
+
+#[test]
+fn a_header_is_refused_if_it_is_an_impossible_seal_or_lists_too_many_entries() {
+    let past = Past::halves();
+    let offer = |bits, lie: &dyn Fn(&mut Header)| past.offer(&mut past.map(), &past.lie(bits, lie));
+    let seal = |header: &mut Header| header.merge = Some(MergePart::Seal);
+    assert_eq!([offer("1", &seal), offer("0", &seal)], [Ok(()), Err(Rejected::Malformed)]);
+    for outcomes in [vec![renewed("1")], vec![renewed("10"), renewed("11")]] {
+        let lie = |header: &mut Header| (seal(header), header.outcomes = outcomes.clone()).0;
+        assert_eq!(offer("1", &lie), Err(Rejected::Malformed));
+    }
+    let lists = |count| offer("1", &|header| header.earlier = vec![Hash([0; 32]); count]);
+    assert_eq!([31, 32].map(lists), [Ok(()), Err(Rejected::Malformed)]);
 }
 
 /// A header names the terms that it installs only by their ids, so it can name anyone's.
@@ -279,13 +325,17 @@ fn a_captured_section_cannot_end_another_sections_term() {
             header.outcomes = vec![outcome("10", own.id()), outcome("11", victim)];
         });
         let absorb = past.lie("1", |header| {
+            header.merge = Some(MergePart::Commit(split.header.digest()));
+            header.earlier = vec![split.header.hash()];
             (header.authority, header.parent) = (own.into(), split.header.hash());
             (header.generation, header.outcomes) =
                 (split.header.generation + 1, vec![renewed("1")]);
         });
-        for step in [split, absorb] {
-            assert_eq!(past.offer(&mut map, &step), Ok(()));
-        }
+        assert_eq!(past.offer(&mut map, &split), Ok(()));
+        assert_eq!(past.offer(&mut map, &absorb), Err(Rejected::Unconnected(prefix("11"))));
+        // The root's order ends whatever terms the map has under its prefix.
+        let order = past.clone().refound(prefix("1"), 1).certified;
+        assert_eq!(past.offer(&mut map, &order), Ok(()));
         past.idle(prefix("0"));
         assert_eq!(map.correct(past.network(), &past.correction(&ROOT.first(), 0)), Ok(()));
         assert_eq!(map.section(&ROOT.first()), Some(past.section(&ROOT.first())));
