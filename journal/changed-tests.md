@@ -652,6 +652,9 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_header_is_refused_unless_it_keeps_splits_or_absorbs…`, `a_captured_section_cannot_end_another_sections_term` | Their set-ups had a commit without a seal. The first's sibling now seals, and its cases are the same. The second's false commit is now refused, so a re-founding ends the stolen term instead. | not yet reviewed |
 | `a_node_keeps_only_the_steps_that_can_prove_its_own_section`, now `a_node_keeps_the_steps_of_the_side…` | It demanded that the 0-side keep none of the absorbed side's steps, which a proof now needs (W18). It demands exactly those steps, once each and in order. | not yet reviewed |
 | `a_split_leaves_each_child_only_its_own…` | A term's origin now covers the change as well as the parent (W18), so it expects that hash. | not yet reviewed |
+| `s46_without_a_service_a_fork_is_only_logged…` | Its rival entry was the founder's, so it demanded bug S16's alarm. The rival is now by four elders. It pins the same limit from both sides. | not yet reviewed |
+| `the_guide_leads_from_nothing…`, `the_founders_key_alone_stops_no_writes_once_its_term_has_ended` | The first runs the guide's one new command. The second shares its steps with a new test, and is otherwise the same. | not yet reviewed |
+| `a_change_that_would_not_fit_a_message_is_invalid` | Its oversized state now sheds its bans when it seals (H4), so the set-up adds them afterwards and certifies that. It demands the same. | not yet reviewed |
 | The simulator's meter (`count_traffic`) | It follows the transport's new rule for a node's own calls. | Sound. It is a model and no judge, and excuses no more than the transport does. |
 | `a_write_says_what_stops_it` | On 2 of 20 seeds one of its two full holders had a spare copy, rightly deleted it, and took the write. It now draws a chunk whose first two holders have none. It passes seeds 101 to 120. | Sound. A holder that can make room is not full. The assertion is the same, and it passed six more seeds. |
 | `with_any_tenth_of_all_nodes_run_low…`, `nor_if_that_tenth…` | The two nodes that die were chosen by their distance from one chunk. On 6 and 1 of 20 seeds they shared too little with the low nodes, and on 3 one was a chunk's only keeper that was not low. They are now those that share the most, short of that. Both pass seeds 101 to 130. | Sound, and no easier: the low nodes have more to repair. A chunk whose running keepers are all low is refused to readers by design. No assertion changed. |

@@ -17,6 +17,7 @@ mod entry;
 mod refounding;
 mod revocation;
 mod rules;
+mod shedding;
 mod state;
 #[cfg(test)]
 mod tests;

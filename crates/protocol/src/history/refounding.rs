@@ -172,6 +172,7 @@ impl RefoundingProposal {
         let origin = state.splits.last().copied().unwrap_or(network.id());
         let term = |since| Authority { prefix, since, origin, seats: seats.clone() }.into();
         (state.generation, state.authority) = (generation, term(generation));
+        state.shed();
 
         let consent_of =
             |key| self.candidates.iter().find(|c| c.join.key == key).map(|c| c.consent);

@@ -269,6 +269,7 @@ impl Section {
         if entries >= Authority::LONGEST_TERM as Generation && !next.sealed {
             self.install(change, &mut next, self.prefix(), self.authority.seats.clone());
         }
+        next.shed();
         Ok(vec![next])
     }
 
@@ -287,7 +288,7 @@ impl State {
         ensure(!self.members.contains_key(&address), Invalid::AddressInUse)?;
         ensure(self.addresses_of(join.key).all(|used| used == address), Invalid::KeyInUse)?;
         let departed_since = |d: &Departure| d.address == address && d.generation > join.seen;
-        ensure(self.is_recent(join.seen), Invalid::Stale)?;
+        ensure(self.is_recent(join.seen) && join.seen >= self.forgotten_before, Invalid::Stale)?;
         ensure(!self.departures.iter().any(departed_since), Invalid::Stale)?;
         ensure(self.members.len() < Self::CROWDED_AT, Invalid::Crowded)?;
         Ok(address)
@@ -475,6 +476,7 @@ impl State {
             self.depart(*address);
         }
         self.departures.extend(&sealed.departures);
+        self.forgotten_before = self.forgotten_before.max(sealed.forgotten_before);
         self.ranked_last.extend(&sealed.ranked_last);
         self.banned.extend(&sealed.banned);
         self.names.extend(sealed.names.clone());

@@ -95,6 +95,8 @@ pub struct State {
     pub members: BTreeMap<Address, Member>,
     /// The departures of the last [`State::JOIN_WINDOW`] generations.
     pub departures: BTreeSet<Departure>,
+    /// The earliest generation that a join may name, as departures before it have been forgotten.
+    pub forgotten_before: Generation,
     /// Addresses that rank last for a seat, and when they were last found inactive.
     pub ranked_last: BTreeMap<Address, Generation>,
     /// Addresses that are never admitted again.
@@ -117,6 +119,9 @@ impl State {
     /// the batch that passes this, all the departures that it can remember and all names, that still
     /// fits a message. It is well above what the largest `split_at` needs.
     pub const CROWDED_AT: usize = 1400;
+    /// A state that passes this sheds what it can do without. That leaves room for a quorum's longest
+    /// reports in the commit that absorbs it, and is more than admissions alone lead to.
+    pub const MAX_BYTES: usize = 376 * 1024;
     /// For how many generations a join stays good, and so how long a departure is remembered.
     pub const JOIN_WINDOW: Generation = 32;
     /// For how many generations an address that was found inactive ranks last: about ten days of a
@@ -368,6 +373,7 @@ impl Section {
             ancestry: Ancestry::default(),
             members: [(address, Member::new(key, Role::Adult, 0, zone))].into(),
             departures: BTreeSet::new(),
+            forgotten_before: 0,
             ranked_last: BTreeMap::new(),
             banned: BTreeSet::new(),
             notices: Notices::default(),

@@ -115,11 +115,17 @@ fn the_fullest_batch_is_within_the_limit_on_a_change_and_that_within_a_message()
 #[test]
 fn a_change_that_would_not_fit_a_message_is_invalid() {
     let (cast, root) = grown(SMALL, 30);
-    let [zero, mut one] = split(&cast, &root);
+    let [zero, one] = split(&cast, &root);
     let zero = prepare_merge(&cast, &zero);
     assert_eq!(judge(&cast, &zero, absorb(&cast, &zero, &seal(&cast, &one))), Ok(()));
     let banned = (0..Change::MAX_BYTES / 32).map(|n| Address(Hash::of("banned", &n).0));
-    std::sync::Arc::make_mut(&mut one.state).banned.extend(banned);
-    let commit = absorb(&cast, &zero, &seal(&cast, &one));
+    // Honest elders would shed them, so the seal is made by hand.
+    let mut sealed = seal(&cast, &one);
+    std::sync::Arc::make_mut(&mut sealed.state).banned.extend(banned);
+    let mut header = sealed.certified.take().unwrap().header.clone();
+    header.outcomes = vec![sealed.outcome()];
+    sealed.certified =
+        Some(cast.certify(Draft { header, change: Change::empty().into() }).certified);
+    let commit = absorb(&cast, &zero, &sealed);
     assert_eq!(judge(&cast, &zero, commit), Err(Invalid::BadBatch));
 }

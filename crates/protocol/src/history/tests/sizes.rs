@@ -64,11 +64,11 @@ fn the_largest_state_fits_a_message_with_the_contacts_of_its_elders_and_adults()
     assert!(needed.iter().all(|key| answer.contacts.iter().any(|c| c.peer.key == *key)));
     // With its two notices, it can also be sealed and absorbed.
     assert!(codec::encoded_len(&section) + 32 * 1024 < Change::MAX_BYTES);
+    assert!(codec::encoded_len(&section) <= State::MAX_BYTES, "admissions alone make it shed");
 }
 
 /// Each side is as large as admissions let it become. It takes thousands of invites.
 #[test]
-#[should_panic(expected = "the merged state does not fit a message")]
 fn two_crowded_sections_merge_into_a_state_that_fits_a_message() {
     let (cast, root) = grown(SMALL, 30);
     let [zero, one] = split(&cast, &root).map(|mut side| {
@@ -94,6 +94,42 @@ fn two_crowded_sections_merge_into_a_state_that_fits_a_message() {
     let merged = next(&cast, &zero, absorb(&cast, &zero, &seal(&cast, &one)));
     let bytes = codec::encoded_len(&merged);
     assert!(bytes <= MAX_CONTROL_BYTES, "the merged state does not fit a message: {bytes} bytes");
+}
+
+/// Several merges in a row, or years of bans, can make any part of a state too large.
+#[test]
+fn a_state_sheds_the_least_harmful_first_and_can_always_be_absorbed() {
+    let (mut cast, section) = grown(SMALL, 6);
+    let address = |kind: &str, n: usize| Address(Hash::of(kind, &n).0);
+    let replayed = cast.join(&section, 99, None);
+    let shed = |[newcomers, bans, adults]: [usize; 3]| {
+        let mut large = section.clone();
+        let state = std::sync::Arc::make_mut(&mut large.state);
+        for (kind, role, count) in
+            [("new", Role::Newcomer, newcomers), ("old", Role::Adult, adults)]
+        {
+            let member = |at: Address| (at, Member::new(PublicKey(at.0), role, 1, Zone::Unknown));
+            state.members.extend((0..count).map(|n| member(address(kind, n))));
+        }
+        state.banned.extend((0..bans).map(|n| address("ban", n)));
+        state.ranked_last.extend((0..12_000).map(|n| (address("gone", n), state.generation)));
+        let after = next(&cast, &large, Change::empty());
+        assert!(codec::encoded_len(&*after.state) <= State::MAX_BYTES);
+        assert!(after.authority.seats.iter().all(|seat| after.is_present(seat)));
+        assert_eq!(after.joiner(&cast.network, &replayed), Err(Invalid::Stale));
+        let left = after.adults().count();
+        let kept = [after.members.len() - left, after.banned.len(), left - section.members.len()];
+        [0, 1, 2].map(|part| kept[part] == [newcomers, bans, adults][part])
+    };
+    assert_eq!(shed([1000, 1000, 1000]), [true, true, true]);
+    assert_eq!(shed([8000, 1000, 1000]), [false, true, true]);
+    assert_eq!(shed([1000, 20_000, 2000]), [false, false, true]);
+    assert_eq!(shed([1000, 1000, 8000]), [false, false, false]);
+
+    // A quorum's longest reports, and a header and certificate of the most elders.
+    let quorum = usize::from(Params::MAX_ELDERS) * 2 / 3 + 1;
+    let reports = quorum * (Report::MAX_OBSERVATIONS * 33 + 70);
+    assert!(State::MAX_BYTES + reports + 8 * 1024 <= Change::MAX_BYTES);
 }
 
 /// Otherwise any elder could make an entry of 115 KB out of nothing.
