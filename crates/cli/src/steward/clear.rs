@@ -1,4 +1,4 @@
-//! Clearing a fork alarm, which only the root can do.
+//! Clearing a fork alarm, which only the root can do. For the founder's terms it can do so in advance.
 
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
@@ -29,7 +29,7 @@ impl Args {
         let mut steward = Steward::open(&self.folder.dir)?;
         let root = self.root.read(&self.folder.dir, &steward.network)?;
         let clear = async |client: &Client| {
-            client.scan_network().await?;
+            let sections = client.scan_network().await?.sections;
             let (map, mut entries) = (client.map().await?, Vec::new());
             for fork in map.forks() {
                 let (prefix, conflicting) = (fork.prefix, fork.conflicting.header.hash());
@@ -44,10 +44,27 @@ impl Args {
                 ));
                 entries.push(entry);
             }
+            // With one elder to a section, every term would have to be named.
+            let has_peers = client.network().params().elders > 1;
+            for entry in map.uncleared_lone_terms().filter(|_| has_peers) {
+                if !entries.contains(&entry) {
+                    note(format_args!("{entry} has ended a term in which one key decided alone"));
+                    entries.push(entry);
+                }
+            }
             ensure!(
                 !entries.is_empty(),
-                "this map has no alarm: name one that has, with --map-dir"
+                "this map has no alarm, and no founder's term that has ended and is yet to be cleared: \
+                 wait for four adults, or name another map with --map-dir"
             );
+            let members = count(
+                sections.iter().map(|section| section.members.len()).sum::<usize>(),
+                "member",
+            );
+            note(format_args!(
+                "This map's branch has {members} in {}.",
+                count(sections.len(), "section")
+            ));
             ensure!(self.yes, "nothing is signed: if this map is on the true branch, add --yes");
 
             steward.take_roots(&client.notices().await?);

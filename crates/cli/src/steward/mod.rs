@@ -61,7 +61,7 @@ pub enum Command {
     RequireProtocol(require::Args),
     /// As a last resort, give new elders to sections whose quorum is gone for good
     Refound(refound::Args),
-    /// With the root key: end the fork alarms that retired elders have caused
+    /// With the root key: end the fork alarms that retired elders have caused, or that the founder could
     ClearAlarm(clear::Args),
 }
 

@@ -48,6 +48,7 @@ fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Res
         nodes.push(Host { job: machine.spawn(&join.replace("INVITE", invite), "log"), machine });
     }
     nodes[1..].iter().try_for_each(|node| node.await_adult().map(drop))?;
+    office.run(&guide.take("clear-alarm"))?;
     office.run(&guide.take("--fresh-ticket"))?;
     office.run(&guide.take("invite --ticket"))?;
 

@@ -175,6 +175,7 @@ fn check_stored(fixtures: &mut Fixtures, parts: &Parts) {
         entry: NONCE,
         cause,
         earlier: Some([NONCE].into()),
+        was_lone: true,
     };
     check(
         fixtures,

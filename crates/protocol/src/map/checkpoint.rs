@@ -179,6 +179,13 @@ impl Map {
         self.end_of(&header.authority).map(|end| end.entry)
     }
 
+    /// The entries that ended the terms of a lone elder, such as the founder, and that the root has yet to
+    /// name. Until it has, that one key can raise an alarm by signing another past.
+    pub fn uncleared_lone_terms(&self) -> impl Iterator<Item = Hash> {
+        let lone = self.ended.values().filter(|end| end.was_lone).map(|end| end.entry);
+        lone.filter(|entry| !self.from_notices.cleared.contains(entry))
+    }
+
     pub(super) fn is_cleared(&self, header: &Header) -> bool {
         self.ended_by(header).is_some_and(|entry| self.from_notices.cleared.contains(&entry))
     }

@@ -52,6 +52,8 @@ pub(crate) struct TermEnd {
     pub cause: TermEndCause,
     /// Its [other entries](Header::earlier), if its own last one has been seen.
     pub earlier: Option<Arc<[Hash]>>,
+    /// Whether that one shows that it tolerated no liar, as the founder's does not.
+    pub was_lone: bool,
 }
 
 impl TermEnd {
@@ -380,7 +382,7 @@ impl Map {
         self.advance(certified, header.authority.id(), hash);
         let since = generation.saturating_sub(1);
         let cause = TermEndCause::Refounding;
-        let end = TermEnd { since, generation, entry: hash, cause, earlier: None };
+        let end = TermEnd { since, generation, entry: hash, cause, earlier: None, was_lone: false };
         let earlier = self.ended.iter_mut().filter(|((part, _), _)| prefix.contains(*part));
         earlier.for_each(|(_, earlier)| *earlier = end.clone());
         self.ended.insert(number, end);
@@ -482,11 +484,13 @@ impl Map {
                 self.anchors.remove(&prefix);
                 // An absorbed side has ended in its seal, which the map may have from a checkpoint.
                 let (since, cause) = (generation.saturating_sub(1), TermEndCause::CommitMerge);
-                let end = TermEnd { since, generation, entry, cause, earlier: None };
+                let end =
+                    TermEnd { since, generation, entry, cause, earlier: None, was_lone: false };
                 self.ended.entry((prefix, term)).or_insert(end).cause = cause;
             }
             let (cause, earlier) = (TermEndCause::OwnStep, Some(header.earlier[..].into()));
-            let end = TermEnd { since, generation, entry: head, cause, earlier };
+            let was_lone = header.authority.tolerated() == 0;
+            let end = TermEnd { since, generation, entry: head, cause, earlier, was_lone };
             self.ended.insert((header.authority.prefix, signer), end);
             self.fresh_steps.push(certified.clone());
             self.forget_oldest_terms();

@@ -56,11 +56,27 @@ impl Liar for Impostor {
 }
 
 #[test]
+fn the_founders_key_alone_stops_no_writes_once_the_root_has_retired_it() {
+    show_the_founders_other_past(true);
+}
+
+#[test]
 #[should_panic(expected = "writes to /0 and /1")]
 fn the_founders_key_alone_stops_no_writes_once_its_term_has_ended() {
+    show_the_founders_other_past(false);
+}
+
+fn show_the_founders_other_past(is_retired: bool) {
     let mut world = sides(Setup::new(46).sections(4, 8, 7), [10, 10]);
     let (founder, publisher) = (world.nodes()[0], world.add_client());
     world.save(publisher, 8);
+    if is_retired {
+        // As `steward clear-alarm` does.
+        let ends = Vec::from_iter(world.client(publisher).map().uncleared_lone_terms());
+        let mut notices = world.notices().clone();
+        notices.amend_root(world.network(), world.cast().root(), |n| n.cleared = ends).unwrap();
+        world.announce(&notices);
+    }
 
     // Another first handover, which only the founder's key has signed.
     let mut cast = world.cast().clone();

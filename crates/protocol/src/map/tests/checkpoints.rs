@@ -163,11 +163,43 @@ fn a_lookup_finds_a_fork_that_has_ended_the_first_term_sooner() {
 
 #[test]
 fn s46_without_a_service_a_fork_is_only_logged_once_its_elders_are_long_retired() {
-    let (past, fork) = (Past::new(), Past::invented(1));
+    let (mut past, mut fork) = (Past::new(), Past::new());
+    fork.idle(ROOT);
+    let [_, rival] = [&mut past, &mut fork].map(|past| past.hand_over(ROOT).certified);
     for (later, expected) in [(4095, Rejected::Fork), (4096, Rejected::Retired)] {
         let mut map = past.map();
         map.anchors.values_mut().for_each(|anchor| anchor.generation += later);
-        assert_eq!(offer(&mut map, &past, &fork.steps[0]), Err(expected));
+        assert_eq!(offer(&mut map, &past, &rival), Err(expected));
+    }
+}
+
+/// A founder that is alone for long has several terms.
+#[test]
+fn the_root_can_retire_every_term_of_the_founder_before_there_is_an_alarm() {
+    let mut past = Past::new();
+    past.sections = [(ROOT, Section::genesis(past.network()))].into();
+    past.steps.clear();
+    let mut forks = Vec::new();
+    for _ in 0..3 {
+        let mut fork = Past { invited: 1000, ..past.clone() };
+        fork.grow(ROOT);
+        fork.age(ROOT, 1);
+        forks.push(fork);
+        (0..33).for_each(|_| past.idle(ROOT));
+    }
+    past.grow(ROOT);
+    past.age(ROOT, 3);
+    let (mut notices, ends) =
+        (Notices::default(), Vec::from_iter(past.map().uncleared_lone_terms()));
+    assert_eq!(ends.len(), 4);
+    notices.amend_root(past.network(), past.cast.root(), |root| root.cleared = ends).unwrap();
+    let informed = from_notices(past.map(), &notices);
+    assert_eq!(informed.uncleared_lone_terms().count(), 0);
+    for fork in forks {
+        assert_eq!(look_up(informed.clone(), &fork, ROOT.first()).1.forks().count(), 0);
+        // One that the founder has misled first must still find out.
+        let misled = from_notices(fork.map(), &notices);
+        assert_eq!(look_up(misled, &past, ROOT.first()).0, Err(LookupError::Fork));
     }
 }
 
