@@ -17,8 +17,8 @@ By reading, a node could do the same to a gateway or a command that had dialled 
 **Fix.** There is no later release, and iroh does not allow fewer paths. So [`vendor/noq-proto`](../vendor/README.md) is a copy with two changes. An acknowledgment leaves out its oldest ranges until it fits, or else
 waits for the next packet. And ACK_FREQUENCY waits for a packet that has room for it.
 
-**Test.** `gaps_on_many_paths_do_not_make_the_quic_library_panic`, which aborts without the fix. Nothing tests the second change, as we never send that frame.
+**Test.** `gaps_on_many_paths_do_not_make_the_quic_library_panic`, which aborts without the fix. Nothing tests the second change, as we never send that frame. The library's own 476 tests passed once on the copy.
 
 **Cost.** We keep 1.9 MB of another project's source, and its releases no longer reach us by `cargo update`. A peer may send a packet again whose acknowledgment was left out. No format has changed.
 
-**Limits.** Only the code that fills a packet was read, and the library's own tests were not run on the copy. Any other panic in it aborts the process too. Its authors have not been told yet.
+**Limits.** Only the code that fills a packet was read. Any other panic in it aborts the process too. Its authors have not been told yet.
