@@ -1,8 +1,8 @@
 # Healthy nodes are removed on starved machines, and members pass an owner's limit
 
-**P17. Open.** Smaller broken promises that were known only from the journal.
+**P17. Partly fixed.** Smaller broken promises that were known only from the journal.
 
-Still open: a healthy node is removed if its machine is badly short of processor time, and a member's probes and votes can pass an owner's limit on speed. Expected to fail: `no_healthy_node_is_removed_from_a_machine_that_is_far_too_crowded`, `a_members_probes_do_not_pass_an_upload_limit`.
+Still open: a healthy node is removed if its machine is badly short of processor time. Expected to fail: `no_healthy_node_is_removed_from_a_machine_that_is_far_too_crowded`.
 
 ## Removal
 
@@ -11,8 +11,17 @@ The elders have mostly never talked to a suspect, so they do not know that it is
 
 ## Limits
 
-Probes and votes of the node's own section never wait for the pacer, so that a full link gets no node removed ([turns.md](turns.md)). Nothing bounds how many a member may send. A ration for each member, well
-above what an honest one needs, should close it. That has not been tried.
+Probes and votes of the node's own section never wait for the pacer, so that a full link gets no node removed ([turns.md](turns.md)). Nothing bounded how many a member could send, and as their bytes are
+taken from everyone else, it could also stop the node's readers and repair. A stranger could do the same with notes from behind, each of which the node answered with a note that did not wait.
+
+**That is fixed.** Each member has a ration in each direction: 16 KB of answers and 2 MiB of its own messages, which grow back at a sixteenth of the limit. Probes and votes have one ration, and other tiny messages
+another. Beyond it the member takes turns as a stranger does. The note that says "you are behind" counts as an answer.
+
+**Tests.** `a_members_probes_do_not_pass_an_upload_limit`, `a_members_votes_do_not_pass_a_download_limit` and `nor_do_the_notes_that_a_stranger_draws`, which all fail without the fix.
+
+**Cost.** Under a limit, a member beyond its ration waits for its turn. No format has changed. The simulator has no pacer, so only real processes meet the rations.
+
+**What it leaves.** The node's own probes and votes still pass its limit, as they must. Each member can pass it by a sixteenth for each ration, and no node can stop packets from arriving.
 
 ## Others, without a test
 

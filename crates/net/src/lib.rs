@@ -30,6 +30,7 @@
 //! | `shared` | The one of each part below that those tasks share. |
 //! | `peers` | Whom we are connected to, and what members and strangers may each cost us. |
 //! | `stream`, `parity`, `pacer`, `turns` | Moving one frame over one QUIC stream, in spite of loss, and under limits that are shared fairly. |
+//! | `rations` | What each member may move past a limit without waiting. |
 //! | `meter` | The month's traffic, against its owner's allowance. |
 //! | `quic` | iroh's settings, and our repairs to its congestion control. |
 //! | `relays` | Which relays there are, which are alive, and what they know of a peer. |
@@ -54,6 +55,7 @@ mod peers;
 mod places;
 mod progress;
 mod quic;
+mod rations;
 mod relays;
 mod shared;
 mod stats;

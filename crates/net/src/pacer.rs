@@ -5,7 +5,8 @@
 //! weight, and within each the sources take [`Turns`].
 //!
 //! A stranger's probes and tiny messages must wait, or a flood of them would leave nothing to share.
-//! They have turns of their own, so that they do not wait for anyone's chunk.
+//! They have turns of their own, so that they do not wait for anyone's chunk. So do those of a member that
+//! has used up its [ration](crate::rations).
 //!
 //! With or without a limit, repair also keeps to the rate of the uplink's [`UplinkEstimator`]. There readers
 //! do not wait either, so a wrong rate never holds them back. But their bytes take their turns
@@ -42,6 +43,11 @@ const HEAD_START: Duration = Duration::from_secs(1);
 /// Packet headers add about a twentieth, and the limit is meant for the wire.
 const OVERHEAD: f64 = 1.05;
 
+/// Whether such a message within the section passes a limit without waiting.
+pub fn is_prompt(priority: Priority, len: usize) -> bool {
+    priority == Priority::Agreement || len <= TINY_BYTES
+}
+
 /// What a byte costs: a busy priority gets a share in inverse proportion.
 fn cost(priority: Priority) -> u64 {
     match priority {
@@ -73,7 +79,7 @@ impl Rate {
     /// The class in which a transfer waits, if it does.
     fn class(&self, by: Initiator, priority: Priority, len: usize) -> Option<Priority> {
         match self {
-            Self::Set(_) if priority != Priority::Agreement && len > TINY_BYTES => Some(priority),
+            Self::Set(_) if !is_prompt(priority, len) => Some(priority),
             Self::Set(_) => matches!(by, Initiator::Stranger(..)).then_some(Priority::Agreement),
             Self::Estimated(_) => {
                 (priority > Priority::Reader && len > BULK_BYTES).then_some(priority)

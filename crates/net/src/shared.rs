@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 use crate::config::Config;
+use crate::frame::FrameHeader;
 use crate::meter::RELAY_BYTES;
 use crate::pacer::Pacer;
 use crate::peers::conn::Conn;
@@ -16,12 +17,14 @@ use crate::peers::{Peers, Queues};
 use crate::quic::endpoint::BindError;
 use crate::quic::estimator::UplinkEstimator;
 use crate::quic::socket::Socket;
+use crate::rations::{ANSWER_BYTES, MESSAGE_BYTES, Rations};
 use crate::relays::KnownRelays;
 use crate::relays::monitor::RelayMonitor;
 use crate::relays::sources::Sources;
 use crate::stats::Stats;
 use crate::sync::{Scope, lock};
 use crate::thread::Batching;
+use crate::turns::Initiator;
 
 pub struct Shared {
     pub config: Config,
@@ -35,6 +38,9 @@ pub struct Shared {
     /// The same, for replies that leave the house.
     pub uplink: Pacer,
     pub download: Pacer,
+    /// For what we answer members, and for what they send.
+    pub answers: Rations,
+    pub messages: Rations,
     pub relays: KnownRelays,
     /// Turns to fetch a later notice. Many peers show the same one at once.
     pub pulls: Semaphore,
@@ -70,6 +76,8 @@ impl Shared {
             estimator,
             upload,
             download: Pacer::new(config.download).metered(&config.meter),
+            answers: Rations::new(config.upload, ANSWER_BYTES),
+            messages: Rations::new(config.download, MESSAGE_BYTES),
             relay_monitor: RelayMonitor::new(relays.clone()),
             sources: Sources::new(relays.clone()),
             relays,
@@ -82,6 +90,12 @@ impl Shared {
             config,
         };
         Ok((shared.into(), queues))
+    }
+
+    /// On whose account a `frame` passes a limit, in an exchange that the peer of `conn` has begun.
+    pub fn initiator(&self, conn: &Conn, rations: &Rations, frame: FrameHeader) -> Initiator {
+        let key = conn.origin.key;
+        Initiator::new(conn.origin, self.peers.is_member(&key) && rations.allows(key, frame))
     }
 
     /// Brings the meter up to date.

@@ -25,7 +25,6 @@ use crate::quic::estimator::NEAR;
 use crate::shared::Shared;
 use crate::stream::{Receiver, Sender};
 use crate::sync::lock;
-use crate::turns::Initiator;
 
 /// How long a peer that does not read can make us hold a reply. A chunk takes under a minute at
 /// 20 KB/s, and an honest caller gives up sooner.
@@ -127,7 +126,8 @@ impl Caller {
                 let loss =
                     if is_far_reader { self.conn.loss(self.shared.estimator.loss()) } else { 0.0 };
                 let reply = Encoder::new(&frame, loss);
-                to.send_reply(frame.header, &reply, pacer, self.initiator()).await?;
+                let by = self.shared.initiator(&self.conn, &self.shared.answers, frame.header);
+                to.send_reply(frame.header, &reply, pacer, by).await?;
                 if is_far_reader && reply.parity_bytes == 0 {
                     self.conn.tail.expect();
                 }
@@ -203,11 +203,8 @@ impl Caller {
         if header.len() > NARROW_WINDOW as usize / 4 {
             self.shared.peers.widen(&self.conn)?;
         }
-        Ok((
-            from.message(self.conn.protocol, header, &self.shared.download, self.initiator())
-                .await?,
-            room,
-        ))
+        let by = self.shared.initiator(&self.conn, &self.shared.messages, header);
+        Ok((from.message(self.conn.protocol, header, &self.shared.download, by).await?, room))
     }
 
     /// Queues the message that `wrap` makes for the state machine. Each source has only one message
@@ -239,10 +236,6 @@ impl Caller {
         let (room, origin) = (&self.group().bytes, self.conn.origin);
         let claim = || room.claim(origin, header.priority, header.len(), &self.evict);
         (header.len() > SMALL_BYTES).then(claim).transpose()
-    }
-
-    fn initiator(&self) -> Initiator {
-        Initiator::new(self.conn.origin, self.shared.peers.is_member(&self.session.key))
     }
 
     fn group(&self) -> &PeerGroup {

@@ -10,7 +10,7 @@ use sectionstore_protocol::Peer;
 use sectionstore_protocol::codec;
 use sectionstore_protocol::io::{CallError, CallResult, Origin};
 use sectionstore_protocol::wire::{
-    Call, Note, Priority, Refusal, Reply, Request, Response, custody, note_timeout,
+    Call, Note, NoteBody, Priority, Refusal, Reply, Request, Response, custody, note_timeout,
 };
 use tokio::time::timeout;
 use tracing::debug;
@@ -164,7 +164,12 @@ async fn notify_peer(
     exchange(shared, session, to, |conn| async move {
         let frame = &Frame::new(conn.protocol, Priority::Agreement, note.clone());
         let mut to = Sender::new(conn.connection.open_uni().await.map_err(|_| Fault::Lost)?);
-        to.send(frame, &shared.upload, Initiator::Member(shared.key)).await?;
+        // This one is an answer, which anyone can draw with a note of its own.
+        let by = match note.body {
+            NoteBody::Ahead => shared.initiator(&conn, &shared.answers, frame.header),
+            _ => Initiator::Member(shared.key),
+        };
+        to.send(frame, &shared.upload, by).await?;
         to.ended().await
     })
     .await

@@ -7,8 +7,8 @@ use sectionstore_protocol::allowance::{Allowance, LEAST_BYTES};
 use sectionstore_protocol::io::{NetOp, Source};
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::testing::Cast;
-use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
-use sectionstore_protocol::{Hash, Notices, Params, Peer, codec};
+use sectionstore_protocol::wire::{Note, NoteBody, Refusal, Reply, Request, Response, custody};
+use sectionstore_protocol::{Address, Hash, Notices, Params, Peer, codec};
 use tokio::time::timeout;
 
 use crate::party::*;
@@ -192,19 +192,47 @@ async fn a_member_still_gets_in_once_all_strangers_are_shut_out() {
     member.ping(&node).await;
 }
 
-/// Open: journal/bug-starved-machines-and-owners-limits.md. The answers alone would take ten minutes.
+/// All the answers would take ten minutes, so it watches them for a while.
 #[tokio::test]
-#[should_panic(expected = "a member's probes have passed the limit")]
 async fn a_members_probes_do_not_pass_an_upload_limit() {
     const SLOW: u64 = 100;
     let mut member = Party::node(0).await;
     let mut limited = Party::new(Config { upload: Some(SLOW), ..config(1) }).await;
     limited.transport.set_members([member.peer.key].into());
     let (limited, start) = (limited.serve(), Instant::now());
-    for answered in 1..=6000 {
+    for answered in (1..=6000).take_while(|_| start.elapsed() < PATIENCE) {
         member.ping(&limited).await;
         // No answer is shorter than ten bytes, and a limit allows a burst.
         let allowed = SLOW * start.elapsed().as_secs() + 20_000;
         assert!(answered * 10 <= allowed, "a member's probes have passed the limit");
+    }
+}
+
+/// A node answers a note from behind with one of its own, whoever has sent it.
+#[tokio::test]
+async fn nor_do_the_notes_that_a_stranger_draws() {
+    const SLOW: u64 = 100;
+    let mut limited = Party::new(Config { upload: Some(SLOW), ..config(0) }).await;
+    let (mut stranger, start) = (Party::node(1).await, Instant::now());
+    for answered in 1..=100 {
+        limited.transport.execute(NetOp::Notify { to: stranger.peer.clone(), note: note() });
+        stranger.next().await;
+        let allowed = SLOW * start.elapsed().as_secs() + 500;
+        assert!(answered * 10 <= allowed, "a stranger's notes have passed the limit");
+    }
+}
+
+#[tokio::test]
+async fn a_members_votes_do_not_pass_a_download_limit() {
+    const SLOW: u64 = 50_000;
+    let mut limited = Party::new(Config { download: Some(SLOW), ..config(0) }).await;
+    let (mut member, start) = (Party::node(1).await, Instant::now());
+    limited.transport.set_members([member.peer.key].into());
+    let note = Note { body: NoteBody::Suspect(vec![Address([0; 32]); 8000]), ..note() };
+    for heard in 1..=12 {
+        member.transport.execute(NetOp::Notify { to: limited.peer.clone(), note: note.clone() });
+        limited.next().await;
+        let allowed = (SLOW + SLOW / 8) * start.elapsed().as_secs() + 2_400_000;
+        assert!(heard * 256_000 <= allowed, "a member's notes have passed the limit");
     }
 }
