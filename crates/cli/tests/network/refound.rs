@@ -1,13 +1,14 @@
 //! `steward refound`, on sections that lose their quorum for good.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use sectionstore_lab::{
     Census, Content, Network, Node, Record, wait_for, wait_for_repair, wait_until,
 };
-use sectionstore_protocol::Ticket;
 use sectionstore_protocol::history::JUMP;
+use sectionstore_protocol::{PublicKey, Ticket};
 use serde_json::Value;
 
 use crate::shell::Shell;
@@ -38,6 +39,17 @@ fn grow_halves(network: &Network, each: usize) -> Result<()> {
     }
     network.add(2 * each - present.len())?;
     wait_until("the split", || Ok(network.settle()?.sections.len() == 2))
+}
+
+/// While no node runs, `dev`'s ticket goes on naming those that died last, so their number says nothing.
+fn await_ticket_of(network: &Network, few: &[Node]) -> Result<()> {
+    let keys =
+        few.iter().map(|node| Ok(node.status()?["key"].as_str().context("no key")?.parse()?));
+    let keys = keys.collect::<Result<BTreeSet<PublicKey>>>()?;
+    wait_until("the ticket to name the few", || {
+        let peers = network.dev()?.ticket.parse::<Ticket>()?.peers;
+        Ok(BTreeSet::from_iter(peers.iter().map(|peer| peer.key)) == keys)
+    })
 }
 
 /// Every run must be refused. The reason can lag by a quorum check.
@@ -216,8 +228,7 @@ fn refound_after_a_merge() -> Result<()> {
     let rest = network.nodes()?;
     rest.iter().try_for_each(|node| network.kill(node))?;
     network.restart(&few)?;
-    let named = || Ok(network.dev()?.ticket.parse::<Ticket>()?.peers.len() == few.len());
-    wait_until("the ticket to name the few", named)?;
+    await_ticket_of(&network, &few)?;
 
     let (steward, ticket) = (network.dir().join("steward"), network.dev()?.ticket);
     let line = |prefix: &str| {
@@ -239,4 +250,45 @@ fn refound_after_a_merge() -> Result<()> {
         Ok(generations.collect::<Result<Vec<_>>>()?.iter().all(|at| *at >= Some(JUMP)))
     })?;
     network.settle().map(drop)
+}
+
+/// The same, but the staff say that they know better.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_merged_section_stops_after_a_side_is_wrongly_re_founded() -> Result<()> {
+    let network = start("--nodes 8 --elders 4 --split-at 9 --merge-at 7 --refound-after 5");
+    grow_halves(&network, 10)?;
+    let (shell, side) = (Shell::of(&network), network.settle()?.sections[1].clone());
+    let plain = side.adults.iter().filter(|adult| !side.elders.contains(adult));
+    let few = plain.take(5).map(|adult| network.node(adult)).collect::<Result<Vec<_>>>()?;
+    few.iter().try_for_each(|node| network.kill(node))?;
+    wait_until("the merge", || Ok(network.map()?.sections.len() == 1))?;
+    let merged = network.settle()?;
+    let (rest, their_ticket) = (network.nodes()?, network.dev()?.ticket);
+    rest.iter().try_for_each(|node| network.kill(node))?;
+    network.restart(&few)?;
+    await_ticket_of(&network, &few)?;
+
+    let (steward, ticket) = (network.dir().join("steward"), network.dev()?.ticket);
+    let line = |ticket: &str, flags: &str| {
+        format!("steward refound {flags} --dir {} --ticket {ticket}", steward.display())
+    };
+    let one = format!("/{}", side.prefix);
+    wait_for("consent", || shell.run(&line(&ticket, &format!("{one} --unmerged --gather file"))))?;
+    shell.run(&line(&ticket, "--sign file --yes"))?;
+    shell.refuses(&line(&ticket, "--deliver file"), "name / instead");
+    shell.run(&line(&ticket, "--unmerged --deliver file"))?;
+
+    network.restart(&rest)?;
+    wait_until("the merged section's elders to stop", || {
+        let elders = merged.elders().into_iter().map(|elder| network.node(&elder)?.status());
+        Ok(elders.collect::<Result<Vec<_>>>()?.iter().all(|status| status["rivals"].is_string()))
+    })?;
+    // Its members consent only if no quorum confirms it any more.
+    wait_for("consent", || shell.run(&line(&their_ticket, "/ --yes")))?;
+    let all = network.nodes()?;
+    wait_until("every node to follow the second re-founding", || {
+        let generations = all.iter().map(|node| Ok(node.status()?["generation"].as_u64()));
+        Ok(generations.collect::<Result<Vec<_>>>()?.iter().all(|at| *at >= Some(2 * JUMP)))
+    })
 }

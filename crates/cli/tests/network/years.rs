@@ -242,6 +242,22 @@ fn s46_the_founders_forked_past_stops_nothing_after_a_checkpoint_and_only_the_ro
     wait_for("a write", || twins.put(&late, "saved too")).map(drop)
 }
 
+#[test]
+fn the_root_retires_the_founders_key_before_it_has_raised_any_alarm() -> Result<()> {
+    let twins = Twins::grow()?;
+    let (staff, publisher, ticket) = (&twins.shell, Shell::new(), &twins.tickets[0]);
+    await_adults(staff, ticket, 5)?;
+    let clear = format!("steward clear-alarm --ticket {ticket} --yes");
+    staff.run(&clear)?;
+    staff.refuses(&clear, "no founder's term");
+
+    await_adults(&publisher, ticket, 5)?;
+    wait_for("a write", || twins.put(&publisher, "saved"))?;
+    let warnings = twins.show_fork(&publisher)?;
+    assert!(warnings.contains("it is ignored") && !warnings.contains("FORK"), "{warnings}");
+    wait_for("a write", || twins.put(&publisher, "saved too")).map(drop)
+}
+
 /// A party without a map trusts the service's key alone.
 #[test]
 #[should_panic(expected = "a new party does not find the true network")]
