@@ -2,18 +2,17 @@
 
 **P16. Partly fixed.** Elders remembered the votes of only 16 slots, which are seconds in a busy section, so a double vote went unpunished if its witness was apart for that long.
 
-Still open: an elder that votes twice is not banned if the only witness of one vote is cut off for over ten minutes or loses its seat meanwhile, though it forks nothing by that. Expected to fail: `an_elder_that_votes_twice_is_banned_if_the_witness_is_heard_after_an_hour`.
+Still open: an elder that votes twice is not banned if, before the only witness of one vote is heard, all who saw the other have restarted, lost their seats or decided 1,024 entries, though it forks nothing by that. Expected to fail: `an_elder_that_votes_twice_is_banned_if_the_others_have_restarted_meanwhile`.
 
 **How it showed.** An outside review built it in the simulator. The liar was banned if the witness was heard after 4 entries, and not after 17.
 
 **Cause.** The two votes meet only when the witness resends what it holds to an elder that remembers the other.
 
-**Fix.** Elders also keep the slots of the last ten minutes, up to 1,024. It cannot be wholly closed in this way: a vote that no running node remembers proves nothing, and votes are not kept on disk once their slot has ended.
+**Fix.** Elders keep the prevotes of 1,024 slots, about ten days, and take late votes from anyone who had a seat in that slot. A witness that finds that it has missed the decision sends the prevotes of the
+first four rounds once more, also if it has lost its seat. A first fix kept only ten minutes, and heard only sitting elders.
 
-**Tests.** `an_elder_that_votes_twice_is_banned_however_late_the_witness_is_heard`, which despite its name tries 4 and 17 entries, and `two_prevotes_still_meet_15_entries_or_ten_minutes_later`.
+It cannot be wholly closed in this way: a vote that no running node remembers proves nothing, and votes are not kept on disk once their slot has ended. To keep them there has not been tried.
 
-**Cost.** Up to about 4 MB of memory in an elder of a very busy section, by arithmetic. It is freed at the first entry after ten minutes.
+**Tests.** `an_elder_that_votes_twice_is_banned_however_late_the_witness_is_heard`, which despite its name tries 4 and 17 entries, `…if_the_witness_is_heard_after_an_hour`, `…if_the_witness_catches_up_before_it_is_heard`, and `two_prevotes_still_meet_a_thousand_entries_later`.
 
-## The attack
-
-A reviewer read the fix, and ran its test and the expected failure on eight more seeds. By reading, the ten minutes end sooner if over 1,024 entries come in them, which takes nearly two a second.
+**Cost.** Up to about 4 MB of memory in each elder, by arithmetic, and a few notes from one that has missed a decision.

@@ -656,6 +656,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `the_guide_leads_from_nothing…`, `the_founders_key_alone_stops_no_writes_once_its_term_has_ended` | The first runs the guide's one new command. The second shares its steps with a new test, and is otherwise the same. | not yet reviewed |
 | `a_change_that_would_not_fit_a_message_is_invalid` | Its oversized state now sheds its bans when it seals (H4), so the set-up adds them afterwards and certifies that. It demands the same. | not yet reviewed |
 | The set-up of `refound_after_a_merge` | It waited for a ticket with five peers, which can be five of the dead. It now waits for the five that run. Nothing else has changed. | not yet reviewed |
+| `two_prevotes_still_meet_15_entries_or_ten_minutes_later`, now `…a_thousand_entries_later` | It demanded that a double vote be missed after 16 entries and ten minutes (P16). It pins the new limit of 1,024 entries from both sides. | not yet reviewed |
 | The simulator's meter (`count_traffic`) | It follows the transport's new rule for a node's own calls. | Sound. It is a model and no judge, and excuses no more than the transport does. |
 | `a_write_says_what_stops_it` | On 2 of 20 seeds one of its two full holders had a spare copy, rightly deleted it, and took the write. It now draws a chunk whose first two holders have none. It passes seeds 101 to 120. | Sound. A holder that can make room is not full. The assertion is the same, and it passed six more seeds. |
 | `with_any_tenth_of_all_nodes_run_low…`, `nor_if_that_tenth…` | The two nodes that die were chosen by their distance from one chunk. On 6 and 1 of 20 seeds they shared too little with the low nodes, and on 3 one was a chunk's only keeper that was not low. They are now those that share the most, short of that. Both pass seeds 101 to 130. | Sound, and no easier: the low nodes have more to repair. A chunk whose running keepers are all low is refused to readers by design. No assertion changed. |

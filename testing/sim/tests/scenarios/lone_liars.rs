@@ -107,6 +107,19 @@ impl Liar for TwoFaced {}
 /// The witness gets one prevote, and the others another. Then it is apart for so many entries,
 /// and for `longer` after them.
 fn is_banned_after(entries: usize, longer: Duration) -> bool {
+    is_banned(entries, longer, Reunion::HeardFirst)
+}
+
+/// How the witness and the others meet again.
+#[derive(Clone, Copy, PartialEq)]
+enum Reunion {
+    HeardFirst,
+    /// It finds that it has missed the decision before it has sent its votes again.
+    CaughtUpFirst,
+    AfterTheirRestart,
+}
+
+fn is_banned(entries: usize, longer: Duration, reunion: Reunion) -> bool {
     let mut world = one_section(52, 7, 12);
     world.run_for(secs(10));
     let (section, sitting, client) = (root(&world), elders(&world), world.add_client());
@@ -133,8 +146,16 @@ fn is_banned_after(entries: usize, longer: Duration) -> bool {
     }
     assert!(world.is_elder(witness));
     world.run_for(longer);
+    if reunion == Reunion::AfterTheirRestart {
+        sitting.iter().filter(|elder| **elder != witness).for_each(|elder| world.restart(*elder));
+    }
+    let stale = (reunion == Reunion::CaughtUpFirst).then(|| {
+        world.drop_messages(move |e| {
+            e.from == witness && matches!(&e.message, Message::Note(n) if n.tip == section.tip())
+        })
+    });
     world.unfilter(apart);
-    world.run_for(secs(3));
+    world.run_for(secs(if stale.is_some() { 0 } else { 3 }));
     world.unfilter(deaf);
     world.run_for(secs(120));
     root(&world).banned.contains(&world.address(liar))
@@ -149,9 +170,21 @@ fn an_elder_that_votes_twice_is_banned_however_late_the_witness_is_heard() {
     );
 }
 
-/// It has lost its seat by then, and nobody remembers the other vote.
+/// It has lost its seat by then.
 #[test]
-#[should_panic(expected = "the liar is not banned")]
 fn an_elder_that_votes_twice_is_banned_if_the_witness_is_heard_after_an_hour() {
     assert!(is_banned_after(17, secs(3600)), "the liar is not banned");
+}
+
+#[test]
+fn an_elder_that_votes_twice_is_banned_if_the_witness_catches_up_before_it_is_heard() {
+    let banned = [0, 3600].map(|longer| is_banned(4, secs(longer), Reunion::CaughtUpFirst));
+    assert_eq!(banned, [true; 2], "with its seat, and without");
+}
+
+/// Nobody remembers the other vote.
+#[test]
+#[should_panic(expected = "the liar is not banned")]
+fn an_elder_that_votes_twice_is_banned_if_the_others_have_restarted_meanwhile() {
+    assert!(is_banned(4, Duration::ZERO, Reunion::AfterTheirRestart), "the liar is not banned");
 }

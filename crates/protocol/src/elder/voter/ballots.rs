@@ -35,6 +35,11 @@ impl Ballots {
         Self { slot, authority, rounds, caught, evidence }
     }
 
+    /// Whether `key` has a seat in this slot.
+    pub fn has_seat(&self, key: &PublicKey) -> bool {
+        self.authority.has(key)
+    }
+
     /// Whether `votes` are all genuine, by elders, for this slot and for one round.
     pub fn verify(&self, network: &Network, votes: &[SignedVote]) -> bool {
         votes.len() <= 2 * self.authority.seats.len()

@@ -266,6 +266,10 @@ impl Voter {
 
     /// Ends the voter with its seat, and answers the requests that it still holds.
     pub fn retire(self, cx: &mut Context) {
+        let ballots = self.height.into_ballots();
+        if cx.section.certified.as_ref().is_some_and(|last| last.header.slot() != ballots.slot) {
+            recent_votes::hand_in(cx, &ballots);
+        }
         self.confirmations.refuse(cx);
         if let Some(vote_recovery) = self.vote_recovery {
             vote_recovery.cancel(cx);
@@ -335,8 +339,10 @@ impl Voter {
 
     /// Hands an elder's message to its slot, or back if that is neither this one nor a recent one.
     fn route(&mut self, cx: &mut Context, from: PublicKey, message: Message) -> Option<Message> {
-        cx.section.authority.index_of(&from)?;
         let slot = message.slot()?;
+        if !cx.section.authority.has(&from) && !self.recent_votes.had_seat(slot, &from) {
+            return None;
+        }
         if slot == self.height.slot() {
             self.height.set_copy(self.is_copy);
             self.height.admit(cx, &mut self.log, from, message);

@@ -1,35 +1,33 @@
-//! Keeps the votes of the last few slots, to catch an elder that has voted both ways.
+//! Keeps the votes of the latest slots, to catch an elder that has voted both ways.
 //!
 //! A height ends as soon as a quorum agrees. By then a liar's two conflicting votes may have
 //! reached different elders, and nobody has both. Two things bring them together:
 //!
 //! - Of two votes in the deciding round, at least one is against the decision. Elders pass on each
 //!   such vote once, which costs nothing while all agree.
-//! - Elders that were cut off keep resending the votes that they hold. So the others remember the
-//!   prevotes of some slots back.
+//! - Elders that were cut off keep resending the votes that they hold, and do so a last time when they
+//!   find that they have missed the decision. So the others remember the prevotes of many slots back,
+//!   and take them from anyone who had a seat then.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
 
 use super::ballots::{Ballots, is_far, voters};
 use super::log::Log;
+use crate::PublicKey;
 use crate::consensus::Message;
-use crate::history::{Equivocation, SignedVote, Slot, Vote};
+use crate::history::{Equivocation, SignedVote, Slot, Vote, VoteKind};
 use crate::io::Context;
-use crate::{PublicKey, Time};
+use crate::wire::NoteBody;
 
-/// Hours of a real section's history, and seconds of the busiest, for 42 KB with 13 elders.
-const SLOTS_KEPT: usize = 16;
-/// More are kept while they are this young. A witness that is apart from a busy section for longer has
-/// lost its seat, and its votes are not heard.
-const KEPT_FOR: Duration = Duration::from_secs(600);
-/// But no more than these, which take 4 MB with 19 elders.
-const MOST_SLOTS: usize = 1024;
+/// Ten days of a real section's history, and minutes of the busiest, for 4 MB with 19 elders.
+const SLOTS_KEPT: usize = 1024;
+/// The rounds of a missed slot whose votes are handed in. The others have seldom needed more.
+const ROUNDS_HANDED_IN: u32 = 4;
 
-/// Each slot's votes with the precommit that decided it, and when. The latest come first.
+/// Each slot's votes with the precommit that decided it. The latest come first.
 #[derive(Default)]
 pub struct RecentVotes {
-    slots: VecDeque<(Ballots, Vote, Time)>,
+    slots: VecDeque<(Ballots, Vote)>,
     evidence: Vec<Equivocation>,
 }
 
@@ -44,6 +42,7 @@ impl RecentVotes {
     ) -> BTreeSet<PublicKey> {
         let certified = cx.section.certified.as_ref();
         let Some(certified) = certified.filter(|c| c.header.slot() == ballots.slot) else {
+            hand_in(cx, &ballots);
             return BTreeSet::new();
         };
         let decision = certified.precommit();
@@ -54,15 +53,19 @@ impl RecentVotes {
         if let Some((older, ..)) = self.slots.front_mut() {
             older.keep_only_prevotes();
         }
-        self.slots.push_front((ballots, decision, cx.now));
-        let young = self.slots.partition_point(|(.., ended)| cx.now - *ended < KEPT_FOR);
-        self.slots.truncate(young.clamp(SLOTS_KEPT, MOST_SLOTS));
+        self.slots.push_front((ballots, decision));
+        self.slots.truncate(SLOTS_KEPT);
         missing
     }
 
     /// Whether `slot` is among those kept.
     pub fn has(&self, slot: Slot) -> bool {
         self.slots.iter().any(|(ballots, ..)| ballots.slot == slot)
+    }
+
+    /// Whether `slot` is among those kept, and `key` had a seat in it.
+    pub fn had_seat(&self, slot: Slot, key: &PublicKey) -> bool {
+        self.slots.iter().any(|(ballots, _)| ballots.slot == slot && ballots.has_seat(key))
     }
 
     /// Takes late votes, and gives the elders who are thus shown to have voted in the latest slot.
@@ -73,7 +76,7 @@ impl RecentVotes {
         from: PublicKey,
         votes: &[SignedVote],
     ) -> BTreeSet<PublicKey> {
-        for (age, (ballots, decision, _)) in self.slots.iter_mut().enumerate() {
+        for (age, (ballots, decision)) in self.slots.iter_mut().enumerate() {
             let near = votes.iter().all(|signed| !is_far(signed.vote.round, decision.round));
             if near && ballots.verify(cx.network, votes) {
                 let new: Vec<_> = votes.iter().filter(|vote| ballots.add(**vote)).collect();
@@ -88,6 +91,18 @@ impl RecentVotes {
     /// New evidence.
     pub fn take_evidence(&mut self) -> Vec<Equivocation> {
         std::mem::take(&mut self.evidence)
+    }
+}
+
+/// Sends the sitting elders the others' prevotes in a slot whose decision this elder has missed.
+pub fn hand_in(cx: &mut Context, ballots: &Ballots) {
+    let own = cx.key.public();
+    for round in 0..ROUNDS_HANDED_IN {
+        let theirs = ballots.of_round(round).filter(|signed| signed.voter != own);
+        let votes = Vec::from_iter(theirs.filter(|s| s.vote.kind == VoteKind::Prevote).copied());
+        if !votes.is_empty() {
+            cx.notify_elders(&NoteBody::Consensus(Message::Votes(votes)));
+        }
     }
 }
 

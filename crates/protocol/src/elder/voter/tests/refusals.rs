@@ -621,8 +621,8 @@ fn an_elder_that_has_only_caught_up_finds_nobody_silent() {
 }
 
 #[test]
-fn two_prevotes_still_meet_15_entries_or_ten_minutes_later() {
-    for (entries, seconds, caught) in [(16, 60, 1), (17, 60, 0), (60, 10, 1), (61, 10, 0)] {
+fn two_prevotes_still_meet_a_thousand_entries_later() {
+    for (entries, seconds, caught) in [(17, 60, 1), (1024, 60, 1), (1025, 0, 0)] {
         let mut solo = Solo::new();
         let draft = solo.draft(0);
         solo.hear_votes([1], 0, Prevote, Some(&draft));
