@@ -292,12 +292,10 @@ impl<T: Tap> Driver<T> {
                     "retired elders have signed {conflicting} in the place of {accepted}; it is ignored"
                 );
             }
-            Event::VersionLost(version) => warn!(
-                "a re-founding has undone {}@{}, and the name has gone on without it; tell its publisher, \
+            Event::VersionLost(name, version) => warn!(
+                "a re-founding has undone {name}@{}, and the name has gone on without it; tell its publisher, \
                  whose content is still saved: the version's record is {}",
-                version.name,
-                version.number,
-                version.address()
+                version.number, version.record
             ),
             Event::Misled => return Err(Error::Misled),
         }

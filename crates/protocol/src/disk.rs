@@ -11,6 +11,7 @@ use crate::consensus::Logged;
 use crate::contact::NodeInfo;
 use crate::history::{Certified, Entry, Section};
 use crate::map::Map;
+use crate::names::{Head, Name};
 use crate::{Address, Contact, Hash, Invite, Notices, SecretKey};
 
 /// Who a node is. It is stored with the votes, so that to lose them is to lose the key too.
@@ -25,6 +26,15 @@ pub struct Identity {
 /// Where an entry stands in one node's archive: one place after its parent. A generation would not
 /// do, as it jumps at a merge or a re-founding.
 pub type Position = u64;
+
+/// Where to find the versions that re-foundings have undone, and that are still to be brought back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abandoned {
+    /// The last entry of each history that the node has abandoned.
+    pub heads: BTreeSet<Hash>,
+    /// The newest version of each name that was further on there.
+    pub names: BTreeMap<Name, Head>,
+}
 
 /// One write to a node's journal.
 #[derive(Clone, Debug)]
@@ -53,8 +63,8 @@ pub enum Record {
     Routes(Vec<NodeInfo>),
     /// Replaces the notices, with their lists.
     Notices(Notices),
-    /// Replaces the heads that re-foundings have deposed, and behind which may be versions to bring back.
-    Abandoned(BTreeSet<Hash>),
+    /// Replaces what re-foundings have undone.
+    Abandoned(Abandoned),
     /// Ends [`Journal::is_copy`]: the node can no longer contradict a vote that it has forgotten.
     Trusted,
 }
@@ -81,7 +91,7 @@ pub struct Journal {
     pub contacts: Vec<Contact>,
     pub routes: Vec<NodeInfo>,
     pub notices: Notices,
-    pub abandoned: BTreeSet<Hash>,
+    pub abandoned: Abandoned,
 }
 
 /// Work for the disk. Each gets exactly one [`DiskResult`], unless the node dies first.

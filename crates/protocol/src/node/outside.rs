@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::disk::{Identity, Journal};
 use crate::history::Section;
 use crate::map::Fork;
-use crate::names::Version;
+use crate::names::{Head, Name};
 use crate::wire::Refusal;
 use crate::{Address, Network, Reach, Release, custody};
 
@@ -80,5 +80,5 @@ pub enum Event {
     /// An error has kept it from voting or proposing in one slot. That is a bug, or a damaged journal.
     VotingFailed(String),
     /// A re-founding has undone this version, and its name has gone on without it.
-    VersionLost(Box<Version>),
+    VersionLost(Name, Head),
 }

@@ -4,40 +4,45 @@
 //! off, they may have decided later versions, and acknowledged them. The nodes that were with them
 //! still have those entries on disk, and a version needs no key to be published again.
 //!
-//! So a node that passes a re-founding notes the head that it abandons, in the same write as the new
-//! one. It reads the entries behind that head, and sends the elders each version that its name now
-//! lacks, one after another. It forgets the head once none is left. If a name has moved on meanwhile,
-//! two versions have one number, and the node can only tell its owner.
+//! So a node that passes a re-founding notes the head that it abandons, and the names that were further
+//! on there, in the same write as the new head. It reads the entries behind that head, and sends the elders
+//! each version that its name now lacks, one after another. A version that is older than its entries it
+//! fetches from the holders of its record, to which the later versions point. It forgets the head once none
+//! is left. If a name has moved on meanwhile, two versions have one number, and the node can only tell its owner.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::outside::Event;
-use crate::disk::{DiskOp, DiskResult, Done, Record};
+use crate::disk::{Abandoned, DiskOp, DiskResult, Done, Record};
 use crate::history::{Change, Section};
-use crate::io::{CallId, Context, DiskId, back_off};
-use crate::names::{Name, StampedVersion};
-use crate::wire::Request;
-use crate::{Hash, PublicKey, Time};
+use crate::io::{CallId, CallResult, Context, DiskId, back_off};
+use crate::names::{Head, Name, StampedVersion};
+use crate::wire::{Reply, Request, Response, custody};
+use crate::{Address, Hash, PublicKey, Time, codec};
 
 const PAGE_BYTES: usize = 128 * 1024;
 /// The first and the longest pause while no version is taken. One whose grant is revoked never is.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 /// All nodes that have come back do this at once, so each sends only so many, and to one elder.
 const NAMES_AT_ONCE: usize = 16;
-const PUBLISH_TIMEOUT: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub struct UndoneVersions {
-    /// The heads that the node has abandoned, as on its disk.
-    heads: BTreeSet<Hash>,
-    /// The entries behind them that are still to be read, and those that have been.
+    /// As on the node's disk.
+    abandoned: Abandoned,
+    /// The entries behind its heads that are still to be read, and those that have been.
     unread: Vec<Hash>,
     read: BTreeSet<Hash>,
     reading: Option<DiskId>,
-    /// By name and number. They are no more than the archive holds.
+    /// By name and number. They are no more than the archive holds, and a few that lead to older ones.
     versions: BTreeMap<Name, BTreeMap<u64, StampedVersion>>,
     calls: BTreeMap<CallId, PublicKey>,
+    /// The records whose sections are to be looked up, those for which that is under way, and those asked for.
+    to_locate: Vec<Address>,
+    locating: BTreeSet<Address>,
+    fetches: BTreeMap<CallId, Address>,
     due: Option<Time>,
     /// The rounds since a version was last taken, and in all.
     tries: u32,
@@ -45,50 +50,73 @@ pub struct UndoneVersions {
 }
 
 impl UndoneVersions {
-    pub fn new(now: Time, heads: BTreeSet<Hash>) -> Self {
-        let due = (!heads.is_empty()).then_some(now);
-        Self { unread: heads.iter().copied().collect(), heads, due, ..Self::default() }
+    pub fn new(now: Time, abandoned: Abandoned) -> Self {
+        let mut undone = Self { abandoned, ..Self::default() };
+        undone.begin(now);
+        undone
+    }
+
+    fn begin(&mut self, now: Time) {
+        (self.unread, self.read) = (Vec::from_iter(self.abandoned.heads.clone()), BTreeSet::new());
+        self.due = (!self.unread.is_empty()).then_some(now);
+        for name in self.abandoned.names.keys() {
+            self.versions.entry(name.clone()).or_default();
+        }
     }
 
     /// The record that goes with a new head, if a re-founding lies between that and `before`.
     pub fn abandon(&mut self, now: Time, [before, head]: [&Section; 2]) -> Option<Record> {
-        (head.refounding_number() > before.refounding_number() && !before.names.is_empty()).then(
-            || {
-                self.heads.insert(before.head());
-                (self.unread, self.read) = (Vec::from_iter(self.heads.clone()), BTreeSet::new());
-                self.due = Some(now);
-                Record::Abandoned(self.heads.clone())
-            },
-        )
+        if head.refounding_number() <= before.refounding_number() || before.names.is_empty() {
+            return None;
+        }
+        self.abandoned.heads.insert(before.head());
+        for (name, newest) in &before.names {
+            let is_undone = |now: &Head| now.number <= newest.number && now != newest;
+            let is_later = |noted: &Head| noted.number <= newest.number;
+            if head.names.get(name).is_none_or(is_undone)
+                && self.abandoned.names.get(name).is_none_or(is_later)
+            {
+                self.abandoned.names.insert(name.clone(), *newest);
+            }
+        }
+        self.begin(now);
+        Some(Record::Abandoned(self.abandoned.clone()))
     }
 
     /// Drops the versions that the section has, and gives news of those that it can no longer take.
     pub fn handle_section(&mut self, cx: &mut Context) -> Vec<Event> {
-        if self.heads.is_empty() || self.reading.is_some() || !self.unread.is_empty() {
+        if self.abandoned.heads.is_empty() || self.reading.is_some() || !self.unread.is_empty() {
             return Vec::new();
         }
         let (mut lost, mut has_moved) = (Vec::new(), false);
         self.versions.retain(|name, versions| {
+            let last = versions.values().next_back().map(|last| last.version.head());
+            let noted = self.abandoned.names.get(name).copied();
+            let Some(newest) = last.into_iter().chain(noted).max_by_key(|head| head.number) else {
+                return false;
+            };
             if let Some(head) = cx.section.names.get(name) {
                 let at = |number| versions.get(&number).map(|stamped| &stamped.version);
                 if at(head.number).is_some_and(|same| same.address() != head.record)
                     || at(head.number + 1).is_some_and(|next| !next.follows(Some(head)))
+                    || newest.number == head.number && newest != *head
                 {
-                    lost.extend(versions.pop_last().map(|(_, newest)| newest.version));
+                    lost.push(Event::VersionLost(name.clone(), newest));
                     return false;
                 }
                 has_moved |= versions.extract_if(..=head.number, |_, _| true).count() > 0;
             }
             // After a split, the nodes of the other child see to its names.
-            !versions.is_empty() && cx.section.prefix().covers(&name.address(cx.network))
+            next_number(cx, name) <= newest.number
+                && cx.section.prefix().covers(&name.address(cx.network))
         });
         if self.versions.is_empty() {
-            (self.heads, self.read, self.due) = Default::default();
-            cx.out.disk(DiskOp::Append(vec![Record::Abandoned(BTreeSet::new())]));
+            (self.abandoned, self.read, self.due) = Default::default();
+            cx.out.disk(DiskOp::Append(vec![Record::Abandoned(Abandoned::default())]));
         } else if has_moved {
             (self.due, self.tries) = (Some(cx.now), 0);
         }
-        lost.into_iter().map(|version| Event::VersionLost(version.into())).collect()
+        lost
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -104,20 +132,77 @@ impl UndoneVersions {
         self.due = Some(cx.now + back_off(PAUSES, self.tries));
         (self.tries, self.turn) = (self.tries.saturating_add(1), self.turn + 1);
         let others = cx.section.authority.seats.iter().filter(|seat| seat.key != cx.key.public());
-        let Some(elder) = others.cycle().nth(usize::from(cx.address.0[31]) + self.turn % 256)
-        else {
-            return;
-        };
-        // If this node lacks an entry, the versions after it wait until another has filled the gap.
-        let next = self.versions.values().filter_map(|versions| versions.values().next());
-        let next = next.filter(|it| it.version.follows(cx.section.names.get(&it.version.name)));
-        let mut next = Vec::from_iter(next);
-        let first = (self.turn * NAMES_AT_ONCE).checked_rem(next.len()).unwrap_or(0);
-        next.rotate_left(first);
-        for stamped in next.into_iter().take(NAMES_AT_ONCE) {
-            let request = Request::Publish(stamped.clone().into());
-            self.calls.insert(cx.call(elder.key, request, PUBLISH_TIMEOUT), elder.key);
+        let elder = others.cycle().nth(usize::from(cx.address.0[31]) + self.turn % 256);
+        let mut names = Vec::from_iter(self.versions.keys().cloned());
+        let first = (self.turn * NAMES_AT_ONCE).checked_rem(names.len()).unwrap_or(0);
+        names.rotate_left(first);
+        self.locating.clear();
+        for name in names.iter().take(NAMES_AT_ONCE) {
+            match (self.versions[name].get(&next_number(cx, name)), elder) {
+                (Some(next), Some(elder)) => {
+                    let request = Request::Publish(next.clone().into());
+                    self.calls.insert(cx.call(elder.key, request, TIMEOUT), elder.key);
+                }
+                _ => self.to_locate.extend(self.missing(cx, name)),
+            }
         }
+    }
+
+    /// The record to fetch in order to get nearer to the version that `name` needs next, unless that is at hand.
+    fn missing(&self, cx: &Context, name: &Name) -> Option<Address> {
+        let next = next_number(cx, name);
+        match self.versions.get(name)?.range(next..).next() {
+            Some((_, later)) => later.version.towards(next).map(|(_, record)| record),
+            None => self.abandoned.names.get(name).map(|newest| newest.record),
+        }
+    }
+
+    /// An address whose section the node should look up, and give to [`Self::handle_located`].
+    pub fn poll_lookup(&mut self) -> Option<Address> {
+        let record = self.to_locate.pop()?;
+        self.locating.insert(record);
+        Some(record)
+    }
+
+    /// Asks the holders for `record`, if it is wanted. It is a kilobyte at most.
+    pub fn handle_located(&mut self, cx: &mut Context, record: Address, section: Option<&Section>) {
+        let Some(section) = section.filter(|_| self.locating.remove(&record)) else { return };
+        let own = cx.key.public();
+        for (_, holder) in section.holders(&record).into_iter().filter(|(_, key)| *key != own) {
+            let fetch = custody::Request::Fetch { address: record, need: custody::Need::Spare };
+            self.fetches.insert(cx.call(holder, fetch.into(), TIMEOUT), record);
+        }
+    }
+
+    pub fn awaits_record(&self, id: CallId) -> bool {
+        self.fetches.contains_key(&id)
+    }
+
+    /// Takes a holder's answer. If none has the record, a later round asks again.
+    pub fn handle_record(
+        &mut self,
+        cx: &mut Context,
+        id: CallId,
+        result: CallResult,
+    ) -> Vec<Event> {
+        let Some(stamped) = self.fetches.remove(&id).and_then(|record| {
+            let Reply { response: Response::Custody(custody::Response::Chunk(chunk)), .. } =
+                result.ok()?
+            else {
+                return None;
+            };
+            let stamped =
+                StampedVersion { version: codec::decode(&chunk.bytes).ok()?, stamp: chunk.stamp };
+            let is_wanted = self.missing(cx, &stamped.version.name) == Some(record);
+            (is_wanted && stamped.version.address() == record && stamped.verify(cx.network))
+                .then_some(stamped)
+        }) else {
+            return Vec::new();
+        };
+        self.keep(cx, &stamped);
+        self.to_locate.extend(self.missing(cx, &stamped.version.name));
+        (self.due, self.tries) = (self.due.min(Some(cx.now + PAUSES.0)), 0);
+        self.handle_section(cx)
     }
 
     /// Whom `id` has sent a version, if it is such a call.
@@ -155,4 +240,8 @@ impl UndoneVersions {
             versions.entry(number).or_insert_with(|| stamped.clone());
         }
     }
+}
+
+fn next_number(cx: &Context, name: &Name) -> u64 {
+    cx.section.names.get(name).map_or(1, |head| head.number + 1)
 }

@@ -345,6 +345,8 @@ fn returns_to_a_section_without_names(later: usize) {
     world.run_until("they join again", secs(900), |w| away.iter().all(|node| w.is_member(*node)));
     world.run_for(secs(600));
     assert_eq!(head(&mut world, &name), Some(chain[1].version.head()), "the name is not back");
+    let newest = others.last().map(|last| last.version.head());
+    assert_eq!(head(&mut world, &other), newest, "the other name is not back");
 }
 
 #[test]
@@ -352,9 +354,8 @@ fn a_name_comes_back_with_a_whole_section_that_was_replaced() {
     returns_to_a_section_without_names(2);
 }
 
-/// The nodes have the name's head in their old state, but look for versions only in their entries.
+/// The nodes have the name's head in their old state, and its records are on the network.
 #[test]
-#[should_panic(expected = "the name is not back")]
 fn a_name_comes_back_although_its_versions_are_older_than_the_entries_that_are_kept() {
     returns_to_a_section_without_names(24);
 }
