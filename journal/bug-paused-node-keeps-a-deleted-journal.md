@@ -17,6 +17,12 @@ checks afterwards that the journal's name still leads to the file that was opene
 
 `cp -R backup/. node` during a pause leaves the journal the same file, so no look noticed it. The node resumed with its open database, did not know that it was a copy, and panicked in its first write.
 A resting node now keeps its journal closed, and opens the folder anew after every rest (`a_backup_that_is_written_over_a_paused_node_is_a_copy`, which was seen to fail first). Each resume costs one more check of the journal.
-A backup that is written over a *running* node can still damage its journal.
 
-By a second reading, `node pause` returns a moment before the node has closed its journal. A backup that is written over the folder in that moment meets a running node. That was not run.
+**A backup that was written over a running node** was not noticed either. The open database went on to write its own pages among the backup's, and reported the vote as durable. The journal's file now checks at each access that its header is as the database has left it (`store/watched.rs`),
+and a journal that is opened again after a failed write must have all the writes that the mark has counted. If not, the node writes nothing more, opens its folder anew after 10 s, and finds the copy.
+Times of modification would have been simpler, but some network disks change those late, and each false alarm costs a restart. The cost is a read of 512 cached bytes for each access.
+A restore that begins between a check and its write can still damage the journal. The database's checksums find that at the next start.
+
+**`node pause` returned before the node had closed its journal,** by up to 2 s, so a script that paused and restored met a running node. It now waits.
+
+The tests are `a_backup_that_is_written_over_an_open_journal_is_left_whole_and_is_a_copy`, which was seen to fail first, and `a_backup_that_is_written_over_a_running_node_or_just_after_a_pause_is_a_copy`.

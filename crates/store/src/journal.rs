@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use tracing::warn;
 
 use crate::mark::{self, Mark, Recorded};
+use crate::watched::{self, WatchedFile};
 use crate::{StoreError, files, format};
 
 /// Values of which only the latest counts, by name.
@@ -213,8 +214,8 @@ impl JournalFile {
         work: impl Fn(&Database) -> Result<T, redb::Error>,
     ) -> Result<T, StoreError> {
         loop {
-            let opened = self.database.take().map_or_else(|| open_from_disk(&self.path), Ok);
-            let done = opened.map_err(redb::Error::from).and_then(|database| {
+            let opened = self.database.take().map_or_else(|| self.open_database(), Ok);
+            let done = opened.and_then(|database| {
                 let value = work(&database)?;
                 self.database = Some(database);
                 Ok(value)
@@ -229,6 +230,17 @@ impl JournalFile {
                 done => return done,
             }
         }
+    }
+
+    fn open_database(&self) -> Result<Database, redb::Error> {
+        let database = open_from_disk(&self.path)?;
+        // It is closed after a failed write, and a backup may have been written over it since.
+        if let Some(mark) = &self.mark
+            && !mark.is_borne_out(latest(&database.begin_read()?, "mark")?)
+        {
+            return Err(watched::overwritten().into());
+        }
+        Ok(database)
     }
 
     fn reserve(&self) -> PathBuf {
@@ -268,7 +280,7 @@ fn folder_of(journal: &Path) -> &Path {
 /// cache and nowhere else. Later commits must not be built on its pages.
 fn open_from_disk(path: &Path) -> Result<Database, redb::DatabaseError> {
     files::drop_cache(&File::open(path)?);
-    builder().open(path)
+    builder().create_with_backend(WatchedFile::open(path)?)
 }
 
 fn builder() -> redb::Builder {

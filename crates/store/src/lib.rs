@@ -22,6 +22,7 @@ mod folder;
 mod format;
 mod journal;
 mod mark;
+mod watched;
 
 pub use chunks::{Chunks, free_bytes};
 pub use error::StoreError;

@@ -59,6 +59,12 @@ impl Mark {
         Ok(is_borne_out.then(|| Self { path: path.clone(), recorded }))
     }
 
+    /// Whether a journal that has `recorded` this has every write that the mark has counted.
+    pub fn is_borne_out(&self, recorded: Option<Recorded>) -> bool {
+        recorded
+            .is_some_and(|it| it.file == self.recorded.file && it.writes >= self.recorded.writes)
+    }
+
     /// What the journal's next write must record.
     pub fn next(&self) -> Recorded {
         Recorded { writes: self.recorded.writes + 1, ..self.recorded }

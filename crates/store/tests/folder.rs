@@ -583,3 +583,30 @@ fn a_write_to_a_journal_that_is_no_longer_in_its_folder_fails() {
         assert!(matches!(written, Err(StoreError::Io(..))), "{fate}");
     }
 }
+
+/// The journal is open, or has been closed as after a failed write. The node may stop, or write again.
+#[test]
+fn a_backup_that_is_written_over_an_open_journal_is_left_whole_and_is_a_copy() {
+    let vote = [Record::Vote(Logged::Abstained)];
+    for restore in ["cp -R backup/. node", "cp -p backup/journal.redb node"] {
+        for (is_closed, writes) in [(false, true), (false, false), (true, true)] {
+            let scratch = tempdir().unwrap();
+            let dir = scratch.path().join("node");
+            vote_in(&dir);
+            shell(scratch.path(), "cp -pR node backup");
+            let mut store = Store::open(&dir, None).unwrap();
+            (0..20).for_each(|_| store.journal.append(&vote).unwrap());
+            if is_closed {
+                store.journal.close();
+            }
+            shell(scratch.path(), restore);
+            if writes {
+                let written = store.journal.append(&vote);
+                assert!(matches!(written, Err(StoreError::Io(..))), "{restore}: {written:?}");
+            }
+            drop(store);
+            let journal = Store::open(&dir, None).unwrap().journal.load().unwrap();
+            assert!(journal.is_copy && journal.votes.len() == 1, "{restore}");
+        }
+    }
+}

@@ -17,16 +17,20 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use sectionstore_node::{Config, Limit, Status, Store};
 use sectionstore_protocol::custody;
+use tokio::time::{Instant, sleep};
 
 use crate::console::{Console, note, program, quoted};
 use crate::limits::LimitFlags;
 use crate::signals::{self, Interrupts};
 use crate::words;
+
+/// A node looks every 2 s, and then closes its connections and finishes its writes.
+const PAUSE_TAKES: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(subcommand_negates_reqs = true)]
@@ -155,8 +159,12 @@ impl Args {
                 return set_limit(&folder.dir, *which, value);
             }
             Some(Command::Page(NodeDir { dir })) => return page::show(dir, console),
-            Some(Command::Pause(NodeDir { dir })) => return set_paused(dir, true),
-            Some(Command::Resume(NodeDir { dir })) => return set_paused(dir, false),
+            Some(Command::Pause(NodeDir { dir })) => return pause(dir).await,
+            Some(Command::Resume(NodeDir { dir })) => {
+                set_paused(dir, false)?;
+                note("The node resumes.");
+                return Ok(());
+            }
             Some(Command::Vouch(NodeDir { dir })) => {
                 Store::vouch(dir)?;
                 note("The node takes this folder for its latest. Never start another copy of it.");
@@ -216,8 +224,20 @@ fn set_limit(dir: &Path, limit: Limit, text: &str) -> Result<()> {
 fn set_paused(dir: &Path, is_paused: bool) -> Result<()> {
     Status::read(dir).and_then(|_| sectionstore_node::set_paused(dir, is_paused)).with_context(
         || format!("cannot reach a node in {}: check that --dir is its folder", dir.display()),
-    )?;
-    note(if is_paused { "The node pauses until `node resume`." } else { "The node resumes." });
+    )
+}
+
+/// Returns once the node has let go of its journal, so that its folder can be copied or restored.
+async fn pause(dir: &Path) -> Result<()> {
+    set_paused(dir, true)?;
+    // Handing over goes before a pause.
+    let is_at_work = |it: Status| it.rest.is_none() && !it.leaving && signals::runs_on(it.pid, dir);
+    let end = Instant::now() + PAUSE_TAKES;
+    while Status::read(dir).is_ok_and(is_at_work) {
+        ensure!(Instant::now() < end, "the node has not paused yet, and will as soon as it can");
+        sleep(Duration::from_millis(100)).await;
+    }
+    note("The node pauses until `node resume`.");
     Ok(())
 }
 

@@ -174,3 +174,27 @@ fn a_backup_that_is_written_over_a_paused_node_is_a_copy() -> Result<()> {
     assert_eq!(node.count("seems to be a copy"), 1);
     Ok(())
 }
+
+#[test]
+fn a_backup_that_is_written_over_a_running_node_or_just_after_a_pause_is_a_copy() -> Result<()> {
+    let pause = "sectionstore node pause --dir founder && grep -q '\"Paused\"' founder/status.json && \
+                 cp -R backup/. founder && sectionstore node resume --dir founder";
+    for restore in ["cp -R backup/. founder", pause] {
+        let shell = Shell::new();
+        shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+        shell.script("cp -pR founder backup")?;
+        let join = |dir: &str| -> Result<_> {
+            let invite = shell.run("steward invite")?;
+            Ok(shell.spawn(&format!("node --dir {dir} --invite {invite}"), "others.log"))
+        };
+        let (node, _first) = (shell.spawn("node --dir founder", "log"), join("first")?);
+        let standing = || Ok(Status::read(&shell.path("first"))?.standing == Standing::Adult);
+        wait_until("the admission", standing)?;
+        shell.script(restore)?;
+        // That has it write to its journal.
+        let _second = join("second")?;
+        node.says("seems to be a copy")?;
+        assert_eq!(node.count("panicked"), 0);
+    }
+    Ok(())
+}
