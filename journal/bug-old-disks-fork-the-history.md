@@ -64,7 +64,7 @@ The first left three cases that it need not have, and one of them was its own do
 The three cases of the next section, and one more. **A copy that has forgotten a vote beyond the first prevote** abstains for that slot, as it may have lost a lock. If its section needs it, that waits for the dead or for a re-founding.
 It takes a section that loses its quorum in the middle of a decision, and then has an elder restored. To recall such a vote, the elder would have to enter Malachite in that round with its old lock, and its peers keep only its latest vote. That was not tried.
 
-On Windows, where only times tell files apart, a tool that puts a whole folder back with its times of creation is not noticed.
+A disk that keeps no numbers for its files, as FAT on Windows, cannot show a restore that keeps every time. Such a folder is bit for bit the old one, as after a snapshot.
 
 ## Why no fix is possible
 
@@ -94,3 +94,8 @@ A second developer found three more ways for an old disk to vote. Each test was 
 
 Merges, seals, re-foundings and crashes around `node vouch` were only read, and nothing was found. A false alarm makes no elder abstain, as its log has all its votes.
 On a file system without times of birth, a restore that keeps the times and gets the same inode again is not noticed.
+
+**On Windows only the time of creation told files apart,** and backup tools restore that. The mark is now known by its number on NTFS and ReFS. `a_mark_that_is_put_back_with_all_its_times_is_another` failed under Wine before, and passes there now.
+Wine also changes that time with each write, so that a journal passed for another file (`a_file_stays_the_same_when_it_is_written_and_renamed`). CI runs both on Linux only, where they always held. Neither has run on Windows itself.
+
+Two tests with real files had never been seen to fail. With `Mark::find` taking any mark, `a_journal_that_is_put_back…` and `a_copy_of_the_founder…` both do.

@@ -6,7 +6,7 @@ pub mod names;
 #[cfg_attr(windows, path = "windows/mod.rs")]
 mod system;
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
@@ -40,10 +40,13 @@ pub fn drop_cache(file: &File) {
 /// of birth, as far as the system gives them. Some file systems make up new ones at every mount.
 pub type FileId = (Option<u64>, Option<Duration>);
 
-/// That of `file`.
-pub fn file_id(file: &Metadata) -> FileId {
+/// That of the file or folder at `path`.
+pub fn file_id(path: &Path) -> io::Result<FileId> {
+    let file = std::fs::metadata(path)?;
     let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    (system::number(file), born)
+    let number = system::number(path, &file)?;
+    // Windows lets any program set that time, and does not give a number out twice.
+    Ok((number, born.filter(|_| cfg!(unix) || number.is_none())))
 }
 
 /// The bytes of a disk. Some file systems report none at all.

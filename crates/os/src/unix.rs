@@ -41,8 +41,8 @@ pub fn owner(file: &Metadata) -> Option<u32> {
 }
 
 /// Its inode. The device is left out, as its number may change with every boot.
-pub fn number(file: &Metadata) -> Option<u64> {
-    Some(file.ino())
+pub fn number(_: &Path, file: &Metadata) -> io::Result<Option<u64>> {
+    Ok(Some(file.ino()))
 }
 
 /// When a file's content or attributes last changed, where the system keeps a time that no tool can set.

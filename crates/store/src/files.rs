@@ -46,7 +46,7 @@ pub fn overwrite(path: &Path, text: &[u8]) -> io::Result<()> {
 
 /// Which file is at `path`.
 pub fn id(path: &Path) -> io::Result<sectionstore_os::FileId> {
-    fs::metadata(path).map(|file| sectionstore_os::file_id(&file))
+    sectionstore_os::file_id(path)
 }
 
 /// Removes a file, and says whether it was there.

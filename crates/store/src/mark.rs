@@ -84,8 +84,8 @@ impl Mark {
 pub fn give_word(dir: &Path) -> io::Result<()> {
     let temporary = dir.join(format!("{WORD}.new"));
     files::remove(&temporary)?;
-    let id = file_id(&fs::File::create(&temporary)?.metadata()?);
-    fs::write(&temporary, codec::encode(&id))?;
+    fs::File::create(&temporary)?;
+    fs::write(&temporary, codec::encode(&file_id(&temporary)?))?;
     files::rename(&temporary, &dir.join(WORD))
 }
 
@@ -99,7 +99,7 @@ pub fn take_word(dir: &Path) -> io::Result<bool> {
     let path = dir.join(WORD);
     let is_valid = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
-        said => said? == codec::encode(&file_id(&fs::metadata(&path)?)),
+        said => said? == codec::encode(&file_id(&path)?),
     };
     files::remove(&path)?;
     files::sync_parent(&path)?;
@@ -107,8 +107,8 @@ pub fn take_word(dir: &Path) -> io::Result<bool> {
 }
 
 fn identify(path: &Path) -> io::Result<(FileId, Option<SystemTime>)> {
-    let file = fs::metadata(path)?;
-    Ok((file_id(&file), file.modified().ok().filter(|time| *time >= SystemTime::UNIX_EPOCH)))
+    let modified = fs::metadata(path)?.modified().ok();
+    Ok((file_id(path)?, modified.filter(|time| *time >= SystemTime::UNIX_EPOCH)))
 }
 
 /// Each mark in `dir`, with its count.
@@ -121,4 +121,44 @@ fn all(dir: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
         marks.extend(count.map(|count| (entry.path(), count)));
     }
     Ok(marks)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As `robocopy` and Windows's backups do. This needs no shell, so that it runs there too.
+    #[test]
+    fn a_mark_that_is_put_back_with_all_its_times_is_another() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (dir, restored) = (scratch.path(), scratch.path().join("restored"));
+        let mut mark = Mark::create(dir).unwrap();
+        mark.advance();
+        assert!(Mark::find(dir, Some(mark.recorded)).unwrap().is_some());
+
+        let original = fs::metadata(&mark.path).unwrap();
+        let times = fs::FileTimes::new().set_modified(original.modified().unwrap());
+        #[cfg(windows)]
+        let times =
+            std::os::windows::fs::FileTimesExt::set_created(times, original.created().unwrap());
+        fs::File::create(&restored).unwrap().set_times(times).unwrap();
+        fs::rename(restored, &mark.path).unwrap();
+        assert!(
+            Mark::find(dir, Some(mark.recorded)).unwrap().is_none(),
+            "the copy passes for the mark"
+        );
+    }
+
+    /// A journal is written all the time, and an owner's word is renamed.
+    #[test]
+    fn a_file_stays_the_same_when_it_is_written_and_renamed() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [first, second] = ["first", "second"].map(|name| scratch.path().join(name));
+        fs::write(&first, "one").unwrap();
+        let id = files::id(&first).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        fs::write(&first, "two").unwrap();
+        fs::rename(first, &second).unwrap();
+        assert_eq!(files::id(&second).unwrap(), id);
+    }
 }

@@ -1,6 +1,7 @@
 //! The Windows way. It has been run under Wine only, which says nothing of NTFS's durability.
 
 mod acl;
+mod number;
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
@@ -8,6 +9,7 @@ use std::os::windows::fs::{FileExt as _, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Duration;
 
+pub use number::number;
 use windows_sys::Win32::Foundation::{
     ERROR_ACCESS_DENIED, ERROR_INVALID_FUNCTION, ERROR_NOT_SUPPORTED, ERROR_SHARING_VIOLATION,
 };
@@ -94,11 +96,6 @@ pub fn is_private(path: &Path) -> io::Result<bool> {
 
 /// Whose file it is, where the system says so.
 pub fn owner(_: &Metadata) -> Option<u32> {
-    None
-}
-
-/// Its number on its disk, which the standard library does not give here.
-pub fn number(_: &Metadata) -> Option<u64> {
     None
 }
 
