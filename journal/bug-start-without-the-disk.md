@@ -1,12 +1,16 @@
-# A start without the disk makes a second node
+# A start without the disk made a second node
 
-**P14. Open.** A node that is started with its invite while its disk is unplugged sets a new node up in the empty mount point.
-
-Still open: a node that is given its invite at every start, and is started without its disk, runs under a new key with none of its owner's limits, and fills the disk under the mount point. Expected to fail: `start_without_the_disk`.
+**P14. Fixed.** A node that was started with its invite while its disk was unplugged set a new node up in the empty mount point.
 
 **How it showed.** A paused node with a capacity of 10 MB came back unpaused with 100 GB, and fetched its share into the mount point. A settings file that holds the invite gives it at every start.
 
 **The cause.** `Store::open` cannot tell that from a first start, as all that the node remembers is on the missing disk.
 
-**No fix has been tried yet,** for lack of time. It needs a note outside the folder, in the user's state folder, that this invite was set up at this path. A disk that was wiped or replaced must still start from its invite.
-So the note should record which folder the parent was (`sectionstore_os::file_id`), and the start be refused only if that is now another. A container without a home would keep no note.
+**The fix** (`store/whereabouts.rs`). Each start leaves a note in the user's data folder, under `sectionstore/disks`, for that invite at that path. It says which folder the parent is, and whether the node's folder is a mount point itself.
+If the node's folder is not there, and either has changed, the start is refused. A folder that was only deleted or emptied starts from its invite as before.
+
+**The tests.** `start_without_the_disk`, and `a_node_is_set_up_anew_if_its_folder_was_deleted_or_its_owner_gives_the_disk_up`.
+
+**What it cost.** One small file outside the node's folder. The owner of a disk that was replaced, or formatted, must delete it, and the refusal says which it is.
+
+**Where it ends.** A process that cannot write in a home keeps no note. The unit in `dist/` is one. Its folder is a `StateDirectory`, for which systemd itself waits for the mount, if that is in `fstab`. That was not run.

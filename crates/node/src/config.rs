@@ -16,6 +16,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// Needed only the first time.
     pub invite: Option<Invite>,
+    /// A folder outside its own, for a note that keeps the invite from being set up again while its disk is away.
+    pub notes: Option<PathBuf>,
     /// Names other nodes to ask, for one whose own have all gone. It is remembered.
     pub ticket: Option<Ticket>,
     /// For a stable contact: is kept at what it should answer, encoded, with the path.

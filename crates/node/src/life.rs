@@ -13,10 +13,10 @@ use std::time::Duration;
 use sectionstore_net::{BindError, Meter};
 use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::node::{Boot, Standing};
-use sectionstore_store::{Condition, Store, StoreError};
+use sectionstore_store::{Condition, Store, StoreError, Whereabouts};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
-use tracing::{info, warn};
+use tracing::{debug, info, warn};
 
 use crate::controls::{self, Controls};
 use crate::disk::blocking;
@@ -124,8 +124,15 @@ async fn open_first(config: &Config) -> Result<Store, StoreError> {
 
 async fn open(config: &Config) -> Result<Store, StoreError> {
     let (dir, invite, ticket) = (config.dir.clone(), config.invite.clone(), config.ticket.clone());
+    let notes = config.notes.clone();
     blocking(move || {
+        let whereabouts = |invite| Some(Whereabouts::new(notes.as_ref()?, &dir, invite));
+        invite.as_ref().and_then(whereabouts).map_or(Ok(()), |it| it.ensure_disk_is_there())?;
         let mut store = Store::open(&dir, invite.as_ref())?;
+        // A service often has no home to write in.
+        if let Some(Err(error)) = whereabouts(&store.identity.invite).map(|it| it.remember()) {
+            debug!("cannot note where the node's folder is: {error}");
+        }
         ticket.map_or(Ok(()), |ticket| store.take_ticket(&dir, ticket))?;
         Ok(store)
     })

@@ -45,6 +45,11 @@ pub fn number(_: &Path, file: &Metadata) -> io::Result<Option<u64>> {
     Ok(Some(file.ino()))
 }
 
+/// Which disk it is on, where the system says so.
+pub fn device(file: &Metadata) -> Option<u64> {
+    Some(file.dev())
+}
+
 /// When a file's content or attributes last changed, where the system keeps a time that no tool can set.
 pub fn changed(file: &Metadata) -> Option<(i64, i64)> {
     Some((file.ctime(), file.ctime_nsec()))

@@ -29,6 +29,11 @@ pub enum StoreError {
     #[error("{0} holds no node yet: give it an invite, with --invite, or plug in its disk")]
     NoInvite(PathBuf),
     #[error(
+        "this invite's node was set up in {0}, and is not there now: plug in its disk. If that is gone \
+         for good, delete {1} to set the node up anew, and give it its limits again"
+    )]
+    OtherDisk(PathBuf, PathBuf),
+    #[error(
         "{0} has lost journal.redb, which held the node's key: give it your invite again, with \
          --invite, and it keeps its chunks. Do not restore that file from a backup, or the node may \
          be banned"

@@ -23,6 +23,7 @@ mod format;
 mod journal;
 mod mark;
 mod watched;
+mod whereabouts;
 
 pub use chunks::{Chunks, free_bytes};
 pub use error::StoreError;
@@ -30,3 +31,4 @@ pub use files::{overwrite, replace};
 pub use folder::{Condition, Store};
 pub use journal::JournalFile;
 pub use sectionstore_os::sync_parent;
+pub use whereabouts::Whereabouts;

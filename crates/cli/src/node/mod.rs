@@ -183,6 +183,7 @@ impl Args {
         let config = Config {
             dir: self.dir.expect("clap requires it"),
             invite: self.invite.map(|given| words::parse("invite", &given)).transpose()?,
+            notes: Some(home::home().join("disks")).filter(|notes| notes.is_absolute()),
             ticket: self.ticket.map(|given| words::parse("ticket", &given)).transpose()?,
             directions: self.listen.filter(|_| self.stable_contact).map(contact::serve),
             listen: self.listen,

@@ -157,7 +157,6 @@ fn paused_node_keeps_a_deleted_journal() -> Result<()> {
 
 /// A settings file that holds the invite gives it at every start.
 #[test]
-#[should_panic(expected = "a second node has been set up in the empty mount point")]
 fn start_without_the_disk() {
     let shell = Shell::new();
     shell.run(&format!("steward init --address 127.0.0.1:{}", free_port())).unwrap();
@@ -170,4 +169,21 @@ fn start_without_the_disk() {
     wait_until("it to start, or to ask for its disk", has_decided).unwrap();
     let is_set_up = shell.path("usb/node/journal.redb").exists();
     assert!(!is_set_up, "a second node has been set up in the empty mount point");
+}
+
+#[test]
+fn a_node_is_set_up_anew_if_its_folder_was_deleted_or_its_owner_gives_the_disk_up() -> Result<()> {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    let start = format!("node --dir usb/node --invite {}", shell.run("steward invite")?);
+    let runs = |log| shell.spawn(&start, log).says("driver: starting");
+    runs("first.log")?;
+    shell.script("rm -r usb/node")?;
+    runs("wiped.log")?;
+
+    shell.script("mv usb unplugged && mkdir usb")?;
+    let refusal = String::from_utf8(shell.command(&start).output()?.stderr)?;
+    let note = refusal.split_once("delete ").and_then(|(_, rest)| rest.split_once(" to set"));
+    std::fs::remove_file(note.expect(&refusal).0)?;
+    runs("replaced.log").map(drop)
 }

@@ -99,6 +99,11 @@ pub fn owner(_: &Metadata) -> Option<u32> {
     None
 }
 
+/// Which disk it is on, where the system says so.
+pub fn device(_: &Metadata) -> Option<u64> {
+    None
+}
+
 /// When a file's content or attributes last changed, where the system keeps a time that no tool can set.
 pub fn changed(_: &Metadata) -> Option<(i64, i64)> {
     None
