@@ -61,8 +61,12 @@ The first left three cases that it need not have, and one of them was its own do
 
 ## What is left
 
-The three cases of the next section, and one more. **A copy that has forgotten a vote beyond the first prevote** abstains for that slot, as it may have lost a lock. If its section needs it, that waits for the dead or for a re-founding.
+The three cases of the next section, and two more. **A copy that has forgotten a vote beyond the first prevote** abstains for that slot, as it may have lost a lock. If its section needs it, that waits for the dead or for a re-founding.
 It takes a section that loses its quorum in the middle of a decision, and then has an elder restored. To recall such a vote, the elder would have to enter Malachite in that round with its old lock, and its peers keep only its latest vote. That was not tried.
+
+**A copy does not take over another elder's lock.** By reading, if liars and copies are more than f, a few honest elders may have precommitted a value for which only liars hold the certificate. Those elders answer and do not confirm,
+and a copy that its section needs then votes unlocked, which can fork that slot. That is the forgotten vote that only liars hold, as before the second fix, but here the copy has a sign of it. To wait whenever an elder has precommitted would stall a section after a power cut with false alarms.
+What is left to try is for those elders to show the copy their polka, and for it to lock on that.
 
 A disk that keeps no numbers for its files, as FAT on Windows, cannot show a restore that keeps every time. Such a folder is bit for bit the old one, as after a snapshot.
 
@@ -80,7 +84,7 @@ Its disk and its messages are the same. It may then vote otherwise, and be banne
 
 **A decision that only liars and silent elders know of.** In the first run, one elder has died and two are restored. The other four confirm, and the copies must vote, or the quorum is lost for good. In the second, the copies had decided an entry with two of those four, which lie,
 and with the silent one, which was cut off before the members heard of the entry. The copies get the same answers in both, for as long as the cut lasts. So a rule either stalls for good in the first run, or forks in the second, and can only choose how long the cut must last.
-If k elders confirm, it takes k - f liars among them: among 19 with one too few, that is all six. With every elder answering, it takes liars and copies that are a quorum by themselves, and no rule that lets a section restart with false alarms can stop those.
+If k elders confirm, it takes k - f liars among them: among 19 with one too few, that is all six. If liars and copies are a quorum by themselves, no elder need be silent.
 
 ## The attack
 
@@ -98,4 +102,4 @@ On a file system without times of birth, a restore that keeps the times and gets
 **On Windows only the time of creation told files apart,** and backup tools restore that. The mark is now known by its number on NTFS and ReFS. `a_mark_that_is_put_back_with_all_its_times_is_another` failed under Wine before, and passes there now.
 Wine also changes that time with each write, so that a journal passed for another file (`a_file_stays_the_same_when_it_is_written_and_renamed`). CI runs both on Linux only, where they always held. Neither has run on Windows itself.
 
-Two tests with real files had never been seen to fail. With `Mark::find` taking any mark, `a_journal_that_is_put_back…` and `a_copy_of_the_founder…` both do.
+Two tests with real files had never been seen to fail. `a_journal_that_is_put_back…` does if `Mark::find` takes any mark, and `a_copy_of_the_founder…` does with the program of 9196d54.

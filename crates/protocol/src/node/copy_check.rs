@@ -17,7 +17,8 @@
 //!   the fewer liars that takes, and the longer the node waits for the elders that are silent. More
 //!   than f that are no copies and have precommitted one value do as well, as their locks let no
 //!   other be decided.
-//! - **Every elder answers, but no quorum confirms.** They may all be copies.
+//! - **Every elder answers, but no quorum confirms.** They may all be copies. Here too, liars can
+//!   hide a decision that the members have not heard of.
 //!
 //! For either, the members without a seat must be at the same entry, as they are told of each
 //! decision: most of them with journals that are no copies, or else all. And neither is for a section's
