@@ -11,7 +11,8 @@ const RETRY: Duration = Duration::from_secs(1);
 const HEARS_NOBODY_AFTER: Duration = Duration::from_millis(5500);
 /// After so long without any answer, the others are more likely gone than slow.
 const LAG_LASTS: Duration = Duration::from_secs(120);
-/// A timer that is this late shows that the node itself is short of time.
+/// A timer that is this late shows that the node itself is short of time. An answer that takes
+/// less is prompt.
 const LATE: Duration = Duration::from_millis(400);
 /// Retries are at most this many `RETRY`s further apart.
 const MAX_MULTIPLIER: u32 = 4;
@@ -28,6 +29,8 @@ pub struct LocalHealth {
     lag: Duration,
     multiplier: u32,
     changed_at: Time,
+    /// When a timer was last late.
+    late_at: Option<Time>,
 }
 
 impl LocalHealth {
@@ -37,7 +40,9 @@ impl LocalHealth {
 
     /// Takes the wake-up that was `due`.
     pub fn handle_wake(&mut self, now: Time, due: Option<Time>, hears_nobody: bool) {
-        if hears_nobody || due.is_some_and(|due| now - due > LATE) {
+        let is_late = due.is_some_and(|due| now - due > LATE);
+        self.late_at = is_late.then_some(now).or(self.late_at);
+        if hears_nobody || is_late {
             (self.multiplier, self.changed_at) = ((self.multiplier + 1).min(MAX_MULTIPLIER), now);
         } else if now - self.changed_at > RECOVERY {
             (self.multiplier, self.changed_at) = (self.multiplier.saturating_sub(1), now);
@@ -51,7 +56,14 @@ impl LocalHealth {
 
     /// How long an answer `took`, from a `member` that this node chose to watch. Anyone can have
     /// an elder probe it, and a few that then answered late would slow every verdict down.
-    pub fn record_round_trip(&mut self, member: PublicKey, took: Duration) {
+    ///
+    /// A restart or a silence only suggests an overload, and a prompt answer speaks against it. To
+    /// wait the multiplier out instead would keep a dead elder in its seat for twice as long, just
+    /// when others are failing. Late timers are proof, and those are waited out.
+    pub fn record_round_trip(&mut self, now: Time, member: PublicKey, took: Duration) {
+        if took <= LATE && self.late_at.is_none_or(|at| now - at > RECOVERY * MAX_MULTIPLIER) {
+            self.multiplier = self.multiplier.saturating_sub(1);
+        }
         let other = self.last.replace((member, took)).filter(|(other, _)| *other != member);
         self.lag = took.min(other.map_or(self.lag, |(_, took)| took));
     }

@@ -10,7 +10,9 @@ use sectionstore_protocol::history::{
 use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, custody};
 use sectionstore_protocol::{Prefix, Zone};
 use sectionstore_sim::liar::{Liar, Lies, Slanderer};
-use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Message, Setup, World, secs};
+use sectionstore_sim::{
+    Direction, Envelope, Fate, HostId, Kind, Message, Setup, World, millis, secs,
+};
 
 use crate::words::*;
 
@@ -293,4 +295,61 @@ fn four_dead_neighbours_are_removed_although_two_adults_say_nothing() {
 #[test]
 fn dead_newcomers_are_removed_although_two_adults_say_nothing() {
     four_neighbours_are_removed(secs(0));
+}
+
+/// How long a dead elder sits at most, by docs/promises.md.
+const DEAD_ELDER_SITS: Duration = secs(12);
+
+/// Two elders have just restarted, and a quorum's verdict on a third needs the word of one of them.
+#[test]
+fn elders_that_have_just_restarted_do_not_keep_a_dead_one_in_its_seat() {
+    let mut world = one_section(303, 7, 17);
+    let sitting = elders(&world);
+    sitting[..2].iter().for_each(|elder| world.restart(*elder));
+    world.run_for(secs(3));
+    world.kill(sitting[2]);
+    let sat = await_removal(&mut world, &sitting[2..3]);
+    assert!(sat <= DEAD_ELDER_SITS, "it sat for {sat:?}");
+}
+
+#[test]
+fn a_dead_elder_is_soon_unseated_once_a_lost_quorum_is_back() {
+    for cut_for in [12, 120] {
+        let mut world = one_section(303, 7, 17);
+        let sitting = elders(&world);
+        sitting[..2].iter().for_each(|elder| world.partition(&[*elder], Direction::Both));
+        world.kill(sitting[2]);
+        world.run_for(secs(cut_for));
+        world.heal();
+        // Elders that have heard nobody probe five seconds apart, and so notice the change late.
+        let sat = await_removal(&mut world, &sitting[2..3]);
+        assert!(sat <= DEAD_ELDER_SITS + secs(5), "it sat for {sat:?} after {cut_for} s");
+    }
+}
+
+/// The faults of the outside check's `clocks` at seed 303, at their times.
+#[test]
+fn a_section_outlives_three_elders_that_die_in_half_a_minute_among_restarts_and_cuts() {
+    let mut world = one_section(303, 7, 17);
+    let (start, plain) = (world.now(), adults(&world));
+    let [first, second, third, restarted, fifth, sixth, seventh] = elders(&world)[..] else {
+        unreachable!()
+    };
+    let at = |world: &mut World, ms| world.run_for(start + millis(ms) - world.now());
+    [second, restarted].into_iter().for_each(|elder| world.restart(elder));
+    at(&mut world, 3500);
+    world.kill(first);
+    at(&mut world, 10_600);
+    world.kill(second);
+    at(&mut world, 17_000);
+    world.partition(&[restarted, third], Direction::Both);
+    at(&mut world, 18_500);
+    world.partition(&[fifth, sixth, seventh], Direction::Both);
+    at(&mut world, 29_200);
+    world.heal();
+    at(&mut world, 35_500);
+    world.kill(third);
+    await_removal(&mut world, &[first, second, third]);
+    assert!(plain.iter().any(|node| world.is_elder(*node)));
+    assert_works(&mut world);
 }
