@@ -2,7 +2,7 @@
 
 **H6. Partly fixed.** One to three lying keepers, or full ones, kept a leaver waiting for ever, although enough honest nodes had its chunks.
 
-Still open: two lying holders can keep a node from finishing `node leave`, by pretending that they have not got a chunk yet or, in a network with fewer than two spares, by giving no proofs. Expected to fail: `two_holders_that_hide_a_chunk_from_a_leaver_do_not_keep_it_for_good`, `two_holders_that_give_no_proofs_do_not_keep_a_leaver_in_a_network_without_spares`.
+Still open: two lying holders can keep a node from finishing `node leave`, by acting towards it as if their links were too slow ever to take a chunk. Expected to fail: `two_holders_that_neither_show_a_chunk_nor_take_it_do_not_keep_a_leaver_for_good`.
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
@@ -19,15 +19,21 @@ Silent holders in another section were thought to keep a leaver too. `three_sile
 Two fixes that went by time alone were given up. A trial fix took any four keepers 180 s after the request to leave, and the next one after 180 s in which no chunk had got its proofs.
 But honest holders can be slow for hours, and four liars among the spares could then have let the last true copy go.
 
-**What is left.** A holder that tells the leaver that it has not got the chunk yet looks exactly like an honest one on a slow link. The promise is that a leaver waits for that one, so it waits for both.
-No rule of the leaver's can tell them apart. If the liars hide the chunk from everybody and refuse writes, the elders demote them.
+**Holders that hide a chunk, and networks without spares.** A holder that told the leaver that it had not got the chunk yet was waited for. And without spares, nobody fetched the chunk in the place of a liar that only the
+leaver had caught. Now, once no chunk has got its proofs for 180 s, the leaver *sends* the chunk to each next holder that lacks it, or says so. One that takes it three times within three minutes or more, and proves it at no time
+between, lies. An adult takes such a copy from a node even outside its share, if it is among the first nine usable adults of the chunk's order and has room for spares. The tests are
+`two_holders_that_hide_a_chunk_from_a_leaver_do_not_keep_it_for_good`, `two_holders_that_give_no_proofs_do_not_keep_a_leaver_in_a_network_without_spares` and `holders_that_take_a_chunk_and_go_on_denying_it_do_not_keep_a_leaver`.
 
-With no spares, only the five next holders ever fetch a chunk. Two that pass challenges look usable to everyone else, so nobody stands in, and there are no four to prove it. With one spare it takes three.
-The leaver keeps its copies and goes on serving. A fix would have to make others stand in on the leaver's word. It has not been tried.
+**What is left.** Two holders that deny having the chunk, and also let each sending of it time out. Take two runs. In one they are honest, and their links are so slow that the chunk arrives neither by fetching nor by sending
+until some time T. In the other they lie, and answer everybody just as those would, for ever. Nobody can tell the runs apart before T, and the promise is that a leaver waits in the first. As T can be any time, it waits for
+ever in the second, unless the elders demote the two, as they do holders that take no writes. That argument does not cover liars that are slow towards the leaver alone, as those of the test are. Another member could ask them on its behalf,
+and they could then be slow towards that one too, as [two refusers](bug-two-refusers.md) are. That has not been tried.
 
 **Cost.**
 
-- Each failed proof costs a read of a kilobyte, and for an extra copy also the question whether the holder is full. Liars are caught chunk by chunk, so ones that let each request time out can draw a large leave out for hours.
+- A leaver that is stuck sends up to four chunks at a time, which a slow holder may be fetching already. Each liar costs it three sendings of each chunk.
+- With fewer than four spares, any node can put extra copies of saved chunks on adults up to the ninth place. They use only the room for spares, and are the first to be deleted.
+- Each failed proof costs a question, and for an extra copy also one whether the holder is full ([H21](bug-leavers-starve-their-proofs.md)). Liars are caught chunk by chunk, so ones that let each request time out can draw a large leave out for hours.
 - A leaver may leave a chunk only on those who stand in for full keepers. If those keepers then all get room, readers may miss the chunk until it has been handed to them, which is tried every 30 s.
 
 ## The attack

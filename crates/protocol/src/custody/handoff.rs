@@ -213,9 +213,8 @@ impl Handoff {
         chunk: Option<Chunk>,
     ) {
         if let Some((to, chunk)) = self.loading.remove(&address).zip(chunk) {
-            let part = chunk.bytes.len() as f64 / cx.network.params().chunk_bytes() as f64;
+            let timeout = time_to_store(cx, &chunk);
             let store = Request::Store { address, chunk: chunk.into(), join: self.join.clone() };
-            let timeout = TIMEOUTS.0 + TIMEOUTS.1.mul_f64(part);
             self.sending.insert(peers.call(cx, to, store, timeout), to);
         }
     }
@@ -245,6 +244,12 @@ impl Handoff {
             answers.lacking.extend((!has).then_some(asked));
         }
     }
+}
+
+/// How long to wait for an adult that is sent `chunk`.
+pub fn time_to_store(cx: &Context, chunk: &Chunk) -> Duration {
+    let part = chunk.bytes.len() as f64 / cx.network.params().chunk_bytes() as f64;
+    TIMEOUTS.0 + TIMEOUTS.1.mul_f64(part)
 }
 
 /// Picks the extra copies that no holder is known to have.

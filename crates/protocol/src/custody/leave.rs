@@ -8,6 +8,10 @@
 //! spare takes the place of one that is full and lacks the chunk. If the spares are full too, and no
 //! chunk has got its proofs for three minutes, so do the adults that stand in for them.
 //!
+//! If no chunk has got its proofs for three minutes, the node also sends its chunks to the next
+//! holders that lack them, or say so. That leaves a liar no excuse, and gives a copy to an adult that
+//! is a next holder only because a liar is passed over.
+//!
 //! The node announces that it is leaving, so that its neighbours fetch its chunks, and
 //! [`handoff`](super::handoff) sends its extra copies. From then on it proves no copy to anyone. So
 //! of two nodes that leave, the later cannot count on the earlier, and nobody deletes a copy because
@@ -25,13 +29,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::inquiry::Inquiries;
+use super::inquiry::{Circumstances, Inquiries};
 use super::neighbours::{Neighbour, Neighbours};
 use super::peers::Provers;
 use super::proofs::{Attempt, CopyProofs, MOST_ASKED};
 use super::storage::{Storage, Work};
+use crate::chunk::Chunk;
 use crate::crypto::Nonces;
-use crate::history::Tip;
+use crate::history::{Join, Tip};
 use crate::io::{CallId, CallResult, Context};
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::{self, Refusal, custody};
@@ -46,6 +51,8 @@ const ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 const CLOSED_FOR: Duration = Duration::from_secs(50);
 /// The time to repair, in which full keepers may make room.
 const KEEPERS_FIRST_FOR: Duration = Duration::from_secs(180);
+/// The time to repair again, in which the next holders may fetch a chunk for themselves.
+const SENDS_AFTER: Duration = Duration::from_secs(180);
 /// How long an adult that is out of view counts as leaving, after it has refused a proof.
 const REFUSAL_LASTS: Duration = Duration::from_secs(120);
 
@@ -90,6 +97,8 @@ pub struct Leave {
     doubted: BTreeSet<PublicKey>,
     /// Since when enough keepers seem to have had a chunk, while none has got its proofs.
     stalled_since: Option<Time>,
+    /// Since when it has owed chunks, and none has got its proofs without being sent.
+    waiting_since: Option<Time>,
     /// What the last whole pass over the owed chunks has met, and what this one has.
     held_up: (Option<HeldUp>, Option<HeldUp>),
 }
@@ -192,7 +201,7 @@ impl Leave {
                 && let Some(attempt) = self.attempt(cx, storage, neighbours, (peers, nonces), chunk)
                 && let Some(ended) = self.proofs.pursue(cx, (peers, nonces), attempt)
             {
-                self.record(cx, storage, neighbours, ended);
+                self.record(cx, neighbours, ended);
             }
         }
         (!self.is_done()).then(|| self.attempt_at.unwrap_or(self.ask_at))
@@ -250,11 +259,15 @@ impl Leave {
         self.stalled_since.is_some_and(|since| now - since >= KEEPERS_FIRST_FOR)
     }
 
+    fn is_stuck(&self, now: Time) -> bool {
+        self.waiting_since.is_some_and(|since| now - since >= SENDS_AFTER)
+    }
+
     /// None if too few can have the chunk yet, or its section must be looked up first.
     fn attempt(
         &mut self,
         cx: &mut Context,
-        storage: &Storage,
+        storage: &mut Storage,
         neighbours: &Neighbours,
         (peers, nonces): (&mut Provers, &mut Nonces),
         chunk: Address,
@@ -278,14 +291,16 @@ impl Leave {
         let is_extra = !neighbours.is_keeper(&chunk);
         let flags =
             storage.catalog.get(&chunk).map(|known| known.claims.clone()).unwrap_or_default();
-        let claims = |(adult, _): &(Address, PublicKey)| {
-            neighbours.get(adult).is_none_or(|n| n.answers() && (is_extra || flags.has(n.flag)))
-        };
         let found = |test: fn(&Inquiries, _) -> bool| {
             let keys = staying.iter().map(|(_, key)| *key);
             Vec::from_iter(keys.filter(|key| test(&self.inquiries, (chunk, *key))))
         };
         let (lying, full) = (found(Inquiries::lies), found(Inquiries::lacks_room));
+        let shown = found(Inquiries::has_shown);
+        let claims = |(adult, key): &(Address, PublicKey)| {
+            let has = |n: &Neighbour| is_extra || flags.has(n.flag) || shown.contains(key);
+            neighbours.get(adult).is_none_or(|n| n.answers() && has(n))
+        };
         // They are not asked for proofs, so nothing else would show that they have got room.
         for key in &full {
             self.inquiries.open(cx, (peers, nonces), ((chunk, *key), tip), len);
@@ -297,6 +312,13 @@ impl Leave {
         let last_resort = staying.iter().filter(|it| !lacks_room(it)).take(keepers + lying.len());
         if last_resort.clone().count() < RECEIPTS && staying.len() >= RECEIPTS {
             self.meet(HeldUp::Room);
+        }
+        self.waiting_since.get_or_insert(cx.now);
+        if self.is_stuck(cx.now) {
+            let next = last_resort.clone().filter(|(_, key)| !lying.contains(key)).take(HOLDERS);
+            for (_, key) in next.filter(|it| !claims(it) && is(&it.0, Neighbour::answers)) {
+                self.inquiries.send(cx, storage, ((chunk, *key), tip));
+            }
         }
         last_resort.filter(|adult| claims(adult)).nth(RECEIPTS - 1)?;
         self.stalled_since.get_or_insert(cx.now);
@@ -321,6 +343,16 @@ impl Leave {
         Some(Attempt { chunk, len, tip, candidates, tries, needed: RECEIPTS, provers })
     }
 
+    /// The disk has read, or failed to read, a chunk that may be one to send.
+    pub fn loaded(
+        &mut self,
+        cx: &mut Context,
+        sender: (&Provers, &Option<Box<Join>>),
+        chunk: (Address, Option<Chunk>),
+    ) {
+        self.inquiries.loaded(cx, sender, chunk);
+    }
+
     pub fn awaits(&self, id: CallId) -> bool {
         self.proofs.awaits(id) || self.inquiries.awaits(id)
     }
@@ -334,8 +366,12 @@ impl Leave {
         (id, result): (CallId, CallResult),
     ) {
         if self.inquiries.awaits(id) {
-            let is_extra = |chunk: &_| neighbours.is_some_and(|all| !all.is_keeper(chunk));
-            return self.inquiries.handle_reply(cx, peers, is_extra, (id, result));
+            let is_stuck = self.is_stuck(cx.now);
+            let circumstances = |chunk: &_| Circumstances {
+                is_extra: neighbours.is_some_and(|all| !all.is_keeper(chunk)),
+                is_stuck,
+            };
+            return self.inquiries.handle_reply(cx, (storage, peers), circumstances, (id, result));
         }
         if let Some((key, &Attempt { chunk, len, tip, .. })) = self.proofs.callee(id)
             && let Some(neighbours) = neighbours
@@ -343,13 +379,19 @@ impl Leave {
             self.note(cx, neighbours, (key, tip), &result);
             if self.doubted.contains(&key) {
                 self.inquiries.open(cx, (peers, nonces), ((chunk, key), tip), len);
+                // It may lack the chunk. If that is an extra copy, this makes `handoff` ask its holders.
+                // A timeout is no such sign, and more questions would only fill the link further.
+                if result.is_ok() && storage.catalog.takedowns.of(&chunk).is_none() {
+                    storage.catalog.set_confirmed(&chunk, 0);
+                }
             } else {
                 self.inquiries.close((chunk, key));
             }
         }
+        self.proofs.adapt(cx.now, id);
         let ended = self.proofs.handle_reply(cx, (peers, nonces), (id, result));
         if let Some((ended, neighbours)) = ended.zip(neighbours) {
-            self.record(cx, storage, neighbours, ended);
+            self.record(cx, neighbours, ended);
         }
     }
 
@@ -385,7 +427,6 @@ impl Leave {
     fn record(
         &mut self,
         cx: &Context,
-        storage: &mut Storage,
         neighbours: &Neighbours,
         Attempt { chunk, mut provers, .. }: Attempt,
     ) {
@@ -399,9 +440,7 @@ impl Leave {
         if self.is_proved(&chunk) {
             self.owed.iter_mut().for_each(|owed| _ = owed.remove(&chunk));
             self.stalled_since = self.stalled_since.filter(|_| self.is_overdue(cx.now));
-        } else if storage.catalog.takedowns.of(&chunk).is_none() {
-            // Its holders may lack it. If it is an extra copy, this makes `handoff` ask them.
-            storage.catalog.set_confirmed(&chunk, 0);
+            self.waiting_since.take_if(|_| !self.inquiries.was_sent(&chunk));
         }
     }
 }

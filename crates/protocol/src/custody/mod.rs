@@ -357,10 +357,14 @@ impl Custody {
             (Purpose::Answer(question), result) => {
                 serve::answer(cx, &self.storage, question, result)
             }
-            (Purpose::HandOver, Ok(Done::Chunk(chunk))) => {
-                self.handoff.loaded(cx, &self.peers, job.address, Some(chunk));
+            (Purpose::HandOver, result) => {
+                let chunk = if let Ok(Done::Chunk(chunk)) = result { Some(chunk) } else { None };
+                if let Some(leave) = &mut self.leave {
+                    let loaded = (job.address, chunk.clone());
+                    leave.loaded(cx, (&self.peers, &self.handoff.join), loaded);
+                }
+                self.handoff.loaded(cx, &self.peers, job.address, chunk);
             }
-            (Purpose::HandOver, _) => self.handoff.loaded(cx, &self.peers, job.address, None),
             // This chunk came from `keep`. No reader will find it here, so it goes to its holders
             // at once.
             (Purpose::Nobody, Ok(_)) if matches!(job.work, Work::Store(_)) => {
@@ -491,7 +495,7 @@ impl Custody {
         let (mut repair_at, mut leave_at, mut evict_at, mut handoff_at) = Default::default();
         if let Some(repair) = &mut self.repair {
             if self.leave.as_mut().is_some_and(|leave| leave.take_due(cx.now)) {
-                repair.ask_around(cx.now, None);
+                repair.ask_those_who_stay(cx.now);
                 self.handoff.hurry(cx.now);
             }
             // Leaving can take long. Meanwhile the node is still a holder, so it goes on fetching

@@ -15,7 +15,7 @@ use crate::io::{CallId, CallResult, Context};
 use crate::network::HOLDERS;
 use crate::wire::custody::{Request, Response};
 use crate::wire::{self, Refusal};
-use crate::{Address, PublicKey};
+use crate::{Address, PublicKey, Time};
 
 /// The most adults that are asked about one chunk in one attempt.
 pub const MOST_ASKED: usize = 3 * HOLDERS;
@@ -23,6 +23,8 @@ pub const MOST_ASKED: usize = 3 * HOLDERS;
 const AT_ONCE: usize = 16;
 /// A proof is a kilobyte. One that does not come is asked for again in a later attempt.
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest that a leaver waits for one.
+const MOST_PATIENCE: Duration = Duration::from_secs(60);
 /// One leaf of BLAKE3, the least that can be proved.
 const SAMPLE_BYTES: u32 = 1024;
 
@@ -56,7 +58,9 @@ impl Attempt {
 #[derive(Clone, Debug, Default)]
 pub struct CopyProofs {
     attempts: BTreeMap<Address, Attempt>,
-    calls: BTreeMap<CallId, (Address, PublicKey, Range<u32>)>,
+    calls: BTreeMap<CallId, (Address, PublicKey, Range<u32>, Time)>,
+    /// The timeout for those whose proofs have been late.
+    patience: BTreeMap<PublicKey, Duration>,
 }
 
 impl CopyProofs {
@@ -75,7 +79,17 @@ impl CopyProofs {
 
     /// Whom this call went to, and in which attempt.
     pub fn callee(&self, id: CallId) -> Option<(PublicKey, &Attempt)> {
-        self.calls.get(&id).map(|(chunk, key, _)| (*key, &self.attempts[chunk]))
+        self.calls.get(&id).map(|(chunk, key, ..)| (*key, &self.attempts[chunk]))
+    }
+
+    /// Fits the callee's next timeouts to how long this call has taken, which is about to end. An adult
+    /// that many ask at once has a long queue, and a proof that comes too late has taken its place in vain.
+    pub fn adapt(&mut self, now: Time, id: CallId) {
+        let Some(&(_, key, _, began)) = self.calls.get(&id) else { return };
+        match 2 * (now - began) {
+            patience if patience <= TIMEOUT => self.patience.remove(&key),
+            patience => self.patience.insert(key, patience.min(MOST_PATIENCE)),
+        };
     }
 
     /// Gives up all attempts.
@@ -97,8 +111,9 @@ impl CopyProofs {
         {
             let (key, range) = (attempt.candidates.remove(0), sample(nonces, attempt.len));
             let prove = Request::Prove { address: attempt.chunk, range: range.clone() };
-            let call = peers.call(cx, (key, attempt.tip), prove, TIMEOUT);
-            self.calls.insert(call, (attempt.chunk, key, range));
+            let timeout = self.patience.get(&key).copied().unwrap_or(TIMEOUT);
+            let call = peers.call(cx, (key, attempt.tip), prove, timeout);
+            self.calls.insert(call, (attempt.chunk, key, range, cx.now));
             (asked, attempt.tries) = (asked + 1, attempt.tries - 1);
         }
         if asked == 0 {
@@ -115,7 +130,7 @@ impl CopyProofs {
         (peers, nonces): (&mut Provers, &mut Nonces),
         (id, result): (CallId, CallResult),
     ) -> Option<Attempt> {
-        let (chunk, key, range) = self.calls.remove(&id)?;
+        let (chunk, key, range, _) = self.calls.remove(&id)?;
         let mut attempt = self.attempts.remove(&chunk).expect("it lasts as long as its calls");
         peers.note(cx, (key, attempt.tip), &result);
         match result.map(|reply| (reply.tip, reply.response)) {

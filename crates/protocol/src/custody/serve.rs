@@ -11,6 +11,7 @@ use crate::chunk::{self, Chunk, Slice, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
 use crate::history::Join;
 use crate::io::{Context, Origin};
+use crate::network::HOLDERS;
 use crate::notice::Takedown;
 use crate::wire::custody::{self, MAX_PROOF_BYTES, Need};
 use crate::wire::{Receipt, Refusal, Response};
@@ -114,12 +115,16 @@ impl Server {
         if writes {
             // Stamps can be replayed, so a stamp alone must not be enough to fill a disk.
             let place = place.ok_or(Refusal::Starting)?;
-            let share = if matches!(asks, RequestKind::Keep(..)) {
-                place.share()
-            } else {
-                place.assigned_share()
+            let is_responsible = match asks {
+                RequestKind::Keep(chunk, join) => {
+                    place.share().covers(address)
+                        || is_next_in_line(cx, place, address)
+                            && footprint(chunk.bytes.len() as u32) <= storage.room().for_spares()
+                            && is_node(cx, from, join.as_deref())
+                }
+                _ => place.assigned_share().covers(address),
             };
-            ensure(share.covers(address), Refusal::NotResponsible)?;
+            ensure(is_responsible, Refusal::NotResponsible)?;
         }
         let expected = storage.expects(address);
         if let RequestKind::Read(range) = asks
@@ -335,6 +340,17 @@ fn is_missed(storage: &Storage, place: Option<&Neighbours>, chunk: &Address) -> 
     let usable = place.map(|place| place.flags(Neighbour::copies_count)).unwrap_or_default();
     let known = storage.catalog.get(chunk);
     known.map_or(storage.has_file(chunk), |known| known.claims.among(&usable).is_empty())
+}
+
+/// Whether this node would be a next holder of `chunk` for a leaver that has caught three holders lying.
+/// Only that leaver can know, so the node takes an extra copy on its word. With more spares it
+/// has the chunk anyway.
+fn is_next_in_line(cx: &Context, place: &Neighbours, chunk: &Address) -> bool {
+    const LIARS: usize = 3;
+    let order = cx.section.closest(chunk, usize::MAX).into_iter().map(|(adult, _)| adult);
+    // The sender is one more, as this node may not have heard that it is leaving.
+    let mut first = order.filter(|adult| place.is_usable(adult)).take(HOLDERS + LIARS + 1);
+    place.stands_in() && cx.section.prefix().covers(chunk) && first.any(|adult| adult == cx.address)
 }
 
 /// Whether `from` is a member, or could be one of some section. One of another section, or one that

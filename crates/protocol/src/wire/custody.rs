@@ -39,7 +39,9 @@ pub enum Request {
     /// The caller has just stored these chunks. Gives [`Response::Noted`].
     Offer { chunks: Vec<(Address, u32)> },
     /// Hands over a chunk that the node should have and lacks. Unlike a publisher's write, it may
-    /// use the room that is kept for repair. Gives [`Response::Noted`] once it is on disk.
+    /// use the room that is kept for repair. Gives [`Response::Noted`] once it is on disk. From
+    /// a node it also takes a chunk that is just outside its share, as a leaver may have caught
+    /// those ahead of it lying.
     ///
     /// A chunk whose grant has been revoked is taken only from a node: from a member, or from one
     /// whose `join` shows that it has a live invite. One that the callee knows of, and can get from

@@ -6,7 +6,9 @@ use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::{NoteBody, Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Prefix, PublicKey};
 use sectionstore_sim::liar::{Liar, Lies, Pretender};
-use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Message, Setup, World, secs};
+use sectionstore_sim::{
+    Bandwidth, Direction, Envelope, Fate, HostId, Kind, Message, Setup, World, secs,
+};
 
 use crate::words::*;
 
@@ -520,9 +522,8 @@ fn two_holders_that_give_no_proofs_do_not_keep_a_leaver_for_good() {
     assert_leaves(&mut world, holders[0], chunk);
 }
 
-/// An open bug: only five fetch the chunk, and nobody else can tell that two of them lie.
+/// Only five fetch the chunk, and nobody else can tell that two of them lie.
 #[test]
-#[should_panic(expected = "in vain until it has left")]
 fn two_holders_that_give_no_proofs_do_not_keep_a_leaver_in_a_network_without_spares() {
     let mut setup = Setup::new(74).one_section(7);
     setup.params.spares = 0;
@@ -562,9 +563,8 @@ impl Liar for Hider {
     }
 }
 
-/// An open bug: a leaver cannot tell these two from holders that are slow, for which it must wait.
+/// They look like holders that are slow, until they have taken the chunk from the leaver.
 #[test]
-#[should_panic(expected = "in vain until it has left")]
 fn two_holders_that_hide_a_chunk_from_a_leaver_do_not_keep_it_for_good() {
     let (mut world, chunk) = with_four_spares();
     let leaver = nearest(&world, &chunk, 9)[8];
@@ -574,6 +574,61 @@ fn two_holders_that_hide_a_chunk_from_a_leaver_do_not_keep_it_for_good() {
     world.holders(&chunk)[..2].iter().for_each(|node| world.corrupt(*node, Hider(key)));
     world.leave(leaver);
     world.run_until("it has left", secs(600), |w| !w.is_member(leaver));
+}
+
+/// Has the leaver's chunk, and shows it in no answer. But it takes the chunk whenever it is sent.
+#[derive(Debug)]
+struct Sink(PublicKey);
+
+impl Liar for Sink {
+    fn hear(&mut self, cx: &mut Lies, from: PublicKey, message: &Message) -> Option<Reply> {
+        let response = match message.custody() {
+            Some(custody::Request::Has { chunks }) => {
+                custody::Response::Held(vec![false; chunks.len()])
+            }
+            Some(custody::Request::Compare { .. }) => {
+                custody::Response::Digests { parts: vec![None; 16], full: false, leaving: false }
+            }
+            _ => return Hider(self.0).hear(cx, from, message),
+        };
+        (from == self.0).then(|| Reply { tip: cx.tip(), response: response.into() })
+    }
+}
+
+/// A holder is about to leave, and so many of the others hide its chunks from it.
+fn with_sinks(spares: u8, liars: usize) -> (World, Address, HostId, Vec<HostId>) {
+    let mut setup = Setup::new(78).one_section(10);
+    setup.params.spares = spares;
+    let mut world = World::grown(setup, 24);
+    let chunk = world.stock(1, 1024)[0];
+    let mut holders = world.holders(&chunk);
+    let leaver = holders.remove(0);
+    holders.truncate(liars);
+    let key = world.key(leaver);
+    holders.iter().for_each(|node| world.corrupt(*node, Sink(key)));
+    world.run_for(secs(60));
+    (world, chunk, leaver, holders)
+}
+
+#[test]
+fn holders_that_take_a_chunk_and_go_on_denying_it_do_not_keep_a_leaver() {
+    for (spares, liars) in [(0, 2), (0, 3), (4, 2), (4, 3)] {
+        let (mut world, chunk, leaver, _) = with_sinks(spares, liars);
+        world.leave(leaver);
+        world.run_until("it has left", secs(900), |w| has_left(w, leaver));
+        world.kill(leaver);
+        assert!(world.keepers(&chunk).iter().filter(|node| !world.is_liar(**node)).count() >= 4);
+    }
+}
+
+/// Open: journal/bug-liars-keep-a-leaver.md. To the leaver these two are holders on very slow links.
+#[test]
+#[should_panic(expected = "in vain until it has left")]
+fn two_holders_that_neither_show_a_chunk_nor_take_it_do_not_keep_a_leaver_for_good() {
+    let (mut world, _, leaver, liars) = with_sinks(4, 2);
+    world.drop_messages(move |e| e.from == leaver && liars.contains(&e.to) && e.is_copy());
+    world.leave(leaver);
+    world.run_until("it has left", secs(1200), |w| has_left(w, leaver));
 }
 
 /// The spares have the chunk at once, and may all be liars. The holders are honest, and slow.
@@ -644,4 +699,38 @@ fn a_leaver_goes_although_all_but_three_of_the_next_keepers_are_full() {
         world.restart(node);
     }
     assert_returns(&mut world, address);
+}
+
+/// As in the outside check's `slow-wild`. Those who stay have the chunks, so only proofs are lacking,
+/// which would take their uplinks 45 s if all were equally busy, and 150 s if one had to prove every copy.
+#[test]
+fn many_leavers_on_slow_links_get_their_proofs() {
+    let mut world = one_section(303, 7, 14);
+    // The proofs of smaller chunks fit in a packet, and the simulator lets those pass any queue.
+    let chunks = world.stock(150, 64 << 10);
+    let mut leavers = world.grow(50);
+    world.settle();
+    for node in world.nodes() {
+        world.set_bandwidth(node, Bandwidth { up: 30_000, ..Bandwidth::HOME });
+    }
+    let (start, among) = (world.now(), leavers.clone());
+    let proofs = world.record(is_proof);
+    let reads = world.record(|e| matches!(e.message.response(), Some(Response::Slice(_))));
+    let gossip = world.record(move |e| {
+        matches!(e.message.custody(), Some(custody::Request::Compare { .. }))
+            && among.contains(&e.from)
+            && among.contains(&e.to)
+    });
+    leavers.iter().for_each(|node| world.leave(*node));
+    while !leavers.is_empty() {
+        world.run_for(secs(1));
+        world.stop_departed(&mut leavers);
+        assert!(world.now() - start < secs(240), "{} are still here", leavers.len());
+    }
+    let [proofs, reads, gossip] = [proofs, reads, gossip].map(|it| it.count());
+    println!("{:?}: {proofs} proofs, {reads} reads, {gossip} comparisons", world.now() - start);
+    // Each leaver asks the others when it begins, and again as they go. Every 5 s would be 24 times.
+    assert!(reads < proofs / 4 && gossip < 12 * 50 * 49);
+    let reader = world.add_client();
+    read_all(&mut world, reader, &chunks);
 }

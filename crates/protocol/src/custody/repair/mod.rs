@@ -412,6 +412,16 @@ impl Repair {
         }
     }
 
+    /// The same without the leavers, who prove nothing. If each leaver kept asking all the others,
+    /// many of them would fill their uplinks with that.
+    pub fn ask_those_who_stay(&mut self, now: Time) {
+        for (address, neighbour) in self.neighbours.within_reach() {
+            if !neighbour.leaving && !self.reconciliations.is_pending(address) {
+                self.reconciliations.request(now, *address);
+            }
+        }
+    }
+
     /// Does all that is due, and says when to come back. A node that is about to leave `fetches` no more.
     pub fn drive(
         &mut self,
