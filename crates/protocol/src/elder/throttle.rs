@@ -34,9 +34,7 @@ pub struct Throttles {
 
 impl Throttles {
     /// Starts from the recent departures and demotions in the state. A single elder can propose an
-    /// admission or a promotion, so a new elder must know who has to wait. That matters most after
-    /// a demotion, which often frees a seat: whoever takes it would otherwise promote the demoted
-    /// node at once.
+    /// admission, and a promotion needs only a quorum, so a new elder must know who has to wait.
     pub fn new(now: Time, section: &Section) -> Self {
         let (mut admissions, mut promotions) =
             (Throttle::new(ADMISSIONS), Throttle::new(PROMOTIONS));

@@ -52,6 +52,7 @@ fn full_batch(cast: &mut Cast, section: &Section) -> Entry {
         Observation::Inactive(cast.address(3)),
         Observation::Revoked(cast.address(4)),
         Observation::Upgraded(7),
+        Observation::Waited(cast.address(5)),
     ];
     let radius = Radius::UNLIMITED.smaller();
     let intents = [Intent::Serve(radius), Intent::Leave, Intent::Trim(radius)];

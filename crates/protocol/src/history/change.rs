@@ -254,6 +254,8 @@ pub enum Observation {
     Revoked(Address),
     /// Every elder and most adults know the rules of this protocol: use them from the next entry on.
     Upgraded(u32),
+    /// The newcomer, which is ranked last, has waited out any demotion: it may ask to be an adult.
+    Waited(Address),
 }
 
 /// Reads a set of observations. One that names no member or entry takes two bytes to send and sixty to

@@ -146,7 +146,9 @@ impl Section {
                     ensure(member_request.verify(network, &member.key), Invalid::Forged)?;
                 }
                 self.check_proofs(network, batch)?;
-                self.check_reports(network, &batch.reports, &batch.observations)
+                let waits = batch.member_requests.iter().filter_map(|it| self.evidence_for(it));
+                let needed = Vec::from_iter(waits.chain(batch.observations.iter().copied()));
+                self.check_reports(network, &batch.reports, &needed)
             }
             Change::Handover { ready } => {
                 let seats = self.due_handover(params).ok_or(Invalid::NotDue)?;
@@ -303,6 +305,17 @@ impl State {
             ensure(is_change && radius >= Radius::least(self.prefix()), Invalid::BadRadius)?;
         }
         Ok(member)
+    }
+
+    /// What a quorum must report before `request` is granted. How long a demoted member waits is
+    /// for each elder's clock to say, and must not be for the proposer's alone. This goes by the
+    /// rank, which outlasts a departure, or to leave and join again would end the wait.
+    pub fn evidence_for(&self, request: &MemberRequest) -> Option<Observation> {
+        let MemberRequest { address, intent, .. } = *request;
+        (intent != Intent::Leave
+            && !self.is_adult(&address)
+            && self.ranked_last.contains_key(&address))
+        .then_some(Observation::Waited(address))
     }
 
     /// Applies `request` if it is a trim, provided that enough others cover what it gives up. A batch's

@@ -10,13 +10,12 @@ use sectionstore_protocol::map::Correction;
 use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, Response};
 use sectionstore_protocol::{Prefix, Radius};
 use sectionstore_sim::liar::{Liar, Lies, Refuser};
-use sectionstore_sim::{Kind, Message, Setup, secs};
+use sectionstore_sim::{HostId, Kind, Message, Setup, World, secs};
 
 use crate::words::*;
 
-#[test]
-#[should_panic(expected = "it is an adult again within 5 s")]
-fn one_elder_cannot_undo_a_demotion() {
+/// A section, and a holder that it has just demoted.
+fn demoted() -> (World, HostId) {
     let mut world = one_section(1, 7, 16);
     let (client, refuser) = (world.add_client(), adults(&world)[0]);
     world.corrupt(refuser, Refuser);
@@ -27,17 +26,43 @@ fn one_elder_cannot_undo_a_demotion() {
         world.write(client, chunk).unwrap();
     }
     world.run_until("it is demoted", secs(180), |w| !w.is_adult(refuser));
+    (world, refuser)
+}
 
-    let (section, address, network) = (root(&world), world.address(refuser), world.network());
+/// One elder proposes to promote `refuser`, on its own request.
+fn assert_no_elder_promotes(world: &mut World, refuser: HostId) {
+    let (section, address, network) = (root(world), world.address(refuser), world.network());
     let (since, intent) = (section.members[&address].since, Intent::Serve(Radius::UNLIMITED));
     let request = MemberRequest::new(network, world.secret_key(refuser), address, since, intent);
     let batch = Batch { member_requests: vec![request], ..Batch::default() };
     let Ok(draft) = section.draft(network, Change::Batch(batch).into()) else { return };
     let note = Note { tip: section.tip(), body: NoteBody::Consensus(Consensus::Work(draft)) };
-    let sitting = elders(&world);
+    let sitting = elders(world);
     sitting[1..].iter().for_each(|to| world.inject(sitting[0], *to, Message::Note(note.clone())));
     world.run_for(secs(5));
     assert!(!world.is_adult(refuser), "it is an adult again within 5 s, and should wait for 60");
+}
+
+#[test]
+fn one_elder_cannot_undo_a_demotion() {
+    let (mut world, refuser) = demoted();
+    assert_no_elder_promotes(&mut world, refuser);
+}
+
+#[test]
+fn nor_can_it_once_the_demoted_node_has_gone_and_joined_again() {
+    let (mut world, refuser) = demoted();
+    remove(&mut world, &[refuser]);
+    world.reform(refuser);
+    world.restart(refuser);
+    world.run_until("it is admitted", secs(20), |w| w.is_member(refuser));
+    world.run_for(secs(1));
+    assert!(!world.is_adult(refuser));
+    assert_no_elder_promotes(&mut world, refuser);
+    // Two elders cannot keep it waiting either.
+    let silent = elders(&world)[..2].to_vec();
+    world.drop_messages(move |e| e.kind == Kind::Report && silent.contains(&e.from));
+    world.run_until("its wait is over", secs(90), |w| w.is_adult(refuser));
 }
 
 /// Answers every lookup with this proof.
