@@ -1,8 +1,8 @@
 # Stalls on starved machines, stranded nodes, and an abort inside noq
 
-**H12. Open.** Three failures that earlier runs have met, of which only the second can be shown at will.
+**H12. Partly fixed.** Several failures that earlier runs have met: stalls with every elder alive, nodes that never find their way back, and an abort.
 
-Still open: without a stable contact, a node that comes back after all that it knew have left never gets in again; and three stalls are not traced and have no test yet: sections on starved machines, many leavers on slow links, and a section that lost three of seven elders in half a minute. Expected to fail: `a_sleeper_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone`.
+Still open: without a stable contact, a node that comes back after all that it knew have left never gets in again; and a section that many join at once on a badly starved machine can decide nothing for minutes. Expected to fail: `a_sleeper_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone`, `a_section_that_grows_on_a_starved_machine_goes_on_deciding`.
 
 ## Stranded nodes
 
@@ -12,12 +12,13 @@ ticket cures it. The node can do nothing by itself. A fix would have members cal
 ## Stalls
 
 Growth on a full machine stalled for minutes, four times ([churn-cost.md](churn-cost.md#what-failed-and-what-is-left)). A section of 99 decided nothing for two minutes ([fleets.md](fleets.md)). In the run `homes`, one decided nothing for 64 and 80 s
-after the last fault, while its nodes took live relays for dead ([checker.md](checker.md)). Every elder was alive each time. Nobody has reproduced any of them, so there is no test.
+after the last fault, while its nodes took live relays for dead ([checker.md](checker.md)). Every elder was alive each time.
 
-Two runs of the [outside check](../testing/promises/RESULTS.md), both at seed 303, met others after the last round's first fixes. Neither is traced or has a test, and either could be the price of a fix.
+Late messages alone cause two such stalls, which are [fixed](bug-late-answers-stop-the-elders.md). A third is open. In the model of `starved.rs`, 60 nodes join a section of 30 at once, and each dials all 13 elders.
+Votes wait in one queue behind those handshakes. The longest time without an entry was 9 s with 2% of a core for each node, 29 s with 0.8% and 59 s with 0.5%. With 0.3%, which an idle node needs, 42 of 90 were adults after four minutes.
+Applicants could ask fewer elders at first, which has not been tried. The relays that were taken for dead have no test.
 
-- In `clocks`, three of seven elders were wiped within 32 s, among pauses and partitions. The section had not unseated the first two by then, and lost its quorum for good.
-- In `slow-wild`, 61 of 88 leavers took over 400 s on links of 30 to 200 KB/s. All went once the limits were lifted.
+Two runs of the [outside check](../testing/promises/RESULTS.md), both at seed 303, met other stalls. Both are traced and fixed: [H20](bug-dead-elder-after-a-restart.md) in `clocks`, and [H21](bug-leavers-starve-their-proofs.md) in `slow-wild`.
 
 ## The abort
 

@@ -167,3 +167,50 @@ fn no_healthy_node_is_removed_from_a_machine_that_is_far_too_crowded() {
         clock.set(world.now());
     }
 }
+
+/// A calm section of 19 elders, in which every message from now on takes so much longer.
+fn lagging(delay: Duration) -> World {
+    let mut world = one_section(0, 19, 24);
+    world.run_for(secs(10));
+    world.filter(move |_| Fate::Delay(delay));
+    world
+}
+
+/// Demands one entry. An adult without chunks needs nothing else to leave.
+fn assert_decides(world: &mut World, within: Duration) {
+    let leaver = adults(world)[0];
+    world.leave(leaver);
+    world.run_until("an entry is decided", within, |w| !w.is_member(leaver));
+}
+
+/// Elders that have just been seated ask in the same way, so a growing section meets this often.
+#[test]
+fn elders_that_ask_for_their_own_votes_take_late_answers() {
+    let mut world = lagging(secs(2));
+    elders(&world).into_iter().for_each(|elder| world.restart(elder));
+    assert_decides(&mut world, secs(120));
+}
+
+/// The request, the proposal and two votes take 12 s.
+#[test]
+fn late_messages_do_not_cost_each_entry_a_minute_of_failed_rounds() {
+    let mut world = lagging(secs(3));
+    world.run_for(secs(60));
+    (0..3).for_each(|_| assert_decides(&mut world, secs(25)));
+}
+
+/// Open: journal/bug-stalls-and-stranded-nodes.md. An idle node needs about this share of a core.
+#[test]
+#[should_panic(expected = "nothing was decided for")]
+fn a_section_that_grows_on_a_starved_machine_goes_on_deciding() {
+    let mut world = one_section(0, 13, 30);
+    let mut last = world.now();
+    (30..NODES).for_each(|_| _ = world.add_node());
+    starve(&mut world, 3);
+    let waiting = world.nodes().into_iter().any(|node| !world.is_adult(node));
+    let entries = world.history().since(last).iter().map(|decision| decision.at);
+    for at in entries.chain(waiting.then_some(world.now())) {
+        let gap = at - std::mem::replace(&mut last, at);
+        assert!(gap < secs(30), "nothing was decided for {gap:?}");
+    }
+}

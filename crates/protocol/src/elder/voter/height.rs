@@ -74,6 +74,10 @@ pub struct Height {
     phase: HeightPhase,
     quiet_until: Time,
     precommitted: bool,
+    /// How long messages have lately taken, there and back. Each step waits that much longer.
+    /// The engine's own timeouts grow by half a second a round, and begin anew in each slot. On
+    /// starved machines it would take a minute of failed rounds to get there, for every entry.
+    pub lag: Duration,
     /// What has made us abstain, until the owner has been told.
     error: Option<Broken>,
 }
@@ -83,7 +87,8 @@ impl Height {
     pub fn new(cx: &mut Context, log: &mut Log, logged: Vec<Logged>) -> Self {
         let (inbox, phase) = (Inbox::new(cx.section), HeightPhase::Asleep(Alarm::Off));
         let quiet_until = cx.now + PAUSE;
-        let mut height = Self { inbox, phase, quiet_until, precommitted: false, error: None };
+        let (precommitted, lag) = (false, Duration::ZERO);
+        let mut height = Self { inbox, phase, quiet_until, precommitted, lag, error: None };
         if !logged.is_empty()
             && let Err(error) = height.replay(cx, log, logged)
         {
@@ -241,7 +246,7 @@ impl Height {
                 Some(self.quiet_until + OTHERS_WORK_WAITS)
             }
             HeightPhase::Running(running) => {
-                let step = running.engine.deadlines().values().min().copied();
+                let step = running.engine.deadlines().values().min().map(|at| *at + self.lag);
                 earliest([step, Some(running.next_tick)])
             }
             _ => None,
@@ -376,7 +381,8 @@ impl Height {
             }
         };
         let mut deadlines = running.engine.deadlines().iter();
-        let (step, _) = deadlines.find(|(step, at)| **at <= cx.now || pointless(**step))?;
+        let (step, _) =
+            deadlines.find(|(step, at)| **at + self.lag <= cx.now || pointless(**step))?;
         Some(Input::Timeout(*step))
     }
 

@@ -31,6 +31,7 @@ mod tests;
 mod vote_recovery;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use confirm::Confirmations;
 use height::Height;
@@ -115,7 +116,8 @@ impl Voter {
             return;
         }
         self.log.close_slot();
-        let next = Height::new(cx, &mut self.log, Vec::new());
+        let mut next = Height::new(cx, &mut self.log, Vec::new());
+        next.lag = self.height.lag;
         let ended = std::mem::replace(&mut self.height, next);
         let attended = ended.was_attended();
         let mut missing = self.recent_votes.close(cx, &mut self.log, ended.into_ballots());
@@ -236,6 +238,11 @@ impl Voter {
     /// Names the elders that the failure detector cannot reach, so as not to wait for them.
     pub fn set_absent(&mut self, absent: BTreeSet<PublicKey>) {
         self.absent = absent;
+    }
+
+    /// Says how long probes have lately taken.
+    pub fn set_lag(&mut self, lag: Duration) {
+        self.height.lag = lag;
     }
 
     /// The seats that can be reached, but have cast no vote in several heights.

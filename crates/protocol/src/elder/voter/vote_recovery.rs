@@ -15,6 +15,9 @@ use crate::{PublicKey, Time};
 
 /// Enough for a dial and a round trip on a poor link.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A call stays open this long, also while it is repeated. On starved machines every answer is late,
+/// and an elder that took none of them would never vote.
+const TIMEOUT: Duration = Duration::from_secs(20);
 /// The gap before those who failed are asked again. It doubles each time...
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 /// ...up to this.
@@ -25,7 +28,8 @@ pub struct VoteRecovery {
     unanswered: BTreeSet<PublicKey>,
     /// Those of the unanswered who say that the slot is filled.
     ahead: BTreeSet<PublicKey>,
-    calls: BTreeMap<CallId, PublicKey>,
+    /// With when each is taken to have failed.
+    calls: BTreeMap<CallId, (PublicKey, Time)>,
     wait_for_all_until: Option<Time>,
     retry_at: Option<Time>,
     retry_gap: Duration,
@@ -85,8 +89,11 @@ impl VoteRecovery {
 
     /// Ends a call and gives the callee, who is asked again unless it has [`Self::answered`].
     pub fn end_call(&mut self, now: Time, id: CallId) -> Option<PublicKey> {
-        self.retry_at.get_or_insert(now + self.retry_gap);
-        self.calls.remove(&id)
+        let (elder, late_at) = self.calls.remove(&id)?;
+        if now < late_at {
+            self.retry_at = earliest([self.retry_at, Some(now + self.retry_gap)]);
+        }
+        Some(elder)
     }
 
     /// An elder has said what it holds.
@@ -120,9 +127,12 @@ impl VoteRecovery {
 
     fn ask(&mut self, cx: &mut Context) {
         for elder in &self.unanswered {
-            if !self.calls.values().any(|callee| callee == elder) {
-                self.calls.insert(cx.call(*elder, Request::OwnVotes, PATIENCE), *elder);
+            let open = self.calls.values().find(|(callee, at)| callee == elder && cx.now < *at);
+            let late_at = open.map_or(cx.now + PATIENCE, |(_, at)| *at);
+            if open.is_none() {
+                self.calls.insert(cx.call(*elder, Request::OwnVotes, TIMEOUT), (*elder, late_at));
             }
+            self.retry_at = earliest([self.retry_at, Some(late_at + self.retry_gap)]);
         }
     }
 }
