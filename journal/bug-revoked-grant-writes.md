@@ -30,6 +30,11 @@ before the revocation. An elder now ignores a new proposal with a join or versio
 earlier round, as others may be locked on it. So a version that was being decided as the revocation came can still appear. Such a round ends by its timeout, which costs a second or two.
 The tests are `a_liars_proposal_under_a_revoked_grant_or_invite_gets_no_vote…` and `an_elder_does_not_propose_work_that_has_been_revoked_since`. They drive one voter, and no whole section was run with such a liar.
 
+That rule was a new bug. A thief of the steward's key gives each half of the elders a list that revokes the other half's pending joins or versions, and then names a list that nobody has. Each half goes by
+its last whole list, and ignores all that the other proposes, so the section decided nothing more. From round f+1 on, an elder now leaves joins and versions out of what it proposes, and nobody ignores that. They
+stay pending for the next entry. Under such an attack each entry takes f+1 failed rounds, which is about 20 s with 19 elders, and joins and versions wait until the key is replaced. Without one, a join or version can come one entry later if
+f+1 proposers in a row have failed. The tests are `elders_that_differ_on_what_is_revoked_still_decide`, with seven voters, and `a_late_proposal_has_all_but_the_joins_and_versions`.
+
 By reading, a member that answers the greeting and then stalls holds a node's list up for 10 s, after which the next is asked. Strangers are not asked while a member is connected.
 
 A second reader of the voter's new rule found, only by reading, that a thief of the steward's key might stall a section with it until the key is replaced. Two groups of elders would need different whole lists, behind a newer list that never comes. That was not run.

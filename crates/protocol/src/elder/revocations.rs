@@ -77,6 +77,19 @@ pub fn is_unwelcome(cx: &Context, draft: &Draft) -> bool {
     credentials.any(|(credential, must_be_live)| must_be_live && cx.notices.has_revoked(credential))
 }
 
+/// `draft` without its joins and versions, so that it is [unwelcome](is_unwelcome) to no elder. They stay
+/// pending for the next entry. None if this node cannot prove the rest.
+pub fn without_the_revocable(cx: &Context, draft: Draft) -> Option<Draft> {
+    let mut rest = match &*draft.change {
+        Change::Batch(batch) if batch.joins.len() + batch.versions.len() > 0 => batch.clone(),
+        _ => return Some(draft),
+    };
+    (rest.joins, rest.versions) = Default::default();
+    let credentials = cx.section.credentials(cx.network, &rest).into_iter();
+    rest.proofs = credentials.flat_map(|(c, _)| cx.section.notices.proofs(c, cx.notices)).collect();
+    cx.section.draft(cx.network, Change::Batch(rest).into()).ok()
+}
+
 fn is_revoked(cx: &Context, section: &Section, address: &Address) -> bool {
     section.invite_of(address).is_some_and(|invite| is_live(cx, invite) == Some(false))
 }

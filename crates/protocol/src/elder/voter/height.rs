@@ -16,7 +16,7 @@ use super::inbox::{Forgotten, Inbox};
 use super::log::Log;
 use crate::consensus::{Input, Logged, Message, RoundStep};
 use crate::elder::Stall;
-use crate::elder::revocations::is_unwelcome;
+use crate::elder::revocations::{is_unwelcome, without_the_revocable};
 use crate::history::{Change, Draft, SignedVote, Slot, VoteKind};
 use crate::io::{Context, earliest};
 use crate::{PublicKey, Time, codec};
@@ -151,12 +151,7 @@ impl Height {
 
     /// Takes an elder's message for this slot.
     pub fn admit(&mut self, cx: &mut Context, log: &mut Log, from: PublicKey, message: Message) {
-        let round = if let HeightPhase::Running(running) = &self.phase {
-            running.engine.round()
-        } else {
-            0
-        };
-        if let Err(Forgotten) = self.inbox.admit(cx, from, message, round) {
+        if let Err(Forgotten) = self.inbox.admit(cx, from, message, self.round()) {
             self.abstain(cx, log);
         }
     }
@@ -209,7 +204,13 @@ impl Height {
             self.start(cx, log);
         }
         if self.wants_change() {
-            let draft = draft.or_else(|| self.inbox.work.clone()).unwrap_or_else(|| {
+            let mut draft = draft.or_else(|| self.inbox.work.clone());
+            // An honest elder's turn has passed by now. Elders may differ on what is revoked, and then
+            // ignore each other's proposals. A thief of the steward's key can keep that up for ever.
+            if self.round() as usize > cx.section.authority.tolerated() {
+                draft = draft.and_then(|draft| without_the_revocable(cx, draft));
+            }
+            let draft = draft.unwrap_or_else(|| {
                 let empty = cx.section.draft(cx.network, Change::empty().into());
                 empty.expect("a section that is not sealed can change nothing")
             });
@@ -251,6 +252,10 @@ impl Height {
             }
             _ => None,
         }
+    }
+
+    fn round(&self) -> u32 {
+        if let HeightPhase::Running(running) = &self.phase { running.engine.round() } else { 0 }
     }
 
     fn start(&mut self, cx: &mut Context, log: &mut Log) {

@@ -11,7 +11,7 @@ use crate::history::{Batch, Change, Entry, Generation, Section, SignedVote, Slot
 use crate::io::{CallError, CallId, CallResult, Context, DiskId, NetOp, Origin, Outbox, RequestId};
 use crate::testing::Cast;
 use crate::wire::{Note, NoteBody, Request, Response};
-use crate::{Hash, Params, PublicKey, Time};
+use crate::{Hash, Notices, Params, PublicKey, Time};
 
 /// What survives a crash.
 #[derive(Clone)]
@@ -26,6 +26,8 @@ pub struct Elder {
     pub side: bool,
     pub lies: bool,
     pub section: Section,
+    /// The newest that it has heard of.
+    pub notices: Notices,
     pub disk: Disk,
     pub voter: Option<Voter>,
     /// It has work until its section reaches this generation.
@@ -82,6 +84,7 @@ impl Council {
             side,
             lies,
             section: section.clone(),
+            notices: Notices::default(),
             disk: Disk { head: section.clone(), votes: Vec::new() },
             voter: None,
             goal: 0,
@@ -205,10 +208,9 @@ impl Council {
     }
 
     fn lend(&mut self, i: usize, work: impl FnOnce(&mut Option<Voter>, &mut Context)) {
-        let Elder { key, section, out, voter, .. } = &mut self.elders[i];
+        let Elder { key, section, notices, out, voter, .. } = &mut self.elders[i];
         let (network, key, book) = (&self.cast.network, self.cast.secret(key), &Book::default());
         let address = *section.member_with(&key.public()).unwrap().0;
-        let notices = &Default::default();
         work(
             voter,
             &mut Context { now: self.now, network, key, address, section, book, notices, out },

@@ -1,5 +1,6 @@
 //! Each of the voter's checks, in a case that it alone refuses.
 
+use super::council::Council;
 use super::solo::{OWN, STRANGER, Solo};
 use crate::Hash;
 use crate::consensus::{Input, Logged, Message, Proposal};
@@ -156,6 +157,45 @@ fn a_liars_proposal_under_a_revoked_grant_or_invite_gets_no_vote_unless_a_quorum
         solo.hear_proposal(2, Some(0), &draft);
         assert_eq!(solo.voted(2, Prevote), value);
     }
+}
+
+/// A thief of the steward's key gives each half of the elders a list that revokes the other half's joins.
+/// His last notice names a list that nobody has, so each half goes by its own for good.
+#[test]
+fn elders_that_differ_on_what_is_revoked_still_decide() {
+    let mut council = Council::new(7, 0, 0);
+    let Council { cast, elders, .. } = &mut council;
+    let first = elders[0].section.generation as u32;
+    for (i, elder) in (0..).zip(elders) {
+        let joiners = (first..first + 3).flat_map(|at| (0..7).map(move |by| at * 100 + by));
+        let others = joiners.filter(|joiner| joiner % 2 != i % 2);
+        let (list, pieces) = List::new(others.map(|joiner| cast.address(joiner).0));
+        let (network, stolen) = (&cast.network, &cast.steward().secret);
+        elder.notices.amend_steward(network, stolen, |n| n.revoked = list).unwrap();
+        elder.notices.add_pieces(&pieces);
+        let nowhere = List::new([[1; 32]]).0;
+        elder.notices.amend_steward(network, stolen, |n| n.revoked = nowhere).unwrap();
+    }
+    let goal = council.give_work(0..7, 3);
+    assert!(council.run_until(60_000, |council| council.reached(goal)), "the section has stopped");
+}
+
+#[test]
+fn a_late_proposal_has_all_but_the_joins_and_versions() {
+    let mut solo = Solo::new();
+    let Change::Batch(join) = Change::clone(&solo.draft(0).change) else { unreachable!() };
+    hear_of_revocation(&mut solo);
+    let notices = Some(Box::new(std::mem::take(&mut solo.notices).brief()));
+    let versions = vec![solo.cast.version("maps", None, "link")];
+    let all = Batch { notices: notices.clone(), versions, ..join };
+    solo.hear_votes(0..3, OWN as u32, Prevote, None);
+    solo.act(|voter, cx| voter.offer(cx, Some(Change::Batch(all))));
+    solo.wait(0);
+    let proposed = solo.sent.iter().find_map(|message| match message {
+        Message::Proposal(proposal) => Some(&*proposal.draft.change),
+        _ => None,
+    });
+    assert_eq!(proposed, Some(&Change::Batch(Batch { notices, ..Batch::default() })));
 }
 
 #[test]
