@@ -1,8 +1,6 @@
 # A publisher cut a name off from its past with a version whose record was taken down
 
-**L13. Partly fixed.** A publisher signed a version, had its record withdrawn or purged as a file among his junk, and published it then.
-
-Still open: with one lying elder's help or in a race, a publisher can have a version decided whose record was withdrawn before it was saved, and the name is then closed to readers until the steward runs `withdraw --again`. Expected to fail: `one_elder_cannot_have_a_version_decided_whose_record_is_withdrawn`.
+**L13. Fixed.** A publisher signed a version, had its record withdrawn or purged as a file among his junk, and published it then.
 
 **How it showed.** In an outside review's simulations, elders took a version whose record was withdrawn. They refused a request for one that was purged, but voted for it when an elder proposed it (K3).
 All earlier versions are found through that record.
@@ -16,13 +14,14 @@ All earlier versions are found through that record.
 - Elders refuse a request for a version whose record is withdrawn.
 - Each `withdraw` takes the records of all decided versions out of all withdrawals.
 
-**Why the rest is open.** Whether an entry is valid must not depend on lists that elders hear at different times. A version would have to prove that it is not on the list that its section has adopted,
-which changes a rule, and still leaves the seconds before the adoption.
+That left a record that was withdrawn before it was saved, and then decided with a lying elder's help or in a race. No rule for elders closes the race, as the version may be decided just before they hear of the list.
+So a withdrawal no longer holds for a record: a node gives readers a withdrawn chunk of up to 1 KiB if its bytes decode as a version (`custody/serve.rs`). That is the steward's own rule, applied where the bytes are.
 
-**Tests.** `what_could_be_a_versions_record_is_never_purged`, `a_version_whose_record_is_withdrawn_is_not_taken`. The review's test for the purge had the root sign the list without the command,
+**Tests.** `what_could_be_a_versions_record_is_never_purged`, `a_version_whose_record_is_withdrawn_is_not_taken`, `one_elder_cannot_have_a_version_decided_whose_record_is_withdrawn`,
+and with commands and a gateway `a_name_stays_open_although_a_versions_record_is_withdrawn`. The review's test for the purge had the root sign the list without the command,
 so the first of these stands in its place.
 
-**Cost.** A kilobyte is read of each chunk. A file of up to 1 KiB that has the form of a version cannot be taken down. A chunk that no node gives stays withdrawn until a later purge.
+**Cost.** A kilobyte is read of each chunk. A node reads its disk before it refuses a withdrawn chunk of up to 1 KiB. A file of up to 1 KiB that has the form of a version cannot be taken down. A chunk that no node gives stays withdrawn until a later purge.
 
 ## The attack
 

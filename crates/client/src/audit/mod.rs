@@ -81,7 +81,7 @@ async fn published(
     let records = Vec::from_iter(heads.map(|head| head.record));
     let lines = stream::iter(records.clone())
         .map(async |record| {
-            let version = reader.version(record).await.ok()?;
+            let version = client.reader().version(record).await.ok()?;
             Some(TakedownLine::new(version.link().clone(), String::new()))
         })
         .buffer_unordered(RECORDS_AT_ONCE);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::catalog::Known;
 use super::neighbours::{Neighbour, Neighbours};
 use super::room::Watermark;
 use super::storage::{Job, Purpose, Question, RequestKind, Storage, Work};
@@ -12,10 +13,11 @@ use crate::disk::{DiskError, DiskResult, Done};
 use crate::history::Join;
 use crate::io::{Context, Origin};
 use crate::network::HOLDERS;
+use crate::names::Version;
 use crate::notice::Takedown;
 use crate::wire::custody::{self, MAX_PROOF_BYTES, Need};
 use crate::wire::{Receipt, Refusal, Response};
-use crate::{Address, PublicKey, Time};
+use crate::{Address, PublicKey, Time, codec};
 
 /// Requests that wait for the disk. More would only wait longer, and the asker has other copies.
 const MAX_JOBS: usize = 128;
@@ -100,6 +102,17 @@ impl Server {
             Some(Takedown::Purged) if writes => return Err(Refusal::Purged),
             // An audit may have a withdrawn copy checked, as a stamp gives no byte away.
             Some(Takedown::Withdrawn) if matches!(asks, RequestKind::Stamp) => {}
+            // It may be a version's record, which `answer` can tell from its bytes.
+            Some(Takedown::Withdrawn)
+                if matches!(asks, RequestKind::Read(_))
+                    && !may_read_withdrawn(cx, from)
+                    && storage.catalog.copy(address).is_some_and(is_as_small_as_a_version) =>
+            {
+                let is_empty = matches!(asks, RequestKind::Read(Some(range)) if range.is_empty());
+                ensure(!is_empty, Refusal::Nonsense)?;
+                ensure(has_time(cx, storage, from, false), Refusal::Busy)?;
+                return Ok(Some(Work::Load));
+            }
             // A withdrawn chunk is refused for proofs and fetches too, as those also give away its
             // bytes. Members still get all three, to challenge and to repair. A reader hears only
             // "not here": it could not take one node's word for the reason.
@@ -265,8 +278,17 @@ impl Promises {
 
 /// Answers a question from what the disk has done for it.
 pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: DiskResult) {
+    let is_withheld = storage.catalog.takedowns.of(&question.address).is_some()
+        && !may_read_withdrawn(cx, &question.from);
     let response = match (&question.asks, result) {
-        // It is set aside, and the tree in its file is not to be relied on.
+        // A version's record is never withheld, as all earlier versions are found through it. The
+        // steward cannot leave out one that is saved only after he has looked.
+        (RequestKind::Read(_), Ok(Done::Chunk(Chunk { bytes, .. })))
+            if is_withheld && codec::decode::<Version>(&bytes).is_err() =>
+        {
+            Response::Absent
+        }
+        // It is withdrawn. Or it is set aside, and the tree in its file is not to be relied on.
         (RequestKind::Read(Some(range)), Ok(Done::Chunk(Chunk { bytes, .. }))) => {
             let (len, tree) = (bytes.len() as u32, chunk::tree(&bytes));
             let slice = Slice::cut(question.address, &bytes[..], len, &tree, range);
@@ -362,6 +384,10 @@ fn is_node(cx: &Context, from: &Origin, join: Option<&Join>) -> bool {
             && cx.is_live(join.invitation.credential(cx.network)) == Some(true)
     };
     cx.section.knows(&from.key) || join.is_some_and(is_invited)
+}
+
+fn is_as_small_as_a_version(copy: &Known) -> bool {
+    copy.len as usize <= Version::MAX_BYTES
 }
 
 /// The steward must read withdrawn manifests to tell what lies under them, and could undo it anyway.

@@ -244,9 +244,8 @@ fn a_version_whose_record_is_withdrawn_is_not_taken() {
 }
 
 /// Honest elders refuse a request for that version, but vote for it when another elder proposes it.
-/// The steward's command cannot know the record for what it is, if it has not been saved.
+/// The steward's command cannot know the record for what it is, if it has not been saved. So nodes serve it.
 #[test]
-#[should_panic(expected = "no reader gets past the name's head")]
 fn one_elder_cannot_have_a_version_decided_whose_record_is_withdrawn() {
     let mut world = one_section(51, 7, 12);
     let (client, stamped) = (world.add_client(), world.cast().version("maps", None, "link"));
