@@ -27,11 +27,21 @@ of its start. It now asks for them again just before it announces its version, a
 Broken in three ways, each shown by a test before it was mended.
 
 - The versions of a name share a walk. A thief's version that spent its budget made the purge name the honest ones as unread too. Once the steward had given those up as told, they spared nothing. Now the walk
-  begins afresh, blames only a version that spends a budget alone, and goes on from the history's other end (`a_thiefs_vast_version_keeps_no_honest_one_from_sparing`). It spends 16 budgets at most, so with
-  `--give-up NAME` an honest version *between* that many crafted ones is not read.
+  begins afresh, blames only a version that spends a budget alone, and goes on from the history's other end (`a_thiefs_vast_version_keeps_no_honest_one_from_sparing`).
 - With `--give-up NAME`, a thief's version that had an honest one 128 folders down made the walk take that for read. Below 16 folders the depth now counts (`a_thiefs_deep_version_keeps_no_honest_one_from_sparing`).
 - A purge that ended between noting its chunks and signing left them for any later purge to delete, unshown and without a look (`a_purge_that_was_never_signed_does_not_ride_on_the_next`).
 
-By reading, a `mv` or a publisher's own program can still give a withdrawn chunk a new path after the last look. That is a few seconds, or as long as a signed notice waits to be delivered.
+## The second attack
 
-By a second reading, if the steward gives up a whole name, a thief's version can still shadow an honest one that is nested over 112 folders deep. That was not run.
+A reader found three more, and each was then shown by a test.
+
+- **A `mv` after the last look** gave a withdrawn chunk a path that would have spared it, and the purge deleted it. So did a `restore` of a version that was withdrawn whole. The window was a few seconds, or as long as a signed
+  notice waited to be delivered. No look can be the last, so the commands keep out of the way instead: `mv` refuses what has a withdrawn chunk under it, as `put` and `cp` do, and `restore` refuses what is withdrawn at its top
+  (`no_command_gives_a_withdrawn_chunk_a_new_path`). That rests on the withdrawal being in force, so a purge now refuses if it is not (`a_purge_deletes_nothing_that_the_network_still_serves`).
+  A publisher's own program can still name such a chunk after the last look, as it can after the purge: nodes never look into links. So can a command that is frozen between its check and its request for the whole of a withdrawal and a purge.
+- **An honest version between 16 or more vast ones** was never read under `--give-up NAME`. Such a name now has as many budgets as it needs (`an_honest_version_between_many_vast_ones_spares`).
+  Versions that are given up by their numbers still share 16, so a publisher cannot block a purge that way.
+- **An honest version that is nested over 112 deep** was taken for read if a thief's had it up to 16 folders down. A version that is given up is now read 16 folders deeper (`a_thiefs_version_keeps_no_deeply_nested_honest_one_from_sparing`).
+
+**Cost.** While anything is withdrawn and not purged, `mv` reads the manifests under what it moves, and fails if it cannot. A folder with a withdrawn file cannot be moved until `rm` has taken that out.
+`--give-up NAME` takes a budget's time for each vast version.

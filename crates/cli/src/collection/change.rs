@@ -14,6 +14,7 @@ use sectionstore_client::{
     Reference, Root,
 };
 use sectionstore_protocol::names::Head;
+use sectionstore_protocol::notice::Takedown;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -148,9 +149,7 @@ impl Publishing {
                 None => self.confirm(&edit, &old, change).await?,
                 Some(summary) => summary,
             };
-            if let CollectionChange::Put { link, .. } = change {
-                client.ensure_still_saved(link, writer.1).await.context("not published")?;
-            }
+            change.ensure_safe_from_purges(client, writer.1, &found).await?;
             match client.publish(writer, newest.as_ref(), &edit).await {
                 Err(Error::Overtaken { number, .. }) => {
                     note(format_args!(
@@ -228,6 +227,32 @@ impl CollectionChange {
             edit.set(&path, link).await?;
         }
         Ok(found)
+    }
+
+    /// Fails if the change gives a withdrawn chunk a path that no withdrawal covers. A purge cannot spare
+    /// what a version gets after its last look. `found` is what the change has found at its paths.
+    async fn ensure_safe_from_purges(
+        &self,
+        client: &Client,
+        publisher: &Publisher,
+        found: &Steps,
+    ) -> Result<()> {
+        match (self, found.first()) {
+            (Self::Put { link, .. }, _) => {
+                client.ensure_still_saved(link, publisher).await.context("not published")
+            }
+            (Self::Move { .. }, Some((_, Some(link)))) => client
+                .ensure_not_withdrawn(link)
+                .await
+                .context("not moved, as it must have nothing in it that is withdrawn (`rm` takes that out)"),
+            // Its paths are those of the earlier version, which spares what it has unless it is withdrawn whole.
+            (Self::Restore { link, .. }, _) => {
+                let now = client.fresh_takedowns().await?;
+                let top = link.top().iter().find(|top| now.of(top) == Some(Takedown::Withdrawn));
+                top.map_or(Ok(()), |top| Err(Error::TakenDown(*top))).context("not published")
+            }
+            (Self::Move { .. } | Self::Remove(_), _) => Ok(()),
+        }
     }
 
     /// What the change would have found at its paths in the version `base`.

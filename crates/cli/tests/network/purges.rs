@@ -6,6 +6,7 @@ use std::fs;
 use anyhow::{Context, Result};
 use sectionstore_client::Link;
 use sectionstore_lab::{Network, Node, wait_for, wait_until};
+use sectionstore_protocol::notice::{List, StewardKey};
 use sectionstore_protocol::{Address, Grant, Ticket, codec};
 use serde_json::json;
 
@@ -210,19 +211,95 @@ fn a_purge_that_was_never_signed_does_not_ride_on_the_next() -> Result<()> {
     archive.scan("box/scan", 3000)?;
     archive.scan("illegal", 3000)?;
     archive.add("letters", "box")?;
+    let moved = shell.script("mkdir moved; cp -r box moved/kept; sectionstore put moved")?;
     archive.steward("withdraw letters/box/scan")?;
     archive.steward(&format!("withdraw {}", shell.run("put illegal")?))?;
     let file = shell.path("steward/withdrawals.json");
     let mut noted: serde_json::Value = serde_json::from_slice(&fs::read(&file)?)?;
     noted["all"][0]["purged"] = std::mem::replace(&mut noted["all"][0]["withdrawn"], json!([]));
     fs::write(&file, noted.to_string())?;
-    shell.run("mv letters/box letters/kept --grant letters.grant --yes")?;
+    let grant = fs::read_to_string(shell.path("letters.grant"))?;
+    crafted::publish(&archive.network, &grant, "letters", &moved.parse()?)?;
 
     assert_eq!(archive.purge(2, "")?, [archive.address("illegal")?].into());
     let copies = archive.network.census()?.chunks();
     assert!(copies.contains(&archive.address("box/scan")?.parse()?), "the scan is gone");
     assert_eq!(archive.purge(1, "")?, BTreeSet::new());
     archive.has("letters/kept/scan", "box/scan")
+}
+
+/// A purge may have had its last look at any moment, and would then delete what the new path has.
+#[test]
+fn no_command_gives_a_withdrawn_chunk_a_new_path() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    let edit = |line: &str| format!("{line} --grant letters.grant --yes");
+    for file in ["box/in/scan", "box/other", "more/scan"] {
+        archive.scan(file, 3000)?;
+    }
+    archive.add("letters", "box")?;
+    archive.add("letters", "more")?;
+    archive.steward("withdraw letters/box/in/scan letters@1")?;
+    let is_refused = |link| archive.shell.run(&format!("get {link} -o -")).is_err();
+    wait_until("the withdrawal", || Ok(is_refused("letters/box/in/scan")))?;
+    for line in
+        ["mv letters/box/in/scan letters/a", "mv letters/box letters/a", "restore letters@1"]
+    {
+        let said = archive.shell.run(&edit(line)).expect_err(line).to_string();
+        assert!(said.contains("taken down"), "{said}");
+    }
+    archive.shell.run(&edit("mv letters/box/other letters/other"))?;
+
+    // What is gone for good stands in nobody's way.
+    assert!(archive.purge(1, "2")?.contains(&archive.address("box/in/scan")?));
+    archive.shell.run(&edit("mv letters/box letters/a")).map(drop)
+}
+
+/// Publishers keep away only from what the network has withdrawn.
+#[test]
+fn a_purge_deletes_nothing_that_the_network_still_serves() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    archive.scan("scan", 3000)?;
+    let link = archive.shell.run("put scan")?;
+    archive.shell.script("cp -aL steward backup")?;
+    archive.steward(&format!("withdraw {link}"))?;
+    archive.shell.run("steward relays --none --dir backup --lift")?;
+    archive.has(&link, "scan")?;
+    archive.shell.refuses("steward purge 1 --yes", "withdraw --again");
+    archive.steward("withdraw --again --overrule")?;
+    assert_eq!(archive.purge(1, "")?.len(), 1);
+    Ok(())
+}
+
+/// As if the version had been decided just after the steward had withdrawn its record, unsaved, as junk.
+#[test]
+fn a_name_stays_open_although_a_versions_record_is_withdrawn() -> Result<()> {
+    let archive = Archive::of(start("--nodes 5 --elders 4 --chunk-kib 4"), &["maps"])?;
+    let Archive { network, shell } = &archive;
+    archive.scan("box/scan", 3000)?;
+    archive.scan("junk", 300)?;
+    archive.add("maps", "box")?;
+    let second = shell.json("mv maps/box maps/moved --grant maps.grant")?;
+    let record: Address = second["record"].as_str().context("no record")?.parse()?;
+    let junk = shell.run("put junk")?;
+
+    let ticket: Ticket = network.dev()?.ticket.parse()?;
+    let (id, mut notices) = (sectionstore_protocol::Network::new(ticket.genesis)?, ticket.notices);
+    let key: StewardKey = codec::from_word("stewardkey", &shell.script("cat steward/key")?)?;
+    let (list, pieces) = List::new([record.0, archive.address("junk")?.parse::<Address>()?.0]);
+    notices.amend_steward(&id, &key.secret, |notice| notice.withdrawn = list)?;
+    notices.add_pieces(&pieces);
+    shell.write("notice", codec::to_word("notice", &notices));
+    shell.run("steward announce notice")?;
+    let url = network.dev()?.gateways.remove(0).url;
+    let status = format!("curl -sL -o /dev/null -w '%{{http_code}}' {url}/a/{junk}");
+    wait_until("the withdrawal", || Ok(shell.script(&status)? == "451"))?;
+
+    archive.has("maps@1/box/scan", "box/scan")?;
+    shell.run("mv maps/moved maps/box --grant maps.grant")?;
+    for path in ["maps/box", "maps@2/moved", "maps@1/box"] {
+        shell.script(&format!("curl -sfL {url}/c/{path}/scan | cmp - box/scan"))?;
+    }
+    Ok(())
 }
 
 /// One copy goes missing, and the thief writes it again before repair does. The other holders are off.

@@ -25,7 +25,7 @@ const REPEATS_PER_PAGE: usize = 4;
 /// Twice what a walk of the widest honest archive has waiting.
 const MOST_WAITING_BYTES: usize = if cfg!(test) { 4 << 20 } else { 96 << 20 };
 /// A folder is opened once for all depths up to this, as honest versions move folders about there.
-const SHALLOW: u32 = 16;
+pub(super) const SHALLOW: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Budget {

@@ -293,6 +293,33 @@ async fn a_thiefs_deep_version_keeps_no_honest_one_from_sparing() {
     assert_eq!(purge_among(&memory, line, &versions, &["maps"]).await, (vec![], vec![]));
 }
 
+/// The steward gives up the whole name, and so cannot know which versions are the thief's.
+#[tokio::test]
+async fn an_honest_version_between_many_vast_ones_spares() {
+    let memory = Memory::new(32 * KIB);
+    let (line, honest) = buried_scan(&memory, 100).await;
+    let mut versions = vec![vast_folder(&memory); 41];
+    versions[20] = honest;
+    assert_eq!(purge_among(&memory, line.clone(), &versions, &["maps"]).await, (vec![], vec![]));
+
+    // Those that he names by their numbers take little time, however many they are.
+    let thiefs = Vec::from_iter((1..=41).filter(|n| *n != 21).map(|n| format!("maps@{n}")));
+    let given_up = Vec::from_iter(thiefs.iter().map(String::as_str).chain(["maps"]));
+    let before = memory.state().reads;
+    assert_eq!(purge_among(&memory, line, &versions, &given_up).await, (vec![], vec![]));
+    assert!(memory.state().reads - before < 17 * 6_000);
+}
+
+/// The thief's versions have the honest one just so far down that it is not opened again at the top.
+#[tokio::test]
+async fn a_thiefs_version_keeps_no_deeply_nested_honest_one_from_sparing() {
+    let memory = Memory::new(KIB);
+    let (line, honest) = buried_scan(&memory, 128).await;
+    let mut versions = vec![bury(&memory, honest.clone(), 16); 401];
+    versions[200] = honest;
+    assert_eq!(purge_among(&memory, line, &versions, &["maps"]).await, (vec![], vec![]));
+}
+
 /// A thief restores the first version, and the steward withdraws all of the thief's.
 #[tokio::test]
 async fn withdrawing_a_whole_version_covers_no_other_that_has_the_same_link() {
