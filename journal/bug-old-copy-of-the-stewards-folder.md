@@ -1,8 +1,6 @@
 # An old copy of the steward's folder undid what the newest had signed
 
-**S4. Partly fixed.** Commands that ran from a backup silently undid revocations, withdrawals, purges and a change of key.
-
-Still open: if an old copy of the steward's folder has signed without `--ticket`, using its ticket or its new invites can lift later revocations and withdrawals, or put a key that it has replaced in the place of a later change of key, so run `steward announce` first, which refuses that. Expected to fail: `the_ticket_of_a_backup_that_has_signed_offline_lifts_no_revocation`.
+**S4. Fixed.** Commands that ran from a backup silently undid revocations, withdrawals, purges and a change of key.
 
 **How it showed.** In five ways: root commands that were signed offline from a backup and then announced; the same for the steward's notice; a ledger that was restored by itself;
 `withdraw --overrule`; and `replace-key steward` from a backup. By reading, a power cut could also bring back a replaced file.
@@ -17,16 +15,23 @@ folder's notices in order to see the network's.
 - Root notices are ordered by their count of purges, then by the epochs that they name, and only then by number. So no number undoes a purge or brings a replaced key back, also by a ticket. It is a total order, so nodes agree whichever they hear first.
 - `secret::replace` syncs the folder.
 
-**What is left.** A ticket carries its folder's notices, and nodes take the higher number from anyone. Leaving notices that were signed offline out of the ticket would close that, but that is how
-`steward relays` reaches nodes which need a relay to be reached at all. A full fix has each notice name its parent, which changes the format and how nodes choose. It was not tried.
-In the same way, the ticket of a backup that has replaced the steward's key offline outranks a later change of the service's key, of the contacts or of the least protocol, whatever their numbers.
-By reading, so does the ticket of a copy whose purge was signed but never delivered, over a key that another copy replaces afterwards.
+**Tickets and invites** carry notices, and nodes take the later one from anyone. So a backup that had signed offline still lifted things by those. Leaving all that was signed offline out of them would not do, as that is how
+`steward relays` reaches nodes which need a relay to be reached at all. The fix has two parts.
 
-**Tests.** `root_notice_rolled_back`, `revocations_lost`, `replace_key_from_backup`, `no_number_of_the_roots_brings_a_replaced_key_back`, and
+- A steward's notice that changes only the relays or the zones takes a *minor* step in its number, and any other a *major* one, beyond any run of minor ones. So a backup's new relays outrank no later revocation or withdrawal.
+  The root's rank does the same for its keys and purges.
+- The folder's ticket gets its notices only if they differ by minor steps from some that the network has had: those that a command has compared and delivered, or those in the ticket that `steward invite --ticket` is given.
+  All else reaches the network only by a command that compares.
+
+A backup's ticket can still bring back its relays, zones, contacts, least protocol or cleared alarms, if nothing else has been signed since.
+
+**Tests.** `root_notice_rolled_back`, `revocations_lost`, `replace_key_from_backup`, `no_number_of_the_roots_brings_a_replaced_key_back`, `the_ticket_of_a_backup_that_has_signed_offline_lifts_no_revocation`,
+`what_a_backup_revokes_or_replaces_offline_is_in_no_ticket…`, `no_run_of_slight_amendments…`, and
 `the_stewards_folder_is_synced_after_each_file_that_is_replaced`, which reads the system calls. No real power cut was made.
 
 **Cost.** Each signing command scans the network once more, and waits up to 2 s longer each time that a node which it asks is dead. After a theft, `replace-key steward` needs `--lift` if the thief has revoked or withdrawn
-anything. A root notice has one more field, and its version has changed.
+anything. A root notice has one more field, and its version has changed. The steward's numbers are large. After an offline revocation or change of key, the folder's ticket and invites keep their older notices, and so get
+no new relays or contacts either, until `steward invite` is given a fresh ticket.
 
 ## The attack
 

@@ -716,6 +716,10 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The ports of `lab run`, and `free_port` in the tests | Two runs at once could draw the same block of ports, and one then took the port of the other's node while that was down. That failed the storm with liars in `.ci/run`. Each run now reserves its block, and the tests' own ports lie above those. No limit, timing, workload or seed changes. | As strict: a node that cannot listen is still a crash. The cause is confirmed: `a_run_on_unequal_disks…` failed in the same `.ci/run`, in the same block. Three runs at once got three blocks. A run of over 500 nodes still spills into the next block, and `free_port` still reserves nothing, so two test programs could, rarely, pick one port. |
 | The ports of the three plans for a fleet (`play`) | They began at a port that the system had handed out, so any socket could take that of a node which was off. That failed `a_planted_fleet_of_homes…` in `.ci/run`. They now reserve a block as `lab run` does. Nothing else changes. | As strict: the plans and assertions are the same, and the largest needs under 100 ports. With this change the three passed side by side, each in a block of its own. |
 | `a_purge_that_was_never_signed_does_not_ride_on_the_next` | Its set-up moved a withdrawn file with `mv`, which now refuses that. It publishes the same tree as a publisher's own program would. The assertions are the same. | not yet reviewed |
+| `the_ticket_of_a_backup_that_has_signed_offline…` | As an expected failure it waited for the revoked grant to write, which now takes the whole six minutes. It asks instead whether a node would take anything from that ticket, and then tries one write. | not yet reviewed |
+| `Replaced::new` in the history's tests, and `replace_key` in the scenarios | They build the root's list by hand, and now add the terms as the command does. No assertion has changed. | not yet reviewed |
+| `a_client_that_was_suspended_for_a_month…`, `a_new_client_gets_in_just_after…` | As their comments foresaw, the first now tells the client how long it has slept, as a driver does, and the second announces the first checkpoint with the key, as the command does. The assertions are the same. | not yet reviewed |
+| `a_wrong_key_or_notice_is_refused…`, `the_services_key_is_replaced_while_a_thief…`, `all_three` in the notices' tests, and the sample of a notice | The first two took offline notices from the folder's ticket, which no longer has them. One now reads the file `notice`, and the other makes the thief's ticket from it. The last two sign with a minor step, and so keep their numbers and bytes. No assertion has changed. | not yet reviewed |
 | `written_by_one_answer` | Its set-up drew chunks until the one elder was the second to fifth holder. If the elder is alone in its half of the addresses, as in one network of 64, no such chunk exists and the test never ended. After 200 draws it now starts another network. Nothing after the set-up changes. | As strict, by reading. It starts anew only before any write, fault or assertion. |
 | `s47_one_command_restarts_two_sections…` | It kills 22 of 24 nodes, which destroys chunks of the sample collection. `audit` now looks for those if the name has survived, and rightly fails; it used to see only chunks that had a copy. The test now lets it miss chunks of which the census after the deaths found no copy, and nothing else. | The old test was wrong. The first replacement also excused records that were saved after the census. It no longer does, on which condition it was approved, by reading. |
 | `a_copy_contradicts_no_vote_that_only_a_liar_holds` | It was an expected failure, with four seats and 30 s. That case is kept, and seven seats for 600 s are added. The honest elders' votes are now held for the first 10 s, so that the slot is open when the copy is back, and after that an entry without the copy ends the test. Four seats for 600 s still fail, as `a_copy_that_its_section_cannot_do_without…`. | not yet reviewed |

@@ -94,7 +94,7 @@ pub struct Steward {
     /// What has been signed here, with the lists.
     pub notices: Notices,
     pub network: Network,
-    /// What new invites carry.
+    /// What new invites carry. Its notices may be older than the folder's: see [`Self::save`].
     pub ticket: Ticket,
     /// The latest steward's notice that this command has looked at, in the folder or in the network.
     pub seen: Serial,
@@ -203,7 +203,7 @@ impl Steward {
         let network = Network::new(ticket.genesis.clone())?;
         let notices = Notices::newest(&network, [&read_notices(&dir.join(NOTICE_FILE))?]);
         let key = StewardKey::new(&network, &key.clone(), 0, key);
-        let ticket = Ticket { notices: notices.brief(), ..ticket };
+        let ticket = Ticket { notices: Notices::newest(&network, [&ticket.notices]), ..ticket };
         let seen = notices.versions().steward;
         Ok(Self { dir: dir.into(), key, notices, network, ticket, seen })
     }
@@ -269,11 +269,19 @@ impl Steward {
         Ok(self.notices.outbid_steward(&self.network, &self.key.secret, theirs)?)
     }
 
-    /// Makes the notices and the ticket, as they are now, the ones in `dir`.
-    pub fn save_ticket(&mut self, dir: &Path) -> Result<()> {
-        self.ticket.notices = self.notices.brief();
-        secret::replace(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, &self.notices))?;
-        secret::replace(&dir.join(TICKET_FILE), &self.ticket.to_string())
+    /// Stores the notices and the ticket. The network is known to have those that are `delivered`.
+    ///
+    /// Nodes take a ticket's notices unchecked, and this folder may be an old copy. So the ticket gets the
+    /// folder's only if they [differ slightly](Notices::differs_slightly) from some that the network has had.
+    /// That is how new relays reach nodes that cannot be told otherwise.
+    pub fn save(&mut self, delivered: &Notices) -> Result<()> {
+        let Self { dir, notices, network, ticket, .. } = self;
+        ticket.notices.merge(network, &delivered.root_alone().brief());
+        if notices.differs_slightly(&ticket.notices) || notices.differs_slightly(delivered) {
+            ticket.notices = notices.brief();
+        }
+        secret::replace(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, notices))?;
+        secret::replace(&dir.join(TICKET_FILE), &ticket.to_string())
     }
 
     /// So many more seats in the network.

@@ -20,7 +20,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
-use sectionstore_protocol::{Name, Prefix, PublicKey, Ticket, Zone};
+use sectionstore_protocol::{Name, Notices, Prefix, PublicKey, Ticket, Zone};
 use serde_json::json;
 
 use self::announce::Announcement;
@@ -226,8 +226,8 @@ impl Invites {
             let ticket: Ticket = words::parse("ticket", given)?;
             steward.ensure_own(&ticket)?;
             steward.take_roots(&ticket.notices);
-            steward.ticket = ticket;
-            steward.save_ticket(&self.folder.dir)?;
+            steward.ticket.peers = ticket.peers;
+            steward.save(&Notices::newest(&steward.network, [&ticket.notices]))?;
         }
         let terms = Terms {
             label: self.label,
@@ -257,7 +257,8 @@ impl NameRelays {
         let list = self.relays.iter().map(|given| words::parse("relay", given));
         let list = list.collect::<Result<_>>()?;
         let sign = |Steward { key, network, notices, .. }: &mut Steward| {
-            Ok(notices.amend_steward(network, &key.secret, |notice| notice.name_relays(list))?)
+            Ok(notices
+                .amend_steward_slightly(network, &key.secret, |notice| notice.name_relays(list))?)
         };
         console.word("ticket", &self.announcement.sign(sign).await?.steward.ticket)?;
         note(format_args!(

@@ -58,7 +58,7 @@ impl Args {
         ensure!(fits, "{} ranges are too many: raise --least-addresses", blocks.len());
         let signed = self.announcement.sign(|steward| {
             let (network, key) = (&steward.network, &steward.key.secret);
-            steward.notices.amend_steward(network, key, |notice| notice.zones = zones)?;
+            steward.notices.amend_steward_slightly(network, key, |notice| notice.zones = zones)?;
             steward.notices.add_pieces(&pieces);
             Ok(())
         });

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use sectionstore_lab::{Network, wait_until};
-use sectionstore_protocol::{Notices, Ticket, codec};
+use sectionstore_protocol::{Invite, Notices, Ticket, codec};
 
 use crate::shell::Shell;
 use crate::start;
@@ -206,7 +206,6 @@ fn withdrawal_reported_but_lost() -> Result<()> {
 
 /// Nodes take the notice with the higher number from any ticket, and nothing compares those.
 #[test]
-#[should_panic(expected = "the ticket has lifted the revocation")]
 fn the_ticket_of_a_backup_that_has_signed_offline_lifts_no_revocation() {
     let run = || -> Result<bool> {
         let (_network, shell) = backed_up()?;
@@ -215,10 +214,59 @@ fn the_ticket_of_a_backup_that_has_signed_offline_lifts_no_revocation() {
         for _ in 0..3 {
             offline(&shell, "steward relays --none --dir backup")?;
         }
-        let writes = || shell.run("status --ticket backup/ticket").and(save(&shell, "thief"));
-        Ok(wait_until("the grant writes", || Ok(writes().is_ok())).is_ok())
+        shell.run("status --ticket backup/ticket")?;
+        Ok(is_later(&shell, "cat backup/ticket")? || save(&shell, "thief").is_ok())
     };
     assert!(!run().unwrap(), "the ticket has lifted the revocation");
+}
+
+/// Whether a node with the notices of the folder `steward` takes any from the ticket or invite that `line` prints.
+fn is_later(shell: &Shell, line: &str) -> Result<bool> {
+    let word = shell.script(&format!("unset SECTIONSTORE_TICKET; {line}"))?;
+    let ticket = word.parse().or_else(|_| word.parse().map(|invite: Invite| invite.ticket))?;
+    let network = sectionstore_protocol::Network::new(ticket.genesis)?;
+    let own = notices_in(shell, "steward")?;
+    Ok(Notices::newest(&network, [&own]).merge(&network, &ticket.notices))
+}
+
+#[test]
+fn what_a_backup_revokes_or_replaces_offline_is_in_no_ticket_or_invite_until_it_is_announced()
+-> Result<()> {
+    let (_network, shell) = backed_up()?;
+    shell.script("cp -a backup rekeyed")?;
+    let private = save(&shell, "ada")?;
+    shell.run(&format!("steward withdraw {private} --yes"))?;
+    shell.run("steward replace-key service --yes")?;
+    shell.write("fresh", shell.run("status --fresh-ticket")?);
+    offline(&shell, "steward replace-key steward --dir rekeyed --yes")?;
+    for _ in 0..3 {
+        offline(&shell, "steward revoke ben --dir backup --yes")?;
+    }
+    for dir in ["backup", "rekeyed"] {
+        for line in ["relays --none", "invite", "invite --ticket fresh"] {
+            assert!(
+                !is_later(&shell, &format!("sectionstore steward {line} --dir {dir}"))?,
+                "{line}"
+            );
+            assert!(!is_later(&shell, &format!("cat {dir}/ticket"))?, "{line}");
+        }
+    }
+
+    // The true folder, kept offline, gets its notices into its invites by way of the network.
+    let carries_its_own = |line| {
+        let invite: Invite = offline(&shell, line)?.parse()?;
+        anyhow::Ok(invite.ticket.notices == notices_in(&shell, "steward")?.brief())
+    };
+    offline(&shell, "steward relays --none")?;
+    assert!(carries_its_own("steward invite")?);
+    offline(&shell, "steward revoke thief --yes")?;
+    assert!(!carries_its_own("steward invite")?);
+    shell.run("steward announce steward/notice")?;
+    await_notices_of(&shell, "steward")?;
+    wait_until("the invites have it", || {
+        shell.write("fresh", shell.run("status --fresh-ticket")?);
+        carries_its_own("steward invite --ticket fresh")
+    })
 }
 
 #[test]

@@ -391,8 +391,10 @@ fn the_services_key_is_replaced_while_a_thief_has_the_stewards() -> Result<()> {
     // The thief's list is nowhere, as its notice comes in by a ticket.
     shell
         .script("env -u SECTIONSTORE_TICKET sectionstore steward revoke theirs --dir loot --yes")?;
+    let signed: Notices = codec::from_word("notice", &shell.script("cat loot/notice")?)?;
+    let carrier = Ticket { notices: signed.brief(), ..shell.script("cat loot/ticket")?.parse()? };
     wait_until("the thief's notice", || {
-        shell.run("status --ticket loot/ticket")?;
+        shell.run(&format!("status --ticket {carrier}"))?;
         let ticket: Ticket = shell.run("status --fresh-ticket --map-dir other")?.parse()?;
         Ok(ticket.notices.versions().steward.number > 0)
     })?;
@@ -448,7 +450,7 @@ fn a_wrong_key_or_notice_is_refused_and_changes_nothing() -> Result<()> {
     shell.run("steward replace-key service --yes")?;
     shell.run("steward grant --label Ben")?;
     assert_eq!(shell.run("steward ledger")?.lines().count(), 2);
-    let notices = shell.script("cat steward/ticket")?.parse::<Ticket>()?.notices;
+    let notices: Notices = codec::from_word("notice", &shell.script("cat steward/notice")?)?;
     let keys = [notices.root().steward, notices.root().service];
     assert!(keys.iter().all(|key| key.is_some_and(|key| key.epoch == 1)));
     Ok(())

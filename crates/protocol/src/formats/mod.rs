@@ -126,7 +126,7 @@ fn notices(cast: &Cast, section: &Section) -> Notices {
         withdrawn: list([5; 32]),
         zones: list(block),
     };
-    notices.amend_steward(network, &steward, |notice| *notice = stewards).unwrap();
+    notices.amend_steward_slightly(network, &steward, |notice| *notice = stewards).unwrap();
     let point = Point { authority: section.authority.id(), generation: 9, head: section.head() };
     let checkpoint = Checkpoint::new([(Prefix::ROOT, point)].into());
     notices.amend_service(network, &service, |notice| notice.checkpoint = checkpoint).unwrap();

@@ -15,7 +15,9 @@ fn item(number: u32) -> Item {
 fn all_three(cast: &Cast) -> Notices {
     let (network, mut notices) = (&cast.network, Notices::default());
     notices.amend_root(network, cast.root(), |n| n.contacts = vec!["a:1".into()]).unwrap();
-    notices.amend_steward(network, &cast.steward().secret, |n| n.relays = relays([1])).unwrap();
+    notices
+        .amend_steward_slightly(network, &cast.steward().secret, |n| n.relays = relays([1]))
+        .unwrap();
     notices.amend_service(network, cast.service(), |_| {}).unwrap();
     notices
 }
@@ -227,4 +229,24 @@ fn a_notice_goes_with_its_key_although_the_epoch_stays() {
     });
     assert_eq!(Notices::newest(network, [&winner, &loser]), winner);
     assert!(Notices::newest(network, [&loser, &winner]) == winner, "a void notice is kept");
+}
+
+#[test]
+fn no_run_of_slight_amendments_changes_which_of_two_copies_wins() {
+    let cast = Cast::new(Params::default());
+    let (network, key) = (&cast.network, &cast.steward().secret);
+    let revoking = |revoked| {
+        let mut notices = Notices::default();
+        notices.amend_steward(network, key, |n| n.revoked = List::new([item(revoked)]).0).unwrap();
+        notices
+    };
+    let mut copies = [Notices::default(), revoking(1), revoking(2)];
+    copies.sort_by_key(|copy| copy.versions().steward);
+    for at in 0..2 {
+        let mut old = copies[at].clone();
+        (0..100).for_each(|_| old.amend_steward_slightly(network, key, |_| {}).unwrap());
+        assert!(old.differs_slightly(&copies[at]) && !old.differs_slightly(&copies[at + 1]));
+        assert!(old.versions().is_ahead_of(copies[at].versions()));
+        assert!(!copies[at + 1].clone().merge(network, &old));
+    }
 }
