@@ -53,7 +53,7 @@ impl Invitation {
 
     /// What a notice would revoke it by.
     pub fn credential(&self, network: &Network) -> Credential {
-        Credential::invite(self.issuer.epoch, self.address(network))
+        Credential::invite(self.issuer.epoch, self.address(network)).admitting(self.zone, self.node)
     }
 
     /// Whether a steward of this network signed it. It may have been revoked since.
@@ -196,7 +196,7 @@ impl Grant {
 
     /// What a notice would revoke it by.
     pub fn credential(&self) -> Credential {
-        Credential { epoch: self.issuer.epoch, item: self.key.public().0 }
+        Credential::new(self.issuer.epoch, self.key.public().0)
     }
 
     /// Stamps the chunk at `address`.
@@ -226,7 +226,7 @@ pub struct Stamp {
 impl Stamp {
     /// What a notice would revoke its grant by.
     pub fn credential(&self) -> Credential {
-        Credential { epoch: self.issuer.epoch, item: self.publisher.0 }
+        Credential::new(self.issuer.epoch, self.publisher.0)
     }
 
     /// Whether a publisher of this network stamped `address`. No revocation changes that.

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chunk::Chunk;
 use crate::crypto::Statement;
+use crate::notice::Credential;
 use crate::{Address, Hash, Network, Prefix, PublicKey, Signature, Stamp, codec};
 
 /// The most names in a network. All may fall to one section, whose state travels in one message.
@@ -210,6 +211,11 @@ impl StampedVersion {
     pub fn chunk(&self) -> (Address, Chunk) {
         let bytes = self.version.encode();
         (Address::of_chunk(&bytes), Chunk { stamp: self.stamp, bytes })
+    }
+
+    /// What a notice would revoke its grant for this name by.
+    pub fn credential(&self) -> Credential {
+        self.stamp.credential().publishing(&self.version.name)
     }
 
     /// Whether it fits a chunk, and a publisher with a grant for its name has signed and stamped it.

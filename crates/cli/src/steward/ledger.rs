@@ -9,8 +9,8 @@ use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use sectionstore_protocol::notice::Item;
-use sectionstore_protocol::{Address, Grant, Invite, Network};
+use sectionstore_protocol::notice::{Credential, Item};
+use sectionstore_protocol::{Address, Grant, Invite, Network, Zone};
 use serde::{Deserialize, Serialize};
 
 use crate::{secret, words};
@@ -65,6 +65,20 @@ impl Issued {
     /// What a notice lists it by.
     pub fn item(&self) -> Item {
         self.id.parse::<Address>().expect("ids are checked as they are read").0
+    }
+
+    /// What the root's list keeps it by, on the terms that it was issued with.
+    pub fn terms(&self) -> Result<Item> {
+        let (any, damaged) =
+            (Credential::new(0, self.item()), || format!("the ledger's {self} is damaged"));
+        if let Some(name) = &self.name {
+            return Ok(any.publishing(&name.parse().with_context(damaged)?).terms);
+        } else if self.kind != "invite" {
+            return Ok(any.terms);
+        }
+        let zone = self.zone.as_deref().map(Zone::labelled).transpose().with_context(damaged)?;
+        let node = self.node.as_deref().map(str::parse).transpose().with_context(damaged)?;
+        Ok(any.admitting(zone, node).terms)
     }
 }
 
@@ -165,4 +179,26 @@ pub fn find(ledger: &[Issued], network: &Network, given: &str) -> Result<Vec<Iss
         );
     };
     Ok(vec![those(&|known| known.id == entry.id).pop().unwrap_or(Issued { issued: None, ..entry })])
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::Params;
+    use sectionstore_protocol::testing::{Cast, key};
+
+    use super::*;
+
+    #[test]
+    fn the_ledger_has_the_terms_that_elders_look_for() {
+        let cast = Cast::new(Params::default());
+        let (network, named) = (&cast.network, Some(key("node", 1).public()));
+        for (zone, node) in [(None, None), (Zone::labelled("north").ok(), None), (None, named)] {
+            let own = key("invite", 1);
+            let invite = Invite::issue_for(network, cast.steward(), cast.ticket(), own, zone, node);
+            let terms = Issued::of_invite(network, &invite, None).terms().unwrap();
+            assert_eq!(terms, invite.invitation().credential(network).terms);
+        }
+        let terms = Issued::of_grant(&cast.grant_for("maps"), None).terms().unwrap();
+        assert_eq!(terms, cast.version("maps", None, "link").credential().terms);
+    }
 }

@@ -140,7 +140,14 @@ impl ReplaceKey {
         // If this folder is an old copy, the new epoch must still be above the network's.
         steward.take_roots(theirs);
         let withdrawn = List::new(withdrawn.into_iter().copied());
-        name_next_steward(steward, root, &own, List::new(items), withdrawn)?;
+        let terms = entries.iter().map(Issued::terms).collect::<Result<Vec<_>>>()?;
+        name_next_steward(
+            steward,
+            root,
+            &own,
+            List::new(items.into_iter().chain(terms)),
+            withdrawn,
+        )?;
         sign_revocations(steward, revoked)?;
         let undone = [theirs, &own].map(|old| Undone::by(&steward.notices, old, &steward.network));
         let is_lifted =

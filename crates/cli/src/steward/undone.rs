@@ -34,7 +34,7 @@ impl Undone {
         let goes_back = |old: RoleKey, new: RoleKey| new != old && new.epoch <= old.epoch;
         let (purged, epoch) = (&after.root().purged, theirs.steward_key(network).epoch);
         let is_on = |list, item: &Item| after.contains(list, item) == Some(true);
-        let is_live = |item| after.is_live(Credential { epoch, item }, &after) != Some(false);
+        let is_live = |item| after.is_live(Credential::new(epoch, item), &after) != Some(false);
         let is_served = |chunk| !is_on(after.withdrawn(), &chunk) && !is_on(purged, &chunk);
         let left_out = |old: &List, new: &List, is_left_out: &dyn Fn(Item) -> bool| {
             let items = theirs.items(old).copied().filter(|item| old != new && is_left_out(*item));

@@ -44,7 +44,8 @@ pub struct RootNotice {
     pub service: Option<RoleKey>,
     /// The stable contacts, each as `HOST:PORT`.
     pub contacts: Vec<String>,
-    /// The invites and grants of earlier steward's keys that stay good.
+    /// The invites and grants of earlier steward's keys that stay good, each by itself and by its
+    /// [terms](super::Credential::terms).
     pub kept: List,
     /// The chunks that nodes delete, and never take again.
     pub purged: List,

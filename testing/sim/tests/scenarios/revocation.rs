@@ -38,7 +38,8 @@ fn announce_revocation(world: &mut World, items: impl IntoIterator<Item = Item>)
 fn replace_key(world: &mut World, nodes: &[HostId]) -> StewardKey {
     let (network, root) = (world.network(), world.cast().root());
     let new = StewardKey::new(network, root, 1, key("new steward", 0));
-    let invites = nodes.iter().map(|node| world.address(*node).0);
+    let invites = nodes.iter().map(|node| world.disk(*node).identity.invite.invitation());
+    let invites = invites.map(|it| it.credential(network)).flat_map(|it| [it.item, it.terms]);
     let (kept, pieces) = List::new(invites.chain([world.cast().grant().credential().item]));
     let (mut notices, steward) =
         (world.notices().clone(), RoleKey { epoch: 1, key: new.issuer.key });

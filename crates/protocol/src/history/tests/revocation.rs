@@ -98,7 +98,9 @@ struct Replaced {
 impl Replaced {
     fn new() -> Self {
         let (cast, section) = grown(SMALL, 5);
-        let kept = [cast.grant().credential().item, cast.address(9).0];
+        let grant = cast.grant().credential().publishing(&"kept".parse().unwrap());
+        let invite = cast.invite(9, None).invitation().credential(&cast.network);
+        let kept = [grant.item, grant.terms, invite.item, invite.terms];
         let (notices, new) = replacing_the_key(&cast, &kept);
         let replaced = next(&cast, &section, adopt(notices.brief()));
         Self { cast, sections: [section, replaced], notices, new }
@@ -124,9 +126,18 @@ fn only_the_new_key_issues_grants_once_the_old_one_is_replaced() {
     assert_eq!(fresh(&replaced.new)[1], Ok(()));
 }
 
-/// The root's list has keys, and not the terms on which they were issued.
 #[test]
-#[should_panic(expected = "the old key has changed a grant's terms")]
+fn what_the_root_has_kept_is_good_on_its_own_terms() {
+    let Replaced { mut cast, sections: [_, replaced], notices, .. } = Replaced::new();
+    let join = admit(&cast.join(&replaced, 9, None));
+    assert_eq!(proved(&cast, &replaced, &notices, join), Ok(()));
+    let grant = cast.grant().for_name(&cast.network, cast.steward(), "kept".parse().unwrap());
+    let versions = Vec::from_iter(grant.version(&cast.network, None, "link".into(), 0));
+    let version = Change::Batch(Batch { versions, ..Batch::default() });
+    assert_eq!(proved(&cast, &replaced, &notices, version), Ok(()));
+}
+
+#[test]
 fn a_replaced_key_cannot_give_a_kept_grant_another_name() {
     let replaced = Replaced::new();
     let [_, verdict] = replaced.publish(replaced.cast.grant(), replaced.cast.steward());
@@ -135,7 +146,6 @@ fn a_replaced_key_cannot_give_a_kept_grant_another_name() {
 
 /// An invite that names its node is said to be no secret, so a thief may well have it.
 #[test]
-#[should_panic(expected = "the old key has changed an invite's terms")]
 fn a_replaced_key_cannot_bind_a_kept_invite_to_another_node() {
     let Replaced { cast, sections: [_, replaced], notices, .. } = Replaced::new();
     let (network, thief, invite) = (&cast.network, key("thief", 0), cast.invite(9, None).key);
