@@ -40,6 +40,15 @@ impl Service<'_> {
 
     /// Signs where the sections stand now, and announces that.
     pub async fn renew(&self) -> Result<Renewed, Error> {
+        let (notices, renewed) = self.sign().await?;
+        // Stored first, or after a crash it would look like someone else's.
+        self.store(&notices).map_err(Error::at(self.dir))?;
+        self.client.announce(notices).await?;
+        Ok(renewed)
+    }
+
+    /// Gives the client's notices with the next checkpoint. Nothing is stored or announced.
+    pub async fn sign(&self) -> Result<(Notices, Renewed), Error> {
         let (network, last) = (self.client.network(), self.last()?);
         let scanned = self.client.scan_and_confirm().await?;
         let (mut notices, alarms) =
@@ -70,11 +79,8 @@ impl Service<'_> {
         let signed = notices
             .amend_service(network, &self.key, |notice| notice.checkpoint = Some(checkpoint));
         signed.map_err(Error::NoteBody)?;
-        // Stored first, or after a crash it would look like someone else's.
-        self.store(&notices).map_err(Error::at(self.dir))?;
         let number = notices.versions().service.number;
-        self.client.announce(notices).await?;
-        Ok(Renewed { number, sections, repeated })
+        Ok((notices, Renewed { number, sections, repeated }))
     }
 
     /// The newest notices, if the service's among them is the `last` that was signed here.

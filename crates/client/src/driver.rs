@@ -93,6 +93,7 @@ impl Driver {
     pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let mut next_save = self.epoch + SAVE_EVERY;
         while !self.closing {
+            self.machine.set_time_asleep(sectionstore_os::time_asleep());
             self.flush();
             let timeout = self.machine.poll_timeout().map(|time| self.epoch + time.0);
             tokio::select! {

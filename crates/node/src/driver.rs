@@ -180,6 +180,7 @@ impl<T: Tap> Driver<T> {
                 Standing::Banned => return Err(Error::Banned),
                 _ => {}
             }
+            self.node.set_time_asleep(sectionstore_os::time_asleep());
             let deadline = self.node.poll_timeout().and_then(|at| self.epoch.checked_add(at.0));
             if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
                 timer.as_mut().reset(deadline);

@@ -81,6 +81,30 @@ impl positioned_io::ReadAt for Unmapped<'_> {
     }
 }
 
+/// How long the machine has been suspended since it booted, as far as [`Instant`](std::time::Instant) does not
+/// count that. On Windows it does. Unlike the date, nobody can set this.
+#[allow(unsafe_code)]
+pub fn time_asleep() -> Duration {
+    #[cfg(any(target_os = "linux", target_os = "macos"))]
+    {
+        #[cfg(target_os = "linux")]
+        let clocks = [libc::CLOCK_BOOTTIME, libc::CLOCK_MONOTONIC];
+        #[cfg(target_os = "macos")]
+        let clocks = [libc::CLOCK_MONOTONIC_RAW, libc::CLOCK_UPTIME_RAW];
+        let [all, awake] = clocks.map(|clock| {
+            // SAFETY: all zeros are a time, and the call writes nothing else.
+            unsafe {
+                let mut time: libc::timespec = std::mem::zeroed();
+                (libc::clock_gettime(clock, &mut time) == 0).then_some(time.tv_sec)
+            }
+        });
+        let seconds = all.zip(awake).and_then(|(all, awake)| u64::try_from(all - awake).ok());
+        Duration::from_secs(seconds.unwrap_or(0))
+    }
+    #[cfg(not(any(target_os = "linux", target_os = "macos")))]
+    Duration::ZERO
+}
+
 /// Call this first. A program with glibc linked into it would load the system's own plug-ins to look
 /// names up, and those of another version of glibc can crash it. This leaves only the built-in ones.
 #[allow(unsafe_code)]

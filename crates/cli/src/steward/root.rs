@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
+use sectionstore_client::checkpoint::Service;
 use sectionstore_protocol::notice::{List, Piece, RoleKey, StewardKey, StewardNotice};
 use sectionstore_protocol::{Notices, SecretKey, codec};
 
@@ -14,6 +15,7 @@ use super::folder::{
 use super::ledger::{self, Issued};
 use super::revoke::sign_revocations;
 use super::undone::Undone;
+use crate::access::Access;
 use crate::console::{Console, count, note, quoted};
 use crate::secret::{self, fresh_key};
 
@@ -38,6 +40,9 @@ pub struct ReplaceKey {
     /// Do it, and do not only say what would happen
     #[arg(long)]
     yes: bool,
+    /// Sign the service's first checkpoint too, from this user's saved map, which was begun before the theft
+    #[arg(long, requires = "ticket")]
+    trust_map: bool,
     #[command(flatten)]
     root_key: RootKey,
     #[command(flatten)]
@@ -94,14 +99,14 @@ impl ReplaceKey {
                 ("replaced the steward's key", Notices::clone)
             }
             KeyRole::Service => {
-                self.replace_services(&mut steward, &root, &theirs)?;
+                self.replace_services(&mut steward, &root, &theirs).await?;
                 if theirs.versions().steward > steward.notices.versions().steward {
                     note(
                         "warning: the network has a steward's notice that was not signed in this \
                          folder: if that key is stolen too, run `steward replace-key steward`",
                     );
                 }
-                ("replaced the service's key", Notices::root_alone)
+                ("replaced the service's key", Notices::root_and_service)
             }
         };
         self.announcement.finish(steward, &theirs, given).await?.report(console, what)
@@ -169,7 +174,7 @@ impl ReplaceKey {
         secret::replace(&steward.dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &steward.key))
     }
 
-    fn replace_services(
+    async fn replace_services(
         &self,
         steward: &mut Steward,
         root: &SecretKey,
@@ -180,14 +185,30 @@ impl ReplaceKey {
         let Steward { dir, notices, network, .. } = steward;
         let (path, key) = (dir.join(SERVICE_KEY_FILE), fresh_key()?);
         note(format_args!(
-            "The old key's checkpoints become void, and the new one is in {}. Next, run `checkpoint \
-             --once --trust-map` with it and a map from before the theft.",
+            "The old key's checkpoints become void, and the new one is in {}.",
             quoted(&path)
         ));
+        if !self.trust_map {
+            note(
+                "New readers and nodes may not get in until that has signed one. If this user has a map from \
+                 before the theft, --trust-map does that at once. Otherwise run `checkpoint --once \
+                 --trust-map` next, where there is one.",
+            );
+        }
         ensure!(self.yes, "nothing is replaced yet: add --yes");
         let named = RoleKey { epoch: notices.service_key(network).epoch + 1, key: key.public() };
         notices.amend_root(network, root, |notice| notice.service = Some(named))?;
         Undone::by(&notices.root_alone(), theirs, network).refuse(self.announcement.lift)?;
+        if let Some(ticket) = self.announcement.ticket.clone().filter(|_| self.trust_map) {
+            // This client knows of the new key, so no checkpoint of the old one can move its map.
+            let access = Access::new(ticket).quiet(&notices.root_alone())?;
+            let dir = &access.map_dir().context("this user has no saved map")?;
+            let sign = async |client: &Client| {
+                Ok(Service { client, key: key.clone(), dir, trusts_map: true }.sign().await?.0)
+            };
+            let signed = access.run(sign).await.context("nothing is replaced")?;
+            notices.merge(network, &signed.root_and_service());
+        }
         secret::replace(&path, &codec::to_word(SERVICE_KEY_WORD, &key))
     }
 }

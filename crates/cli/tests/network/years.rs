@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use sectionstore_lab::{Network, wait_for};
+use sectionstore_protocol::Ticket;
 use serde_json::{Value, json};
 
 use crate::by_hand::{await_adults, join};
@@ -117,6 +118,31 @@ fn a_running_service_lets_readers_and_nodes_in_after_the_first_proofs_have_been_
     away.run(&format!("{sign} --trust-map"))?;
     let read = wait_for("a new reader", || Shell::of(&network).run(&format!("get {link} -o -")))?;
     assert_eq!(read, "a scan");
+    Ok(())
+}
+
+/// Nodes that have dropped their first proofs can show a new client nothing but a checkpoint.
+#[test]
+fn a_replaced_services_key_comes_with_its_first_checkpoint() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (staff, steward) = (Shell::of(&network), network.dir().join("steward"));
+    let checkpoint = format!("checkpoint --once --key {}/service-key", steward.display());
+    Shell::of(&network).run(&checkpoint)?;
+    let starts_from_it = |shell: &Shell| {
+        ensure!(shell.json("status")?["sections"][0]["from_checkpoint"] == true, "it has none");
+        Ok(())
+    };
+    wait_for("the old checkpoint", || starts_from_it(&Shell::of(&network)))?;
+    staff.run("status")?;
+    staff.run(&format!(
+        "steward replace-key service --yes --trust-map --dir {}",
+        steward.display()
+    ))?;
+    let ticket: Ticket = std::fs::read_to_string(steward.join("ticket"))?.trim().parse()?;
+    assert!(ticket.notices.root().service.is_some());
+    // This ticket voids the old checkpoint.
+    let signed = Shell::of(&network).json(&format!("{checkpoint} --ticket {ticket}"))?;
+    assert_eq!(signed["number"], 2, "the new key had no checkpoint");
     Ok(())
 }
 

@@ -200,6 +200,11 @@ impl Client {
         }
     }
 
+    /// The machine has been suspended for so long in all, which `now` does not count.
+    pub fn set_time_asleep(&mut self, total: std::time::Duration) {
+        self.shared.resolver.set_time_asleep(total);
+    }
+
     /// The next stable contact to ask. Each gets exactly one [`Self::handle_directions`].
     pub fn poll_contact(&mut self) -> Option<String> {
         self.shared.contacts.poll()

@@ -57,21 +57,28 @@ impl PathVotes {
 
 /// When, in this run, each part of the map was last no older than the checkpoint.
 #[derive(Debug, Default)]
-pub struct Recency(BTreeMap<Address, Time>);
+pub struct Recency {
+    /// By a clock that runs on while the machine is suspended.
+    noted: BTreeMap<Address, Time>,
+    /// How far that is ahead of the clock that all else goes by.
+    pub asleep: Duration,
+}
 
 impl Recency {
     /// The section of `address` has just been proved.
     pub fn note(&mut self, now: Time, map: &Map, address: &Address) {
         let (prefix, anchor) = map.anchor(address);
         if map.checkpoint().is_none_or(|c| c.point(address).1.generation <= anchor.generation) {
-            self.0.insert(prefix.first(), now);
+            self.noted.insert(prefix.first(), now + self.asleep);
         }
     }
 
     /// Whether the checkpoint is ahead of the anchor of `address`, and may take its place.
     pub fn allows_skip(&self, now: Time, map: &Map, address: &Address) -> bool {
-        let is_stale =
-            |region: Prefix| self.0.range(region.range()).all(|(_, at)| now - *at >= CURRENT_FOR);
+        let now = now + self.asleep;
+        let is_stale = |region: Prefix| {
+            self.noted.range(region.range()).all(|(_, at)| now - *at >= CURRENT_FOR)
+        };
         map.skippable(address).is_some_and(is_stale)
     }
 }

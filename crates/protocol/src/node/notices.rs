@@ -36,6 +36,11 @@ impl Node {
         &self.chain.notices
     }
 
+    /// The machine has been suspended for so long in all, which `now` does not count.
+    pub fn set_time_asleep(&mut self, total: std::time::Duration) {
+        self.chain.resolver.set_time_asleep(total);
+    }
+
     /// The next stable contact to ask. Each gets exactly one [`Self::handle_directions`].
     pub fn poll_contact(&mut self) -> Option<String> {
         self.contacts.poll()

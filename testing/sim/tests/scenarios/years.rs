@@ -366,9 +366,8 @@ fn pass_a_month(world: &mut World) {
 }
 
 /// The month takes minutes here, and so the client's clock sees no more of it than that of a suspended
-/// machine does. If the fix tells the client how long it has slept, do that where it resumes.
+/// machine does. Its driver tells it how long it has slept.
 #[test]
-#[should_panic(expected = "after 0, 1, 23 and 25 hours: [Err(Unproved)")]
 fn a_client_that_was_suspended_for_a_month_finds_its_section() {
     let mut world = forgetful(3);
     world.name_contact();
@@ -377,6 +376,7 @@ fn a_client_that_was_suspended_for_a_month_finds_its_section() {
     world.pause(client);
     pass_a_month(&mut world);
     world.resume(client);
+    world.set_time_asleep(client, secs(30 * 24 * 3600));
     // The first lookup finds nobody, and so asks the stable contact.
     _ = world.locate(client, ANYWHERE);
     let mut lookups = Vec::new();
@@ -388,15 +388,15 @@ fn a_client_that_was_suspended_for_a_month_finds_its_section() {
     assert!(lookups[0].is_ok(), "after 0, 1, 23 and 25 hours: {lookups:?}");
 }
 
-/// If the fix has the root's notice carry the first checkpoint, add that here.
+/// `replace-key service --trust-map` announces the new key's first checkpoint with the root's notice.
 #[test]
-#[should_panic(expected = "left: Err(Unproved)")]
 fn a_new_client_gets_in_just_after_the_services_key_is_replaced() {
     let mut world = forgetful(3);
     pass_a_month(&mut world);
-    let (mut notices, key) = (world.notices().clone(), key("service", 99).public());
-    let (network, root) = (world.network(), world.cast().root());
+    let (mut notices, new) = (world.notices().clone(), key("service", 99));
+    let (network, root, key) = (world.network(), world.cast().root(), new.public());
     notices.amend_root(network, root, |n| n.service = Some(RoleKey { epoch: 1, key })).unwrap();
+    notices.amend_service(network, &new, |n| n.checkpoint = Some(world.checkpoint())).unwrap();
     world.announce(&notices);
     world.run_for(secs(60));
     let client = world.add_client();
