@@ -1,17 +1,16 @@
 # Secrets lay where others could read them
 
-**S18. Partly fixed.** `steward init` left the root key in the steward's folder, and the secret of a node's page and an invite were in the list of processes.
-
-Still open: other users of a machine can read an invite that is given as `--invite INVITE`, so give a file or `SECTIONSTORE_INVITE` there. Expected to fail: `an_invite_is_not_in_the_list_of_processes`.
+**S18. Fixed.** `steward init` left the root key in the steward's folder, and the secret of a node's page and an invite were in the list of processes.
 
 **Fix.** `init` writes the root key beside the folder, as `steward.root-key`, or to `--root-key FILE`, and refuses a place inside it. `dev` still has it in the folder.
 
 The browser is given a private file, `page.html` in the node's folder, which leads to the page. A file counts as another site, so it leads there by way of one path that may be opened from elsewhere. That path needs the
 secret too, and shows nothing.
 
-**What is left.** A program cannot take back its arguments on every system, and refusing an invite there would end the simplest way to join.
+On Unix, a program that is given an invite or a grant outright starts itself again at once, in the same process, with that in its environment, which only its owner can read (`words::hide_secrets`). Windows shows
+other users no arguments. No program can help the milliseconds before it first runs, in which someone who watches for new processes still sees them, nor a shell or `sudo` that keeps them in its own. A file avoids both.
 
-**Tests.** `init_leaves_root_key`, and `page_secret_in_arguments` with a real browser.
+**Tests.** `init_leaves_root_key`, `an_invite_is_not_in_the_list_of_processes`, and `page_secret_in_arguments` with a real browser.
 
 **Cost.** A browser in a sandbox may not be allowed to read the file. The address is printed as before. Only Chromium on Linux was tried.
 

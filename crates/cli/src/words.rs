@@ -46,6 +46,45 @@ pub fn token(given: &str) -> Result<String> {
     Ok(token)
 }
 
+/// Every user of a Unix machine can read a process's arguments, and only its owner its environment. So if
+/// `args` have an invite or a grant itself, this starts the program again, in the same process, with that in
+/// the environment. It returns if there is none, or if that fails.
+#[cfg(unix)]
+pub fn hide_secrets(args: &[std::ffi::OsString]) {
+    use std::os::unix::process::CommandExt;
+
+    let mut args = args.to_vec();
+    let secrets = [("invite", "SECTIONSTORE_INVITE"), ("grant", "SECTIONSTORE_GRANT")];
+    let secrets = secrets.map(|(kind, variable)| Some((variable, take_word(&mut args, kind)?)));
+    if secrets.iter().any(Option::is_some)
+        && let Ok(program) = std::env::current_exe()
+    {
+        let mut again = std::process::Command::new(program);
+        let error =
+            again.arg0(&args[0]).args(&args[1..]).envs(secrets.into_iter().flatten()).exec();
+        crate::console::note(format_args!(
+            "warning: other users can read this command's arguments ({error}): give secrets in files"
+        ));
+    }
+}
+
+/// Takes `--KIND WORD` or `--KIND=WORD` out of `args`, if that flag is there once, and has a word of its kind.
+#[cfg(unix)]
+fn take_word(args: &mut Vec<std::ffi::OsString>, kind: &str) -> Option<String> {
+    let flag = format!("--{kind}");
+    let texts = args.iter().map(|arg| arg.to_str().unwrap_or_default());
+    let texts = Vec::from_iter(texts.take_while(|arg| *arg != "--"));
+    let is_flag = |at: &usize| texts[*at].split('=').next() == Some(&flag);
+    let [at] = Vec::from_iter((1..texts.len()).filter(is_flag))[..] else { return None };
+    let (word, last) = match texts[at].split_once('=') {
+        Some((_, word)) => (word, at),
+        None => (*texts.get(at + 1)?, at + 1),
+    };
+    let word = (word.starts_with(kind) && !Path::new(word).exists()).then(|| word.to_owned())?;
+    args.drain(at..=last);
+    Some(word)
+}
+
 /// `given` itself, or what the file of that name has for this `kind`.
 fn text(kind: &str, given: &str) -> Result<String> {
     let path = Path::new(given);

@@ -116,7 +116,6 @@ fn page_secret_in_arguments() -> Result<()> {
 
 /// The guide has the invite given as an argument.
 #[test]
-#[should_panic(expected = "every user can read the invite")]
 fn an_invite_is_not_in_the_list_of_processes() {
     let shell = Shell::new();
     shell.run("steward init --address 127.0.0.1:9").unwrap();
