@@ -12,3 +12,24 @@ Still open: a flood from a few dozen addresses gets a node's readers refused, a 
 | a used invite | An address that is free goes to any key that has the invite, as a volunteer with a new disk has a new key. | Invites that name their node, which exist, as the only kind. |
 | the service's key | A party without a map has nothing else to trust. | A second signature, or a proof from the genesis beside each checkpoint. |
 | a captured section | A removal is an entry, and the thief's elders decide none. | A re-founding is the cure, and works. |
+
+## Why no fix is possible
+
+This is for the three stolen keys. No code was tried. Each argument holds only under the promise that it names, and says what could still be narrowed.
+
+**A used invite.** Take two runs in which a volunteer's node goes silent and is removed, and a node with a new key then brings its invite. In one the volunteer has lost his disk, and in the other a thief has the invite. The invite is all
+that the volunteer still has, so the messages are the same. A wiped node must be admitted again, so the thief is too. A secret that the thief lacks ends that, and the invite that names its node is that.
+
+The place could still be given back when the sleeper wakes, by a rule that the earlier key wins. That is not ruled out, and was not built. It needs a proof of the earlier admission, which a section forgets after 32 entries. And it gives the place to whoever
+finds a volunteer's old disk, or starts a backup of it, as that run is the same as the sleeper's waking. Today the sleeper says that its invite is in use, and `steward reissue` ends it.
+
+**A false checkpoint.** A new party has the genesis and the root's notice, and nodes have dropped the old proofs. Take two networks with that genesis, each with a checkpoint by the service's key, and let the party reach one alone. Which is the true one
+depends only on who held the key when it signed, and no message shows that. It must accept the true one, or no new party gets in, so it accepts the false one. A proof from the genesis would not help: the founder's retired key can
+sign one for the false network, as in the test, and that is why there are checkpoints. A second signature only changes how many keys must be stolen.
+
+The expected failure shows less than that: the party reaches only true nodes, and is kept out. It could fall back on an earlier checkpoint or on the genesis. But the false network's nodes can equally fail to connect with a true checkpoint,
+and the party would then fall back on a past that retired keys can sign. That turns a refusal that needs the service's key into lost writes that do not.
+
+**A captured section.** The thief's elders are over a third, and vote for nothing. By promise 3, every entry needs a quorum of the sitting elders, so none removes them. Nor may the others go on alone once the key is replaced: that run
+is the same to them as one in which those elders are cut off with a quorum, have not heard of the replacement, and still decide entries and confirm writes. So it takes a statement by the root that ends their term and names who follows, with the
+loss of what they have decided meanwhile. That is a re-founding, which works (`a_section_that_the_thief_has_captured_is_won_back_by_a_re_founding`). `replace-key` could only run it unasked.
