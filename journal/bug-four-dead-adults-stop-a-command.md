@@ -14,5 +14,4 @@
 
 ## The attack
 
-Only by reading. No caller's time limit is broken. But `put` and `audit` allow five seconds for the notices, which four silent adults use up, so the second try does not help them. They then go by the lists that they had, as they did
-before this fix, and `put` could publish a version with chunks that were purged meanwhile. That has no test yet. Beginning the second try after a second should narrow it.
+No caller's time limit is broken. But `put` and `audit` allowed five seconds for the notices, which four silent adults used up, and then went by the lists that they had. That was [W20](bug-old-lists-of-takedowns.md).

@@ -98,7 +98,7 @@ impl Access {
 async fn explain<T>(client: &Client, result: Result<T>) -> Result<T> {
     let cause = result.as_ref().err().and_then(|error| error.root_cause().downcast_ref());
     if let Some(&Error::Unavailable(chunk)) = cause
-        && client.fresh_takedowns().await?.of(&chunk).is_some()
+        && client.likely_takedowns().await?.of(&chunk).is_some()
     {
         bail!(Error::TakenDown(chunk));
     }

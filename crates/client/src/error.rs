@@ -27,6 +27,11 @@ pub enum Error {
         if *others == 0 { String::new() } else { format!(" and {others} more") }
     )]
     PartlyTakenDown { first: PathBuf, others: usize },
+    #[error(
+        "no node says what has been taken down: try again later, and if a `steward withdraw` or `purge` was \
+         interrupted, have it run again"
+    )]
+    UnknownTakedowns,
     #[error("not found: there is no {0:?} in it; check the path")]
     NoSuchPath(String),
     #[error("not found: no collection is named {0}; check the name and the ticket")]

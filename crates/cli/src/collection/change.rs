@@ -69,8 +69,17 @@ type Steps = Vec<(String, Option<Link>)>;
 impl Publishing {
     pub async fn publisher(&self, client: &Client, grant: Grant) -> Result<Publisher> {
         let tell = |wait| console::above_progress(|| note(wait));
-        let publisher = client.publisher(grant)?.refusing(client.fresh_takedowns().await?);
-        Ok(publisher.with_patience(Duration::from_secs(self.patience), tell))
+        let (publisher, began) = (client.publisher(grant)?, Instant::now());
+        let takedowns = loop {
+            match client.fresh_takedowns().await {
+                // If no node answers at all, the ticket or the connection is more likely at fault.
+                Err(Error::UnknownTakedowns) if began.elapsed().as_secs() < self.patience => {
+                    note("Waiting for a node that says what has been taken down.");
+                }
+                takedowns => break takedowns.context("not saved")?,
+            }
+        };
+        Ok(publisher.refusing(takedowns).with_patience(Duration::from_secs(self.patience), tell))
     }
 
     /// Publishes the change that `prepare` gives, and prints the new version's link. `prepare` may take

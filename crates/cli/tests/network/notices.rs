@@ -467,3 +467,70 @@ fn notices_are_fetched_although_the_first_adults_that_are_asked_are_dead() -> Re
     let tries = futures_util::future::try_join_all((0..24).map(|_| client.fetch_notices()));
     Ok(runtime.block_on(tries).map(drop)?)
 }
+
+/// Saves and withdraws `letter`. Gives its link, and a publisher who has that file and has heard nothing.
+fn withdraw_letter(network: &sectionstore_lab::Network) -> Result<(String, Shell)> {
+    let (steward, publisher) = (Shell::of(network), Shell::of(network));
+    publisher.script("echo letter > letter; echo scan > scan")?;
+    let (link, dir) = (publisher.run("put letter")?, network.dir().display());
+    steward.run(&format!("steward withdraw {link} --yes --dir {dir}/steward"))?;
+    Ok((link, publisher))
+}
+
+#[test]
+fn put_does_not_go_by_old_takedowns_because_the_nodes_were_silent_for_a_while() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let ((_, publisher), nodes) = (withdraw_letter(&network)?, network.nodes()?);
+    nodes.iter().try_for_each(|node| network.pause(node))?;
+    let said = std::thread::scope(|scope| {
+        let put = scope.spawn(|| publisher.run("put letter"));
+        std::thread::sleep(Duration::from_secs(7));
+        nodes.iter().try_for_each(|node| network.resume(node)).map(|()| put.join().unwrap())
+    })?;
+    let said = said.expect_err("it says that a withdrawn record is saved").to_string();
+    assert!(said.contains("taken down") || said.contains("no node of the network"), "{said}");
+    Ok(())
+}
+
+/// The notice of a killed `steward withdraw` has spread, and its list has not.
+#[test]
+fn put_and_audit_know_of_earlier_takedowns_while_the_newest_list_is_nowhere() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (link, publisher) = withdraw_letter(&network)?;
+    let read = |file| fs::read_to_string(network.dir().join("steward").join(file));
+    let mut ticket: Ticket = read("ticket")?.trim().parse()?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let client = runtime.block_on(sectionstore_client::Client::connect(&ticket, None))?;
+    wait_until("the adoption", || {
+        Ok(!runtime.block_on(client.sections())?[0].notices.withdrawn().pieces().is_empty())
+    })?;
+    runtime.block_on(client.close());
+    let key: StewardKey = codec::from_word("stewardkey", &read("key")?)?;
+    let change = |it: &mut StewardNotice| it.withdrawn = List::new([[8; 32]]).0;
+    ticket.notices.amend_steward(&Network::new(ticket.genesis.clone())?, &key.secret, change)?;
+    publisher.write("later", ticket.to_string());
+    publisher.refuses("put letter --ticket later", "taken down");
+    publisher.run("put scan --ticket later")?;
+    let report = wait_for("an audit", || publisher.run(&format!("audit {link} --ticket later")))?;
+    assert!(report.contains("TAKEN DOWN"), "{report}");
+    Ok(())
+}
+
+#[test]
+fn put_does_not_say_saved_of_what_was_taken_down_while_it_ran() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, steward, dir) = (Shell::of(&network), Shell::of(&network), network.dir().display());
+    let first = crate::transfer::random(1 << 20);
+    shell.write("first", &first);
+    steward.write("first", &first);
+    let feed = "(cat first; until [ -e go ]; do sleep 0.1; done; echo rest) | sectionstore put -";
+    let put = shell.start(shell.bash(&format!("{feed} || true; echo ended")), "put.log");
+    network.await_copies(&[Address::of(&first)].into(), 5)?;
+    let link = steward.run("put first")?;
+    steward.run(&format!("steward withdraw {link} --yes --dir {dir}/steward"))?;
+    network.settle()?;
+    shell.write("go", "");
+    put.says("ended")?;
+    assert_eq!((put.count("Saved"), put.count("taken down")), (0, 1));
+    Ok(())
+}

@@ -1,0 +1,18 @@
+# `put` said "Saved" of a record that had been taken down
+
+**W20. Fixed.** `put`, `cp` and `audit` went by old lists of takedowns, or by none, if they did not get the newest within five seconds.
+
+**How it showed.** It was found by reading, and then shown in three ways. `put` gave the link of a withdrawn record when the nodes were frozen for its first seven seconds. It did so too while the newest
+list was nowhere, as after a killed `steward withdraw`. And it said "Saved" of a file whose first chunk was withdrawn while it ran. No reader could get any of them.
+
+**Cause.** `fresh_takedowns` tried once, dropped the error, and gave what the client had. A `put` without `--into` never looked again.
+
+**Fix.** `fresh_takedowns` gives the lists of nodes that serve readers now, or fails. It tries another place each second for 15 s, and a long list may take as long as its pieces keep coming. If those nodes lack the
+newest list too, it fetches the lists that their section has adopted, as a quorum confirms, since nodes go by those. Refusing then would be simpler, but one killed command would stop every publisher.
+A publisher waits out its `--patience`, unless no node at all answers at its start. Every `put` looks again before it says "Saved". `get` keeps the old, quick try, as it only explains a failure by it.
+
+**Tests.** `put_does_not_go_by_old_takedowns_because_the_nodes_were_silent_for_a_while`, `put_and_audit_know_of_earlier_takedowns_while_the_newest_list_is_nowhere` and
+`put_does_not_say_saved_of_what_was_taken_down_while_it_ran`. Each fails without the fix.
+
+**Cost.** A lookup and eight small calls at the end of each `put`, and a walk of its manifests if the lists have grown meanwhile. On a dead network `put` ends after 15 s, also without a saved map, where it took 5 s.
+While a list that a section has *adopted* is nowhere, which takes a thief of the steward's key or a lying elder after a killed command, `put` and `audit` fail until the steward signs again. No format has changed.
