@@ -2,7 +2,7 @@
 
 **W10. Partly fixed.** A node served a withdrawn or purged record between two lists, while it lacked a list, and while it was cut off.
 
-Still open: nodes that are cut off together, and a gateway that reaches only such nodes, go on serving a record that was withdrawn meanwhile, and a node whose link is too full for a purge's list keeps its copies until that has come. Expected to fail: `keepers_that_are_cut_off_together_serve_nothing_withdrawn`, `a_purged_copy_goes_within_20_s_although_the_list_does_not_get_through`.
+Still open: nodes that are cut off together, and a gateway that reaches only such nodes, go on serving a record that was withdrawn meanwhile, and a node that a purge's list cannot reach keeps its copies until that has come. Expected to fail: `keepers_that_are_cut_off_together_serve_nothing_withdrawn`, `a_purged_copy_goes_within_20_s_although_the_list_does_not_get_through`.
 
 **How it showed.** In outside reviews, a node that had slept through a purge and a later withdrawal gave the purged record while the purge's list was on its way. After a `steward withdraw` that was killed,
 nodes that joined served all that had been withdrawn before. A keeper that was cut off together with a reader served the record after 21 s.
@@ -18,12 +18,6 @@ nodes that joined served all that had been withdrawn before. A keeper that was c
   At first only the probes counted, and two survivors that were not neighbours both stopped serving. So after 9 s of silence a node asks the member that it heard last, and after 40 s
   the others in turn (`node/touch.rs`). Asking those at once made a starved node dial 38 of 60 members in half a minute. Now it dials one more every few seconds from then on. Two such survivors may so serve nobody for a few minutes.
 
-**Why the rest is open.** Nodes that hear each other and nobody else see just what they would if the others had died, and a section without a quorum must go on serving. No message reaches them in
-either case, so no rule can serve in one and refuse in the other. A notice that the steward had to renew every few seconds would choose to refuse in both, and needs that key online.
-
-The outside check's run `purged` no longer gets the record from a node that wakes on a link of 20 KB/s. As before, readers fill that link so that the purge's list of 96 KB has not come after 20 s, and
-the check counts the copy that is then still on its disk. It is gone by the next count.
-
 **Tests.** `a_purged_chunk_stays_refused_while_the_purges_list_is_on_its_way`, `a_node_that_lacks_the_adopted_list_serves_no_reader_until_it_has_that`, `withdrawn_served_by_new_nodes`,
 `a_keeper_that_has_heard_from_no_node_for_20_s_serves_no_reader`, `the_last_two_nodes_of_a_section_get_in_touch_and_go_on_serving`.
 
@@ -38,5 +32,23 @@ One that has joined or slept may then serve earlier withdrawals, but that takes 
 The tests are `one_elder_stops_no_read_by_having_a_list_adopted_that_is_nowhere`, `a_thief_of_the_stewards_key_stops_no_read_with_a_list_that_is_nowhere` and, with real processes, `reads_go_on_while_an_adopted_list_of_withdrawals_is_nowhere`.
 By reading, members still refuse readers while a long list that the elders have is on its way, and a thief can sign one such list after another.
 
-The outside check's `purged` was traced. The node has the purge's notice 4 ms after its start. With no readers its copy is gone within the 20 s, on the same link. With them the link drops whatever exceeds
-20 KB/s before the node sees it, so the node cannot give the list precedence, and only the list says what to delete. The expected failure shows that state in the simulator, which does not carry lists itself.
+## Readers kept a purge's list from a slow node
+
+The outside check's `purged` wakes a node on a link of 20 KB/s while three readers come and go. It kept its purged copy for over 20 s, although the list of 96 KB needs five. It was first thought that the readers' own calls
+filled the link. But every client pushed the pieces that it had to each node that lacked them. So each new reader fetched the list elsewhere, and began to send it to the slow node, beside that node's own pull.
+
+Now only a client that announces notices pushes their lists. With that change alone to how lists spread, `purged` passes at the seed at which it had failed in every earlier run. Test: `a_client_pushes_a_list_only_when_it_is_told_to`.
+The cost is that a list which only some gateway has is no longer handed to nodes that have other members to ask. The steward's command must be run again.
+
+## Why no fix is possible
+
+**Nodes that are cut off together.** Let G be some members of a section, too few for a quorum, with a reader beside them. In run A all other nodes die at time t, and nothing is ever withdrawn. In run B all other nodes
+and the steward are cut off from G and the reader at t, and the steward then withdraws a record that G has. Nothing from outside reaches G or the reader after t in either run, so they see the same messages at the same
+times, and answer alike. In A they must serve the record, as a section without a quorum goes on serving its bytes. So they serve it in B. No rule at the nodes, a gateway or a client can differ between the two.
+
+One can only choose which promise to break. A lease that the steward or a quorum renews would refuse in both runs. Or `withdraw` could wait for every keeper, but that changes what the command says, and not what G serves.
+The rule for a node that hears nobody at all is that same choice, made for a G of one.
+
+**A list that does not get through.** Take two runs that differ in whether the purge has a certain chunk, in both of which the node gets the signed notice and no piece. It sees only the hashes of the pieces, from which it
+cannot tell. In the run where the chunk is not purged it must keep its copy, which may be the last. So it keeps it in both, and it serves no reader meanwhile. A flood by others can still hold a list up on a slow link,
+as the packets are dropped before the node sees them.

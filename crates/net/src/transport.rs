@@ -157,7 +157,7 @@ impl Transport {
 
     /// Swaps notices with `peer`, and says whether it then has all of ours, with their lists.
     pub fn swap_notices(&self, peer: Peer) -> impl Future<Output = bool> + use<> {
-        let swap = gossip::swap(self.shared.clone(), peer);
+        let swap = gossip::swap(self.shared.clone(), peer, true);
         let swapped = AbortOnDropHandle::new(self.runtime.spawn(swap));
         async { swapped.await.is_ok_and(|has_all| has_all == Some(true)) }
     }

@@ -3,7 +3,8 @@
 //! A client, or a node that has any, compares versions with each node that it dials, and with all that it is
 //! connected to when it learns a later one. So one use of a new ticket brings its notices to the whole
 //! network. Lists are pulled afterwards, one piece at a time and from one peer at a time. Only a
-//! client pushes them, as the steward's is gone before anyone could ask it.
+//! client that announces them pushes them, as the steward's is gone before anyone could ask it. If each reader
+//! did, they would all send a node the same piece at once, and on a slow link none would get through.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -50,12 +51,12 @@ pub fn answer(shared: &Shared, theirs: &Swap) -> Swap {
 
 /// Swaps with `key` in the background, on an open connection.
 pub fn begin(shared: &Arc<Shared>, key: PublicKey) {
-    let swapped = swap(shared.clone(), Peer { key, reach: Arc::default() });
+    let swapped = swap(shared.clone(), Peer { key, reach: Arc::default() }, false);
     shared.scope.spawn(shared.notes.track_future(swapped));
 }
 
 /// Brings both parties to the newest notices, and says whether `peer` then has all that we have.
-pub async fn swap(shared: Arc<Shared>, peer: Peer) -> Option<bool> {
+pub async fn swap(shared: Arc<Shared>, peer: Peer, pushes_lists: bool) -> Option<bool> {
     let ours = || shared.relays.latest();
     let mut theirs = call(&shared, &peer, ours().swap(None)).await?;
     if theirs.has.is_ahead_of(ours().versions()) {
@@ -67,7 +68,7 @@ pub async fn swap(shared: Arc<Shared>, peer: Peer) -> Option<bool> {
     // Each call gives the notices or a piece, so an honest peer needs no more calls than this.
     for _ in 0..=ours().since(Default::default()).missing().count() {
         let offer = ours().swap(Some(&theirs));
-        let pushes = shared.config.role == PartyRole::Client || offer.has.is_ahead_of(theirs.has);
+        let pushes = pushes_lists || offer.has.is_ahead_of(theirs.has);
         if !pushes || !shared.config.spreads_notices || offer.gives == Notices::default() {
             break;
         }

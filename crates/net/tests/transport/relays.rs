@@ -70,6 +70,30 @@ async fn a_list_of_many_pieces_goes_from_a_client_to_one_node_and_on_to_another(
     until(|| *second.transport.notices().borrow() == notices).await;
 }
 
+/// Every reader would push the same piece at once, and on a slow link none would get through.
+#[tokio::test]
+async fn a_client_pushes_a_list_only_when_it_is_told_to() {
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (list, pieces) = List::new([[1; 32]]);
+    notices.amend_root(&cast.network, cast.root(), |notice| notice.purged = list).unwrap();
+    notices.add_pieces(&pieces);
+    // With a member to ask, the node pulls nothing from a client.
+    let (mut node, mut member) = (Party::node(0).await, Party::node(1).await);
+    node.transport.set_members([member.peer.key].into());
+    member.begin(&node.peer, Request::Ping);
+    until(|| node.transport.stats().connections > 0).await;
+    let reader =
+        Config { notices: notices.clone(), ..Config::client(cast.network, key("k", 0), &[]) };
+    let mut reader = Party::new(reader).await;
+    reader.begin(&node.peer, Request::Ping);
+    until(|| node.transport.notices().borrow().versions() == notices.versions()).await;
+    // What is shown is that nothing happens, so there is no condition to wait for.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert!(!node.transport.notices().borrow().has_takedown_lists(), "a reader has pushed a list");
+    assert!(reader.transport.swap_notices(node.peer.clone()).await);
+    assert!(node.transport.notices().borrow().has_takedown_lists());
+}
+
 /// In a section that has just lost its quorum, a third of a node's connections are to the dead.
 #[tokio::test]
 async fn a_list_is_not_held_up_by_peers_that_have_fallen_silent() {
