@@ -1,15 +1,13 @@
 # A resumed `get` left half files in a folder that it called verified
 
-**W15. Partly fixed.** If a name got a new version between an interrupted `get` and its second run, the first run's half files stayed in the folder.
-
-Still open: If a new version drops the folder in which an interrupted `get` left a half file, the second `get` leaves that file there, so fetch a new version into an empty folder. Expected to fail: `a_resumed_get_leaves_no_half_file_in_a_folder_that_is_gone`.
+**W15. Fixed.** If a name got a new version between an interrupted `get` and its second run, the first run's half files stayed in the folder.
 
 **How it showed.** `get` said "verified", and `data/` had a `.sectionstore-….part` beside the film. A BagIt bag with it is invalid, and a `put` of the folder publishes it.
 
 **Cause.** A half file's hidden name is made from the whole link, so a run for another link neither continued it nor removed it.
 
 **Fix.** `get` lists each of the link's folders that exists already, and in the end removes the half files that it found there and that are no entries. The hidden name now begins with a hash of the
-file's own name, so that a `get` of a single file can tell its own leftovers from others'. A folder that the link does not have is left alone, with all that is in it.
+file's own name, so that a `get` of a single file can tell its own leftovers from others'.
 
 **Test.** `resumed_get_leaves_part_files`.
 
@@ -17,6 +15,10 @@ file's own name, so that a `get` of a single file can tell its own leftovers fro
 
 ## The attack
 
-The reviewer's script passes. A half file stays if the new version no longer has its folder, and so do that folder's whole files. That was left: `get` cannot tell such a folder from one of the user's own, in which another `get` may be at work.
+The reviewer's script passes. A half file stayed if the new version no longer had its folder, as `get` could not tell such a folder from one of the user's own, in which another `get` may be at work.
 
-No fix has been tried. `get` could note in the target which half files it has begun, and remove just those.
+Now a hidden name ends with a hash of its folder's path from the target, which tells the two apart. A run that goes into a folder first leaves an empty half file at the top, and one that finds any half file there
+searches all folders under the target. So a target in which nothing was interrupted is not searched, though it may be a whole home. The dropped folder's whole files stay, like all else that is not the link's.
+
+Tests: `a_resumed_get_leaves_no_half_file_in_a_folder_that_is_gone` and `a_resumed_get_leaves_the_half_files_of_gets_into_folders_within_its_own`. It costs one more sync for each `get` of nested folders,
+and that search after an interruption. If the top is closed to writing, there is no sign, and a half file in a dropped folder stays.

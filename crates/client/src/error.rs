@@ -22,11 +22,13 @@ pub enum Error {
     Unavailable(Address),
     #[error("chunk {0} belongs to a record that has been taken down")]
     TakenDown(Address),
+    /// With the paths that are left out, of which there is at least one.
     #[error(
-        "all is fetched and verified but for what has been taken down: {first:?}{}",
-        if *others == 0 { String::new() } else { format!(" and {others} more") }
+        "all is fetched and verified but for what has been taken down: {:?}{}",
+        .0[0],
+        if .0.len() == 1 { String::new() } else { format!(" and {} more", .0.len() - 1) }
     )]
-    PartlyTakenDown { first: PathBuf, others: usize },
+    PartlyTakenDown(Vec<PathBuf>),
     #[error(
         "no node says what has been taken down: try again later, and if a `steward withdraw` or `purge` was \
          interrupted, have it run again"

@@ -3,6 +3,10 @@
 //! A file grows under a hidden name beside its own, and is renamed once all of it is verified and
 //! synced. There is no record of progress to trust: a later run hashes what it finds, under either
 //! name, and fetches the rest. What a run for another link has left under hidden names is removed.
+//!
+//! That may lie in a folder which this link does not have. So a run keeps an empty half file at the top
+//! while it works further down, and the next that finds one there searches all folders below. A hidden name says where
+//! it lies in its target, which tells it from that of a run into some folder further down.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -13,6 +17,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use futures_util::TryStreamExt;
 use sectionstore_os::{FileExt, names};
 use sectionstore_protocol::{Address, Hash};
+use tokio::sync::OnceCell;
 
 use crate::error::blocking;
 use crate::file::Span;
@@ -52,11 +57,13 @@ impl Reader {
         let get = Get {
             reader: self,
             root: link,
+            target,
             window: self.window(),
             meter: ProgressCounter::new(link.bytes(), &progress),
             names: Mutex::new(RequiredPaths::new(target)),
             left_out: Mutex::default(),
             leftovers: Mutex::default(),
+            has_sign: OnceCell::new(),
         };
         // A link that leads nowhere should leave nothing behind.
         if let Link::Folder(folder) = link {
@@ -65,7 +72,7 @@ impl Reader {
         let (root, target) = (link.clone(), target.to_owned());
         let job = blocking(move || first_job(root, target)).await?;
         match &job {
-            GetJob::Run(folder, ..) => get.note_leftovers(folder, PARTIAL.0.into()).await?,
+            GetJob::Run(..) => get.note_all_leftovers().await?,
             // What lies beside a single file may be another command's, and may not be listable.
             GetJob::Entry(path, Link::File(_), _) => {
                 let folder = path.parent().unwrap_or(path);
@@ -75,12 +82,17 @@ impl Reader {
         }
         walk(vec![job], |job| get.work_or_leave_out(job)).await?;
         let leftovers = std::mem::take(&mut *get.leftovers());
+        // Those at the top go last, as they are the sign that there may be others.
+        let mut leftovers = Vec::from_iter(leftovers);
+        leftovers.sort_by_key(|path| path.parent() == Some(get.target));
         blocking(move || leftovers.iter().try_for_each(|path| remove_leftover(path))).await?;
         let names = get.names.into_inner().expect("nothing panics under this lock");
         let left_out = get.left_out.into_inner().expect("nothing panics under this lock");
-        let mut left_out = blocking(|| names.check(&left_out).map(|()| left_out)).await?;
-        let first = left_out.pop_first();
-        first.map_or(Ok(()), |first| Err(Error::PartlyTakenDown { first, others: left_out.len() }))
+        let left_out = blocking(|| names.check(&left_out).map(|()| left_out)).await?;
+        match left_out.is_empty() {
+            true => Ok(()),
+            false => Err(Error::PartlyTakenDown(left_out.into_iter().collect())),
+        }
     }
 }
 
@@ -105,8 +117,13 @@ fn first_job(link: Link, target: PathBuf) -> Result<GetJob, Error> {
         return Err(Error::NoRoom { path: target, needed, room });
     }
     Ok(match link {
-        // The user named this folder, so it may be reached through a symbolic link.
-        Link::Folder(folder) if target.is_dir() => GetJob::Run(target, Run::whole(folder), 0),
+        Link::Folder(folder) => {
+            // The user named this folder, so it may be reached through a symbolic link.
+            if !target.is_dir() {
+                make_folder(&target)?;
+            }
+            GetJob::Run(target, Run::whole(folder), 0)
+        }
         link => GetJob::Entry(target, link, 0),
     })
 }
@@ -114,12 +131,14 @@ fn first_job(link: Link, target: PathBuf) -> Result<GetJob, Error> {
 struct Get<'a> {
     reader: &'a Reader,
     root: &'a Link,
+    target: &'a Path,
     window: Window,
     meter: ProgressCounter<'a>,
     names: Mutex<RequiredPaths>,
     left_out: Mutex<BTreeSet<PathBuf>>,
     /// The half files that were there before. Those that this run does not finish are removed.
     leftovers: Mutex<BTreeSet<PathBuf>>,
+    has_sign: OnceCell<()>,
 }
 
 impl Get<'_> {
@@ -129,6 +148,31 @@ impl Get<'_> {
         let found =
             blocking(move || half_files(&folder, &start).map_err(Error::at(&folder))).await?;
         self.leftovers().extend(found);
+        Ok(())
+    }
+
+    /// Notes what interrupted runs have left in the target folder, and below it.
+    async fn note_all_leftovers(&self) -> Result<(), Error> {
+        self.note_leftovers(self.target, PARTIAL.0.into()).await?;
+        if !self.leftovers().is_empty() {
+            let target = self.target.to_owned();
+            let found = blocking(move || Ok(half_files_below(&target))).await?;
+            self.leftovers().extend(found);
+        }
+        Ok(())
+    }
+
+    /// Leaves the sign at the top that there may be half files further down.
+    async fn leave_sign(&self) -> Result<(), Error> {
+        let name = Hash::of("unfinished folder", self.root);
+        let sign = self.target.join(format!("{}{name:.16}{}", PARTIAL.0, PARTIAL.1));
+        let made = blocking(move || {
+            // It may be there already, or the top may be whole and closed to writing.
+            let is_made = File::create_new(&sign).is_ok();
+            Ok(is_made.then_some(sign).inspect(|sign| drop(sectionstore_os::sync_parent(sign))))
+        });
+        let made = made.await?;
+        self.leftovers().extend(made);
         Ok(())
     }
 
@@ -158,6 +202,7 @@ impl Get<'_> {
                 Err(Error::Flawed(folder.page, Flaw::TooDeep))
             }
             GetJob::Entry(path, Link::Folder(folder), nesting) => {
+                self.has_sign.get_or_try_init(|| self.leave_sign()).await?;
                 let (is_new, path) = blocking(|| Ok((make_folder(&path)?, path))).await?;
                 if !is_new {
                     self.note_leftovers(&path, PARTIAL.0.into()).await?;
@@ -191,8 +236,9 @@ impl Get<'_> {
         let shape = self.reader.shape();
         // No entry can have this name too, as the root's hash would have to contain itself.
         let name = Hash::of("partial file", &(self.root, path.file_name()));
-        let hidden =
-            path.with_file_name(format!("{}{name:.16}{}", start_of_hidden_name(&path), PARTIAL.1));
+        let folder = path.parent().unwrap_or(&path);
+        let (start, end) = (start_of_hidden_name(&path), end_of_hidden_name(self.target, folder));
+        let hidden = path.with_file_name(format!("{start}{name:.16}{end}"));
 
         let room = self.window.admit(link.bytes).await;
         let wanted = link.clone();
@@ -287,6 +333,26 @@ fn plain_file_bytes(path: &Path) -> Result<Option<u64>, Error> {
 /// All hidden names for `path` begin so, whatever the link.
 fn start_of_hidden_name(path: &Path) -> String {
     format!("{}{:.8}", PARTIAL.0, Hash::of("partial file's name", &path.file_name()))
+}
+
+/// All hidden names that a run into `target` makes in `folder` end so, whatever the link.
+fn end_of_hidden_name(target: &Path, folder: &Path) -> String {
+    let names = folder.strip_prefix(target).ok().map(Vec::from_iter);
+    format!("{:.8}{}", Hash::of("partial file's folder", &names), PARTIAL.1)
+}
+
+/// Those of runs into `target`, at any depth. A folder that cannot be listed is none that a run has made.
+fn half_files_below(target: &Path) -> Vec<PathBuf> {
+    let (mut folders, mut found) = (vec![target.to_owned()], Vec::new());
+    while let Some(folder) = folders.pop() {
+        let end = end_of_hidden_name(target, &folder);
+        let is_own = |path: &PathBuf| path.as_os_str().to_string_lossy().ends_with(&end);
+        found.extend(half_files(&folder, PARTIAL.0).into_iter().flatten().filter(is_own));
+        let entries = fs::read_dir(&folder).into_iter().flatten().flatten();
+        let inner = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
+        folders.extend(inner.map(|entry| entry.path()));
+    }
+    found
 }
 
 fn half_files(folder: &Path, start: &str) -> io::Result<Vec<PathBuf>> {

@@ -534,3 +534,17 @@ fn put_does_not_say_saved_of_what_was_taken_down_while_it_ran() -> Result<()> {
     assert_eq!((put.count("Saved"), put.count("taken down")), (0, 1));
     Ok(())
 }
+
+#[test]
+fn get_names_every_path_that_it_leaves_out() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script("mkdir box; echo scan > box/scan; echo letter | tee box/first > box/second")?;
+    let link = shell.run("put box")?;
+    withdraw_letter(&network)?;
+    let said = wait_for("the withdrawal", || {
+        shell.script(&format!("rm -rf out; ! sectionstore get {link} -o out 2>&1"))
+    })?;
+    assert!(said.contains("out/first") && said.contains("out/second"), "{said}");
+    Ok(())
+}

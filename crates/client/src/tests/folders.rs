@@ -272,7 +272,6 @@ async fn resumed_get_leaves_part_files() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a half file stays in a folder that the new version has dropped")]
 async fn a_resumed_get_leaves_no_half_file_in_a_folder_that_is_gone() {
     let (memory, from, to) = (Memory::new(KIB), tempdir().unwrap(), tempdir().unwrap());
     let (film, last) = (random(3 * KIB), Address::of_chunk(&random(3 * KIB)[2 * KIB..]));
@@ -293,4 +292,25 @@ async fn a_resumed_get_leaves_no_half_file_in_a_folder_that_is_gone() {
     fs::write(from.path().join("film"), "another cut").unwrap();
     get().await.unwrap();
     assert_eq!(left(), 0, "a half file stays in a folder that the new version has dropped");
+}
+
+#[tokio::test]
+async fn a_resumed_get_leaves_the_half_files_of_gets_into_folders_within_its_own() {
+    let (memory, from, to) = (Memory::new(KIB), tempdir().unwrap(), tempdir().unwrap());
+    fs::create_dir(from.path().join("data")).unwrap();
+    fs::write(from.path().join("data/film"), random(3 * KIB)).unwrap();
+    let (root, reader) = (
+        memory.publisher().put(from.path(), |_| {}).await.unwrap(),
+        memory.reader().with_window(KIB),
+    );
+    let film = reader.resolve(&root, "data/film").await.unwrap();
+    memory.state().unavailable.insert(film.top()[2]);
+    for (link, path) in [(&root, "mine"), (&film, "mine/data/other"), (&root, "")] {
+        reader.get(link, &to.path().join(path), |_| {}).await.unwrap_err();
+    }
+    let mine = contents(&to.path().join("mine"));
+    reader.get(&memory.save_folder([]), to.path(), |_| {}).await.unwrap();
+    assert_eq!(contents(&to.path().join("mine")), mine);
+    fs::remove_dir_all(to.path().join("mine")).unwrap();
+    assert_eq!(Vec::from_iter(contents(to.path()).into_keys()), [Path::new("data")]);
 }
