@@ -20,6 +20,8 @@ use crate::{ChunkSource, Error, Flaw, FolderEntry, FolderLink, Link, Reader};
 
 /// A folder of 10 million entries has about 50 index pages, which then take one round trip.
 const PAGES_AT_ONCE: usize = 64;
+/// An edit lists all pages of a folder. So many hold some 300 million entries, and take up to 600 MiB here.
+const MOST_PAGES: usize = if cfg!(test) { 100_000 } else { 1_000_000 };
 
 /// A folder with changes that have not been saved. [`Client::publish`](crate::Client::publish) saves them.
 pub struct Edit {
@@ -158,7 +160,11 @@ impl Edit {
                     _ => Err(Error::Flawed(run.link.page, Flaw::Malformed)),
                 }
             });
-            row = below.buffered(PAGES_AT_ONCE).try_concat().await?;
+            let add = async |mut row: Vec<Run>, runs: Vec<Run>| {
+                row.extend(runs);
+                (row.len() <= MOST_PAGES).then_some(row).ok_or(Error::TooVast)
+            };
+            row = below.buffered(PAGES_AT_ONCE).try_fold(Vec::new(), add).await?;
         }
     }
 

@@ -49,7 +49,9 @@ pub enum Error {
         "unconfirmed: too few elders answer to say which names section /{0} has; try again later"
     )]
     UnconfirmedSection(Prefix),
-    #[error("it has more manifests, or more that are missing or repeated, than a takedown reads")]
+    #[error(
+        "it has too many chunks to go through at once, or too many that are missing or repeated"
+    )]
     TooVast,
     #[error("not published: another publisher has made {name}@{number} meanwhile")]
     Overtaken { name: Name, number: u64 },

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
-use std::task::Context;
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -14,7 +14,7 @@ use sectionstore_protocol::Address;
 use crate::file::{Shape, Span};
 use crate::folder::{Page, Run};
 use crate::manifest::{self, Manifest};
-use crate::tree::{Below, Branch, SeenManifests};
+use crate::tree::{Below, Bounds, Branch};
 use crate::window::Window;
 use crate::{Error, FileLink, Flaw, FolderEntry, FolderLink, Link};
 
@@ -214,43 +214,42 @@ impl Reader {
 
     /// The same, but stops at `most`.
     pub async fn explore(&self, link: &Link, most: usize) -> Result<BTreeSet<Address>, Error> {
-        let (shape, seen, mut chunks) = (self.shape(), SeenManifests::default(), BTreeSet::new());
-        walk(Branch::top(shape, link)?, |branch| {
-            let has_room = chunks.len() < most;
-            chunks.extend(has_room.then(|| branch.address()));
-            let must_open = has_room && !branch.is_data() && seen.is_new(&branch);
-            async move {
-                if !must_open {
-                    return Ok(Vec::new());
-                }
-                self.open(&branch).await?.branches(shape)
-            }
-        })
-        .await?;
+        let (shape, mut chunks) = (self.shape(), BTreeSet::new());
+        let open = |branch| async move { self.open(&branch).await?.branches(shape) };
+        let tops = Branch::top(shape, link)?;
+        Bounds::default().collect(tops, (&mut chunks, most), |_| false, open).await?;
         Ok(chunks)
     }
 
     /// Reads every page of `folder` and of the folders in it, for a source that keeps them. It gives each
     /// page's outcome, and goes on after a failure. Those nearest the top come first, `width` at a time.
+    /// If it goes beyond the bounds of a walk, it ends with [`Error::TooVast`].
     pub fn visit_folders<'a>(
         &'a self,
         folder: FolderLink,
         width: impl Fn() -> usize + Send + 'a,
     ) -> BoxStream<'a, Result<(), Error>> {
-        let (seen, mut running) = (SeenManifests::default(), FuturesUnordered::new());
+        let (bounds, mut running) = (Bounds::default(), FuturesUnordered::new());
         let mut backlog = VecDeque::from([Run::whole(folder)]);
+        bounds.meet(&Branch::Run(Run::whole(folder)));
         let next = move |cx: &mut Context| {
             while running.len() < width() {
                 // Going deep first keeps the backlog from growing further.
                 let is_long = backlog.len() > LONG_BACKLOG;
                 let run = if is_long { backlog.pop_back() } else { backlog.pop_front() };
                 let Some(run) = run else { break };
-                running.push(async move { self.page(&run).await });
+                running.push(async move { (self.page(&run).await, run) });
             }
-            running.poll_next_unpin(cx).map_ok(|page| {
-                let runs = page.runs().into_iter();
-                backlog.extend(runs.filter(|run| seen.is_new(&Branch::Run(run.clone()))));
-            })
+            Poll::Ready(ready!(running.poll_next_unpin(cx)).map(|(page, run)| {
+                if let Err(spent) = bounds.opened(&Branch::Run(run), &page) {
+                    running.clear();
+                    backlog.clear();
+                    return Err(spent);
+                }
+                let runs = page?.runs().into_iter();
+                backlog.extend(runs.filter(|run| bounds.meet(&Branch::Run(run.clone()))));
+                Ok(())
+            }))
         };
         stream::poll_fn(next).boxed()
     }

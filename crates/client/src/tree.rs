@@ -1,17 +1,19 @@
 //! Files and folders as one tree of chunks, for the walks that visit all of them.
 
-use std::collections::HashSet;
-use std::sync::Mutex;
+use std::collections::BTreeSet;
+use std::sync::{Mutex, MutexGuard};
 
 use sectionstore_protocol::{Address, Hash};
 
+use crate::cover::{Budget, PathCursor};
 use crate::file::{Shape, Span};
 use crate::folder::{Page, Run};
 use crate::manifest::Manifest;
+use crate::reader::walk;
 use crate::{Error, Flaw, FolderEntry, Link};
 
-/// A walk remembers at least so many manifests, in two tables of 8 MiB at most.
-const GENERATION: usize = 200_000;
+/// The most chunks that a walk collects: 16 TiB of full ones, whose addresses take about 1 GiB.
+const MOST_COLLECTED: usize = if cfg!(test) { 1 << 18 } else { 1 << 24 };
 
 /// A chunk in the tree of a file or of a folder, with what its parent says of it.
 #[derive(Clone)]
@@ -85,20 +87,57 @@ impl Branch {
     }
 }
 
-/// The manifests that a walk has met lately. Manifests may share their children, so without this a
-/// few chunks could keep a walk busy for ever. One that has been forgotten is only walked again.
-///
-/// It keeps two generations, which take no memory until they are used.
+/// The [`Budget`] of a walk to which paths do not matter. Manifests may share their children, so without
+/// it a few chunks could keep a walk busy for ever.
 #[derive(Default)]
-pub(crate) struct SeenManifests(Mutex<[HashSet<Hash>; 2]>);
+pub(crate) struct Bounds(pub Mutex<Budget>);
 
-impl SeenManifests {
-    pub fn is_new(&self, branch: &Branch) -> bool {
-        let [young, old] = &mut *self.0.lock().expect("nothing panics under this lock");
-        if young.len() == GENERATION {
-            *old = std::mem::take(young);
-        }
-        let identity = branch.identity();
-        young.insert(identity) && !old.contains(&identity)
+impl Bounds {
+    /// Notes that a manifest names `branch`, and says whether that is a manifest which must be opened.
+    pub fn meet(&self, branch: &Branch) -> bool {
+        lock(&self.0).meet(branch, (&PathCursor::default(), 0), 0)
     }
+
+    /// Notes how that went. Fails once the walk has to end.
+    pub fn opened<T>(&self, branch: &Branch, outcome: &Result<T, Error>) -> Result<(), Error> {
+        lock(&self.0).opened(branch, 0, outcome.as_ref().err())
+    }
+
+    /// Adds `tops` and all under them to `chunks`, until those are `enough`. It goes on past a manifest that
+    /// `open` fails on, if it `passes` that error.
+    pub async fn collect<F: Future<Output = Result<Vec<Branch>, Error>>>(
+        &self,
+        tops: Vec<Branch>,
+        (chunks, enough): (&mut BTreeSet<Address>, usize),
+        passes: fn(&Error) -> bool,
+        open: impl Fn(Branch) -> F,
+    ) -> Result<(), Error> {
+        let (chunks, open) = (&Mutex::new(chunks), &open);
+        let meet = &|mut branches: Vec<Branch>| {
+            let mut chunks = lock(chunks);
+            for branch in &branches {
+                if chunks.len() < enough {
+                    chunks.insert(branch.address());
+                }
+            }
+            branches.retain(|branch| self.meet(branch));
+            (chunks.len() <= MOST_COLLECTED).then_some(branches).ok_or(Error::TooVast)
+        };
+        let visit = |branch: Branch| async move {
+            if lock(chunks).len() >= enough {
+                return Ok(Vec::new());
+            }
+            let below = open(branch.clone()).await;
+            self.opened(&branch, &below)?;
+            match below {
+                Err(cause) if passes(&cause) => Ok(Vec::new()),
+                below => meet(below?),
+            }
+        };
+        walk(meet(tops)?, visit).await
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
 }

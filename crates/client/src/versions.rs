@@ -120,8 +120,12 @@ impl Reader {
         number: u64,
     ) -> Result<CollectionVersion, Error> {
         let mut version = later.clone();
-        while let Some((_, earlier)) = version.record.towards(number) {
+        while let Some((expected, earlier)) = version.record.towards(number) {
+            let pointing = version.address;
             version = self.version(earlier).await?;
+            if (version.name(), version.number()) != (later.name(), expected) {
+                return Err(Error::Flawed(pointing, Flaw::Malformed));
+            }
         }
         let missing =
             || Error::NoSuchVersion { name: later.name().clone(), newest: later.number() };

@@ -10,11 +10,11 @@ use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::{Address, Hash};
 
 use super::Copies;
+use crate::cover::Budget;
 use crate::file::Shape;
 use crate::folder::MAX_NESTING;
 use crate::manifest::Manifest;
-use crate::reader::walk;
-use crate::tree::{Below, Branch, SeenManifests};
+use crate::tree::{Below, Bounds, Branch};
 use crate::{Error, FolderEntry, Link, Reader};
 
 /// All that lies under a link.
@@ -55,26 +55,23 @@ pub enum Fixity {
 impl Inventory {
     /// Reads the manifests under `link`, and goes on past those that cannot be read.
     pub async fn take(reader: &Reader, link: &Link) -> Result<Self, Error> {
-        let (shape, seen) = (reader.shape(), SeenManifests::default());
-        let (manifests, mut chunks) = (Mutex::new(HashMap::new()), BTreeSet::new());
-        let open = async |branch: Branch| {
-            if branch.is_data() || !seen.is_new(&branch) {
-                return Ok(Vec::new());
-            }
-            let manifest = match reader.manifest(branch.address(), Ok).await {
-                Ok(manifest) => manifest,
-                Err(Error::Closed) => return Err(Error::Closed),
-                Err(_) => return Ok(Vec::new()),
-            };
-            let mut manifests = manifests.lock().expect("nothing panics under this lock");
-            manifests.insert(branch.address(), manifest.clone());
-            branch.open(shape, manifest).map_or(Ok(Vec::new()), |below| below.branches(shape))
+        // If a section is away, as many manifests may be missing as there are items.
+        let bounds =
+            Bounds(Budget::allowing(link.entries().try_into().unwrap_or(usize::MAX)).into());
+        let (shape, manifests, mut chunks) =
+            (reader.shape(), Mutex::new(HashMap::new()), BTreeSet::new());
+        let kept = &manifests;
+        let open = |branch: Branch| async move {
+            let (address, manifest) =
+                (branch.address(), reader.manifest(branch.address(), Ok).await?);
+            kept.lock().expect("nothing panics under this lock").insert(address, manifest.clone());
+            branch
+                .open(shape, manifest)
+                .map_err(|flaw| Error::Flawed(address, flaw))?
+                .branches(shape)
         };
-        let visit = |branch: Branch| {
-            chunks.insert(branch.address());
-            open(branch)
-        };
-        walk(Branch::top(shape, link)?, visit).await?;
+        let passes = |cause: &Error| !matches!(cause, Error::Closed | Error::Foreign);
+        bounds.collect(Branch::top(shape, link)?, (&mut chunks, usize::MAX), passes, open).await?;
         let manifests = manifests.into_inner().expect("nothing panics under this lock");
         Ok(Self { link: link.clone(), shape, manifests, chunks, takedowns: Takedowns::default() })
     }

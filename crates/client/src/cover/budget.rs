@@ -28,7 +28,7 @@ const MOST_WAITING_BYTES: usize = if cfg!(test) { 4 << 20 } else { 96 << 20 };
 pub(super) const SHALLOW: u32 = 16;
 
 #[derive(Default)]
-pub(super) struct Budget {
+pub(crate) struct Budget {
     seen: HashSet<[u8; 16]>,
     /// The pages that have been read. A collision only counts as a repeat.
     pages: HashSet<[u8; 8]>,
@@ -36,9 +36,15 @@ pub(super) struct Budget {
     failures: usize,
     in_vain: usize,
     waiting_bytes: usize,
+    more_failures: usize,
 }
 
 impl Budget {
+    /// For a walk that is there to find what is missing.
+    pub fn allowing(more_failures: usize) -> Self {
+        Self { more_failures, ..Self::default() }
+    }
+
     /// Notes that a manifest names `branch`, and says whether that must be opened. It then waits, with
     /// `other_bytes` beside it. On the way to a line a part of it is covered, so it counts as new there.
     /// So it does far down, where the walk may end inside it.
@@ -74,7 +80,7 @@ impl Budget {
         }
         let is_spent = self.chunks > MOST_CHUNKS
             || self.seen.len() > MOST_MANIFESTS
-            || self.failures > MOST_FAILURES
+            || self.failures > MOST_FAILURES.saturating_add(self.more_failures)
             || self.in_vain > MOST_IN_VAIN + REPEATS_PER_PAGE * self.pages.len()
             || self.waiting_bytes > MOST_WAITING_BYTES;
         if is_spent { Err(Error::TooVast) } else { Ok(()) }

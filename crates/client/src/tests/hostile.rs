@@ -182,3 +182,118 @@ async fn diff_never_ends() {
         assert!(matches!(ended, Err(Error::TooDifferent(50_000))), "{ended:?}");
     }
 }
+
+/// Some 5,000 chunks, in which the same few pages are described in 580,000 ways. They are listed between
+/// two copies of a folder of the same kind, and so on, so a walk that forgets may go through 2^30 times.
+fn too_much_to_remember(memory: &Memory) -> Link {
+    let empty = Link::File(FileLink { bytes: 0, top: Vec::new() });
+    let leaf = |at: usize, variant: usize| {
+        let name = format!("{at:03}{variant}");
+        let link = page(memory, &[(&name, &empty)]);
+        (name, link)
+    };
+    let mut between = Vec::new();
+    for pair in 0..36 {
+        let leaves = Vec::from_iter((0..700).map(|at| leaf(at, [pair / 6, pair % 6][at % 2])));
+        let mut run =
+            index(memory, &Vec::from_iter(leaves.iter().map(|(name, at)| (&**name, *at))));
+        for _ in 0..23 {
+            between.push(Link::Folder(run));
+            run = index(memory, &[(&leaves[0].0, run)]);
+        }
+    }
+    (0..30).fold(empty, |inner, _| {
+        let links = [&inner].into_iter().chain(&between).chain([&inner]).cloned().enumerate();
+        memory.save_folder(links.map(|(at, link)| FolderEntry { name: format!("{at:03}"), link }))
+    })
+}
+
+/// It ends a walk that would go on and on.
+fn impatient_reader(memory: &Arc<Memory>, most_reads: usize) -> crate::Reader {
+    let (counted, before) = (memory.clone(), memory.state().reads);
+    memory.reader().with_filter(move |_| {
+        let reads = counted.state().reads - before;
+        assert!(reads < most_reads, "it goes on and on");
+        Ok(())
+    })
+}
+
+#[tokio::test]
+async fn pages_that_are_described_in_ever_new_ways_end_the_search_for_chunks() {
+    let memory = Memory::new(MIB);
+    let link = too_much_to_remember(&memory);
+    let ended = impatient_reader(&memory, 1_000_000).explore(&link, 200_000).await;
+    assert!(matches!(ended, Err(Error::TooVast)));
+}
+
+#[tokio::test]
+async fn pages_that_are_described_in_ever_new_ways_end_a_copy() {
+    let memory = Memory::new(MIB);
+    let (link, reader) = (too_much_to_remember(&memory), impatient_reader(&memory, 1_000_000));
+    let ended = memory.publisher().put_link(&reader, &link, |_| {}).await;
+    assert!(matches!(ended, Err(Error::TooVast)), "{ended:?}");
+}
+
+#[tokio::test]
+async fn pages_that_are_described_in_ever_new_ways_end_the_visit_of_folders() {
+    use futures_util::StreamExt;
+    let memory = Memory::new(MIB);
+    let Link::Folder(folder) = too_much_to_remember(&memory) else { unreachable!() };
+    let reader = impatient_reader(&memory, 1_000_000);
+    let last = reader.visit_folders(folder, || 64).fold(Ok(()), async |_, page| page).await;
+    assert!(matches!(last, Err(Error::TooVast)), "{last:?}");
+}
+
+/// Each manifest that does not exist has a whole section searched, and each chunk takes memory.
+#[tokio::test]
+async fn an_inventory_ends_if_a_file_names_a_great_many_chunks_that_do_not_exist() {
+    let memory = Memory::new(MIB);
+    let fanout = Manifest::room(MIB) / size_of::<Address>();
+    let made_up = |of: (usize, usize)| Address(sectionstore_protocol::Hash::of("made up", &of).0);
+    for (stored, reach) in [(50, MIB * fanout), (300, MIB)] {
+        let bytes = (reach * fanout) as u64;
+        let manifest = |number| {
+            let children = (0..fanout).map(|child| made_up((number, child))).collect();
+            store(&memory, Manifest::File { bytes, children }.encode())
+        };
+        let (children, bytes) = ((0..stored).map(manifest).collect(), bytes * stored as u64);
+        let top = vec![store(&memory, Manifest::File { bytes, children }.encode())];
+        let (link, reader) =
+            (Link::File(FileLink { bytes, top }), impatient_reader(&memory, 10_000));
+        let ended = crate::audit::Inventory::take(&reader, &link).await;
+        assert!(matches!(ended, Err(Error::TooVast)));
+    }
+}
+
+/// An edit holds a folder's whole index, whose last row is only claimed.
+#[tokio::test]
+async fn an_edit_ends_if_an_index_names_a_great_many_pages() {
+    let memory = Memory::new(MIB);
+    let empty = Link::File(FileLink { bytes: 0, top: Vec::new() });
+    let first = page(&memory, &[("000000", &empty)]);
+    let index_of = |runs: Vec<(String, FolderLink)>| {
+        let link = index(&memory, &Vec::from_iter(runs.iter().map(|(name, at)| (&**name, *at))));
+        (runs[0].0.clone(), link)
+    };
+    let row = |high| index_of((0..500).map(|low| (format!("{high:03}{low:03}"), first)).collect());
+    let root = Link::Folder(index_of((0..500).map(row).collect()).1);
+    let ended = crate::Edit::new(&memory.reader(), Some(&root)).set("000000", None).await;
+    assert!(matches!(ended, Err(Error::TooVast)), "{ended:?}");
+}
+
+/// Elders check what a version points to, but `bring-back` starts from a record that none has seen.
+#[tokio::test]
+async fn a_version_that_points_to_another_than_its_number_says_is_refused() {
+    let memory = Memory::new(KIB);
+    let link = memory.save_folder([]);
+    let first = memory.save_version("box", None, &link);
+    let second = memory.save_version("box", Some(&first), &link);
+    let last = (0..1000).fold(second, |before, _| {
+        let mut record = sectionstore_protocol::names::Version::clone(&before.record);
+        record.earlier = vec![before.address()];
+        store(&memory, record.encode());
+        crate::CollectionVersion::new(record)
+    });
+    let ended = impatient_reader(&memory, 64).version_before(&last, 1).await;
+    assert!(matches!(ended, Err(Error::Flawed(_, Flaw::Malformed))), "{ended:?}");
+}

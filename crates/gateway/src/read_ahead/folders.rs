@@ -140,6 +140,9 @@ impl Walks {
         {
             walked.manifests += u64::from(page.is_ok());
             walked.unavailable += u64::from(matches!(page, Err(Error::Unavailable(_))));
+            if let (Err(cause @ Error::TooVast), true) = (&page, is_collection) {
+                warn!("not all of the collection's folders are read into the cache, as {cause}");
+            }
             walked.has_filled_the_cache = source.is_full();
             // What is in memory comes without any wait.
             tokio::task::coop::consume_budget().await;
