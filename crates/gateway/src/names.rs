@@ -303,12 +303,14 @@ impl Names {
     /// Reads the records of the section's newest versions. One that cannot be read is tried next time.
     async fn take(&self, section: &Section, asked: Instant) {
         let (reader, network) = (&self.client.reader(), self.client.network());
+        let covers = |name: &Name| section.prefix().covers(&name.address(network));
+        self.deny.note_heads(&section.names, covers, (section.generation, asked));
         let moved = {
             let mut state = self.state();
             state.seen.retain(|name, seen| {
                 section.names.contains_key(name)
                     || seen.may_be_after(section.generation, asked)
-                    || !section.prefix().covers(&name.address(network))
+                    || !covers(name)
             });
             let is_seen = |name, head: &Head| {
                 state.seen.get(name).is_some_and(|seen| seen.version.address() == head.record)
@@ -340,6 +342,11 @@ impl Names {
         let link = (self.collection_name() == Some(&name)).then(|| version.link().clone());
         // Before any reader gets the new link, as the deny list's paths must hold in it.
         link.iter().for_each(|link| self.deny.set_collection(link.clone()));
+        self.deny.note_heads(
+            &[(name.clone(), version.head())].into(),
+            |_| false,
+            (generation, asked),
+        );
         state.seen.insert(name, LastSeen { version, generation, at: Instant::now() });
         self.moved.send_modify(|collection| *collection = link.or(collection.take()));
     }

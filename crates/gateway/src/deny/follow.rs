@@ -14,14 +14,15 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use sectionstore_client::cover::{self, LineOutcome, TakedownLine, Target};
-use sectionstore_client::{Error, Reader, Reference, Root};
+use sectionstore_client::{Error, Link, Reader, Reference, Root};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::notice::Takedowns;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, info};
 
 use super::named::{Expansion, NamedLine};
-use super::{DenyList, saved};
+use super::{DenyList, Reach, Walk, saved};
 use crate::metrics::Metrics;
 use crate::names::Names;
 use crate::place::Location;
@@ -121,7 +122,11 @@ impl<'a> DenyFollower<'a> {
             self.listed.extend(found.places.iter().filter_map(|at| Some((at.clone(), (*number)?))));
         }
         let in_force: HashSet<_> = self.lines.iter().map(place).collect();
-        let new = self.listed.keys().filter(|place| !in_force.contains(place));
+        // A line that has been taken out, and is still in force, holds in new versions too.
+        let named = self.named.values().flat_map(|(_, found)| &found.places);
+        let new: HashSet<_> =
+            self.listed.keys().chain(named).filter(|at| !in_force.contains(at)).collect();
+        let new = new.into_iter();
         self.lines
             .extend(new.map(|place| TakedownLine::new(place.root.clone(), place.path.clone())));
         self.publish_paths();
@@ -137,29 +142,50 @@ impl<'a> DenyFollower<'a> {
             // The search may take long, and the alert must not wait for it or lapse during it.
             let gauge = &self.metrics.deny_mistakes;
             gauge.set(gauge.get().max(unresolved as i64));
-            let (mistakes, must_retry) = self.cover().await.unwrap_or_else(|cause| {
-                error!("cannot find the chunks under the deny list's lines: {cause}");
-                (1, true)
-            });
-            self.metrics.deny_mistakes.set((unresolved + mistakes) as i64);
-            let is_done = !must_retry
-                && self.lines.iter().all(|line| line.target != Target::Unknown)
-                && (unresolved == 0 || self.named.is_empty());
-            let pause = PAUSE_PER_ATTEMPT * began.elapsed();
-            let patience = if is_done { Duration::MAX } else { RETRY_AFTER.saturating_sub(pause) };
-            let due = async {
-                sleep(pause).await;
-                timeout(patience, moved.changed()).await.ok();
-            };
-            let taken_down = async {
-                while self.list.takedowns() == self.takedowns {
-                    self.list.taken_down_anew.notified().await;
-                }
-            };
+            let (list, names, reader) = (self.list, self.names, &self.reader());
+            let named = self.named.iter().map(|(line, (_, found))| (line.clone(), found.clone()));
+            let mut named = Vec::from_iter(named);
             tokio::select! {
-                () = due => {}
-                () = taken_down => {}
+                () = self.search_and_rest(began, unresolved, &mut moved) => {}
+                // The search begins again, as nothing else is served until the new chunks are held back.
+                () = list.until_a_line_grows(&mut named, names, reader) => {}
+                () = list.keep_sparing(names, reader) => {}
             }
+            for (line, found) in named {
+                self.named.entry(line).and_modify(|(_, known)| *known = found);
+            }
+        }
+    }
+
+    /// Ends when the next attempt is due.
+    async fn search_and_rest(
+        &mut self,
+        began: Instant,
+        unresolved: usize,
+        moved: &mut watch::Receiver<Option<Link>>,
+    ) {
+        let (mistakes, must_retry) = self.cover().await.unwrap_or_else(|cause| {
+            error!("cannot find the chunks under the deny list's lines: {cause}");
+            (1, true)
+        });
+        self.metrics.deny_mistakes.set((unresolved + mistakes) as i64);
+        let is_done = !must_retry
+            && self.lines.iter().all(|line| line.target != Target::Unknown)
+            && (unresolved == 0 || self.named.is_empty());
+        let pause = PAUSE_PER_ATTEMPT * began.elapsed();
+        let patience = if is_done { Duration::MAX } else { RETRY_AFTER.saturating_sub(pause) };
+        let due = async {
+            sleep(pause).await;
+            timeout(patience, moved.changed()).await.ok();
+        };
+        let taken_down = async {
+            while self.list.takedowns() == self.takedowns {
+                self.list.taken_down_anew.notified().await;
+            }
+        };
+        tokio::select! {
+            () = due => {}
+            () = taken_down => {}
         }
     }
 
@@ -173,18 +199,15 @@ impl<'a> DenyFollower<'a> {
 
     /// Finds what the lines with names stand for, and counts those in the file that lead to nothing.
     async fn expand(&mut self) -> usize {
-        let (names, reader) = (self.names, &self.reader());
-        let expansions = self.named.iter_mut().filter_map(|(line, (number, found))| {
-            let number = (*number)?;
-            Some(async move {
-                use Error::{NoSuchName, NoSuchPath, NoSuchVersion, TakenDown};
-                let failure = line.expand(found, names, reader).await.err();
-                if let Some(cause) = &failure {
-                    error!("line {number} of the deny list cannot be followed, and no line is lifted until it can: {cause}");
-                }
-                let is_walked = matches!(failure, None | Some(NoSuchName(_) | NoSuchPath(_) | NoSuchVersion { .. } | TakenDown(_)));
-                (failure.is_some(), is_walked.then(|| (line.url(), found.hidden.clone())))
-            })
+        let (list, names, reader) = (self.list, self.names, &self.reader());
+        let expansions = self.named.iter_mut().map(|(line, (number, found))| async move {
+            let last = list.denied().last_walk(&line.url()).cloned();
+            let (walk, result) = line.expand((found, last), names, reader).await;
+            let failure = number.zip(result.err());
+            if let Some((number, cause)) = &failure {
+                error!("line {number} of the deny list cannot be followed, and no line is lifted until it can: {cause}");
+            }
+            (failure.is_some(), walk.map(|walk| (line.url(), walk)))
         });
         let expansions =
             stream::iter(Vec::from_iter(expansions)).buffer_unordered(RESOLVED_AT_ONCE);
@@ -217,9 +240,9 @@ impl<'a> DenyFollower<'a> {
         mistakes
     }
 
-    fn note_walked(&self, lines: impl Iterator<Item = (String, Vec<Address>)>) {
+    fn note_walked(&self, lines: impl Iterator<Item = (String, Walk)>) {
         let mut denied = self.list.denied_mut();
-        lines.for_each(|(url, hidden)| denied.note_walked(url, hidden));
+        lines.for_each(|(url, walk)| denied.note_walked(url, walk));
         denied.find_unwalked();
     }
 
@@ -230,7 +253,8 @@ impl<'a> DenyFollower<'a> {
         let hold_back = async |line: &TakedownLine| {
             let url = place(line).url();
             if let Target::Found(link) = &line.target
-                && !list.denied().is_walked(&url)
+                && !list.denied().is_walked(&url, Reach::Whole)
+                && !list.denied().held_back.contains(&url)
                 && let Ok(chunks) = reader.explore(link, MOST_UNDECIDED).await
                 && chunks.len() < MOST_UNDECIDED
             {
@@ -275,7 +299,10 @@ impl<'a> DenyFollower<'a> {
             (hidden.into_inner().expect("nothing panics under this lock"), Vec::new());
         for ((line, outcome), hidden) in self.lines.iter_mut().zip(cover.lines).zip(hidden) {
             if line.target != Target::Unknown && outcome.unread.is_none() {
-                walked.push((place(line).url(), Vec::from_iter(hidden)));
+                walked.push((
+                    place(line).url(),
+                    Walk { reach: Reach::Whole, hidden: Vec::from_iter(hidden) },
+                ));
             }
             if matches!(line.target, Target::Found(_)) {
                 mistakes += usize::from(!report(&name(line, &self.listed), &outcome));
@@ -284,14 +311,15 @@ impl<'a> DenyFollower<'a> {
                 self.followed.extend(is_followed.then(|| place(line)));
             }
             must_retry |= outcome.unread.is_some();
-            line.known = outcome.covered;
+            (line.known, line.known_spared) = (outcome.covered, outcome.spared_chunks);
         }
-        let chunks = covered(&self.lines);
+        let (chunks, spared) = covered_and_spared(&self.lines);
         let walked = {
             let mut denied = list.denied_mut();
             (denied.chunks, denied.undecided, denied.held_back) =
                 (chunks, HashSet::new(), HashSet::new());
-            walked.into_iter().for_each(|(url, hidden)| denied.note_walked(url, hidden));
+            (denied.spared, denied.sparing) = (spared, collection.clone());
+            walked.into_iter().for_each(|(url, walk)| denied.note_walked(url, walk));
             denied.find_unwalked();
             if denied.has_unwalked {
                 error!(
@@ -302,7 +330,8 @@ impl<'a> DenyFollower<'a> {
         };
         list.covered_anew.notify_one();
         if let Some(file) = &list.saved_in
-            && let Err(cause) = saved::save(file.clone(), &self.lines, &walked).await
+            && let Err(cause) =
+                saved::save(file.clone(), &self.lines, &walked, collection.as_ref()).await
         {
             error!(
                 "cannot write {file:?}, so a restart forgets what the deny list covers: {cause}"
@@ -334,7 +363,7 @@ async fn resolve(
     line: &mut TakedownLine,
     reader: &Reader,
     listed: &HashMap<Location, usize>,
-) -> Option<(String, Vec<Address>)> {
+) -> Option<(String, Walk)> {
     let (resolved, name) = (line.resolve(reader).await, name(line, listed));
     if let Err(cause) = &resolved {
         error!("{name} cannot be followed yet, and no line is lifted until it can: {cause}");
@@ -342,7 +371,7 @@ async fn resolve(
         error!("{name} names a path that its folder does not have; no line is lifted");
     }
     let Err(Error::TakenDown(chunk)) = resolved else { return None };
-    Some((place(line).url(), vec![chunk]))
+    Some((place(line).url(), Walk { reach: Reach::Whole, hidden: vec![chunk] }))
 }
 
 /// Logs what a line covers and spares. Says whether that is what its author can have meant.
@@ -371,11 +400,14 @@ fn report(name: &str, outcome: &LineOutcome) -> bool {
     false
 }
 
-/// The chunks that `lines` are known to cover, sorted.
-pub(super) fn covered(lines: &[TakedownLine]) -> Vec<Address> {
-    let mut chunks = Vec::from_iter(lines.iter().flat_map(|line| &line.known).copied());
-    chunks.sort_unstable();
-    chunks
+/// The chunks that `lines` are known to cover, and those that are spared, both sorted.
+pub(super) fn covered_and_spared(lines: &[TakedownLine]) -> (Vec<Address>, Vec<Address>) {
+    let sorted = |of: fn(&TakedownLine) -> &Vec<Address>| {
+        let mut chunks = Vec::from_iter(lines.iter().flat_map(of).copied());
+        chunks.sort_unstable();
+        chunks
+    };
+    (sorted(|line| &line.known), sorted(|line| &line.known_spared))
 }
 
 pub(super) fn place(line: &TakedownLine) -> Location {

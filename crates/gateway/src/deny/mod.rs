@@ -5,12 +5,14 @@
 //! without a look at its chunks, as a chunk that such a path reaches is never covered. So neither a
 //! failure of the network nor a line for a stranger's folder can take the collection down. All
 //! other requests get a reader that refuses covered chunks, which [`follow`] finds. Until it has
-//! found all under some line, any chunk may be one, so those requests are not served.
+//! found all under some line, any chunk may be one, so those requests are not served. A new version
+//! makes a line with its name unfinished again, and may end what the collection has spared: see [`moves`].
 //!
 //! What the steward has withdrawn is refused on every path, the collection's too, and before any cache.
 //! A gateway that cannot know what that is serves no record: see [`notices`].
 
 mod follow;
+mod moves;
 mod named;
 mod notices;
 mod saved;
@@ -29,11 +31,14 @@ use sectionstore_client::{
     Error, FileLink, Flaw, FolderEntry, FolderLink, Link, MAX_NESTING, Name, Reader,
 };
 use sectionstore_protocol::Address;
+use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::{Takedown, Takedowns};
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::follow::DenyFollower;
+use self::moves::Standing;
 use self::named::NamedLine;
 use self::notices::Heard;
 use crate::metrics::Metrics;
@@ -59,9 +64,26 @@ pub struct DenyList {
     taken_down_anew: Notify,
 }
 
-/// The lines that have been followed to their ends, by their URLs. Each has the withdrawn chunks that were
-/// met on the way. Nobody can read what lies behind those, so it must be followed again once one is back.
-type Walked = HashMap<String, Vec<Address>>;
+/// The lines that have been followed to their ends, by their URLs.
+type Walked = HashMap<String, Walk>;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Walk {
+    reach: Reach,
+    /// The withdrawn chunks that were met on the way. Nobody can read what lies behind those, so the line
+    /// must be followed again once one is back.
+    hidden: Vec<Address>,
+}
+
+/// The versions in which a line has been followed.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Reach {
+    /// It starts with a link, or with one version, and so never changes.
+    Whole,
+    /// Its name has none yet, or not the one that it is for.
+    NoVersion,
+    UpTo(Head),
+}
 
 #[derive(Default)]
 struct Denied {
@@ -78,6 +100,11 @@ struct Denied {
     chunks: Vec<Address>,
     /// Those under new lines, while the collection is searched for them.
     undecided: HashSet<Address>,
+    /// Those under the lines that the collection `sparing` reaches by other paths, sorted.
+    spared: Vec<Address>,
+    sparing: Option<Link>,
+    /// Where names have been seen to stand since the start.
+    standings: HashMap<Name, Standing>,
     walked: Walked,
     /// The new lines all of whose chunks are `undecided`.
     held_back: HashSet<String>,
@@ -95,21 +122,41 @@ impl Denied {
     }
 
     fn find_unwalked(&mut self) {
-        let is_known = |url: String| self.is_walked(&url) || self.held_back.contains(&url);
-        let are_all_known = self.urls().all(is_known);
+        let is_known =
+            |url: String| self.is_walked(&url, Reach::Whole) || self.held_back.contains(&url);
+        let are_all_known = self.lines.iter().all(|line| is_known(follow::place(line).url()))
+            && self.named.iter().all(|(line, _)| self.is_up_to_date(line));
         self.has_unwalked = !are_all_known;
     }
 
-    fn is_walked(&self, url: &str) -> bool {
+    /// Unless it has met a chunk that is no longer withdrawn.
+    fn last_walk(&self, url: &str) -> Option<&Walk> {
         let is_hidden = |chunk| self.takedowns.of(chunk).is_some();
-        self.walked.get(url).is_some_and(|hidden| hidden.iter().all(is_hidden))
+        self.walked.get(url).filter(|walk| walk.hidden.iter().all(is_hidden))
     }
 
-    /// Notes that a line has been followed up to the `hidden` chunks, unless it has been before.
-    fn note_walked(&mut self, url: String, hidden: Vec<Address>) {
-        if !self.is_walked(&url) {
-            self.walked.insert(url, hidden);
+    fn is_walked(&self, url: &str, reach: Reach) -> bool {
+        self.last_walk(url).is_some_and(|walk| walk.reach == reach)
+    }
+
+    /// Whether `line` has been followed in every version that its name is known to have.
+    fn is_up_to_date(&self, line: &NamedLine) -> bool {
+        // A name that has not been looked up may be anywhere.
+        let standing = self.standings.get(&line.name);
+        self.is_walked(&line.url(), standing.map_or(Reach::Whole, |it| line.reach(it.head)))
+    }
+
+    /// Notes that a line has been followed, unless it has been that far before.
+    fn note_walked(&mut self, url: String, walk: Walk) {
+        if !self.is_walked(&url, walk.reach) {
+            self.walked.insert(url, walk);
         }
+    }
+
+    /// Whether `chunk` is under a line, and it is not known whether the collection spares it.
+    fn is_undecided(&self, chunk: &Address) -> bool {
+        self.undecided.contains(chunk)
+            || self.sparing != self.collection && self.spared.binary_search(chunk).is_ok()
     }
 
     /// Those of all lines in force.
@@ -159,12 +206,12 @@ impl DenyList {
     /// have been taken out since are lifted as they would have been in that run.
     #[must_use]
     pub fn saved_in(self, file: PathBuf) -> Self {
-        let ((earlier, walked), mut denied) = (saved::load(&file), self.denied_mut());
-        denied.walked = walked;
+        let ((earlier, walked, sparing), mut denied) = (saved::load(&file), self.denied_mut());
+        (denied.walked, denied.sparing) = (walked, sparing);
         let places: HashSet<_> = earlier.iter().map(follow::place).collect();
         denied.lines.retain(|line| !places.contains(&follow::place(line)));
         denied.lines.extend(earlier);
-        denied.chunks = follow::covered(&denied.lines);
+        (denied.chunks, denied.spared) = follow::covered_and_spared(&denied.lines);
         denied.find_paths();
         drop(denied);
         Self { saved_in: Some(file), ..self }
@@ -316,7 +363,7 @@ impl DenyList {
         let is_covered = !is_spared && denied.chunks.binary_search(&chunk).is_ok();
         if is_covered || denied.takedowns.of(&chunk).is_some() {
             Err(Error::TakenDown(chunk))
-        } else if !is_spared && denied.undecided.contains(&chunk) {
+        } else if !is_spared && denied.is_undecided(&chunk) {
             Err(Error::Unavailable(chunk))
         } else {
             Ok(())

@@ -6,8 +6,9 @@
 use std::collections::HashSet;
 
 use sectionstore_client::{Error, Link, Name, Reader, Reference, Root};
-use sectionstore_protocol::Address;
+use sectionstore_protocol::names::Head;
 
+use super::{Reach, Walk};
 use crate::names::Names;
 use crate::place::Location;
 
@@ -19,16 +20,14 @@ pub(super) struct NamedLine {
 }
 
 /// The lines with links that such a line has been found to stand for.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Expansion {
     /// One for each different file or folder that its path has led to. Those cover its chunks, which
     /// does for the other versions that have it.
     pub places: Vec<Location>,
     targets: HashSet<Link>,
-    /// The last version that has been looked at.
-    reached: u64,
-    /// The withdrawn manifests that were on the way in the last attempt.
-    pub hidden: Vec<Address>,
+    /// Where the name stood when all its versions had last been looked at.
+    reached: Option<Head>,
 }
 
 impl NamedLine {
@@ -46,20 +45,47 @@ impl NamedLine {
             })
     }
 
+    /// How far it must have been followed while its name is at `head`.
+    pub fn reach(&self, head: Option<Head>) -> Reach {
+        match (self.number, head) {
+            (None, Some(head)) => Reach::UpTo(head),
+            (Some(number), Some(head)) if number <= head.number => Reach::Whole,
+            _ => Reach::NoVersion,
+        }
+    }
+
     /// Looks at the versions that `found` has not seen yet. It goes on after one that cannot be read,
-    /// and comes back to that next time.
+    /// and comes back to that next time. It gives the walk that it has made, unless a version could
+    /// not be read that the `last` walk has not seen either.
     pub async fn expand(
         &self,
-        found: &mut Expansion,
+        (found, last): (&mut Expansion, Option<Walk>),
         names: &Names,
         reader: &Reader,
-    ) -> Result<(), Error> {
-        found.hidden.clear();
-        let (latest, _) = names.reaching(&self.name, self.number.unwrap_or(1)).await?;
-        let first = self.number.unwrap_or(1).max(found.reached + 1);
-        let (last, mut result) = (self.number.unwrap_or(latest.number()), Ok(()));
+    ) -> (Option<Walk>, Result<(), Error>) {
+        let latest = match names.reaching(&self.name, self.number.unwrap_or(1)).await {
+            Ok((latest, _)) => latest,
+            Err(cause @ (Error::NoSuchName(_) | Error::NoSuchVersion { .. })) => {
+                return (Some(Walk { reach: Reach::NoVersion, hidden: Vec::new() }), Err(cause));
+            }
+            Err(cause) => return (None, Err(cause)),
+        };
+        // After a re-founding, the same numbers may stand for other versions.
+        let number_of = async |head: Option<Head>| {
+            let Some(head) = head else { return 0 };
+            let version = names.before(&latest, head.number).await;
+            if version.is_ok_and(|it| it.address() == head.record) { head.number } else { 0 }
+        };
+        let (walked, mut hidden) = match last {
+            Some(Walk { reach: Reach::UpTo(head), hidden }) => {
+                (number_of(Some(head)).await, hidden)
+            }
+            _ => (0, Vec::new()),
+        };
+        let first = self.number.unwrap_or(1).max(number_of(found.reached).await + 1);
+        let (mut is_walked, mut result) = (true, Ok(()));
         // The newest first, as that is the one that readers come to.
-        for number in (first..=last).rev() {
+        for number in (first..=self.number.unwrap_or(latest.number())).rev() {
             let look = async {
                 let root = names.before(&latest, number).await?.link().clone();
                 let target = reader.resolve(&root, &self.path).await?;
@@ -71,14 +97,23 @@ impl NamedLine {
                 }
                 Err(Error::NoSuchPath(_) | Error::Flawed(..)) => {}
                 Err(cause @ Error::TakenDown(chunk)) => {
-                    found.hidden.push(chunk);
+                    hidden.push(chunk);
                     result = result.and(Err(cause));
                 }
-                Err(cause) => result = Err(cause),
+                Err(cause) => {
+                    is_walked &= number <= walked;
+                    result = Err(cause);
+                }
             }
         }
-        result?;
-        found.reached = last;
-        (!found.places.is_empty()).then_some(()).ok_or_else(|| Error::NoSuchPath(self.path.clone()))
+        if result.is_ok() {
+            found.reached = Some(latest.head());
+            if found.places.is_empty() {
+                result = Err(Error::NoSuchPath(self.path.clone()));
+            }
+        }
+        hidden.sort_unstable();
+        hidden.dedup();
+        (is_walked.then(|| Walk { reach: self.reach(Some(latest.head())), hidden }), result)
     }
 }

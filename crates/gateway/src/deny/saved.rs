@@ -13,24 +13,37 @@ use tracing::error;
 
 use super::Walked;
 
-type Saved = (Vec<(Link, String, Vec<Address>)>, Walked);
+type SavedLine = (Link, String, Vec<Address>, Vec<Address>);
+type Saved = (Vec<SavedLine>, Walked, Option<Link>);
 
-/// Gives no lines if the file cannot be used.
-pub fn load(file: &Path) -> (Vec<TakedownLine>, Walked) {
+/// Gives the lines, how far each has been followed, and the collection that has spared some of their
+/// chunks. There are no lines if the file cannot be used.
+pub fn load(file: &Path) -> (Vec<TakedownLine>, Walked, Option<Link>) {
     let decode = |bytes: Vec<u8>| codec::decode::<Saved>(&bytes).map_err(io::Error::other);
-    let (lines, walked) = std::fs::read(file).and_then(decode).unwrap_or_else(|cause| {
+    let (lines, walked, sparing) = std::fs::read(file).and_then(decode).unwrap_or_else(|cause| {
         if cause.kind() != ErrorKind::NotFound {
             error!("cannot read what the deny list has covered from {file:?}: {cause}");
         }
         Saved::default()
     });
-    let line = |(root, path, known)| TakedownLine { known, ..TakedownLine::new(root, path) };
-    (lines.into_iter().map(line).collect(), walked)
+    let line = |(root, path, known, known_spared)| TakedownLine {
+        known,
+        known_spared,
+        ..TakedownLine::new(root, path)
+    };
+    (lines.into_iter().map(line).collect(), walked, sparing)
 }
 
-pub async fn save(file: PathBuf, lines: &[TakedownLine], walked: &Walked) -> io::Result<()> {
-    let lines = Vec::from_iter(lines.iter().map(|line| (&line.root, &line.path, &line.known)));
-    let bytes = codec::encode(&(lines, walked));
+pub async fn save(
+    file: PathBuf,
+    lines: &[TakedownLine],
+    walked: &Walked,
+    sparing: Option<&Link>,
+) -> io::Result<()> {
+    let lines = Vec::from_iter(
+        lines.iter().map(|line| (&line.root, &line.path, &line.known, &line.known_spared)),
+    );
+    let bytes = codec::encode(&(lines, walked, sparing));
     let replace = move || {
         let dir = file.parent().unwrap_or(Path::new("."));
         std::fs::create_dir_all(dir)?;

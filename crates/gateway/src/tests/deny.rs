@@ -126,7 +126,6 @@ async fn denied_files_served_after_start() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a new file under a line is served by its own link")]
 async fn a_new_file_under_a_named_line_is_not_served_while_its_version_is_unread() {
     let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
     let first = folder(&memory, &[("private/letter", b"letter".into())]).await;
@@ -144,6 +143,109 @@ async fn a_new_file_under_a_named_line_is_not_served_while_its_version_is_unread
     sleep(Duration::from_secs(100)).await;
     let status = site.get(&site.save(b"diary").await, &[]).await.status();
     assert_ne!(status, 200, "a new file under a line is served by its own link");
+}
+
+/// A gateway with this `line`, whose collection is `box`. It keeps what it has found in `dir`.
+async fn site_of_box(memory: &Arc<Memory>, dir: &std::path::Path, line: &str) -> Site {
+    fs::write(dir.join("denied"), line).unwrap();
+    let deny = DenyList::open(dir.join("denied"), None).unwrap().saved_in(dir.join("saved")).into();
+    let collection = Some(Root::Name("box".parse().unwrap(), None));
+    Site::with(Config { deny, collection, cache_mib: 0, ..Config::default() }, memory.clone()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_file_under_a_named_line_is_not_served_for_a_moment_nor_after_a_restart() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let first = folder(&memory, &[("private/letter", b"letter".into())]).await;
+    let second = folder(&memory, &[("private/diary", b"diary".into())]).await;
+    let site = site_of_box(&memory, dir.path(), "box/private").await;
+    let (diary, other) = (site.save(b"diary").await, site.save(b"other").await);
+    site.publish("box", &first);
+    let following = site.follow_deny_list();
+    until(&site, &other, 200).await;
+    sleep(Duration::from_secs(1)).await;
+    drop(following);
+    site.publish("box", &second);
+    assert_eq!(site.get(&diary, &[]).await.status(), 503, "before the line is followed again");
+
+    let site = site_of_box(&memory, dir.path(), "box/private").await;
+    assert_eq!(site.get(&diary, &[]).await.status(), 503, "before the name has been looked up");
+    site.publish("box", &first);
+    site.publish("box", &second);
+    assert_eq!(site.get(&diary, &[]).await.status(), 503);
+    let _following = site.follow_deny_list();
+    until(&site, &diary, 451).await;
+    assert_eq!(site.get(&other, &[]).await.status(), 200);
+}
+
+/// The search of the collection takes 100 s here, and the pause after it four times that.
+#[tokio::test(start_paused = true)]
+async fn new_versions_close_nothing_else_while_the_collection_is_searched() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let (deep, site) =
+        ("a/".repeat(100) + "scan", site_of_box(&memory, dir.path(), "box/private").await);
+    let other = site.save(b"other").await;
+    let mut versions = Vec::new();
+    for number in 0..8 {
+        let private = [number / 3].into();
+        versions.push(folder(&memory, &[("private", private), (&deep, [9, number].into())]).await);
+    }
+    let newest = site.save(&[2]).await;
+    let _following = site.follow_deny_list();
+    memory.state().delay = Duration::from_millis(900);
+    for (number, version) in versions.iter().enumerate() {
+        site.publish("box", version);
+        sleep(Duration::from_secs(if number == 0 { 30 } else { 5 })).await;
+        assert_eq!(site.get(&other, &[]).await.status(), 200, "version {number}");
+    }
+    assert_ne!(site.get(&newest, &[]).await.status(), 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_the_collection_stops_sparing_is_refused_although_its_line_cannot_be_read() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let (letter, map) = (("private/letter", b"letter".to_vec()), ("map", b"map".to_vec()));
+    let first = folder(&memory, &[letter.clone(), ("copy", b"letter".into())]).await;
+    let second = folder(&memory, &[letter, map]).await;
+    let site = site_of_box(&memory, dir.path(), &format!("{first}/private")).await;
+    let own = site.save(b"letter").await;
+    site.publish("box", &first);
+    let following = site.follow_deny_list();
+    until(&site, &own, 200).await;
+    sleep(Duration::from_secs(1)).await;
+    drop(following);
+
+    let private = memory.reader().resolve(&first, "private").await.unwrap();
+    memory.state().unavailable.extend(private.top());
+    let site = site_of_box(&memory, dir.path(), &format!("{first}/private")).await;
+    site.publish("box", &first);
+    site.publish("box", &second);
+    let _following = site.follow_deny_list();
+    until(&site, &own, 451).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_the_collection_stops_sparing_is_not_served_while_that_is_searched_again() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let deep = "a/".repeat(100) + "scan";
+    let paths = ["private/a", "private/b", &deep, "a copy", "b copy"];
+    let files = Vec::from_iter(paths.into_iter().zip([1, 2, 3, 1, 2].map(|byte| vec![byte])));
+    let (first, second) = (folder(&memory, &files).await, folder(&memory, &files[..4]).await);
+    let site = site_of_box(&memory, dir.path(), "box/private").await;
+    let (kept, dropped) = (site.save(&[1]).await, site.save(&[2]).await);
+    site.publish("box", &first);
+    let _following = site.follow_deny_list();
+    until(&site, &dropped, 200).await;
+    sleep(Duration::from_secs(10)).await;
+
+    memory.state().delay = Duration::from_millis(300);
+    site.publish("box", &second);
+    for _ in 0..5 {
+        assert_ne!(site.get(&dropped, &[]).await.status(), 200);
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(site.get(&kept, &[]).await.status(), 200);
+    until(&site, &dropped, 451).await;
 }
 
 #[tokio::test]
