@@ -115,6 +115,9 @@ impl Content {
             Some("/c/") => Reference::by_name(whole_path)?,
             _ => whole_path.parse()?,
         };
+        // rclone puts `./` before a name with a colon in it. No entry has that name.
+        let path = Vec::from_iter(asked.path.split('/').filter(|name| *name != ".")).join("/");
+        let asked = Reference { path, ..asked };
         let (place, version) = match names.start(&asked).await? {
             Start::At { place, version } => (place, version),
             Start::Unconfirmed(last_seen) => return Ok(redirect(&last_seen, request)),

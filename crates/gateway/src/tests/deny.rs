@@ -248,6 +248,16 @@ async fn a_file_that_the_collection_stops_sparing_is_not_served_while_that_is_se
     until(&site, &dropped, 451).await;
 }
 
+/// rclone asks so for a name with a colon, and takes 404 for a file that it need not copy.
+#[tokio::test(start_paused = true)]
+async fn a_dot_in_a_path_is_the_folder_itself_and_leads_round_no_line() {
+    let archive = Archive::new().await;
+    archive.deny(&[&archive.url("a/bagit.txt")]).await;
+    assert_eq!(archive.status(&archive.url("./b/./bagit.txt")).await, 200);
+    assert_eq!(archive.status(&archive.url("./a/./bagit.txt")).await, 451);
+    assert_eq!(archive.status(&archive.url("b/../a/bagit.txt")).await, 404);
+}
+
 #[tokio::test]
 async fn one_manifest_that_cannot_be_read_leaves_the_rest_of_its_folder_denied() {
     let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));

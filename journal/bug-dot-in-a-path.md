@@ -1,0 +1,13 @@
+# rclone left out every file with a colon in its name
+
+**W25. Fixed.** The gateway said 404 for a path with `./` in it, so the guide's `rclone` command silently skipped such files.
+
+**How it showed.** The outside check mirrored a folder with `scan 10:30.tiff`. rclone ended with 0, and the copy lacked that file.
+
+**Cause.** rclone puts `./` before a name with a colon, and does not resolve it. The gateway looked for an entry named `.`, which no folder can have.
+
+**Fix.** The gateway drops such names before anything else sees the path, the deny list included. The commands still refuse them, as `rm NAME/.` would remove everything.
+
+**Test.** `a_dot_in_a_path_is_the_folder_itself_and_leads_round_no_line`.
+
+**Cost.** None.
