@@ -2,7 +2,7 @@
 
 **W5. Partly fixed.** `audit` and the fixity report called files sound of which every copy was damaged.
 
-Still open: `audit` without a link passes although a record that is in no name's newest version is gone from every node, so audit such a record by its link. Expected to fail: `an_audit_without_a_link_notices_a_lost_record_that_is_under_no_name`.
+Still open: `audit` without a link passes although a record that is in no version of any name is gone, if all nodes that had it have since restarted or left, so audit such a record by its link. Expected to fail: `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`.
 
 **How it showed.** One byte was flipped in all copies of three files of 1 MiB. `get` failed for each, and the report said `sound` or `short`. It also passed a withdrawn record whose copies were all rotten.
 
@@ -10,8 +10,6 @@ Still open: `audit` without a link passes although a record that is in no name's
 
 **Fix.** Before the proof, the audit asks for the copy's stamp, which a node gives only once it has hashed the whole copy. Nodes now give a stranger the stamp of a withdrawn chunk too, as it has none of its bytes.
 `--quick` says in its text and its JSON that it has checked nothing.
-
-**What is left to try.** The outside check's `audit` scenario still fails for this, as its lost records have no name. The audit could walk the earlier versions too, and nodes could list what they have lost or set aside. A record that is under no name, and that all nodes have forgotten, nobody can miss.
 
 **Test.** `fixity_passes_unreadable_files`.
 
@@ -21,3 +19,24 @@ Still open: `audit` without a link passes although a record that is in no name's
 
 The reviewer's script passes. An audit without a link still passed when a collection's record was on no node. It now walks each name's newest version, within the bounds of a takedown's walk (four million chunks for
 a name), and counts those chunks too. Test: `an_audit_without_a_link_notices_a_lost_record`. That costs a read of their manifests. A publisher who names a chunk that does not exist now fails this audit, which is a true report.
+
+## Records that are in no newest version
+
+The outside check's `audit` still failed, as its lost records have no name. It passes now.
+
+- Members list the chunks that they have had and lost (`Request::Lost`). One that two members have or have lost must be there, so one liar fails no audit. A node does not list what it has only heard of.
+  Tests: `an_audit_without_a_link_notices_a_lost_record_that_is_under_no_name` and `nor_is_one_that_it_says_it_has_lost_even_if_it_lists_it_too`.
+- The audit walks all versions of each name, and opens a manifest that they share once. If a name is beyond the bounds of a walk, the audit fails and says so, where it passed in silence.
+  Test: `an_audit_without_a_link_notices_a_lost_record_of_an_earlier_version`.
+
+That costs a new request, one more call to each member, and a read of every version's record and of the pages that it has changed. An audit now goes on failing for a lost chunk of an earlier version until it is put again,
+or withdrawn: a thief's version cannot be mended, so that must be a way out. It fails for a lost chunk under no name until that is put again, or its keepers have restarted.
+
+## Why no fix is possible
+
+This is for a record under no name, all of whose keepers have lost their disks or left. Take one run in which it was saved, and one in which it never was. A write tells nobody but the chunk's keepers: the elders confirm
+only a generation, and no entry names a chunk. So once the keepers are gone, every remaining node is in the same state in both runs, and the audit must pass in the second. Only the publisher knows, and can audit the link.
+A register of all saved chunks outside their keepers would be another design, and would have the same limit for its own loss.
+
+That argument does not cover keepers whose files are deleted while the rest of their disks stay, and which then all restart, as in the expected failure. They have only their files to remember chunks by. A second index
+in each node's journal would catch that, for one more synced write with each chunk that is stored or deleted. That has not been tried. A damaged file is kept, and so is remembered across a restart.

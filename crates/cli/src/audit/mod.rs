@@ -160,6 +160,13 @@ fn judge(
             count(*chunks, "chunk")
         );
     }
+    if let Some(name) = copies.and_then(|copies| copies.unwalked.first()) {
+        bail!(
+            "cannot tell whether all of {name} is there, as {}: audit its parts, or have the steward \
+             withdraw what is junk",
+            sectionstore_client::Error::TooVast
+        );
+    }
     Ok(())
 }
 
@@ -241,6 +248,7 @@ fn copies_json(copies: &Copies) -> Value {
         "missing_spares": copies.missing_spares,
         "surplus": copies.surplus,
         "silent": hex(&copies.silent),
+        "unwalked": copies.unwalked,
     })
 }
 

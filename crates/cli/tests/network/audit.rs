@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use sectionstore_client::Link;
-use sectionstore_lab::{Address, wait_until};
+use sectionstore_lab::{Address, wait_for, wait_until};
 use serde_json::{Value, json};
 
 use crate::shell::Shell;
@@ -177,8 +177,42 @@ fn an_audit_without_a_link_notices_a_lost_record() {
 }
 
 #[test]
-#[should_panic(expected = "the audit passes although a saved record is on no node")]
 fn an_audit_without_a_link_notices_a_lost_record_that_is_under_no_name() {
     let passes = passes_without_a_record("").unwrap();
+    assert!(!passes, "the audit passes although a saved record is on no node");
+}
+
+/// The same if the nodes have restarted since, and so do not remember it. `script` saves it.
+fn passes_without_a_forgotten_record(script: &str) -> Result<bool> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, nodes) = (Shell::of(&network), network.nodes()?);
+    shell.script(&format!("echo -n lost | sectionstore {script}"))?;
+    network.await_repair("every copy", || shell.run("audit"))?;
+    nodes.iter().try_for_each(|node| network.kill(node))?;
+    let lost =
+        format!("find {}/ -name {} -print -delete", network.dir().display(), Address::of(b"lost"));
+    assert_eq!(shell.script(&lost)?.lines().count(), 5);
+    network.restart(&nodes)?;
+    let report = wait_for("an answer from every node", || {
+        let report: Value =
+            serde_json::from_slice(&shell.command("audit --json").output()?.stdout)?;
+        let short = report["copies"]["short"].as_array();
+        let is_calm = short.is_some_and(|short| short.iter().all(|it| it["copies"] == 0));
+        anyhow::ensure!(is_calm && report["copies"]["silent"] == json!([]), "{report}");
+        Ok(report)
+    })?;
+    Ok(report["sound"] == true)
+}
+
+#[test]
+fn an_audit_without_a_link_notices_a_lost_record_of_an_earlier_version() {
+    let script = "put - --into sample/lost --no-wait; sectionstore rm sample/lost --yes --no-wait";
+    assert!(!passes_without_a_forgotten_record(script).unwrap(), "the audit passes");
+}
+
+#[test]
+#[should_panic(expected = "the audit passes although a saved record is on no node")]
+fn an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten() {
+    let passes = passes_without_a_forgotten_record("put -").unwrap();
     assert!(!passes, "the audit passes although a saved record is on no node");
 }

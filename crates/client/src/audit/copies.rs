@@ -3,8 +3,9 @@
 //! Every member lists its chunks. For each one it then checks all of its copy, shows the stamp, and
 //! proves a range that it could not foresee. The check finds any damage at an honest member, and the
 //! proof is for one that lies. A holder is also asked for the chunks that only others listed, so that
-//! a write which lands between two listings raises no alarm. A chunk that nobody lists is found
-//! missing only if the scope or a collection names it. Every list is held in memory, so a very large archive is
+//! a write which lands between two listings raises no alarm. Members also list what they have
+//! lost. A chunk that they have all forgotten is found missing only if the scope or a collection names it.
+//! Every list is held in memory, so a very large archive is
 //! audited link by link.
 //!
 //! No one member is believed about a chunk's length, nor that a chunk exists. One that takes far
@@ -21,7 +22,7 @@ use sectionstore_protocol::history::Section;
 use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Refusal, Request, Response, custody};
-use sectionstore_protocol::{Address, Network, Params, Prefix, PublicKey};
+use sectionstore_protocol::{Address, Name, Network, Params, Prefix, PublicKey};
 use tokio::time::{Instant, timeout_at};
 
 use super::{NODES_AT_ONCE, Nodes};
@@ -62,6 +63,8 @@ pub struct Copies {
     pub surplus: usize,
     /// The members that stopped answering, or took far too long. Their copies do not count.
     pub silent: Vec<Address>,
+    /// The names whose versions are too vast to go through, so that a loss in them may have been missed.
+    pub unwalked: Vec<Name>,
 }
 
 /// A chunk that is not at full replication.
@@ -95,7 +98,13 @@ pub(super) async fn count(
     holdings.values_mut().for_each(|listed| listed.retain(|chunk| !takedowns.is_purged(chunk)));
 
     // One member's list may be made up. What it alone has counts once it has shown the stamp.
-    let mut chunks = scope.chunks.clone().unwrap_or_else(|| listed_twice(&holdings));
+    let mut chunks = match &scope.chunks {
+        Some(named) => named.clone(),
+        None => {
+            let lists = holdings.keys().map(|at| (*at, 0, list_lost(nodes, members[at])));
+            listed_twice(&holdings, pace.finish(lists.collect()).await)
+        }
+    };
     chunks.retain(|chunk| !takedowns.is_purged(chunk));
     let check = |member: Address, mut counted: BTreeSet<Address>, doubted: Vec<Address>| {
         let (section, key) = members[&member];
@@ -146,9 +155,11 @@ pub(super) async fn stored(nodes: &impl Nodes, sections: &[Section]) -> Vec<Addr
     stored
 }
 
-fn listed_twice(holdings: &Holdings) -> BTreeSet<Address> {
-    let mut once = BTreeSet::new();
-    holdings.values().flatten().filter(|chunk| !once.insert(*chunk)).copied().collect()
+/// The chunks that two members have, or have `lost`.
+fn listed_twice(holdings: &Holdings, mut lost: Holdings) -> BTreeSet<Address> {
+    lost.iter_mut().for_each(|(member, lost)| lost.retain(|it| !holdings[member].contains(it)));
+    let (all, mut once) = (holdings.values().chain(lost.values()).flatten(), BTreeSet::new());
+    all.filter(|chunk| !once.insert(*chunk)).copied().collect()
 }
 
 /// Keeps a member that answers each call just in time from holding an audit up for days. No fixed
@@ -212,28 +223,42 @@ async fn list(
     }
     let mut listed = BTreeSet::new();
     for prefix in prefixes {
-        let mut after = None;
-        for _ in 0..MAX_LISTED / custody::PAGE {
-            let request = Request::Custody(custody::Request::List { prefix, after });
-            let Response::Custody(custody::Response::List { chunks, more }) =
-                nodes.ask(section, key, request).await?
-            else {
-                return None;
-            };
-            let last = chunks.last().map(|(chunk, _)| *chunk);
-            if more && last <= after {
-                return None;
-            }
-            after = last;
-            let chunks = chunks.into_iter().take(custody::PAGE).map(|(chunk, _)| chunk);
-            listed.extend(
-                chunks.filter(|chunk| {
-                    scope.chunks.as_ref().is_none_or(|named| named.contains(chunk))
-                }),
-            );
-            if !more {
-                break;
-            }
+        let page = |after| custody::Request::List { prefix, after };
+        let is_wanted =
+            |chunk: &Address| scope.chunks.as_ref().is_none_or(|named| named.contains(chunk));
+        listed.append(&mut pages(nodes, (section, key), page, is_wanted).await?);
+    }
+    Some(listed)
+}
+
+/// What a member says that it has had, and lacks now.
+async fn list_lost(nodes: &impl Nodes, member: (&Section, PublicKey)) -> Option<BTreeSet<Address>> {
+    pages(nodes, member, |after| custody::Request::Lost { after }, |_| true).await
+}
+
+/// Asks for one `page` of a list after another.
+async fn pages(
+    nodes: &impl Nodes,
+    (section, key): (&Section, PublicKey),
+    page: impl Fn(Option<Address>) -> custody::Request,
+    is_wanted: impl Fn(&Address) -> bool,
+) -> Option<BTreeSet<Address>> {
+    let (mut listed, mut after) = (BTreeSet::new(), None);
+    for _ in 0..MAX_LISTED / custody::PAGE {
+        let Response::Custody(custody::Response::List { chunks, more }) =
+            nodes.ask(section, key, page(after).into()).await?
+        else {
+            return None;
+        };
+        let last = chunks.last().map(|(chunk, _)| *chunk);
+        if more && last <= after {
+            return None;
+        }
+        after = last;
+        let chunks = chunks.into_iter().take(custody::PAGE).map(|(chunk, _)| chunk);
+        listed.extend(chunks.filter(&is_wanted));
+        if !more {
+            break;
         }
     }
     Some(listed)

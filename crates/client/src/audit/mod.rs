@@ -7,6 +7,7 @@ mod copies;
 mod fetch;
 mod fixity;
 pub mod glance;
+mod published;
 mod records;
 mod replay;
 #[cfg(test)]
@@ -24,11 +25,9 @@ pub use replay::{Gap, Histories, HistoryFault};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::map::Map;
-use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Network, PublicKey};
 
-use crate::cover::{self, TakedownLine};
 use crate::{Client, Error};
 
 /// An audit's requests stand last on a node's link, which may be slow and busy.
@@ -41,8 +40,8 @@ const PAUSE: Duration = Duration::from_millis(100);
 const NODES_AT_ONCE: usize = 256;
 /// Sections whose entries are fetched at once. A month of one takes some 15 MB of memory.
 const SECTIONS_AT_ONCE: usize = 8;
-/// Versions whose records are read at once.
-const RECORDS_AT_ONCE: usize = 32;
+/// Names whose versions are walked at once.
+const NAMES_AT_ONCE: usize = 4;
 
 /// Fetches every section's entries since the last audit in `records`, and replays them. A fork that
 /// this finds raises the client's alarm.
@@ -61,33 +60,22 @@ pub async fn histories(client: &Client, records: &Records) -> Result<Histories, 
 pub async fn copies(client: &Client, scope: &CountScope) -> Result<Copies, Error> {
     let sections = client.sections().await?;
     let takedowns = client.fresh_takedowns().await?;
-    let published = match scope.chunks {
-        Some(_) => Vec::new(),
-        None => published(client, &sections, takedowns.clone()).await?,
-    };
-    Ok(copies::count(client, client.network(), &sections, (scope, &published, &takedowns)).await)
-}
-
-/// The chunks of every name's newest version, within the bounds of a takedown's walk. A record or a
-/// manifest that cannot be read is among them.
-async fn published(
-    client: &Client,
-    sections: &[Section],
-    takedowns: Takedowns,
-) -> Result<Vec<Address>, Error> {
-    let check = move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
-    let reader = &client.reader().with_filter(check);
-    let heads = sections.iter().flat_map(|section| section.names.values());
-    let records = Vec::from_iter(heads.map(|head| head.record));
-    let lines = stream::iter(records.clone())
-        .map(async |record| {
-            let version = client.reader().version(record).await.ok()?;
-            Some(TakedownLine::new(version.link().clone(), String::new()))
-        })
-        .buffer_unordered(RECORDS_AT_ONCE);
-    let lines: Vec<_> = lines.filter_map(std::future::ready).collect().await;
-    let found = cover::compute(reader, &lines, &[], &|_, _| {}).await?;
-    Ok(found.lines.into_iter().flat_map(|line| line.covered).chain(records).collect())
+    let (mut published, mut unwalked) = (Vec::new(), Vec::new());
+    let heads =
+        sections.iter().flat_map(|section| &section.names).filter(|_| scope.chunks.is_none());
+    let (reader, takedowns) = (&client.reader(), &takedowns);
+    let mut walks = stream::iter(heads)
+        .map(async |(name, head)| (name, published::chunks(reader, head, takedowns).await))
+        .buffered(NAMES_AT_ONCE);
+    while let Some((name, (chunks, walked))) = walks.next().await {
+        published.extend(chunks);
+        match walked {
+            Err(Error::TooVast) => unwalked.push(name.clone()),
+            walked => walked?,
+        }
+    }
+    let found = copies::count(client, client.network(), &sections, (scope, &published, takedowns));
+    Ok(Copies { unwalked, ..found.await })
 }
 
 /// Every chunk that some member says it has.

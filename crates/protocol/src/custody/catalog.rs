@@ -252,6 +252,17 @@ impl Catalog {
         Response::List { chunks: chunks.collect(), more: held.next().is_some() }
     }
 
+    /// A page of the missing chunks that have been held. What it has only heard of may be made up.
+    pub fn list_lost(&self, after: Option<Address>) -> Response {
+        let rest =
+            self.missing.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let mut lost = rest
+            .map(|(address, _)| (*address, &self.chunks[address]))
+            .filter(|(_, known)| known.was_held);
+        let chunks = lost.by_ref().take(PAGE).map(|(address, known)| (address, known.len));
+        Response::List { chunks: chunks.collect(), more: lost.next().is_some() }
+    }
+
     /// The digest of the chunks under `prefix` that are `included`.
     pub fn digest(
         &self,
@@ -291,6 +302,10 @@ mod tests {
         let (mut catalog, lost) = (Catalog::default(), Address([9; 32]));
         catalog.miss(lost, 1);
         flood(&mut catalog, 0);
+        assert_eq!(
+            catalog.list_lost(None),
+            Response::List { chunks: vec![(lost, 1)], more: false }
+        );
         assert!(catalog.shed(&Flags::default()));
         assert_eq!(Vec::from_iter(catalog.missing().map(|(address, _)| *address)), [lost]);
     }

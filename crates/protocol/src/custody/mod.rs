@@ -234,6 +234,7 @@ impl Custody {
         self.repair.iter_mut().for_each(|repair| repair.heard_from(&from));
         match request {
             Request::List { prefix, after } => return Ok(catalog.list(prefix, after, |_| true)),
+            Request::Lost { after } => return Ok(catalog.list_lost(after)),
             // These cost a pass over the catalog, so they are for members only. A member whose
             // admission we have not heard of yet will ask again.
             Request::ListShare { .. } | Request::Compare { .. } if !cx.section.knows(&from) => {

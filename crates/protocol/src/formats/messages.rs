@@ -60,6 +60,7 @@ fn custody_requests(parts: &Parts) -> Vec<custody::Request> {
         Request::Has { chunks: vec![address] },
         Request::Stock,
         Request::Stamp { address },
+        Request::Lost { after: Some(address) },
     ]
 }
 

@@ -56,6 +56,9 @@ pub enum Request {
     Stock,
     /// Under whose grant was this copy stored? The node first checks all of it, which audits rely on. Gives [`Response::Stamp`] or [`Response::Missing`].
     Stamp { address: Address },
+    /// The chunks of which the node has had a copy, has none now, and still wants one. It remembers them
+    /// until it stops, or for as long as a damaged file is set aside. Gives [`Response::List`].
+    Lost { after: Option<Address> },
 }
 
 /// Why a chunk is fetched, the most pressing first.
@@ -80,7 +83,9 @@ impl Request {
             Self::Stock => Priority::Reader,
             Self::ListShare { .. } | Self::Offer { .. } | Self::Has { .. } => Priority::Urgent,
             Self::Fetch { need: Need::Urgent { .. }, .. } | Self::Store { .. } => Priority::Urgent,
-            Self::Fetch { need: Need::Spare, .. } | Self::List { .. } => Priority::Spare,
+            Self::Fetch { need: Need::Spare, .. } | Self::List { .. } | Self::Lost { .. } => {
+                Priority::Spare
+            }
             Self::Prove { .. } | Self::Stamp { .. } => Priority::Scrub,
         }
     }

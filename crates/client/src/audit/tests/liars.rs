@@ -97,6 +97,18 @@ async fn a_chunk_that_one_member_has_made_up_is_not_short() {
     assert_eq!(copies.short, []);
 }
 
+#[tokio::test]
+async fn nor_is_one_that_it_says_it_has_lost_even_if_it_lists_it_too() {
+    let lie = |request| match request {
+        custody::Request::List { .. } | custody::Request::Lost { .. } => {
+            custody::Response::List { chunks: vec![(Address([0xab; 32]), LEN)], more: false }
+        }
+        request => honest(request),
+    };
+    let copies = count_with_liar(&Story::begin(), (20, Duration::ZERO), false, lie).await;
+    assert_eq!(copies.short, []);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_member_whose_list_never_ends_does_not_hold_up_the_audit_of_one_chunk() {
     let lie = |request| match request {
