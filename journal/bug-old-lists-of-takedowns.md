@@ -16,3 +16,8 @@ A publisher waits out its `--patience`, unless no node at all answers at its sta
 
 **Cost.** A lookup and eight small calls at the end of each `put`, and a walk of its manifests if the lists have grown meanwhile. On a dead network `put` ends after 15 s, also without a saved map, where it took 5 s.
 While a list that a section has *adopted* is nowhere, which takes a thief of the steward's key or a lying elder after a killed command, `put` and `audit` fail until the steward signs again. No format has changed.
+
+## The gateway's uploads
+
+They had the same fault: a gateway said 201 by the lists that it had when the upload began, or by none just after its start. Now it answers only while its lists are current, and looks through the file's chunks if they have changed.
+Test: `an_upload_is_not_acknowledged_by_old_lists_of_takedowns`. So a gateway that serves no record for want of the lists acknowledges no upload either.

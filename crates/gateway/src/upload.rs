@@ -11,7 +11,7 @@ use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, post};
 use futures_util::TryStreamExt;
-use sectionstore_client::Publisher;
+use sectionstore_client::{Error, Publisher, Reader};
 use sectionstore_protocol::io::Source;
 use serde_json::json;
 use tokio_io_timeout::TimeoutReader;
@@ -56,7 +56,7 @@ impl Uploader {
         &self,
         request: &Parts,
         body: Body,
-        Shared { deny, metrics, .. }: &Shared,
+        Shared { cache, deny, metrics, .. }: &Shared,
     ) -> Result<Response, Problem> {
         let source = request.extensions.get().copied().unwrap_or(Source::of(None));
         self.token.check(source, &request.headers).await?;
@@ -72,8 +72,17 @@ impl Uploader {
             body.into_data_stream().map_err(io::Error::other),
         ));
         input.set_timeout(Some(STALL));
-        let link =
-            self.publisher.clone().refusing(deny.takedowns()).put_stream(pin!(input)).await?;
+        let refused = deny.takedowns();
+        let link = self.publisher.clone().refusing(refused.clone()).put_stream(pin!(input)).await?;
+        // The lists may have been old, or missing just after a start, and an upload may last for hours.
+        let now = deny.current_takedowns().await?;
+        if now != refused {
+            let check =
+                move |chunk| now.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
+            let chunks =
+                Reader::new(cache.clone()).with_filter(check.clone()).chunks(&link).await?;
+            chunks.into_iter().try_for_each(check)?;
+        }
         metrics.uploaded_bytes.inc_by(link.bytes());
         let location = [(header::LOCATION, format!("a/{link}"))];
         let answer = Json(json!({ "address": link.to_string() }));

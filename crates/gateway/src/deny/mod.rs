@@ -287,6 +287,15 @@ impl DenyList {
         self.denied().heard.is_current()
     }
 
+    /// The takedowns, once they are. It waits for that as long as a reader would.
+    pub(crate) async fn current_takedowns(&self) -> Result<Takedowns, Problem> {
+        let deadline = Instant::now() + DOUBT.0;
+        while !self.has_notices() && Instant::now() < deadline {
+            sleep(DOUBT.1).await;
+        }
+        self.has_notices().then(|| self.takedowns()).ok_or(Problem::CutOff)
+    }
+
     /// Fails if a record under `root` may be taken down without this list knowing it.
     fn can_judge(&self, root: &Link) -> Result<(), Problem> {
         let denied = self.denied();

@@ -265,3 +265,31 @@ async fn what_is_withdrawn_is_refused_from_the_cache_in_the_collection_and_as_an
     site.shared.deny.set_takedowns(Takedowns::default());
     assert_eq!(statuses().await, [200; 4]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_not_acknowledged_by_old_lists_of_takedowns() {
+    use sectionstore_protocol::notice::{List, Notices, Takedowns};
+
+    let (site, scan) = (Site::new(0, 64).await, random(9 * CHUNK));
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (list, pieces) = List::new([Address::of_chunk(&scan[..CHUNK]).0]);
+    notices.amend_steward(&cast.network, &cast.steward().secret, |n| n.withdrawn = list).unwrap();
+    notices.add_pieces(&pieces);
+    let mut takedowns = Takedowns::default();
+    takedowns.follow(&notices);
+    site.memory.state().delay = Duration::from_secs(2);
+    let token = [("authorization", "Bearer secret")];
+    let withdraw = async {
+        sleep(Duration::from_secs(1)).await;
+        site.shared.deny.set_takedowns(takedowns);
+    };
+    let (upload, ()) = tokio::join!(site.ask("POST /upload", &token, &scan), withdraw);
+    assert_eq!(upload.status(), 451, "it was withdrawn meanwhile");
+
+    drop(site.shared.deny.follow_notices(&site.monitor.client));
+    assert_eq!(
+        site.ask("POST /upload", &token, b"other").await.status(),
+        503,
+        "no lists have come"
+    );
+}
