@@ -22,7 +22,9 @@ pub(super) async fn chunks(
 ) -> (BTreeSet<Address>, Result<(), Error>) {
     let refused = takedowns.clone();
     let check = move |chunk| refused.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
-    let (reader, bounds) = (&reader.clone().with_filter(check), Bounds::default());
+    // Versions' records are never withheld, so only manifests go through the filter.
+    let (of_versions, reader) = (reader, &reader.clone().with_filter(check));
+    let bounds = Bounds::default();
     // A file of another network is served to nobody, and must not hide those beside it.
     let top = |link: &Link| Branch::top(reader.shape(), link).unwrap_or_default();
     let open = |branch| async move {
@@ -33,7 +35,7 @@ pub(super) async fn chunks(
     };
     let (mut newest, mut earlier) = (BTreeSet::new(), BTreeSet::new());
     let walk = async {
-        let History { records, links } = History::read(reader, head, None).await?;
+        let History { records, links } = History::read(of_versions, head, None).await?;
         newest.extend(records.into_values());
         let passes = |cause: &Error| !matches!(cause, Error::Closed);
         let mut tops = links.values().rev().map(|link| link.as_ref().map(top).unwrap_or_default());

@@ -12,8 +12,8 @@ use crate::chunk::{self, Chunk, Slice, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
 use crate::history::Join;
 use crate::io::{Context, Origin};
-use crate::network::HOLDERS;
 use crate::names::Version;
+use crate::network::HOLDERS;
 use crate::notice::Takedown;
 use crate::wire::custody::{self, MAX_PROOF_BYTES, Need};
 use crate::wire::{Receipt, Refusal, Response};
@@ -95,7 +95,7 @@ impl Server {
         cx: &Context,
         storage: &mut Storage,
         place: Option<&Neighbours>,
-        Question { from, address, asks, .. }: &Question,
+        question @ Question { from, address, asks, .. }: &Question,
     ) -> Result<Option<Work>, Refusal> {
         let writes = matches!(asks, RequestKind::Receipt { .. } | RequestKind::Keep(..));
         match storage.catalog.takedowns.of(address) {
@@ -128,16 +128,7 @@ impl Server {
         if writes {
             // Stamps can be replayed, so a stamp alone must not be enough to fill a disk.
             let place = place.ok_or(Refusal::Starting)?;
-            let is_responsible = match asks {
-                RequestKind::Keep(chunk, join) => {
-                    place.share().covers(address)
-                        || is_next_in_line(cx, place, address)
-                            && footprint(chunk.bytes.len() as u32) <= storage.room().for_spares()
-                            && is_node(cx, from, join.as_deref())
-                }
-                _ => place.assigned_share().covers(address),
-            };
-            ensure(is_responsible, Refusal::NotResponsible)?;
+            ensure(is_responsible(cx, storage, place, question), Refusal::NotResponsible)?;
         }
         let expected = storage.expects(address);
         if let RequestKind::Read(range) = asks
@@ -362,6 +353,25 @@ fn is_missed(storage: &Storage, place: Option<&Neighbours>, chunk: &Address) -> 
     let usable = place.map(|place| place.flags(Neighbour::copies_count)).unwrap_or_default();
     let known = storage.catalog.get(chunk);
     known.map_or(storage.has_file(chunk), |known| known.claims.among(&usable).is_empty())
+}
+
+/// Whether this node may take the chunk that it is asked to write.
+fn is_responsible(
+    cx: &Context,
+    storage: &Storage,
+    place: &Neighbours,
+    question: &Question,
+) -> bool {
+    let Question { from, address, asks, .. } = question;
+    match asks {
+        RequestKind::Keep(chunk, join) => {
+            place.share().covers(address)
+                || is_next_in_line(cx, place, address)
+                    && footprint(chunk.bytes.len() as u32) <= storage.room().for_spares()
+                    && is_node(cx, from, join.as_deref())
+        }
+        _ => place.assigned_share().covers(address),
+    }
 }
 
 /// Whether this node would be a next holder of `chunk` for a leaver that has caught three holders lying.
