@@ -18,7 +18,7 @@ fn end(world: &mut World, op: Op) -> Result<Head, PublishError> {
 }
 
 /// Saves the next version's record, and has it decided.
-fn publish(world: &mut World, client: HostId, name: &str, chain: &mut Vec<StampedVersion>) {
+pub fn publish(world: &mut World, client: HostId, name: &str, chain: &mut Vec<StampedVersion>) {
     let stamped = world.cast().version(name, chain.last().map(|last| &last.version), "link");
     world.write(client, stamped.chunk()).unwrap();
     let op = world.begin_publish(client, stamped.clone());
@@ -37,13 +37,13 @@ fn decided(world: &World, name: &str) -> Vec<Version> {
 }
 
 /// The head of `name`, as a new client finds it.
-fn head(world: &mut World, name: &str) -> Option<Head> {
+pub fn head(world: &mut World, name: &str) -> Option<Head> {
     let (client, name) = (world.add_client(), name.parse::<Name>().unwrap());
     let address = name.address(world.network());
     world.locate(client, address).unwrap().names.get(&name).copied()
 }
 
-fn name_under(world: &World, prefix: Prefix) -> String {
+pub fn name_under(world: &World, prefix: Prefix) -> String {
     let covers =
         |name: &String| prefix.covers(&name.parse::<Name>().unwrap().address(world.network()));
     (0..).map(|number| format!("maps-{number}")).find(covers).unwrap()

@@ -30,8 +30,10 @@ use sectionstore_protocol::{
     Address, Grant, Hash, Invite, Notices, PublicKey, SecretKey, Signature, Zone, consensus,
 };
 use sectionstore_sim::liar::{Liar, Lies, NeverReady};
-use sectionstore_sim::{Batch, Detail, Message, Setup, World, chaos, secs};
+use sectionstore_sim::{Batch, Detail, Direction, Fate, Message, Setup, World, chaos, secs};
 
+use crate::names::{head, name_under, publish};
+use crate::refounding::replace;
 use crate::revocation::revoke;
 use crate::words::*;
 
@@ -88,6 +90,18 @@ fn checks(root: &Path, path: &Path) -> Vec<(String, String)> {
 /// A calm section of 4 elders and 8 adults, whose refusals are noted.
 fn world() -> World {
     World::grown(Setup { scheme: &Noting, ..Setup::new(1).one_section(4) }, 8)
+}
+
+/// Answers every fetch with this chunk.
+#[derive(Debug)]
+struct Supplies(Chunk);
+
+impl Liar for Supplies {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        let response = custody::Response::Chunk(self.0.clone().into()).into();
+        let is_fetch = matches!(message.custody()?, custody::Request::Fetch { .. });
+        is_fetch.then(|| Reply { tip: cx.tip(), response })
+    }
 }
 
 /// Liars are members, and only an outsider gets to the checks of a join.
@@ -192,17 +206,6 @@ fn forge_for_a_forwarder() {
 
 /// An elder looks into a complaint, and the only one who has the chunk has forged its stamp.
 fn forge_a_complaint() {
-    #[derive(Debug)]
-    struct Supplies(Chunk);
-
-    impl Liar for Supplies {
-        fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
-            let response = custody::Response::Chunk(self.0.clone().into()).into();
-            let is_fetch = matches!(message.custody()?, custody::Request::Fetch { .. });
-            is_fetch.then(|| Reply { tip: cx.tip(), response })
-        }
-    }
-
     let mut world = world();
     let (address, mut chunk) = world.new_chunk(1024);
     chunk.stamp.signature = chunk.stamp.grant;
@@ -290,6 +293,43 @@ fn forge_a_version() {
     assert!(!own.verify(&network));
 }
 
+/// Nodes that come back after a re-founding fetch the record of a version that it has undone. The first
+/// holder to answer has spoilt its stamp.
+fn forge_an_undone_record() {
+    let setup = Setup { scheme: &Noting, keep_entries: 16, ..Setup::new(9).sections(4, 8, 7) };
+    let mut world = World::new(setup);
+    ["0", "1"].into_iter().for_each(|bits| fill(&mut world, prefix(bits), 10));
+    world.calm_down();
+    let (client, name) = (world.add_client(), name_under(&world, prefix("1")));
+    // The record is in the section that stays, and its entry is no longer kept.
+    let mut versions = (0..).map(|link| world.cast().version(&name, None, &link.to_string()));
+    let stamped = versions.find(|it| prefix("0").covers(&it.version.address())).unwrap();
+    let (record, mut chunk) = stamped.chunk();
+    world.write(client, stamped.chunk()).unwrap();
+    let op = world.begin_publish(client, stamped.clone());
+    world.finish(op);
+    let (other, mut chain) = (name_under(&world, prefix("11")), Vec::new());
+    let other = if other == name { name_under(&world, prefix("10")) } else { other };
+    (0..24).for_each(|_| publish(&mut world, client, &other, &mut chain));
+
+    let lost = world.history().section(&prefix("1").first()).clone();
+    let away = world.members(&lost);
+    world.partition(&away, Direction::Both);
+    replace(&mut world, &lost);
+    world.run_for(secs(300));
+    chunk.stamp.signature = chunk.stamp.grant;
+    let liar = world.holders(&record)[0];
+    world.corrupt(liar, Supplies(chunk));
+    world.filter(move |e| match e.is_fetch() && e.to != liar {
+        true => Fate::Delay(secs(2)),
+        false => Fate::Deliver,
+    });
+    world.heal();
+    world.run_until("they join again", secs(900), |w| away.iter().all(|node| w.is_member(*node)));
+    world.run_for(secs(600));
+    assert_eq!(head(&mut world, &name), Some(stamped.version.head()));
+}
+
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn every_signature_check_refuses_something() {
@@ -306,6 +346,7 @@ fn every_signature_check_refuses_something() {
     forge_an_early_vote();
     forge_a_proof();
     forge_a_version();
+    forge_an_undone_record();
     forge_for_the_steward();
     // Some checks are reached in few runs, so it goes on until all have been.
     let batch = Batch { arguments: "forgery".into(), jobs: None, patience: secs(1800) };
