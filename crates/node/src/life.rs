@@ -126,11 +126,13 @@ async fn open(config: &Config) -> Result<Store, StoreError> {
     let (dir, invite, ticket) = (config.dir.clone(), config.invite.clone(), config.ticket.clone());
     let notes = config.notes.clone();
     blocking(move || {
-        let whereabouts = |invite| Some(Whereabouts::new(notes.as_ref()?, &dir, invite));
-        invite.as_ref().and_then(whereabouts).map_or(Ok(()), |it| it.ensure_disk_is_there())?;
+        // Only an invite can set a second node up. One that is started without leaves nothing behind.
+        let whereabouts = notes.zip(invite.as_ref());
+        let whereabouts = whereabouts.map(|(notes, invite)| Whereabouts::new(&notes, &dir, invite));
+        whereabouts.iter().try_for_each(Whereabouts::ensure_disk_is_there)?;
         let mut store = Store::open(&dir, invite.as_ref())?;
         // A service often has no home to write in.
-        if let Some(Err(error)) = whereabouts(&store.identity.invite).map(|it| it.remember()) {
+        if let Some(Err(error)) = whereabouts.map(|it| it.remember()) {
             debug!("cannot note where the node's folder is: {error}");
         }
         ticket.map_or(Ok(()), |ticket| store.take_ticket(&dir, ticket))?;
