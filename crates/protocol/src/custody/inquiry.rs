@@ -189,7 +189,7 @@ impl Inquiries {
                 // The answer to any offer says whether the node is full.
                 (custody::Request::Offer { chunks: Vec::new() }.into(), Question::IsFull)
             }
-            (Question::IsFull, Ok(Response::Custody(Noted { full: true }))) => {
+            (Question::IsFull, Ok(Response::Custody(Noted { full: true, .. }))) => {
                 self.findings.insert(case, Finding::Full);
                 return;
             }

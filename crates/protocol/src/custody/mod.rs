@@ -53,7 +53,7 @@ use repair::{Refused, Repair};
 use serve::Server;
 use storage::{Purpose, Question, RequestKind, Storage, Work};
 
-use crate::chunk::Chunk;
+use crate::chunk::{Chunk, footprint};
 use crate::crypto::Nonces;
 use crate::disk::{DiskResult, Done};
 use crate::history::{Generation, Intent, Join, Section};
@@ -215,8 +215,13 @@ impl Custody {
                 return self.drive(cx);
             }
         };
+        let brings = asks.chunk().filter(|_| !self.storage.expects(&address));
+        let bytes = brings.map(|chunk| footprint(chunk.bytes.len() as u32));
         let place = self.repair.as_ref().map(|repair| &repair.neighbours);
         self.server.ask(cx, &mut self.storage, place, Question { id, from, address, asks });
+        if let Some((repair, bytes)) = self.repair.as_mut().zip(bytes) {
+            repair.handle_new_chunk(cx, (address, bytes), self.storage.expects(&address));
+        }
         if self.storage.is_full() {
             self.drive(cx);
         }
@@ -262,7 +267,7 @@ impl Custody {
             Request::Stock => return Ok(Response::Stock(self.stats())),
             _ => return Err(Refusal::Nonsense),
         }
-        Ok(Response::Noted { full })
+        Ok(serve::noted(&self.storage))
     }
 
     /// Whether this call is custody's.

@@ -41,6 +41,8 @@ pub struct Neighbour {
     /// Whether it says that its disk is full. `leaving` is also only its own word.
     pub full: bool,
     pub leaving: bool,
+    /// The room for publishers that it has last told of, less what they have brought here since.
+    pub room: u64,
     /// When it last passed a challenge, or came into view.
     pub proved_at: Time,
     suspected_at: Option<Time>,
@@ -124,6 +126,20 @@ impl Neighbours {
     /// An adult that is not in view is taken to be usable.
     pub fn is_usable(&self, adult: &Address) -> bool {
         self.get(adult).is_none_or(Neighbour::takes_copies)
+    }
+
+    /// The other holders of `chunk` that have no room for so many `bytes` from a publisher, and may
+    /// be unable to make any.
+    ///
+    /// Where radii can shrink, none counts. The elders there demote a holder that goes on refusing,
+    /// so two liars could have an honest one demoted.
+    pub fn holders_without_room(&self, cx: &Context, chunk: &Address, bytes: u64) -> Vec<Address> {
+        let lacks_room = |n: &Neighbour| n.room < bytes && n.copies_count();
+        if !self.table.values().any(lacks_room) || !cx.section.is_tight(cx.network.params()) {
+            return Vec::new();
+        }
+        let holders = cx.section.holders(chunk).into_iter().map(|(holder, _)| holder);
+        holders.filter(|holder| self.get(holder).is_some_and(lacks_room)).collect()
     }
 
     pub fn is_leaver(&self, adult: &Address) -> bool {
@@ -329,6 +345,7 @@ impl Neighbours {
                 unproved: None,
                 full: false,
                 leaving: false,
+                room: u64::MAX,
                 proved_at: cx.now,
                 suspected_at: None,
             };

@@ -93,7 +93,8 @@ impl DiskBudget {
         self.load.needed > self.at(Watermark::ShrinkAbove) && !self.load.cannot_shrink
     }
 
-    fn below_refusal(&self) -> u64 {
+    /// What publishers may bring within the present radius, once extra copies have given way.
+    pub fn below_refusal(&self) -> u64 {
         self.at(Watermark::Refuse).saturating_sub(self.load.needed)
     }
 

@@ -13,7 +13,7 @@ use crate::disk::{DiskError, DiskResult, Done};
 use crate::history::Join;
 use crate::io::{Context, Origin};
 use crate::names::Version;
-use crate::network::HOLDERS;
+use crate::network::{HOLDERS, RECEIPTS};
 use crate::notice::Takedown;
 use crate::wire::custody::{self, MAX_PROOF_BYTES, Need};
 use crate::wire::{Receipt, Refusal, Response};
@@ -166,24 +166,23 @@ impl Server {
                 // stolen grant, it might be purged along with all else under that grant.
                 if storage.catalog.holds(address) {
                     return Ok(Some(Work::Check));
-                } else if !storage.has_file(address) {
-                    let admitted = storage.room().admit(footprint(chunk.bytes.len() as u32));
-                    if admitted == Err(Refusal::Busy) && !storage.fits(address, chunk) {
-                        ensure(can_make_room(cx, storage), Refusal::Full)?;
-                        storage.turned_away();
-                    }
-                    admitted?;
                 }
+                admit_new(cx, storage, place, (address, chunk))?;
                 Work::Store(Chunk::clone(chunk))
             }
             RequestKind::Stamp => Work::Check,
             RequestKind::Keep(..) if expected => Work::Check,
             RequestKind::Keep(chunk, join) => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
-                // What was saved under a revoked grant is still handed on, but only by nodes.
-                if let Err(refusal) = cx.check_grant(&chunk.stamp) {
-                    let is_missed = is_missed(storage, place, address);
-                    ensure(is_missed || is_node(cx, from, join.as_deref()), refusal)?;
+                // Anyone can call a new chunk a hand-over.
+                match sender(cx, from, join.as_deref()) {
+                    _ if is_missed(storage, place, address) => {}
+                    Sender::Node => {}
+                    Sender::RevokedNode => cx.check_grant(&chunk.stamp)?,
+                    Sender::Stranger => {
+                        cx.check_grant(&chunk.stamp)?;
+                        admit_new(cx, storage, place, (address, chunk))?;
+                    }
                 }
                 if !storage.fits(address, chunk) {
                     storage.turned_away();
@@ -299,9 +298,7 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
                 cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
             )
         }
-        (RequestKind::Keep(..), Ok(_)) => {
-            custody::Response::Noted { full: storage.is_full() }.into()
-        }
+        (RequestKind::Keep(..), Ok(_)) => noted(storage).into(),
         (RequestKind::Receipt { .. }, Ok(Done::Free(free))) => lacks(cx, storage, free),
         (_, Err(DiskError::Missing | DiskError::Corrupt)) => absent(cx, storage, question),
         (_, Err(DiskError::Full)) => Response::Refused(Refusal::Full),
@@ -309,6 +306,34 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
         (asks, Ok(done)) => panic!("the disk answered {asks:?} with {done:?}"),
     };
     cx.out.reply(question.id, response);
+}
+
+/// Says that a request has been taken, and how much room the node has.
+pub fn noted(storage: &Storage) -> custody::Response {
+    custody::Response::Noted { full: storage.is_full(), room: storage.room().below_refusal() }
+}
+
+/// Whether there is room for a publisher's chunk, here and with its other holders.
+fn admit_new(
+    cx: &Context,
+    storage: &mut Storage,
+    place: Option<&Neighbours>,
+    (address, chunk): (&Address, &Chunk),
+) -> Result<(), Refusal> {
+    if storage.has_file(address) {
+        return Ok(());
+    }
+    let bytes = footprint(chunk.bytes.len() as u32);
+    // Such a chunk could never be saved. But repair would copy it from here into the room that the
+    // others keep for saved ones.
+    let cramped = place.map_or(0, |place| place.holders_without_room(cx, address, bytes).len());
+    ensure(cramped <= HOLDERS - RECEIPTS, Refusal::Full)?;
+    let admitted = storage.room().admit(bytes);
+    if admitted == Err(Refusal::Busy) && !storage.fits(address, chunk) {
+        ensure(can_make_room(cx, storage), Refusal::Full)?;
+        storage.turned_away();
+    }
+    admitted
 }
 
 fn absent(cx: &Context, storage: &Storage, Question { address, asks, .. }: &Question) -> Response {
@@ -368,7 +393,7 @@ fn is_responsible(
             place.share().covers(address)
                 || is_next_in_line(cx, place, address)
                     && footprint(chunk.bytes.len() as u32) <= storage.room().for_spares()
-                    && is_node(cx, from, join.as_deref())
+                    && matches!(sender(cx, from, join.as_deref()), Sender::Node)
         }
         _ => place.assigned_share().covers(address),
     }
@@ -385,15 +410,26 @@ fn is_next_in_line(cx: &Context, place: &Neighbours, chunk: &Address) -> bool {
     place.stands_in() && cx.section.prefix().covers(chunk) && first.any(|adult| adult == cx.address)
 }
 
-/// Whether `from` is a member, or could be one of some section. One of another section, or one that
-/// has been removed, may have a chunk's only copy.
-fn is_node(cx: &Context, from: &Origin, join: Option<&Join>) -> bool {
-    let is_invited = |join: &Join| {
-        join.key == from.key
-            && join.verify(cx.network)
-            && cx.is_live(join.invitation.credential(cx.network)) == Some(true)
-    };
-    cx.section.knows(&from.key) || join.is_some_and(is_invited)
+/// Who hands a chunk over.
+enum Sender {
+    /// A member, or one that could be a member of some section. One of another section, or one that
+    /// has been removed, may have a chunk's only copy.
+    Node,
+    /// It may have one too. But revoking its invite must stop a thief who also has a revoked grant.
+    RevokedNode,
+    Stranger,
+}
+
+fn sender(cx: &Context, from: &Origin, join: Option<&Join>) -> Sender {
+    if cx.section.knows(&from.key) {
+        return Sender::Node;
+    }
+    let join = join.filter(|join| join.key == from.key && join.verify(cx.network));
+    match join.map(|join| cx.is_live(join.invitation.credential(cx.network))) {
+        Some(Some(true)) => Sender::Node,
+        Some(_) => Sender::RevokedNode,
+        None => Sender::Stranger,
+    }
 }
 
 fn is_as_small_as_a_version(copy: &Known) -> bool {

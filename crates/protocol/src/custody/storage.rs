@@ -84,6 +84,17 @@ pub enum RequestKind {
     Stamp,
 }
 
+impl RequestKind {
+    /// The chunk that it brings.
+    pub fn chunk(&self) -> Option<&Chunk> {
+        match self {
+            Self::Receipt { chunk, .. } => chunk.as_deref(),
+            Self::Keep(chunk, _) => Some(chunk),
+            _ => None,
+        }
+    }
+}
+
 /// Work that has not ended.
 #[derive(Clone, Debug)]
 pub struct Job {

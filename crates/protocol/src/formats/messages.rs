@@ -125,7 +125,7 @@ fn custody_responses(parts: &Parts) -> Vec<custody::Response> {
         Response::Missing,
         Response::Digests { parts: digests, full: true, leaving: false },
         Response::Chunk(Box::new(parts.chunk())),
-        Response::Noted { full: true },
+        Response::Noted { full: true, room: 1000 },
         Response::Held(vec![true, false]),
         Response::Stock(stats),
         Response::Stamp(Box::new(parts.chunk().stamp)),

@@ -38,14 +38,13 @@ pub enum Request {
     Fetch { address: Address, need: Need },
     /// The caller has just stored these chunks. Gives [`Response::Noted`].
     Offer { chunks: Vec<(Address, u32)> },
-    /// Hands over a chunk that the node should have and lacks. Unlike a publisher's write, it may
-    /// use the room that is kept for repair. Gives [`Response::Noted`] once it is on disk. From
-    /// a node it also takes a chunk that is just outside its share, as a leaver may have caught
-    /// those ahead of it lying.
+    /// Hands over a chunk that the node should have and lacks. Gives [`Response::Noted`] once it is
+    /// on disk. From a node it also takes a chunk that is just outside its share, as a leaver may have
+    /// caught those ahead of it lying.
     ///
-    /// A chunk whose grant has been revoked is taken only from a node: from a member, or from one
-    /// whose `join` shows that it has a live invite. One that the callee knows of, and can get from
-    /// no neighbour, is taken from anyone.
+    /// It may use the room that is kept for repair only if it comes from a member, or from one whose
+    /// `join` shows an invite. Under a revoked grant, that invite must be live. A chunk that the callee
+    /// knows of, and can get from no neighbour, is taken from anyone.
     Store { address: Address, chunk: Box<Chunk>, join: Option<Box<Join>> },
     /// To an elder: this holder will not store this chunk. Gives [`Response::Noted`].
     Complain { holder: Address, chunk: Address },
@@ -121,6 +120,8 @@ pub enum Response {
     Chunk(Box<Chunk>),
     Noted {
         full: bool,
+        /// What it would take from publishers, once it has deleted what it may.
+        room: u64,
     },
     /// One answer for each chunk, in the order of the question.
     Held(Vec<bool>),

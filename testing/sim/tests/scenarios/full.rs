@@ -276,23 +276,45 @@ fn short_after_sending(request: fn(Address, Chunk) -> Request) -> usize {
     (41..49).map(|seed| short_after(seed, send)).find(|short| *short > 0).unwrap_or(0)
 }
 
-/// One holder with room takes the chunk, and repair copies it into the room that the others have kept.
+/// If one holder with room took the chunk, repair would copy it into the room that the others have kept.
 #[test]
-#[should_panic(expected = "saved chunks are short")]
 fn a_publisher_that_writes_to_single_holders_cannot_take_the_room_for_repair() {
     let write =
         |address, chunk| Request::Write { address, nonce: Hash([0; 32]), chunk: Some(chunk) };
     assert_eq!(short_after_sending(write), 0, "saved chunks are short");
 }
 
-/// `Store` is for a node that hands a copy over, and may use that room. It is taken from anyone with a live grant.
+/// `Store` is for a node that hands a copy over, and may use that room.
 #[test]
-#[should_panic(expected = "saved chunks are short")]
 fn a_publisher_that_poses_as_a_node_cannot_take_the_room_for_repair() {
     let store = |address, chunk| {
         custody::Request::Store { address, chunk: Box::new(chunk), join: None }.into()
     };
     assert_eq!(short_after_sending(store), 0, "saved chunks are short");
+}
+
+/// Each holder goes by the room that the others have now, and not by what they have yet to fetch.
+#[test]
+#[should_panic(expected = "saved chunks are short")]
+fn a_publisher_that_outruns_repair_cannot_take_the_room_for_it() {
+    for seed in 41..49 {
+        let mut world = one_section(seed, 4, 12);
+        let saved = world.stock(40, LEN);
+        world.nodes().into_iter().for_each(|n| world.set_capacity(n, 100 * footprint(LEN as u32)));
+        let publisher = world.add_client();
+        for turn in 0..900 {
+            let (address, chunk) = world.new_chunk(LEN);
+            let write = Request::Write { address, nonce: Hash([0; 32]), chunk: Some(chunk) };
+            world.inject_call(publisher, world.holders(&address)[turn % 5], write);
+        }
+        world.run_for(secs(300));
+        for node in world.nodes().into_iter().take(4) {
+            world.kill(node);
+            world.run_for(secs(300));
+        }
+        let short = saved.iter().filter(|chunk| world.keepers(chunk).len() < 5).count();
+        assert_eq!(short, 0, "saved chunks are short");
+    }
 }
 
 /// A write that fails for full disks ends a `put`, and tells its user to add nodes. So that must not

@@ -278,7 +278,7 @@ fn a_huge_chunk_that_does_not_exist_makes_nobody_full() {
     boast_until(&mut world, victim, u32::MAX, |w| w.now() - start > secs(5));
     let room =
         world.ask(victim, custody::Request::Offer { chunks: vec![] }.into()).unwrap().response;
-    assert_eq!(room, custody::Response::Noted { full: false }.into());
+    assert!(matches!(room, Response::Custody(custody::Response::Noted { full: false, .. })));
 }
 
 /// Withholds its chunks, and keeps every member busy with suspicions about all, which name no real chunk.

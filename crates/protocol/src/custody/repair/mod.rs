@@ -300,6 +300,25 @@ impl Repair {
         self.set_dirty(now);
     }
 
+    /// Someone has brought a chunk that takes so many `bytes`. If it was taken, its other holders will
+    /// have to store it too. If not, they may have more room by now than they have told of.
+    pub fn handle_new_chunk(
+        &mut self,
+        cx: &mut Context,
+        (chunk, bytes): (Address, u64),
+        was_taken: bool,
+    ) {
+        if was_taken {
+            for (holder, _) in cx.section.holders(&chunk) {
+                self.neighbours.note(&holder, |n| n.room = n.room.saturating_sub(bytes));
+            }
+        } else {
+            for holder in self.neighbours.holders_without_room(cx, &chunk, bytes) {
+                self.offers.ask_for_room(cx, &self.neighbours, holder);
+            }
+        }
+    }
+
     /// Work on the disk has ended.
     pub fn handle_disk(&mut self, cx: &mut Context, job: &Job, result: &DiskResult) {
         let (now, address) = (cx.now, job.address);

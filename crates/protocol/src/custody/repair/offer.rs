@@ -111,6 +111,14 @@ impl Offers {
         }
     }
 
+    /// The answer to any offer tells of the room, so this sends an empty one unless one is under way.
+    pub fn ask_for_room(&mut self, cx: &mut Context, all: &Neighbours, holder: Address) {
+        let mut open = self.calls.values();
+        if !open.any(|(to, kind)| *to == holder && matches!(kind, CallKind::Offer(..))) {
+            self.send(cx, all, holder, Request::Offer { chunks: Vec::new() }, 0);
+        }
+    }
+
     fn send(&mut self, cx: &mut Context, all: &Neighbours, to: Address, offer: Request, left: u8) {
         if let Some(neighbour) = all.get(&to).filter(|neighbour| neighbour.copies_count()) {
             let call = neighbour.call(cx, offer.clone(), OFFER_TIMEOUT);
@@ -130,8 +138,8 @@ impl Offers {
     ) -> Option<Checked> {
         let (callee, kind) = self.calls.remove(&id)?;
         match (kind, said(result)) {
-            (CallKind::Offer(..), Ok(wire::Response::Custody(Response::Noted { full }))) => {
-                neighbours.note(&callee, |neighbour| neighbour.full = full);
+            (CallKind::Offer(..), Ok(wire::Response::Custody(Response::Noted { full, room }))) => {
+                neighbours.note(&callee, |n| (n.full, n.room) = (full, room));
             }
             (CallKind::Offer(offer, left @ 1..), Err(_)) => {
                 self.send(cx, neighbours, callee, offer, left - 1);
