@@ -75,7 +75,8 @@ async fn a_stream_outlasts_a_stall_and_loses_no_chunk() {
 #[tokio::test(start_paused = true)]
 async fn a_put_gives_up_after_long_without_progress_and_sooner_on_full_disks() {
     let (soon, minute) = (Duration::from_secs(20), Duration::from_secs(60));
-    for (cause, patience) in [(WriteError::NoQuorum, PATIENCE), (WriteError::Full, soon)] {
+    let passing = [WriteError::NoQuorum, WriteError::FullInOutage].map(|cause| (cause, PATIENCE));
+    for (cause, patience) in passing.into_iter().chain([(WriteError::Full, soon)]) {
         let ((memory, publisher, told), start) = (stalled(cause), Instant::now());
         let result = publisher.put_stream(&random(MIB)[..]).await;
         assert!(matches!(result, Err(Error::NotSaved(why)) if why == cause), "{result:?}");

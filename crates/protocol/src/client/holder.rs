@@ -47,6 +47,8 @@ pub(super) struct Holder {
     pub needs_forwarder: bool,
     /// Whether it has said itself that it lacks room, and has given no receipt since.
     pub was_full: bool,
+    /// Whether it has last said that this may be only because others are away.
+    pub in_outage: bool,
     /// Whether it has said itself that the grant is revoked.
     pub says_revoked: bool,
     /// Whether its last direct failure was only that it was busy.
@@ -91,6 +93,9 @@ impl Holder {
         if way == Way::Direct {
             self.was_busy = matches!(response, Some(Response::Refused(Busy)));
             self.says_revoked |= response == Some(&Response::Refused(Refusal::Chunk(Revoked)));
+            if let Some(Response::Lacks { in_outage, .. }) = response {
+                self.in_outage = *in_outage;
+            }
         }
         let is_full = matches!(
             response,

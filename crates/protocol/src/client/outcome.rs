@@ -62,6 +62,10 @@ pub enum WriteError {
     #[error("the holders' disks are full: add nodes")]
     Full,
     #[error(
+        "the holders' disks are full until nodes that are away return or are replaced: try again later"
+    )]
+    FullInOutage,
+    #[error(
         "only {0} of {HOLDERS} holders take the chunk, and it needs {RECEIPTS}: try again later"
     )]
     TooFewReceipts(usize),

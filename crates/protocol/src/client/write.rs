@@ -200,7 +200,8 @@ impl Write {
         if cx.age() >= SLOW {
             let obstacle = self.obstacle(cx.map());
             let patience = match obstacle {
-                WriteError::TooFewAdults | WriteError::Full | WriteError::Chunk(_) => BRIEF,
+                WriteError::TooFewAdults | WriteError::Chunk(_) => BRIEF,
+                WriteError::Full | WriteError::FullInOutage => BRIEF,
                 WriteError::Lookup(LookupError::NoAnswer) => OFFLINE,
                 _ => MAX_TIME,
             };
@@ -472,13 +473,17 @@ impl Write {
             };
         };
         let keys: Vec<_> = section.holders(address).into_iter().map(|(_, key)| key).collect();
-        let full = self.count(&keys, |holder| holder.was_full && !holder.is_willing());
+        let is_full = |holder: &Holder| holder.was_full && !holder.is_willing();
+        let full = self.count(&keys, is_full);
+        // One is enough: those that have restarted since, or were full before, cannot tell.
+        let in_outage = self.count(&keys, |holder| is_full(holder) && holder.in_outage) > 0;
         let revoked = self.count(&keys, |holder| holder.says_revoked && holder.signature.is_none());
         let willing = self.count(&keys, Holder::is_willing);
         match self.count(&keys, |holder| holder.signature.is_some()) {
             RECEIPTS.. => WriteError::NoQuorum,
             // Two liars must not be able to end a write.
             _ if revoked > HOLDERS / 2 => WriteError::Chunk(BadChunk::Revoked),
+            _ if full > HOLDERS - RECEIPTS && in_outage => WriteError::FullInOutage,
             _ if full > HOLDERS - RECEIPTS => WriteError::Full,
             _ if willing < RECEIPTS => WriteError::TooFewReceipts(willing),
             signed => WriteError::TooFewReceipts(signed),

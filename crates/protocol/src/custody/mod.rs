@@ -18,10 +18,10 @@
 //! the difference. Events only make it look sooner.
 //!
 //! The other parts: `serve` and `inventory` answer requests, with bytes or "not here". `refusers` is
-//! how an elder finds that an adult will not store. `catalog` knows which chunks the node has or has
-//! heard of, and `storage` owns it and the work on the disk. `peers` and `proofs` ask other adults on
-//! behalf of the rules above. This file hands each event to its part, and the messages are in
-//! [`wire::custody`].
+//! how an elder finds that an adult will not store, and `outage` says if a disk may be full only for
+//! now. `catalog` knows which chunks the node has or has heard of, and `storage` owns it and the work
+//! on the disk. `peers` and `proofs` ask other adults on behalf of the rules above. This file hands
+//! each event to its part, and the messages are in [`wire::custody`].
 
 mod catalog;
 mod evict;
@@ -31,6 +31,7 @@ mod inquiry;
 mod inventory;
 mod leave;
 mod neighbours;
+mod outage;
 mod peers;
 mod proofs;
 mod refusers;
@@ -135,6 +136,7 @@ impl Custody {
 
     /// The node has caught up after its start, or its section has changed since.
     pub fn handle_section(&mut self, cx: &mut Context) {
+        self.storage.follow_section(cx);
         // A leaver that has been let go with its chunks safe has nothing more to do with them.
         if cx.member().is_none() {
             if let Some((leave, repair)) = self.leave.as_mut().zip(self.repair.take()) {

@@ -14,6 +14,7 @@ use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use super::catalog::Catalog;
+use super::outage::Outage;
 use super::room::{DiskBudget, Load, Watermark};
 use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskOp, DiskResult, Done};
@@ -152,6 +153,7 @@ pub struct Storage {
     pub damaged: u64,
     capacity: Option<u64>,
     pub load: Load,
+    pub outage: Outage,
     /// Whether the last store failed, and no room has been made since.
     stuck: bool,
     /// Bytes in files that could not be deleted.
@@ -289,6 +291,14 @@ impl Storage {
             let takedowns = self.catalog.takedowns.clone();
             self.catalog.forget(|chunk, _| takedowns.is_purged(chunk));
         }
+    }
+
+    /// The section has changed, and the load has not been measured since.
+    pub fn follow_section(&mut self, cx: &Context) {
+        let (chunks, bytes) = self.catalog.usage();
+        let usual_chunk = bytes.checked_div(chunks).unwrap_or(1);
+        let has_room = self.room().below_refusal() >= usual_chunk;
+        self.outage.handle_section(cx.now, cx.section, has_room);
     }
 
     /// Takes up the lists of what has been taken down, and says whether they have changed.

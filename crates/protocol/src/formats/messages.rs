@@ -84,7 +84,7 @@ pub fn replies(parts: &Parts) -> Vec<Reply> {
         Response::Slice(slice()),
         Response::Absent,
         Response::Receipt(cast.network.sign(&node, &receipt)),
-        Response::Lacks { room: 1000, makes_room: true },
+        Response::Lacks { room: 1000, makes_room: true, in_outage: false },
         Response::Notices(Box::new(notices.brief().swap(None))),
         Response::ConsentStatus(ConsentStatus::HasQuorum),
         Response::ConsentStatus(ConsentStatus::Waits { seconds: 1000 }),

@@ -167,7 +167,7 @@ impl Forwarder {
         let mut reply = result.unwrap_or(Reply { tip: cx.out.tip, response: NO_ANSWER });
         if let (Forwarded::Write { chunk: Some(chunk), .. }, false) =
             (&open.request, open.is_invited)
-            && let Response::Lacks { room, makes_room } = reply.response
+            && let Response::Lacks { room, makes_room, .. } = reply.response
         {
             if room >= footprint(chunk.bytes.len() as u32) {
                 open.is_invited = true;

@@ -262,6 +262,8 @@ pub enum Response {
         room: u64,
         /// Whether there will soon be more, as it is deleting extra copies or shrinking its radius.
         makes_room: bool,
+        /// Whether it had room until adults went away, who may still return or just have.
+        in_outage: bool,
     },
     Custody(custody::Response),
     Refused(Refusal),

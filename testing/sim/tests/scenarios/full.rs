@@ -320,7 +320,6 @@ fn a_publisher_that_outruns_repair_cannot_take_the_room_for_it() {
 /// A write that fails for full disks ends a `put`, and tells its user to add nodes. So that must not
 /// be said while the nodes that have room are only away for some minutes.
 #[test]
-#[should_panic(expected = "was refused for full disks, and saved once the outage was over")]
 fn a_write_is_refused_for_full_disks_only_if_they_stay_full() {
     let mut world = World::grown(Setup::new(3).one_section(4), 20);
     let mut nodes = world.plain_adults(&world.sections()[0]);
@@ -347,4 +346,25 @@ fn a_write_is_refused_for_full_disks_only_if_they_stay_full() {
             "a write was refused for full disks, and saved once the outage was over"
         );
     }
+}
+
+/// Eight nodes with equal disks have room for a few more chunks, and then one goes for good.
+#[test]
+fn full_disks_are_put_down_to_an_outage_only_for_a_night() {
+    let mut world = one_section(4, 4, 8);
+    world.nodes().into_iter().for_each(|n| world.set_capacity(n, 100 * footprint(LEN as u32)));
+    let client = world.add_client();
+    world.save(client, 40);
+    let gone = adults(&world)[0];
+    remove(&mut world, &[gone]);
+    let first_error = |world: &mut World| loop {
+        let chunk = world.new_chunk(LEN);
+        if let Err(error) = world.write(client, chunk) {
+            break error;
+        }
+    };
+    assert_eq!(first_error(&mut world), WriteError::FullInOutage);
+    world.nodes().into_iter().for_each(|node| world.jump_clock(node, secs(12 * 3600)));
+    world.calm_down();
+    assert_eq!(first_error(&mut world), WriteError::Full);
 }

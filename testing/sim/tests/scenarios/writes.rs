@@ -148,7 +148,7 @@ impl Liar for Snob {
         }
         let response = match &self.answer {
             _ if self.invites && chunk.is_none() => {
-                Response::Lacks { room: u64::MAX, makes_room: false }
+                Response::Lacks { room: u64::MAX, makes_room: false, in_outage: false }
             }
             Some(answer) => answer.clone(),
             None => {
@@ -165,7 +165,11 @@ fn s32_two_holders_that_refuse_only_publishers_do_not_block_a_write() {
     let refusals = [Refusal::DiskFailed, Refusal::Full, Refusal::Busy].map(Response::Refused);
     let answers = refusals
         .into_iter()
-        .chain([false, true].map(|makes_room| Response::Lacks { room: 0, makes_room }))
+        .chain([false, true].map(|makes_room| Response::Lacks {
+            room: 0,
+            makes_room,
+            in_outage: false,
+        }))
         .map(Some);
     for answer in answers.chain([None]) {
         for (invites, elders_only) in [(false, false), (true, false), (false, true), (true, true)] {

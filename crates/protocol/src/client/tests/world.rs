@@ -139,7 +139,7 @@ impl World {
                 if self.copies.contains(&(node, address)) {
                     Response::Receipt(network.sign(key, &Receipt { address, nonce }))
                 } else {
-                    Response::Lacks { room: 1 << 40, makes_room: false }
+                    Response::Lacks { room: 1 << 40, makes_room: false, in_outage: false }
                 }
             }
             Request::Confirm { nonce } => {
