@@ -428,7 +428,6 @@ impl Liar for DripFeeder {
 }
 
 #[test]
-#[should_panic(expected = "two liars keep the spare waiting")]
 fn two_neighbours_that_withhold_what_they_offer_do_not_keep_spares_waiting() {
     let mut world = one_section(32, 4, 12);
     let (client, chunk) = (world.add_client(), world.new_chunk(1024));

@@ -300,23 +300,27 @@ impl Fetcher {
     /// The most pressing group that has a source with time to spare, and the least busy such source.
     fn next<'a>(&self, neighbours: &'a Neighbours) -> Option<(Group, Address, &'a Neighbour)> {
         // Spares may wait long on a busy link, so they never take a place that a holder's copy needs.
-        // But they do not wait for a single source: it has places enough, and it may be lying.
+        // But the sources of those may be lying, so no other source waits for them. Nor does a single
+        // one, which has places enough.
         let pressing = self.queue.keys().filter(|group| !group.spare && group.copies > 0);
-        let pressed = Flags::union(pressing.map(|group| &group.sources)).count() > 1;
-        let groups = self.queue.keys().filter(|group| !(group.spare && pressed));
+        let pressed = Flags::union(pressing.map(|group| &group.sources));
+        let pressed = if pressed.count() > 1 { pressed } else { Flags::default() };
         let in_flight = self.transfers.len() + self.storing.len();
+        let has_spare = self.transfers.values().any(|transfer| transfer.group.spare);
         let affordable = |group: &&Group| match (self.pauses, group.spare) {
             (1.., _) => in_flight == 0,
-            (0, true) => in_flight < self.max_transfers * 2 / 3,
+            (0, true) => in_flight < self.max_transfers * 2 / 3 || !has_spare,
             (0, false) => in_flight < self.max_transfers,
         };
-        groups.filter(affordable).find_map(|group| {
+        self.queue.keys().filter(affordable).find_map(|group| {
             let load = |source: &Address| {
                 let from = self.transfers.values().filter(|transfer| transfer.source == *source);
                 from.filter(|transfer| transfer.group.spare <= group.spare).count()
             };
             let sources = neighbours.iter().filter(|(address, neighbour)| {
-                group.sources.has(neighbour.flag) && !self.resting.contains_key(address)
+                group.sources.has(neighbour.flag)
+                    && !self.resting.contains_key(address)
+                    && !(group.spare && pressed.has(neighbour.flag))
             });
             let (source, neighbour) = sources.min_by_key(|(address, _)| load(address))?;
             (load(source) < WINDOW).then(|| (group.clone(), *source, neighbour))
