@@ -6,15 +6,18 @@
 //! those asks the holders, in bulk, whether they have its extra chunks. It does so when it starts.
 //! It asks about a chunk again once so many holders have changed that all who said yes may be gone.
 //! A slow round over all chunks catches whatever that misses.
+//!
+//! A node whose invite is revoked cannot show a holder that a chunk under a revoked grant is no new
+//! one. So it gives such a chunk to any adult of the section that misses it, which then hands it on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catalog::Known;
 use super::peers::Provers;
 use super::proofs::MOST_ASKED;
 use super::storage::{Purpose, Storage, Work};
-use crate::chunk::Chunk;
+use crate::chunk::{BadChunk, Chunk};
 use crate::crypto::Nonces;
 use crate::history::{Join, Section, Tip};
 use crate::io::{CallId, CallResult, Context, back_off, said};
@@ -40,6 +43,9 @@ const TIMEOUTS: (Duration, Duration) = (Duration::from_secs(10), Duration::from_
 /// Chunks that are on their way at once.
 const AT_ONCE: usize = 4;
 
+/// An adult, and the generation in which it is one.
+type Callee = (PublicKey, Tip);
+
 /// What the adults that were asked have said of one chunk.
 #[derive(Clone, Debug, Default)]
 struct HolderAnswers {
@@ -47,6 +53,12 @@ struct HolderAnswers {
     needed: u8,
     have: u8,
     lacking: Vec<(PublicKey, Tip)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Question {
+    Has,
+    Misses,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -64,10 +76,12 @@ pub struct Handoff {
     is_finished: bool,
     round: (Time, Option<Address>),
     batch: BTreeMap<Address, HolderAnswers>,
-    calls: BTreeMap<CallId, ((PublicKey, Tip), Vec<Address>)>,
+    calls: BTreeMap<CallId, (Callee, Question, Vec<Address>)>,
+    /// The chunks that a holder has refused as revoked, since they were last asked about.
+    refused: BTreeSet<Address>,
     /// The chunks that are being read from the disk, and whom each is for.
     loading: BTreeMap<Address, (PublicKey, Tip)>,
-    sending: BTreeMap<CallId, (PublicKey, Tip)>,
+    sending: BTreeMap<CallId, (Callee, Address)>,
 }
 
 impl Handoff {
@@ -183,7 +197,7 @@ impl Handoff {
                 self.hurry(cx.now + back_off(REST, self.unfinished - 1));
             }
         }
-        let mut questions = BTreeMap::<PublicKey, (Tip, Vec<Address>)>::new();
+        let mut questions = BTreeMap::<(PublicKey, Question), (Tip, Vec<Address>)>::new();
         let enough = if self.is_leaving { RECEIPTS } else { ENOUGH };
         // Holders that deny having a chunk must not keep a leaver, so it asks the spares too.
         let keepers = if self.is_leaving { cx.network.params().copies() } else { 0 };
@@ -193,14 +207,26 @@ impl Handoff {
             self.batch.insert(chunk, HolderAnswers { needed, ..HolderAnswers::default() });
             // In the place of a holder that is dead or full, it asks the one that stands in, if there is one.
             ahead.sort_by_key(|key| peers.is_avoided(cx.now, key));
-            for key in ahead.iter().take(keepers.max(enough + ASKED_BESIDES)) {
-                questions.entry(*key).or_insert((tip, Vec::new())).1.push(chunk);
+            ahead.truncate(keepers.max(enough + ASKED_BESIDES));
+            let mut question = Question::Has;
+            // Only in every other pass, as the refusal may have been a lie.
+            if !ahead.is_empty() && self.refused.remove(&chunk) {
+                let (_, all) = peers.order(cx, &chunk, usize::MAX).unwrap_or_default();
+                ahead = all.into_iter().filter(|it| it.0 != cx.address).map(|it| it.1).collect();
+                question = Question::Misses;
+            }
+            for key in ahead {
+                questions.entry((key, question)).or_insert((tip, Vec::new())).1.push(chunk);
             }
         }
-        for (key, (tip, chunks)) in questions {
-            let has = Request::Has { chunks: chunks.clone() };
+        for ((key, question), (tip, chunks)) in questions {
+            let request = match question {
+                Question::Has => Request::Has { chunks: chunks.clone() },
+                Question::Misses => Request::Misses { chunks: chunks.clone() },
+            };
             let timeout = TIMEOUTS.0 + TIMEOUTS.1 * chunks.len() as u32 / PAGE as u32;
-            self.calls.insert(peers.call(cx, (key, tip), has, timeout), ((key, tip), chunks));
+            let call = peers.call(cx, (key, tip), request, timeout);
+            self.calls.insert(call, ((key, tip), question, chunks));
         }
     }
 
@@ -215,7 +241,7 @@ impl Handoff {
         if let Some((to, chunk)) = self.loading.remove(&address).zip(chunk) {
             let timeout = time_to_store(cx, &chunk);
             let store = Request::Store { address, chunk: chunk.into(), join: self.join.clone() };
-            self.sending.insert(peers.call(cx, to, store, timeout), to);
+            self.sending.insert(peers.call(cx, to, store, timeout), (to, address));
         }
     }
 
@@ -226,7 +252,11 @@ impl Handoff {
         id: CallId,
         result: CallResult,
     ) {
-        if let Some(to) = self.sending.remove(&id) {
+        if let Some((to, chunk)) = self.sending.remove(&id) {
+            let revoked = wire::Response::Refused(Refusal::Chunk(BadChunk::Revoked));
+            if result.as_ref().is_ok_and(|reply| reply.response == revoked) {
+                self.refused.insert(chunk);
+            }
             // That is about one chunk. If the adult were passed over for the others, they would go to
             // more adults that are not their keepers, and so on for ever.
             let refusal = wire::Response::Refused(Refusal::NotResponsible);
@@ -235,13 +265,16 @@ impl Handoff {
             }
             return;
         }
-        let Some((asked, chunks)) = self.calls.remove(&id) else { return };
+        let Some((asked, question, chunks)) = self.calls.remove(&id) else { return };
         peers.note(cx, asked, &result);
         let Ok(wire::Response::Custody(Response::Held(held))) = said(result) else { return };
-        for (chunk, has) in chunks.iter().zip(held) {
+        for (chunk, yes) in chunks.iter().zip(held) {
             let answers = self.batch.get_mut(chunk).expect("a batch lasts as long as its calls");
-            answers.have += u8::from(has);
-            answers.lacking.extend((!has).then_some(asked));
+            match (question, yes) {
+                (Question::Has, true) => answers.have += 1,
+                (Question::Has, false) | (Question::Misses, true) => answers.lacking.push(asked),
+                (Question::Misses, false) => {}
+            }
         }
     }
 }

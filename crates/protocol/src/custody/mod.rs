@@ -266,6 +266,11 @@ impl Custody {
             Request::Complain { .. } if !cx.section.knows(&from) => return Err(Refusal::Stranger),
             Request::Complain { .. } if !cx.is_seated() => return Err(Refusal::NotResponsible),
             Request::Complain { holder, chunk } => self.refusers.complaint(cx, from, holder, chunk),
+            Request::Misses { chunks } if chunks.len() <= PAGE => {
+                let place = &self.repair.as_ref().ok_or(Refusal::NotResponsible)?.neighbours;
+                let is_missed = |chunk| serve::is_missed(&self.storage, Some(place), chunk);
+                return Ok(Response::Held(chunks.iter().map(is_missed).collect()));
+            }
             Request::Stock => return Ok(Response::Stock(self.stats())),
             _ => return Err(Refusal::Nonsense),
         }
@@ -363,6 +368,12 @@ impl Custody {
                 self.server.ask(cx, &mut self.storage, place, question.clone());
             }
             (Purpose::Answer(question), result) => {
+                let is_keeper = |repair: &Repair| repair.neighbours.is_keeper(&job.address);
+                if matches!(job.work, Work::Store(_))
+                    && !self.repair.as_deref().is_some_and(is_keeper)
+                {
+                    self.handoff.hurry(cx.now);
+                }
                 serve::answer(cx, &self.storage, question, result)
             }
             (Purpose::HandOver, result) => {

@@ -375,10 +375,10 @@ fn can_make_room(cx: &Context, storage: &Storage) -> bool {
 
 /// Whether this node knows of a chunk that it can get from no neighbour. No thief has made that one up,
 /// and whoever brings it may have the last copy.
-fn is_missed(storage: &Storage, place: Option<&Neighbours>, chunk: &Address) -> bool {
-    let usable = place.map(|place| place.flags(Neighbour::copies_count)).unwrap_or_default();
+pub fn is_missed(storage: &Storage, place: Option<&Neighbours>, chunk: &Address) -> bool {
+    let usable = || place.map(|place| place.flags(Neighbour::copies_count)).unwrap_or_default();
     let known = storage.catalog.get(chunk);
-    known.map_or(storage.has_file(chunk), |known| known.claims.among(&usable).is_empty())
+    known.map_or(storage.has_file(chunk), |it| !it.held && it.claims.among(&usable()).is_empty())
 }
 
 /// Whether this node may take the chunk that it is asked to write.
@@ -392,6 +392,7 @@ fn is_responsible(
     match asks {
         RequestKind::Keep(chunk, join) => {
             place.share().covers(address)
+                || is_missed(storage, Some(place), address)
                 || is_next_in_line(cx, place, address)
                     && footprint(chunk.bytes.len() as u32) <= storage.room().for_spares()
                     && matches!(sender(cx, from, join.as_deref()), Sender::Node)

@@ -61,6 +61,7 @@ fn custody_requests(parts: &Parts) -> Vec<custody::Request> {
         Request::Stock,
         Request::Stamp { address },
         Request::Lost { after: Some(address) },
+        Request::Misses { chunks: vec![address] },
     ]
 }
 

@@ -58,6 +58,9 @@ pub enum Request {
     /// The chunks of which the node has had a copy, has none now, and still wants one. It remembers them
     /// until it stops, or for as long as a damaged file is set aside. Gives [`Response::List`].
     Lost { after: Option<Address> },
+    /// Which of these chunks, up to [`PAGE`], does the node know of and lack, with no neighbour to
+    /// get them from? It takes those from anyone. Gives [`Response::Held`].
+    Misses { chunks: Vec<Address> },
 }
 
 /// Why a chunk is fetched, the most pressing first.
@@ -81,6 +84,7 @@ impl Request {
             // A node that is slow to answer this is shown as silent.
             Self::Stock => Priority::Reader,
             Self::ListShare { .. } | Self::Offer { .. } | Self::Has { .. } => Priority::Urgent,
+            Self::Misses { .. } => Priority::Urgent,
             Self::Fetch { need: Need::Urgent { .. }, .. } | Self::Store { .. } => Priority::Urgent,
             Self::Fetch { need: Need::Spare, .. } | Self::List { .. } | Self::Lost { .. } => {
                 Priority::Spare

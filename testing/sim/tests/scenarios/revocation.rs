@@ -472,13 +472,47 @@ fn a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_its_holders_
     assert_hands_over(&mut world, node, chunk);
 }
 
-/// An open bug: to these holders, the chunk is like a new one that a thief has stamped.
+/// To these holders the chunk is like a new one that a thief has stamped. Its former keepers know better.
 #[test]
-#[should_panic(expected = "in vain until the last copy is handed over")]
 fn a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_holder_knows_of() {
     let (mut world, chunk, node) = last_copy_on_a_revoked_node(9);
     let around = Prefix::of(&chunk, 12);
     (0..7).for_each(|_| _ = add_ranked(&mut world, around, false));
     world.calm_down();
     assert_hands_over(&mut world, node, chunk);
+}
+
+/// The same, but all who have had the chunk have gone for good. Gives the chunk and the node.
+fn last_copy_that_no_member_knows_of() -> (World, Address, HostId) {
+    let (mut world, chunk, node) = last_copy_on_a_revoked_node(10);
+    let old = world.nodes().into_iter().filter(|other| *other != node).collect::<Vec<_>>();
+    world.grow(8);
+    world.calm_down();
+    old.iter().for_each(|gone| remove(&mut world, &[*gone]));
+    for new in world.members(&root(&world)) {
+        world.restart(new);
+        world.calm_down();
+    }
+    (world, chunk, node)
+}
+
+/// An open bug: no running node can tell this chunk from one that a thief has just stamped.
+#[test]
+#[should_panic(expected = "in vain until the last copy is handed over")]
+fn a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_member_knows_of() {
+    let (mut world, chunk, node) = last_copy_that_no_member_knows_of();
+    assert_hands_over(&mut world, node, chunk);
+}
+
+#[test]
+fn no_adult_takes_a_strangers_new_chunk_under_a_revoked_grant() {
+    let mut world = one_section(11, 4, 14);
+    let grant = world.cast().grant();
+    revoke(&mut world, [grant.credential().item]);
+    let (address, chunk) = world.new_chunk(1024);
+    let store = custody::Request::Store { address, chunk: chunk.into(), join: None };
+    for adult in world.members(&root(&world)) {
+        let answer = world.ask(adult, store.clone().into()).unwrap().response;
+        assert!(matches!(answer, Response::Refused(_)), "{answer:?}");
+    }
 }
