@@ -1,21 +1,23 @@
 # `put` said that the disks were full when they were not
 
-**W17. Partly fixed.** `put` ended with "the disks are full" on a forwarder's word, and still does for disks that are full only because of an outage.
-
-Still open: during or just after an outage of a section's few large disks, `put` can end with "the disks are full", although it would succeed some minutes later. Expected to fail: `a_write_is_refused_for_full_disks_only_if_they_stay_full`.
+**W17. Fixed.** `put` ended with "the disks are full" on a forwarder's word, and for disks that were full only because of an outage.
 
 **How it showed.** Both were found by reading, and now have tests. One forwarder that answered "full" for two holders ended a write after 3 s. In the simulator, with seven large disks among 20, of which two had just died,
 a write was refused for full disks and saved a minute later, with no node added. That took a rare seed, so the test uses the plainer case in which the large disks come back.
 
-**Cause.** A write took any "full" for the holder's own, also one that came through a forwarder. In the second case the holders say it themselves, and at that moment they have no room. We have not traced what frees it.
+**Cause.** A write took any "full" for the holder's own, also one that came through a forwarder. In the second case the holders say it themselves, and at that moment they have no room. The shares of the absent nodes have fallen to them.
 
 **Fix.** Only a holder's direct answer counts. Test: `a_forwarders_word_does_not_make_a_holder_full`.
 
-**What is left to try.** The second case has had no attempt yet. A holder could say "making room" for as long as its section is still adjusting to a loss. Or `put` could wait the three minutes that repair may take,
-but it is documented to end at once on full disks.
+A node also notes if its section loses adults while it has room for publishers. It says so in its answers until three minutes after there are as many again, or for 12 hours after the last such loss.
+If a full holder says so, the write fails with another error: "the holders' disks are full until nodes that are away return or are replaced". `put` waits that out like any trouble that may pass, and says why.
+Tests: `a_write_is_refused_for_full_disks_only_if_they_stay_full`, `full_disks_are_put_down_to_an_outage_only_for_a_night`, and for `put`, `a_put_gives_up_after_long_without_progress_and_sooner_on_full_disks`.
+
+A node does not keep this over a restart. So if every full holder of a chunk has restarted during the outage, or was full before it, `put` gives the plain error. The disks are full then, but may not stay so.
 
 **Cost.** If two holders are truly full and can be reached only through a forwarder, `put` waits out its patience, and then says that too few holders take the chunk.
+For 12 hours after a loss has filled the disks for good, `put` waits its ten minutes before it ends, and one lying holder can have it do so at any time. The answer to a write without bytes has one more field.
 
 ## The attack
 
-The fix was only read, and nothing was found. The open case has still had no attempt. Its test fails for the stated reason on each of four more seeds.
+The fix for a forwarder's word was only read, and nothing was found.

@@ -1,8 +1,6 @@
 # One member stopped all repair at its neighbours
 
-**S5. Partly fixed.** With 4 MB of invented offers, one member filled a neighbour's table of missing chunks, which then heard of no real one.
-
-Still open: Two lying neighbours can keep a node from fetching its spare copies for as long as they like, though not the copies that it holds as one of the five. Expected to fail: `two_neighbours_that_withhold_what_they_offer_do_not_keep_spares_waiting`.
+**S5. Fixed.** With 4 MB of invented offers, one member filled a neighbour's table of missing chunks, which then heard of no real one.
 
 **How it showed.** An outside review had one liar send 64 offers of made-up addresses to the spares of a chunk. 180 s after a holder had failed, the chunk was still missing.
 
@@ -32,7 +30,8 @@ a switch's shared buffer), and 1,024 in any case. So one liar gets half, and thr
 By reading, the count of places holds against claims that are taken back, flags that are used again, and a liar that leaves and returns. The tests pass six other seeds.
 A flood could still make a node forget a chunk that it had lost: see [far copies](bug-far-copies.md#the-attack).
 
-One thing is left. *Two* liars that each deliver a chunk twice a minute, and withhold others, keep a node's spares waiting. A holder's copies are not held up. With invented chunks the spare
+*Two* liars that each delivered a chunk twice a minute, and withheld others, still kept a node's spares waiting. A holder's copies were not held up. With invented chunks the spare
 got its copy. With chunks on which they pass challenges it had none after ten minutes, on each of 41 seeds. No time is promised for spares, but the three minutes after a large loss depend on them.
 
-No fix has been tried. Spares could stop waiting for sources that say "busy", or take one place whatever is queued. Either changes how a storm's links are shared, so the large drops must be measured again.
+Spares waited while any two sources had a holder's chunk queued. Now only those sources are not asked for spares, and one spare may be under way however many places the others take.
+The test is `two_neighbours_that_withhold_what_they_offer_do_not_keep_spares_waiting`. So in a storm a node begins its spares sooner, with the sources from which it needs nothing more pressing.

@@ -2,7 +2,7 @@
 
 **L17. Partly fixed.** Once its invite and a chunk's grant were both revoked, a node that was no member could not hand the chunk over, even if it had the last copy.
 
-Still open: if a record's last copy is on a node whose invite is revoked, its grant is revoked too, and none of its present holders has ever heard of it, then that node cannot hand it over. Expected to fail: `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_holder_knows_of`.
+Still open: if a record's last copy is on a node whose invite is revoked, its grant is revoked too, and no adult of its section remembers it, then that node cannot hand it over. Expected to fail: `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_member_knows_of`.
 
 **How it showed.** By reading. The tests now show it.
 
@@ -11,13 +11,15 @@ Still open: if a record's last copy is on a node whose invite is revoked, its gr
 **Fix.** A holder also takes it from anyone if it *misses* that chunk: it has had a copy or a neighbour has claimed one, and no usable neighbour claims one now. A thief cannot make such an address up.
 While a neighbour has the chunk, the holder fetches it from there, so that a thief does not get to put its own stamp on it.
 
-**Test.** `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_its_holders_miss`.
+The holders may all be new, and know nothing. So a node whose chunk is refused as revoked asks every adult of that section whether it misses the chunk. One that does takes it, also outside its share, and hands it on as a member.
 
-**What is left, and why.** Holders that know nothing of the address see a chunk with a revoked stamp, from a party with a revoked invite. A stamp has no date that they could trust. So a thief who has both
-sends exactly the same for a chunk that it has just made, and any rule that takes the one takes the other. Revoking the invite is the only remedy against such a thief. To tell them apart, sections would have to keep
-a lasting list of all saved addresses, or the steward would have to sign a list of those that a revocation spares. Neither has been tried. The copy is never deleted meanwhile.
+**Tests.** `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_its_holders_miss`, `…_that_no_holder_knows_of` and `no_adult_takes_a_strangers_new_chunk_under_a_revoked_grant`.
 
-**Cost.** None in speed or format.
+**What is left, and why.** A section that knows nothing of the address sees a chunk with a revoked stamp, from a party with a revoked invite. A stamp has no date that it could trust. So a thief who has both
+sends exactly the same for a chunk that it has just made, and any rule that takes the one takes the other. Revoking the invite is the only remedy against such a thief. To tell them apart takes evidence from before the
+revocation: [the bug of the revoked grant](bug-revoked-grant-writes.md#a-list-of-what-stays) has what was tried. The copy is never deleted meanwhile.
+
+**Cost.** One more request, `Misses`. While a chunk is refused so, its node asks each adult of the section about once a minute.
 
 ## The attack
 

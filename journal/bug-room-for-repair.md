@@ -1,8 +1,8 @@
 # A publisher takes the room that is kept for repair
 
-**S15. Open.** A publisher whose client does not ask first can fill the tenth of each disk that a full section keeps for repair.
+**S15. Partly fixed.** A publisher whose client does not ask first could fill the tenth of each disk that a full section keeps for repair.
 
-Still open: a dishonest publisher can fill the room that is kept for repair, and saved chunks are then short of copies after the next failures. Expected to fail: `a_publisher_that_writes_to_single_holders_cannot_take_the_room_for_repair`, `a_publisher_that_poses_as_a_node_cannot_take_the_room_for_repair`.
+Still open: a dishonest publisher who sends single copies faster than a section can repair them can still overfill it, and saved chunks are then short of copies after the next failures. Expected to fail: `a_publisher_that_outruns_repair_cannot_take_the_room_for_it`.
 
 **How it showed.** An outside review sent 600 chunks to each of their holders in a full section of 12, and stopped two nodes. Over 120 of 181 saved chunks stayed short of five copies, and none did after an honest publisher.
 
@@ -11,6 +11,18 @@ hand a copy over, and is taken from anyone with a live grant.
 
 **A fix that failed.** The review treated a stranger's `Store` as a write. That does not help, as the first way remains.
 
-**What is left to try.** That, and a holder that refuses a publisher's chunk while two of its other holders say that they refuse publishers. Until then, revoke the grant and purge what it has written.
+**Fix.** The holders now keep the client's rule themselves.
+- The answer to each offer says how much room the node has for publishers. A holder takes what it stores for publishers off that, until the next answer.
+- It refuses a new chunk if two of that chunk's other holders have no room for it, and then asks those two again. So an old answer costs an honest publisher one more try.
+- That holds only in a section with no adult to spare. Elsewhere a radius shrinks, and a holder that goes on refusing is demoted, which two liars could then bring about.
+- A `Store` from one who shows no invite is taken as a publisher's write, unless the holder misses that chunk.
 
-**Cost.** Nothing has changed.
+**Tests.** `a_publisher_that_writes_to_single_holders_cannot_take_the_room_for_repair` and `a_publisher_that_poses_as_a_node_cannot_take_the_room_for_repair`.
+
+**What is left.** A node's room counts the chunks that it has, and not those that one neighbour says it will have to fetch: one liar could make those up, and stop all writes. So a publisher who starts while
+there is room, and sends each chunk to one holder faster than the section copies them, commits the section to more than it has. In the test that is all at once. Revoke the grant, and purge what it has written.
+A publisher who also runs a node can hand new chunks over, as with [a revoked grant](bug-revoked-grant-writes.md).
+
+A holder could limit the new chunks that it has and that its neighbours do not claim yet. That was not built. It would have to refuse in any section, and the elders would demote it for that.
+
+**Cost.** The answer to an offer has one more field. In a section with no adult to spare, two lying holders can have a write refused by the others too. They could already refuse it themselves.
