@@ -60,6 +60,8 @@ pub(super) struct Shared {
     waiting: BTreeSet<(Address, OpId)>,
     inputs: VecDeque<(OpId, OpInput)>,
     nudged: BTreeMap<Prefix, Time>,
+    /// Which write may appeal to each section's elders, and until when.
+    appellants: BTreeMap<Prefix, (OpId, Time)>,
 }
 
 impl Shared {
@@ -81,6 +83,7 @@ impl Shared {
             waiting: BTreeSet::new(),
             inputs: VecDeque::new(),
             nudged: BTreeMap::new(),
+            appellants: BTreeMap::new(),
         }
     }
 
@@ -119,6 +122,7 @@ impl Shared {
     /// Forgets an operation, and cancels the calls that it has left.
     pub fn abandon(&mut self, id: OpId, op: OpState) {
         self.waiting.remove(&(op.address, id));
+        self.appellants.retain(|_, (appellant, _)| *appellant != id);
         for (call, sent) in op.calls {
             self.end_call(call, sent);
             self.out.cancel(call);
@@ -284,6 +288,14 @@ impl Cx<'_> {
             self.shared.nudged.insert(prefix, now);
             self.look_up();
         }
+    }
+
+    /// Whether this write may appeal to the elders of `section`. If so, no other may for the time of
+    /// the `lease`: one appeal gets rid of a holder for all, and many would add to an overload.
+    pub fn may_appeal(&mut self, section: Prefix, lease: Duration) -> bool {
+        let (now, appellants) = (self.shared.now, &mut self.shared.appellants);
+        appellants.retain(|_, (appellant, until)| *until > now && *appellant != self.id);
+        appellants.entry(section).or_insert((self.id, now + lease)).0 == self.id
     }
 
     /// Has the section confirmed in a round that covers `digest`, and then gives [`OpInput::Confirmed`].

@@ -2,8 +2,10 @@
 //!
 //! There are two ways to a holder: directly, and through another member, the *forwarder*. On each
 //! the write asks without the bytes, is invited to send them, and sends them. The two run side by
-//! side, so a direct call that is merely slow is never given up for the other.
+//! side, so a direct call that is merely slow is never given up for the other. An overdue write also
+//! *appeals*: it takes the second way through every elder at once.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::chunk::BadChunk::Revoked;
@@ -20,6 +22,8 @@ pub(super) enum Way {
     Direct,
     /// Through this forwarder.
     Via(PublicKey),
+    /// Through this elder, as through all the others.
+    Appeal(PublicKey),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,6 +45,12 @@ pub(super) struct Holder {
     pub forwarded: HolderStage,
     /// Whom `forwarded` goes through.
     pub forwarder: Option<PublicKey>,
+    /// By the elder that each goes through.
+    pub appeals: BTreeMap<PublicKey, HolderStage>,
+    /// Whether a forwarder has said that it got nowhere with it.
+    pub has_refused_forwarder: bool,
+    /// How often one has said so of the bytes.
+    pub refused_transfers: usize,
     /// Its verified receipt.
     pub signature: Option<Signature>,
     /// Whether waiting is unlikely to get a receipt from it directly.
@@ -62,13 +72,18 @@ pub(super) struct Holder {
 
 impl Holder {
     pub fn stage(&mut self, way: Way) -> &mut HolderStage {
-        if way == Way::Direct { &mut self.direct } else { &mut self.forwarded }
+        match way {
+            Way::Direct => &mut self.direct,
+            Way::Via(_) => &mut self.forwarded,
+            Way::Appeal(elder) => self.appeals.entry(elder).or_default(),
+        }
     }
 
     /// Whether it has the chunk, or has room for it.
     pub fn is_willing(&self) -> bool {
         let willing = |stage| matches!(stage, HolderStage::Invited | HolderStage::Sending);
-        self.signature.is_some() || willing(self.direct) || willing(self.forwarded)
+        let mut stages = [&self.direct, &self.forwarded].into_iter().chain(self.appeals.values());
+        self.signature.is_some() || stages.any(|stage| willing(*stage))
     }
 
     pub fn is_sending(&self) -> bool {
@@ -84,7 +99,17 @@ impl Holder {
     /// It has given an answer that is of no use, or none. `spread` is random, from 0 to 1.
     pub fn failed(&mut self, now: Time, way: Way, response: Option<&Response>, spread: f32) {
         use Refusal::{Busy, Full, NotResponsible, Starting};
-        if *self.stage(way) == HolderStage::Sending {
+        let was_sending = *self.stage(way) == HolderStage::Sending;
+        if way != Way::Direct && response.is_some() {
+            self.has_refused_forwarder = true;
+            self.refused_transfers += usize::from(was_sending);
+        }
+        if let Way::Appeal(_) = way {
+            // The invitation stands, or a liar could renew it so seldom that the elder would forget.
+            *self.stage(way) = if was_sending { HolderStage::Invited } else { HolderStage::Failed };
+            return;
+        }
+        if was_sending {
             let (count, until) = &mut self.wasted[usize::from(way != Way::Direct)];
             *until = now + back_off(PAUSES, *count).mul_f32(0.5 + spread);
             *count += 1;
@@ -115,7 +140,8 @@ impl Holder {
     /// Drops its receipt, and any invitation that may be older than that.
     pub fn start_over(&mut self) {
         self.was_served |= self.signature.take().is_some() || self.is_sending();
-        for stage in [&mut self.direct, &mut self.forwarded] {
+        let ways = [&mut self.direct, &mut self.forwarded];
+        for stage in ways.into_iter().chain(self.appeals.values_mut()) {
             if matches!(stage, HolderStage::Invited | HolderStage::Failed) {
                 *stage = HolderStage::Idle;
             }

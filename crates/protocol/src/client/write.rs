@@ -12,6 +12,8 @@
 //!   the bytes, as their copies may have been destroyed while it waited.
 //! - **Holders that are out of reach or refuse are tried through a forwarder**, if the write cannot
 //!   do without them.
+//! - **If they go on refusing, the write appeals** to every elder. Each passes it on, and reports a
+//!   holder that keeps refusing it. So the write gets its receipt, or other holders.
 //!
 //! Every input ends in the same question, "what is still missing in the section as now known?", so
 //! no change of section can be overlooked. A timer retries those who failed, with growing pauses.
@@ -49,6 +51,13 @@ const STALE: Duration = Duration::from_secs(1);
 /// After this long without a new receipt, even holders that seem only busy or slow may be refusing.
 /// The time that the other receipts took is added, as under load all are slow.
 const OVERDUE: Duration = Duration::from_secs(20);
+/// The time between two appeals. An elder counts one refusal in 8 s.
+const APPEAL_EVERY: Duration = Duration::from_secs(9);
+/// The bytes go through one elder at first, and through so many more for each transfer that a holder
+/// has refused. So a holder that is only slow is not sent the chunk by all.
+const APPEALS_FOR_A_REFUSAL: usize = 4;
+/// In a section with adults to spare, holders that stay full are replaced by then.
+const FULL_PASSES_IN: Duration = Duration::from_secs(180);
 /// How many times longer a patient write gives its transfers, and itself while it gets anywhere.
 /// A chunk may then go at under 3 KB/s.
 const PATIENT_TRANSFERS: u32 = 8;
@@ -96,6 +105,10 @@ pub(super) struct Write {
     last_lookup: Option<Result<(), LookupError>>,
     /// Whether any of its calls has been answered.
     was_answered: bool,
+    /// When it last appealed.
+    appealed_at: Option<Time>,
+    /// Whether it would wait for full holders to be replaced, and has not waited long enough yet.
+    outwaits_full: bool,
     tries: u32,
     retry_at: Time,
 }
@@ -116,6 +129,8 @@ impl Write {
             looking: false,
             last_lookup: None,
             was_answered: false,
+            appealed_at: None,
+            outwaits_full: options.patient,
             tries: 0,
             retry_at: Time::default(),
         }
@@ -198,6 +213,10 @@ impl Write {
     /// Gives up if it is time, or else, once the pause is over, allows all that has failed one more try.
     fn retry(&mut self, cx: &mut Cx) -> Result<(), WriteError> {
         if cx.age() >= SLOW {
+            let is_tight = |section: &Section| section.is_tight(cx.shared.network.params());
+            let stays_full = self.holders.values().any(|holder| holder.was_full)
+                && cx.map().section(&cx.op.address).is_some_and(is_tight);
+            self.outwaits_full = self.options.patient && cx.age() < FULL_PASSES_IN && !stays_full;
             let obstacle = self.obstacle(cx.map());
             let patience = match obstacle {
                 WriteError::TooFewAdults | WriteError::Chunk(_) => BRIEF,
@@ -205,7 +224,9 @@ impl Write {
                 WriteError::Lookup(LookupError::NoAnswer) => OFFLINE,
                 _ => MAX_TIME,
             };
+            // If an appeal ended sooner than the elders' patience, liars could sign just after that.
             let is_moving = self.holders.values().any(Holder::is_sending)
+                || self.appealed_at.is_some_and(|at| cx.shared.now - at < 2 * APPEAL_EVERY)
                 || cx.age() < self.progressed + MAX_TIME;
             let goes_on = self.options.patient && is_moving && patience == MAX_TIME;
             if cx.age() >= if goes_on { PATIENT_TRANSFERS * patience } else { patience } {
@@ -304,6 +325,7 @@ impl Write {
         if self.count(&keys, Holder::is_willing) >= RECEIPTS {
             keys.iter().for_each(|key| self.send(cx, *key, shut_out.contains(key)));
         }
+        self.appeal(cx, &section, &keys, &shut_out);
         let failed =
             self.count(&keys, |holder| holder.direct == HolderStage::Failed && !holder.was_busy);
         if failed > HOLDERS - RECEIPTS {
@@ -365,10 +387,50 @@ impl Write {
             let is_silent = cx.age() >= SLOW
                 && !matches!(holder.direct, HolderStage::Invited | HolderStage::Sending)
                 && !cx.shared.credits.is_in_reach(cx.shared.now, key);
+            // One that has signed late may hold up the second look as well.
+            let is_overdue = is_overdue || !holder.appeals.is_empty();
             holder.signature.is_none() && (holder.needs_forwarder || is_silent || is_overdue)
         };
         let shut_out: Vec<_> = keys.iter().copied().filter(is_shut_out).collect();
         if shut_out.len() > HOLDERS - RECEIPTS { shut_out } else { Vec::new() }
+    }
+
+    /// Has every elder pass the write on to the holders that have refused a forwarder, if it is time to.
+    fn appeal(
+        &mut self,
+        cx: &mut Cx,
+        section: &Section,
+        keys: &[PublicKey],
+        shut_out: &[PublicKey],
+    ) {
+        let now = cx.shared.now;
+        let refusers = shut_out.iter().filter(|key| self.holders[key].has_refused_forwarder);
+        let refusers = Vec::from_iter(refusers.copied());
+        let is_due =
+            cx.age() >= OVERDUE && self.appealed_at.is_none_or(|at| now - at >= APPEAL_EVERY);
+        if !is_due || refusers.is_empty() || !cx.may_appeal(section.prefix(), 2 * APPEAL_EVERY) {
+            return;
+        }
+        self.appealed_at = Some(now);
+        let may_send = self.count(keys, Holder::is_willing) >= RECEIPTS;
+        for key in refusers {
+            let mut elders = Vec::from_iter(section.authority.seats.iter().map(|seat| seat.key));
+            cx.shared.rng.shuffle(&mut elders);
+            for way in elders.into_iter().filter(|elder| *elder != key).map(Way::Appeal) {
+                let holder = self.holders.entry(key).or_default();
+                let sending = holder.appeals.values().filter(|it| **it == HolderStage::Sending);
+                let has_turn = sending.count() <= APPEALS_FOR_A_REFUSAL * holder.refused_transfers;
+                match *holder.stage(way) {
+                    HolderStage::Idle | HolderStage::Failed => {
+                        self.call(cx, key, way, HolderStage::Asked);
+                    }
+                    HolderStage::Invited if may_send && has_turn => {
+                        self.call(cx, key, way, HolderStage::Sending);
+                    }
+                    _ => {}
+                }
+            }
+        }
     }
 
     /// Picks a forwarder at random: a holder that has answered, or an elder. A holder is known to
@@ -406,8 +468,10 @@ impl Write {
                 cx.call(key, request.into(), PATIENT_TRANSFERS * timeout)
             }
             Way::Direct => cx.call(key, request.into(), timeout),
-            Way::Via(via) => {
-                holder.forwarder = Some(via);
+            Way::Via(via) | Way::Appeal(via) => {
+                if way == Way::Via(via) {
+                    holder.forwarder = Some(via);
+                }
                 cx.call(via, Request::Forward { to: key, request }, 2 * timeout)
             }
         };
@@ -477,6 +541,7 @@ impl Write {
         let full = self.count(&keys, is_full);
         // One is enough: those that have restarted since, or were full before, cannot tell.
         let in_outage = self.count(&keys, |holder| is_full(holder) && holder.in_outage) > 0;
+        let full = if self.outwaits_full { 0 } else { full };
         let revoked = self.count(&keys, |holder| holder.says_revoked && holder.signature.is_none());
         let willing = self.count(&keys, Holder::is_willing);
         match self.count(&keys, |holder| holder.signature.is_some()) {

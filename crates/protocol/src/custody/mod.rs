@@ -49,6 +49,7 @@ use inventory::HaveQueries;
 pub use leave::HeldUp;
 use leave::Leave;
 use peers::Provers;
+pub use refusers::ForwardedWrite;
 use refusers::Refusers;
 use repair::{Refused, Repair};
 use serve::Server;
@@ -314,9 +315,14 @@ impl Custody {
         }
     }
 
-    /// A holder has not taken a write that this node passed on to it.
-    pub fn handle_refusal(&mut self, cx: &mut Context, holder: Address, chunk: Address) {
-        self.complain(cx, holder, chunk);
+    /// A write that this node passed on has ended. If it `complains`, the elders look into the holder.
+    pub fn handle_forwarded(&mut self, cx: &mut Context, write: ForwardedWrite, complains: bool) {
+        if complains {
+            self.complain(cx, write.holder, write.chunk);
+        }
+        if cx.is_seated() && !self.storage.catalog.takedowns.is_purged(&write.chunk) {
+            self.refusers.handle_forwarded(cx, write);
+        }
         self.drive(cx);
     }
 

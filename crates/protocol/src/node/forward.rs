@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::chunk::footprint;
+use crate::custody::ForwardedWrite;
 use crate::io::{CallId, CallResult, Context, Origin, RequestId, Source};
 use crate::wire::{Confirmation, Forwarded, Receipt, Refusal, Reply, Response};
 use crate::{Address, PublicKey, Time};
@@ -55,6 +56,19 @@ struct OpenRequest {
 impl OpenRequest {
     fn is_write_to(&self, holder: &PublicKey) -> bool {
         self.to == *holder && matches!(self.request, Forwarded::Write { .. })
+    }
+
+    /// How it has ended, if it is a write to one who is still a holder.
+    fn ended(&self, cx: &Context, response: Option<Response>) -> Option<ForwardedWrite> {
+        let Forwarded::Write { address, chunk, .. } = &self.request else { return None };
+        Some(ForwardedWrite {
+            publisher: self.from,
+            holder: holder(cx, &self.to, address)?,
+            chunk: *address,
+            has_bytes: chunk.is_some(),
+            was_sent: self.is_invited,
+            response,
+        })
     }
 
     fn send(&mut self, cx: &mut Context) {
@@ -155,16 +169,20 @@ impl Forwarder {
         self.open.iter().any(|open| open.call == Some(id))
     }
 
-    /// Passes the reply back. Gives a holder and a chunk, if the elders should look into those.
+    /// Passes the reply back. Gives the writes that have ended, each with whether the elders should
+    /// look into its holder.
     pub fn handle_reply(
         &mut self,
         cx: &mut Context,
         id: CallId,
         result: CallResult,
-    ) -> Option<(Address, Address)> {
-        let at = self.open.iter().position(|open| open.call == Some(id))?;
+    ) -> Vec<(ForwardedWrite, bool)> {
+        let Some(at) = self.open.iter().position(|open| open.call == Some(id)) else {
+            return Vec::new();
+        };
         let (open, answered) = (&mut self.open[at], result.is_ok());
         let mut reply = result.unwrap_or(Reply { tip: cx.out.tip, response: NO_ANSWER });
+        let said = reply.response.clone();
         if let (Forwarded::Write { chunk: Some(chunk), .. }, false) =
             (&open.request, open.is_invited)
             && let Response::Lacks { room, makes_room, .. } = reply.response
@@ -172,16 +190,17 @@ impl Forwarder {
             if room >= footprint(chunk.bytes.len() as u32) {
                 open.is_invited = true;
                 open.send(cx);
-                return None;
+                return Vec::new();
             }
             reply.response =
                 Response::Refused(if makes_room { Refusal::Busy } else { Refusal::Full });
         }
-        let OpenRequest { id, from, to, request, is_invited, .. } = self.open.remove(at);
-        if !is_answer(cx, &to, &request, &reply.response) {
+        let open = self.open.remove(at);
+        let to = open.to;
+        if !is_answer(cx, &to, &open.request, &reply.response) {
             reply.response = NO_ANSWER;
-        } else if is_invited && matches!(reply.response, Response::Receipt(_)) {
-            self.quotas.earn(cx.now, from.source());
+        } else if open.is_invited && matches!(reply.response, Response::Receipt(_)) {
+            self.quotas.earn(cx.now, open.from.source());
         }
         let is_willing = match reply.response {
             Response::Lacks { room, .. } => {
@@ -189,22 +208,27 @@ impl Forwarder {
             }
             ref other => matches!(other, Response::Receipt(_)),
         };
-        cx.out.pass_back(id, reply);
-        let Forwarded::Write { address, .. } = request else { return None };
+        let write = open.ended(cx, (reply.response != NO_ANSWER).then_some(said));
+        cx.out.pass_back(open.id, reply);
+        if !open.is_write_to(&to) {
+            return Vec::new();
+        }
+        self.complained.retain(|_, at| cx.now - *at < COMPLAIN_EVERY);
+        let complains = !is_willing && !self.complained.contains_key(&to);
+        if complains {
+            self.complained.insert(to, cx.now);
+        }
+        let mut ended = Vec::from_iter(write.map(|write| (write, complains)));
         if !answered {
             // Each of those would take as long to fail, and their publishers have other ways to try.
             for open in self.open.extract_if(.., |open| open.is_write_to(&to)) {
                 cx.out.reply(open.id, NO_ANSWER);
+                ended.extend(open.ended(cx, None).map(|write| (write, false)));
             }
         } else if let Some(next) = self.open.iter_mut().find(|open| open.is_write_to(&to)) {
             next.send(cx);
         }
-        self.complained.retain(|_, at| cx.now - *at < COMPLAIN_EVERY);
-        if is_willing || self.complained.contains_key(&to) {
-            return None;
-        }
-        self.complained.insert(to, cx.now);
-        Some((holder(cx, &to, &address)?, address))
+        ended
     }
 }
 

@@ -1,6 +1,8 @@
 //! Writes whose holders fail, refuse, are full or cannot be reached.
 
-use std::collections::BTreeSet;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use sectionstore_protocol::chunk::{Chunk, footprint};
@@ -9,7 +11,7 @@ use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::wire::{
     Confirmation, Forwarded, Receipt, Refusal, Reply, Request, Response, custody,
 };
-use sectionstore_protocol::{Address, Hash, Prefix, PublicKey};
+use sectionstore_protocol::{Address, Hash, Prefix, PublicKey, Time};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{
     Bandwidth, Envelope, Fate, HostId, Kind, Message, Setup, World, millis, secs,
@@ -368,7 +370,6 @@ impl Liar for KnowsNonces {
 }
 
 #[test]
-#[should_panic(expected = "the write is blocked for good")]
 fn two_holders_that_know_a_write_by_its_nonce_do_not_block_it() {
     let mut world = one_section(32, 7, 20);
     let (client, chunk, start) = (world.add_client(), world.new_chunk(1024), world.now());
@@ -378,6 +379,86 @@ fn two_holders_that_know_a_write_by_its_nonce_do_not_block_it() {
     while let Err(error) = world.write(client, chunk.clone()) {
         assert!(world.now() - start < secs(900), "the write is blocked for good: {error}");
     }
+}
+
+/// Like [`KnowsNonces`], but it gives any `answer` or none, perhaps only to the bytes, and may relent just
+/// after an impatient write would have given up.
+#[derive(Clone, Debug)]
+struct Stalls {
+    answer: Option<Response>,
+    invites: bool,
+    relents: bool,
+    now: Rc<Cell<Time>>,
+    shown: BTreeMap<Hash, Time>,
+}
+
+impl Liar for Stalls {
+    fn hear(&mut self, cx: &mut Lies, from: PublicKey, message: &Message) -> Option<Reply> {
+        let Request::Write { nonce, chunk, .. } = message.request()? else { return None };
+        if !cx.section?.knows(&from) {
+            self.shown.entry(*nonce).or_insert(self.now.get());
+        }
+        self.shown
+            .get(nonce)
+            .filter(|since| !self.relents || self.now.get() - **since < secs(62))?;
+        let response = match &self.answer {
+            _ if self.invites && chunk.is_none() => {
+                Response::Lacks { room: u64::MAX, makes_room: false, in_outage: false }
+            }
+            Some(answer) => answer.clone(),
+            None => {
+                cx.delay = secs(600);
+                Response::Noted
+            }
+        };
+        Some(Reply { tip: cx.tip(), response })
+    }
+}
+
+#[test]
+fn no_excuse_lets_two_holders_that_pass_inquiries_block_a_patient_write() {
+    let refusals = [Refusal::DiskFailed, Refusal::Full, Refusal::Busy].map(Response::Refused);
+    let no_room = Response::Lacks { room: 0, makes_room: true, in_outage: false };
+    for answer in refusals.into_iter().chain([no_room]).map(Some).chain([None]) {
+        for (invites, relents) in [(false, false), (true, false), (false, true), (true, true)] {
+            let mut world = one_section(32, 7, 20);
+            let (client, chunk, start) = (world.add_client(), world.new_chunk(1024), world.now());
+            let (answer, now) = (answer.clone(), Rc::new(Cell::new(start)));
+            let liar = Stalls { answer, invites, relents, now, shown: BTreeMap::new() };
+            let liars = world.holders(&chunk.0)[1..3].to_vec();
+            liars.iter().for_each(|holder| world.corrupt(*holder, liar.clone()));
+            let options = WriteOptions { ask_first: true, patient: true };
+            let write = world.begin_write_with(client, chunk, options);
+            while world.outcome(write).is_none() {
+                world.run_for(secs(1));
+                liar.now.set(world.now());
+            }
+            assert!(world.succeeded(write), "{:?} with {liar:?}", world.outcome(write));
+            assert!(world.now() - start < secs(300));
+            assert!(world.nodes().iter().all(|it| liars.contains(it) || world.is_adult(*it)));
+        }
+    }
+}
+
+/// It asks every elder to pass writes on for ten minutes, while a tenth of those to the holder are lost.
+#[test]
+fn a_stranger_cannot_have_a_holder_demoted_by_appealing() {
+    let mut world = one_section(33, 7, 20);
+    let (stranger, chunk) = (world.add_client(), world.new_chunk(1024));
+    let (holder, before, mut calls) = (world.holders(&chunk.0)[0], root(&world), 0);
+    world.filter(move |e| {
+        calls += usize::from(e.to == holder && e.kind == Kind::Write);
+        let is_lost = e.to == holder && e.kind == Kind::Write && calls % 10 == 0;
+        if is_lost { Fate::Drop } else { Fate::Deliver }
+    });
+    for _ in 0..300 {
+        for elder in elders(&world) {
+            let request = Forwarded::Write { address: chunk.0, nonce: Hash([0; 32]), chunk: None };
+            world.inject_call(stranger, elder, Request::Forward { to: world.key(holder), request });
+        }
+        world.run_for(secs(2));
+    }
+    assert_eq!(root(&world).members, before.members);
 }
 
 /// Refuses this chunk to everyone, elders too.
@@ -394,7 +475,6 @@ impl Liar for RefusesOne {
 /// Each keeps complaining of the other about a chunk that it has. An elder that has cleared a holder
 /// hears no complaint of it for a minute, whatever the chunk.
 #[test]
-#[should_panic(expected = "the write is blocked for good")]
 fn two_holders_that_have_each_other_cleared_do_not_block_a_write() {
     (32..44).for_each(write_beside_holders_with_alibis);
 }
