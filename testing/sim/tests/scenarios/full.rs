@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::client::WriteError;
-use sectionstore_protocol::wire::{Request, custody};
+use sectionstore_protocol::wire::{Request, Response, custody};
 use sectionstore_protocol::{Address, Hash};
 use sectionstore_sim::{HostId, Kind, Setup, World, secs};
 
@@ -263,11 +263,26 @@ fn short_after(seed: u32, publisher: impl FnOnce(&mut World)) -> usize {
     saved.iter().filter(|chunk| world.keepers(chunk).len() < 5).count()
 }
 
-/// Sends 600 more chunks to each of their holders, without asking first whether four have room.
+fn chunk_without_room(world: &mut World) -> (Address, Chunk) {
+    for _ in 0..1000 {
+        let (address, chunk) = world.new_chunk(LEN);
+        let ask = Request::Write { address, nonce: Hash([0; 32]), chunk: None };
+        let holders = world.holders(&address).into_iter();
+        let answers = holders.map(|holder| world.ask(holder, ask.clone()).unwrap().response);
+        let is_full = |answer: &Response| matches!(answer, Response::Lacks { room, .. } if *room < footprint(LEN as u32));
+        if answers.filter(is_full).count() >= 2 {
+            return (address, chunk);
+        }
+    }
+    panic!("the section has room");
+}
+
+/// Sends 600 more chunks to each of their holders, all of which an honest publisher would keep back as
+/// two of those have no room.
 fn short_after_sending(request: fn(Address, Chunk) -> Request) -> usize {
     let send = |world: &mut World| {
         for _ in 0..600 {
-            let (address, chunk) = world.new_chunk(LEN);
+            let (address, chunk) = chunk_without_room(world);
             for holder in world.holders(&address) {
                 world.ask(holder, request(address, chunk.clone())).unwrap();
             }
