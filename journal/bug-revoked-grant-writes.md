@@ -17,11 +17,31 @@ entry that adopted the revocation. And a write asks without its stamp first, whi
 with 24 nodes. The wait for dead peers is the one way that we found in which it can fail, and `a_list_is_not_held_up_by_peers_that_have_fallen_silent` shows that.
 
 **What is left.** A stamp has no time, so a member's new chunk is byte for byte a hand-over of a last copy, which promise 1 demands be taken. A fix needs evidence from before the revocation: a signed list of
-the grant's chunks that stay, or the write's proof stored with each chunk. Both change formats, and neither was tried.
+the grant's chunks that stay, or the write's proof stored with each chunk. Both change formats. The first [was tried, and broke promise 1](#a-list-of-what-stays).
 
 **Tests.** `revoked_grant_without_quorum`, `a_grant_that_was_revoked_while_there_was_no_quorum_stores_no_chunk` and `…_publishes_no_version`.
 
 **Cost.** A holder that falsely says "revoked" is demoted after about a minute, and not 16 s, like one that says "busy". A list takes one more round trip.
+
+## A list of what stays
+
+This was built and run in the simulator, and taken out again. The steward's notice got a list of the addresses that stay, which the steward gathered from every running node as it revoked. Under a revoked grant a node
+took a listed chunk from anyone, and no other from anybody: neither as a hand-over, nor when it fetched. The second matters, as a member can also just offer its new chunk.
+
+| case | without the list | with it |
+|---|---|---|
+| a member hands over a new chunk | it is kept | refused, and saved chunks are still repaired |
+| the last sound copy is on a holder that is off during the revocation, and then returns | 7 copies | **1 copy** after ten minutes |
+| all keepers are off during the revocation and return, and three later go, five minutes apart | 10 copies | **4 copies**, as none was replaced |
+
+So the list ends the bug, and stops the repair of saved chunks for good, which is worse. The last row needs no rot, and no more than one failure in a repair window.
+
+No list that is made at or after the revocation can do better. Take two runs. In one, a chunk was saved, and all who know of it are off until the list is signed. In the other it was never written, and one of those nodes
+is the thief's. The steward sees the same in both, and so signs the same list. The node then returns with the same message in both. Promise 1 demands that it be taken in the first, and this bug that it be refused in the second.
+Gathering the list again later would list the thief's chunks too. A list also holds only half a million addresses, of an archive's 60 million.
+
+**What is left to try** is evidence that is made when the chunk is written, and is on four disks before the write is acknowledged. That was not built. It takes a second synced write of each copy, and a new format for chunks' files.
+Holders' receipts alone would not do, as any four invites can make them. The elders' confirmation would, but checking it years later needs the elders of that day, and nodes keep only a month of history.
 
 ## The attack
 

@@ -18,6 +18,10 @@ hand a copy over, and is taken from anyone with a live grant.
 - A `Store` from one who shows no invite is taken as a publisher's write, unless the holder misses that chunk.
 
 **Tests.** `a_publisher_that_writes_to_single_holders_cannot_take_the_room_for_repair` and `a_publisher_that_poses_as_a_node_cannot_take_the_room_for_repair`.
+They now send only chunks for which two holders have no room. Without the fix they leave up to 136 saved chunks short.
+
+With any 600 chunks, the attacker got 183 to 197 stored in all, on twelve seeds. An honest publisher who went on after its first refusal got 180 to 195. Five copies of so many nearly fill the ten disks that are left,
+and each of the two left chunks short on one seed: 3 after the attacker, and 18 after the honest one. That is not traced, but looks like [the deadlock of full sections](bug-full-section-deadlock.md).
 
 **What is left.** A node's room counts the chunks that it has, and not those that one neighbour says it will have to fetch: one liar could make those up, and stop all writes. So a publisher who starts while
 there is room, and sends each chunk to one holder faster than the section copies them, commits the section to more than it has. In the test that is all at once. Revoke the grant, and purge what it has written.
