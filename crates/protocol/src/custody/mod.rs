@@ -223,7 +223,8 @@ impl Custody {
         let place = self.repair.as_ref().map(|repair| &repair.neighbours);
         self.server.ask(cx, &mut self.storage, place, Question { id, from, address, asks });
         if let Some((repair, bytes)) = self.repair.as_mut().zip(bytes) {
-            repair.handle_new_chunk(cx, (address, bytes), self.storage.expects(&address));
+            let was_taken = self.storage.expects(&address);
+            repair.handle_new_chunk(cx, &self.storage.catalog, (address, bytes), was_taken);
         }
         if self.storage.is_full() {
             self.drive(cx);

@@ -128,13 +128,19 @@ impl Neighbours {
         self.get(adult).is_none_or(Neighbour::takes_copies)
     }
 
-    /// The other holders of `chunk` that have no room for so many `bytes` from a publisher, and may
-    /// be unable to make any.
+    /// The other holders of `chunk` that lack it, have no room for so many `bytes` from a publisher,
+    /// and may be unable to make any.
     ///
     /// Where radii can shrink, none counts. The elders there demote a holder that goes on refusing,
     /// so two liars could have an honest one demoted.
-    pub fn holders_without_room(&self, cx: &Context, chunk: &Address, bytes: u64) -> Vec<Address> {
-        let lacks_room = |n: &Neighbour| n.room < bytes && n.copies_count();
+    pub fn holders_without_room(
+        &self,
+        cx: &Context,
+        catalog: &Catalog,
+        (chunk, bytes): (&Address, u64),
+    ) -> Vec<Address> {
+        let has = |n: &Neighbour| catalog.get(chunk).is_some_and(|known| known.claims.has(n.flag));
+        let lacks_room = |n: &Neighbour| n.room < bytes && n.copies_count() && !has(n);
         if !self.table.values().any(lacks_room) || !cx.section.is_tight(cx.network.params()) {
             return Vec::new();
         }

@@ -326,8 +326,8 @@ fn admit_new(
     let bytes = footprint(chunk.bytes.len() as u32);
     // Such a chunk could never be saved. But repair would copy it from here into the room that the
     // others keep for saved ones.
-    let cramped = place.map_or(0, |place| place.holders_without_room(cx, address, bytes).len());
-    ensure(cramped <= HOLDERS - RECEIPTS, Refusal::Full)?;
+    let cramped = place.map(|it| it.holders_without_room(cx, &storage.catalog, (address, bytes)));
+    ensure(cramped.unwrap_or_default().len() <= HOLDERS - RECEIPTS, Refusal::Full)?;
     let admitted = storage.room().admit(bytes);
     if admitted == Err(Refusal::Busy) && !storage.fits(address, chunk) {
         ensure(can_make_room(cx, storage), Refusal::Full)?;

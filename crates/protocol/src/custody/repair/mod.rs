@@ -305,6 +305,7 @@ impl Repair {
     pub fn handle_new_chunk(
         &mut self,
         cx: &mut Context,
+        catalog: &Catalog,
         (chunk, bytes): (Address, u64),
         was_taken: bool,
     ) {
@@ -313,7 +314,7 @@ impl Repair {
                 self.neighbours.note(&holder, |n| n.room = n.room.saturating_sub(bytes));
             }
         } else {
-            for holder in self.neighbours.holders_without_room(cx, &chunk, bytes) {
+            for holder in self.neighbours.holders_without_room(cx, catalog, (&chunk, bytes)) {
                 self.offers.ask_for_room(cx, &self.neighbours, holder);
             }
         }
