@@ -1,12 +1,30 @@
-# A zone may hold all of a section's spare seats
+# A zone could hold all of a section's spare seats
 
-**P13. Open.** A zone may have six of 19 seats, so its loss leaves the section nothing to spare.
+**P13. Partly fixed.** A zone could have six of 19 seats, so its loss left the section nothing to spare.
 
-Still open: if a whole zone is cut off and one more elder dies before the handover, a section can take no writes until the zone is back. Expected to fail: `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder`.
+Still open: a section that has over three fifths of its adults in two zones takes no writes if one of those is cut off and one more elder dies before the handover, until the zone is back. Expected to fail: `a_section_that_is_mostly_in_two_zones_survives_the_loss_of_one_and_one_more_elder`.
 
 **How it showed.** In 2 of 386 sections of a large run, with a node dying every second. An outside review built it in the simulator, with five equal zones.
 
-**Cause.** `State::preferred` moves an adult back only if more than f of its zone are ahead of it.
+**Cause.** `State::preferred` moved an adult back only if f of its zone were ahead of it.
 
-**What has not been tried.** Move it back beyond `max(1, f - 2)`, which is four of 19. A section with few zones still fills its seats. But that changes the rule for seats, and favours liars who are alone in their zones, so the odds in
-SECURITY.md must be worked out again with `examples/capture.rs`. No such rule helps a section whose adults are in three zones or fewer.
+**Fix.** It does so after f - 1, which is five of 19, unless the two largest zones have over three fifths of the adults. With 7 or 13 elders it is one or three seats.
+
+**Test.** `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder`, in twelve sections.
+
+**Cost.** The rule for seats has changed, so a history from before can have a handover that is now invalid. Seats that large zones give up go to others, and liars take care to be alone in their zones.
+These are the times a year that some section seats too many of them, if 2% of all nodes lie (`examples/capture.rs`):
+
+| honest homes | elders | before | always f - 1 | now |
+|---|---|---|---|---|
+| each in a zone of its own | 19 | 0.06 | 0.06 | 0.06 |
+| providers with 20%, 15% and 10% | 19 | 0.07 | 0.06 | 0.06 |
+| | 13 | 3.0 | 3.7 | 3.7 |
+| two providers with 40% each | 19 | 0.20 | **1.5** | 0.21 |
+| | 13 | 10 | **85** | 9.4 |
+
+## What is left, and why
+
+The first trial always allowed f - 1. That ended the bug wherever a section has four zones, but made a capture seven times as likely where two providers have most homes.
+No rule avoids that. To outlast either zone and one more elder, a section must give at least nine seats to the ten or so adults outside them, and cannot tell the liars among those from the others.
+A capture can fork the history for good, and this bug only makes writes wait. So those sections keep the old rule. With three zones or fewer, no choice of seats outlasts even the zone alone.

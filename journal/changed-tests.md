@@ -734,3 +734,5 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_huge_chunk_that_does_not_exist_makes_nobody_full` | The answer to an offer now also has the node's room. The test demands `full: false` as before, and ignores the new field. | not yet reviewed |
 | `demand_service` in the simulator | It excuses a write that is refused for full disks, if some disk has a limit. That error is now two, `Full` and `FullInOutage`, which arise in the same cases as the one did. It excuses both. | not yet reviewed |
 | `a_publisher_that_writes_to_single_holders…` and `a_publisher_that_poses_as_a_node…` | Some fifteen of their 600 chunks had room on four holders, so anyone may save them. Those alone leave saved chunks short on one seed in twelve, also after an honest publisher ([the numbers](bug-room-for-repair.md)). Now all 600 are chunks for which two holders have no room. The seeds, faults and assertion are the same. | not yet reviewed |
+| `s38_a_provider_of_many_ranges…` | It demands exactly as many seats for the provider as a zone may have. That is one fewer [now](bug-zone-and-one-more.md). | not yet reviewed |
+| `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | not yet reviewed |

@@ -20,10 +20,10 @@ rule for their seats, and counts the arrivals and departures that take one past 
 |---|---|---|---|---|---|
 | each in a zone of its own | 13 | 0.003 | 0.10 | **2.9** | 230 |
 | | 19 | 0.000005 | 0.0006 | **0.06** | 26 |
-| providers with 20%, 15% and 10% | 13 | 0.003 | 0.10 | 3.0 | 230 |
-| | 19 | 0.000005 | 0.0006 | 0.07 | 26 |
-| two providers with 40% each | 13 | 0.013 | 0.38 | 10 | 610 |
-| | 19 | 0.00002 | 0.002 | 0.20 | 66 |
+| providers with 20%, 15% and 10% | 13 | 0.004 | 0.13 | 3.7 | 270 |
+| | 19 | 0.000005 | 0.0006 | 0.06 | 26 |
+| two providers with 40% each | 13 | 0.011 | 0.34 | 9.4 | 590 |
+| | 19 | 0.00002 | 0.002 | 0.21 | 70 |
 
 The cap on a zone's seats helps liars, who take care to be alone in theirs. That shows only where a provider has more than a third of the homes.
 

@@ -249,8 +249,8 @@ impl State {
     ///
     /// Adults rank by a hash of their address, which nobody can improve by waiting. To spread the
     /// seats, an adult is moved back by how many adults of its zone are ahead of it beyond the
-    /// first f. Those who have been found inactive come behind everyone else, and the most recent
-    /// of them last.
+    /// first few: f - 1, or f if two zones have most adults. Those who have been found inactive come behind everyone
+    /// else, and the most recent of them last.
     pub fn preferred(&self, params: &Params, prefix: Prefix) -> Vec<Seat> {
         let mut ranked: Vec<_> = self
             .adults()
@@ -261,6 +261,7 @@ impl State {
             .collect();
         ranked.sort_unstable_by_key(|(ranked_last, rank, ..)| (*ranked_last, *rank));
         let tolerated = tolerated(ranked.len().min(params.elders.into()));
+        let seats_for_a_zone = seats_for_a_zone(tolerated, ranked.iter().map(|it| it.3.zone));
 
         let mut ahead = BTreeMap::<Zone, usize>::new();
         let mut spread: Vec<_> = ranked
@@ -268,7 +269,7 @@ impl State {
             .map(|(ranked_last, rank, address, member)| {
                 let ahead = ahead.entry(member.zone).or_default();
                 *ahead += 1;
-                let crowding = ahead.saturating_sub(tolerated);
+                let crowding = ahead.saturating_sub(seats_for_a_zone);
                 (ranked_last, crowding, rank, Seat { address: *address, key: member.key })
             })
             .collect();
@@ -338,6 +339,20 @@ impl State {
             other.sealed.then(|| Observation::SiblingSealed(other.head()))
         }
     }
+}
+
+/// How many seats one zone gets while there are other candidates, given each candidate's zone.
+///
+/// With all f that are `tolerated`, the loss of that zone and one more death would stop the section.
+/// So it is one fewer, unless two zones have over three fifths of the adults. The few others would then
+/// be nearly sure of seats, and liars take care to be among those. A fork is worse than a pause.
+fn seats_for_a_zone(tolerated: usize, zones: impl Iterator<Item = Zone>) -> usize {
+    let mut sizes = BTreeMap::<Zone, usize>::new();
+    zones.for_each(|zone| *sizes.entry(zone).or_default() += 1);
+    let mut sizes = Vec::from_iter(sizes.into_values());
+    sizes.sort_unstable();
+    let (largest, all): (usize, usize) = (sizes.iter().rev().take(2).sum(), sizes.iter().sum());
+    if tolerated > 1 && largest * 5 <= all * 3 { tolerated - 1 } else { tolerated }
 }
 
 /// A state with the entry that produced it. One that comes from a peer means nothing until the

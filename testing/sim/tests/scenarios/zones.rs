@@ -53,7 +53,7 @@ fn s38_a_provider_of_many_ranges_takes_no_quorum_with_it_once_the_table_names_it
         let mut world = World::new(setup);
         world.announce(&table(&world));
         let customers = grow(&mut world);
-        assert_eq!(seated(&world, &customers), usize::from(seats / 3));
+        assert_eq!(seated(&world, &customers), usize::from(seats / 3 - 1));
         for node in world.nodes() {
             let is_listed = zone_of(&world, node) == Zone::Provider(PROVIDER);
             assert_eq!(is_listed, customers.contains(&node));
@@ -87,21 +87,44 @@ fn a_table_that_never_arrives_keeps_nobody_out() {
 
 /// Five zones of twelve adults each, so that no zone needs more than four of the 19 seats.
 #[test]
-#[should_panic(expected = "seats, and all stops")]
 fn a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder() {
     for draw in 1..=12 {
-        let mut world =
-            World::grown(redrawn(Setup { zones: 5, ..Setup::new(1).one_section(19) }, draw), 60);
-        let sitting = elders(&world);
-        let seats = |zone: &u16| sitting.iter().filter(|e| world.zone(**e) == Some(*zone)).count();
-        let zone = (0..5).max_by_key(seats);
-        let seats = seats(&zone.unwrap());
-        let mut cut = world.nodes();
-        cut.retain(|node| world.zone(*node) == zone);
-        let dead = *sitting.iter().find(|elder| !cut.contains(elder)).unwrap();
-        world.partition(&cut, Direction::Both);
-        world.kill(dead);
-        world.run_for(secs(120));
-        assert!(!world.is_member(dead), "the zone had {seats} seats, and all stops");
+        lose_a_zone_and_one_more_elder(with_five_zones(draw));
     }
+}
+
+/// Two zones have two thirds of the adults, so they keep their six seats.
+#[test]
+#[should_panic(expected = "seats, and all stops")]
+fn a_section_that_is_mostly_in_two_zones_survives_the_loss_of_one_and_one_more_elder() {
+    for draw in 1..=12 {
+        let mut world = with_five_zones(draw);
+        for zone in 2..5 {
+            let mut nodes = world.nodes();
+            nodes.retain(|node| world.zone(*node) == Some(zone));
+            remove(&mut world, &nodes[4..8]);
+            world.calm_down();
+            remove(&mut world, &nodes[8..]);
+            world.calm_down();
+        }
+        lose_a_zone_and_one_more_elder(world);
+    }
+}
+
+fn with_five_zones(draw: u16) -> World {
+    World::grown(redrawn(Setup { zones: 5, ..Setup::new(1).one_section(19) }, draw), 60)
+}
+
+fn lose_a_zone_and_one_more_elder(mut world: World) {
+    let sitting = elders(&world);
+    let seats = |zone: &u16| sitting.iter().filter(|e| world.zone(**e) == Some(*zone)).count();
+    let zone = (0..5).max_by_key(seats);
+    let seats = seats(&zone.unwrap());
+    let mut cut = world.nodes();
+    cut.retain(|node| world.zone(*node) == zone);
+    let dead = *sitting.iter().find(|elder| !cut.contains(elder)).unwrap();
+    world.partition(&cut, Direction::Both);
+    world.kill(dead);
+    world.run_for(secs(120));
+    assert!(!world.is_member(dead), "the zone had {seats} seats, and all stops");
 }
