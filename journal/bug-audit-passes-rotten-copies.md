@@ -2,7 +2,7 @@
 
 **W5. Partly fixed.** `audit` and the fixity report called files sound of which every copy was damaged.
 
-Still open: `audit` without a link passes although a record that is in no version of any name is gone, if all nodes that had it have since restarted or left, so audit such a record by its link. Expected to fail: `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`.
+Still open: `audit` without a link passes although a record that is in no version of any name is gone, if all nodes that had it have since lost their disks or left, so audit such a record by its link. Expected to fail: `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`.
 
 **How it showed.** One byte was flipped in all copies of three files of 1 MiB. `get` failed for each, and the report said `sound` or `short`. It also passed a withdrawn record whose copies were all rotten.
 
@@ -30,7 +30,7 @@ The outside check's `audit` still failed, as its lost records have no name. It p
   Test: `an_audit_without_a_link_notices_a_lost_record_of_an_earlier_version`.
 
 That costs a new request, one more call to each member, and a read of every version's record and of the pages that it has changed. An audit now goes on failing for a lost chunk of an earlier version until it is put again,
-or withdrawn: a thief's version cannot be mended, so that must be a way out. It fails for a lost chunk under no name until that is put again, or its keepers have restarted.
+or withdrawn: a thief's version cannot be mended, so that must be a way out. It fails for a lost chunk under no name until that is put again, or withdrawn (`a_lost_record_fails_no_more_audits_once_it_is_withdrawn`).
 
 ## Why no fix is possible
 
@@ -38,5 +38,5 @@ This is for a record under no name, all of whose keepers have lost their disks o
 only a generation, and no entry names a chunk. So once the keepers are gone, every remaining node is in the same state in both runs, and the audit must pass in the second. Only the publisher knows, and can audit the link.
 A register of all saved chunks outside their keepers would be another design, and would have the same limit for its own loss.
 
-That argument does not cover keepers whose files are deleted while the rest of their disks stay, and which then all restart, as in the expected failure. They have only their files to remember chunks by. A second index
-in each node's journal would catch that, for one more synced write with each chunk that is stored or deleted. That has not been tried. A damaged file is kept, and so is remembered across a restart.
+That argument does not cover keepers whose files are deleted while the rest of their disks stay, and which then all restart. Those now remember the chunk by [their index](bug-far-copies.md#after-a-restart)
+(`an_audit_without_a_link_notices_a_nameless_record_that_was_lost_before_a_restart`). The expected failure deletes that too.

@@ -1,8 +1,6 @@
 # Copies far down the order were neither read nor repaired
 
-**P5. Partly fixed.** When all keepers had lost a chunk, the sound copies of members far down its order were not read, and did not come back for up to 17 hours.
-
-Still open: if all of a chunk's keepers have lost its file and restarted, a copy elsewhere in the section is not found for up to 17 hours. Expected to fail: `far_copies_are_read_although_every_keeper_has_forgotten_the_chunk`.
+**P5. Fixed.** When all keepers had lost a chunk, the sound copies of members far down its order were not read, and did not come back for up to 17 hours.
 
 **How it showed.** An outside review displaced a chunk's first keepers by 14 newer nodes, and let the near copies rot. Six members had it, a read said "unavailable", and repair did not come in 180 s.
 
@@ -17,10 +15,23 @@ Letting every read ask the whole section cost 30 to 64 calls for a made-up link.
 
 **Tests.** `a_read_finds_copies_that_are_far_beyond_the_spares`, `holders_that_have_lost_a_chunk_get_it_from_far_copies_in_time`, `three_lying_holders_do_not_keep_far_copies_from_the_other_two`.
 
-**What is left.** A node remembers a deleted file only until it restarts. If no keeper remembers, only the slow round of handing over finds the copy, and three lying holders can stop that. A search after every start would close it,
-but a section that restarts at once would then open a connection between each pair of its adults. Keeping the list of addresses on disk would be cheaper.
-
 **Cost.** A read of a lost chunk asks the whole section. A member that invents chunks can make each neighbour search once a minute. `Refusal` has a new variant.
+
+## After a restart
+
+A node remembered a deleted file only until it restarted. If no keeper remembered, the link looked made up, and only the slow round of handing over found the copy.
+
+So a node's folder now has the file `index`, which lists the chunks that it has stored and not itself deleted. At a start, those without a file are missed again, so the node sends readers further and searches.
+Each record has a checksum, as zeros after a power cut must not read as a chunk. No chunk depends on the index: if it is lost or damaged, the next start fills it from the files.
+A search after every start was rejected. A section that restarts at once would open a connection between each pair of its adults, and reads would fail until it had.
+
+Tests: `far_copies_are_read_although_every_keeper_has_forgotten_the_chunk`, `holders_that_have_lost_a_chunk_and_restarted_get_it_from_far_copies_in_time`, `a_file_that_vanishes_is_missed_until_the_node_replaces_or_deletes_it`,
+and on real processes `an_audit_without_a_link_notices_a_nameless_record_that_was_lost_before_a_restart`.
+
+That costs 40 bytes for each chunk that is stored or deleted, until the file is rewritten, and one more sync for each deletion. Storing needs no more syncs.
+
+A reader can only be told what some node near the chunk knows. If every keeper loses its whole folder, the holders change, and far copies are handed over within seconds. If each loses just the file *and* its index, they
+wait for the slow round. Such a chunk is, to all of the 20 nodes that a reader may ask, the same as one that is made up.
 
 ## The attack
 

@@ -736,3 +736,5 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_publisher_that_writes_to_single_holders…` and `a_publisher_that_poses_as_a_node…` | Some fifteen of their 600 chunks had room on four holders, so anyone may save them. Those alone leave saved chunks short on one seed in twelve, also after an honest publisher ([the numbers](bug-room-for-repair.md)). Now all 600 are chunks for which two holders have no room. The seeds, faults and assertion are the same. | not yet reviewed |
 | `s38_a_provider_of_many_ranges…` | It demands exactly as many seats for the provider as a zone may have. That is one fewer [now](bug-zone-and-one-more.md). | not yet reviewed |
 | `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | not yet reviewed |
+| `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`, `…_a_lost_record_of_an_earlier_version` | Both need nodes that have forgotten the record, so they now delete each [index](bug-far-copies.md#after-a-restart) too. The first one's old steps pass, as `…_that_was_lost_before_a_restart`. | not yet reviewed |
+| `World::delete_file` | It went through the node's own deletion. Now the simulated index keeps the chunk, as the real one does. | not yet reviewed |

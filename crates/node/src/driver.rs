@@ -72,11 +72,12 @@ impl<T: Tap> Driver<T> {
         meter: Meter,
         tap: impl FnOnce(&Boot) -> T,
     ) -> Result<Self, Error> {
-        let (store, port, journal, chunks, set_aside) = blocking(move || {
+        let (store, port, journal, chunks, set_aside, lost) = blocking(move || {
             let (port, journal, chunks) =
                 (store.port()?, store.journal.load()?, store.chunks.list()?);
             let set_aside = store.chunks.list_set_aside()?;
-            Ok::<_, StoreError>((store, port, journal, chunks, set_aside))
+            let lost = store.chunks.list_lost([&chunks, &set_aside]);
+            Ok::<_, StoreError>((store, port, journal, chunks, set_aside, lost))
         })
         .await?;
         let Controls { space, rates: rates @ [upload, download], .. } = *controls.borrow();
@@ -120,8 +121,18 @@ impl<T: Tap> Driver<T> {
         let mut seed = [0; 32];
         getrandom::fill(&mut seed).expect("the system has entropy");
         let release = Release::OWN;
-        let boot =
-            Boot { network, identity, journal, chunks, set_aside, limits, reach, release, seed };
+        let boot = Boot {
+            network,
+            identity,
+            journal,
+            chunks,
+            set_aside,
+            lost,
+            limits,
+            reach,
+            release,
+            seed,
+        };
         let mut driver = Self {
             tap: tap(&boot),
             node: Node::new(Time::default(), boot),

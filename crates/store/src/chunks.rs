@@ -15,6 +15,7 @@ use sectionstore_protocol::{Address, Stamp};
 use tracing::warn;
 
 use crate::error::is_full;
+use crate::index::Index;
 use crate::{StoreError, chunk_file, files};
 
 /// Chunks leave this much of the disk free, or a sixteenth of a small one, so that the journal
@@ -42,6 +43,7 @@ pub struct Chunks {
     dir: PathBuf,
     damaged: PathBuf,
     tmp: PathBuf,
+    index: Index,
     max_len: usize,
     puts: AtomicU64,
     syncs: FolderSyncs,
@@ -84,7 +86,8 @@ impl Chunks {
     pub(crate) fn new(folder: &Path, tmp: PathBuf, max_len: usize, lock: Arc<File>) -> Self {
         let (dir, damaged) = (folder.join("chunks"), folder.join("damaged"));
         let (puts, syncs) = Default::default();
-        Self { dir, damaged, tmp, max_len, puts, syncs, _lock: lock }
+        let index = Index::new(folder.join("index"), tmp.join("index"));
+        Self { dir, damaged, tmp, index, max_len, puts, syncs, _lock: lock }
     }
 
     /// The address and length of every chunk. It sets aside files whose length no chunk can have.
@@ -107,6 +110,11 @@ impl Chunks {
         Ok(files.map(|(address, file_len)| (address, len(file_len).unwrap_or(u32::MAX))).collect())
     }
 
+    /// The chunks that were stored and not deleted, and are in neither of those two lists.
+    pub fn list_lost(&self, found: [&[(Address, u32)]; 2]) -> Vec<(Address, u32)> {
+        self.index.compare(found.into_iter().flatten().copied())
+    }
+
     /// Stores a chunk that has been verified, in place of any other copy of it.
     pub fn put(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
         let path = self.path(address);
@@ -126,6 +134,7 @@ impl Chunks {
         // The chunk is safe whatever happens here, and after the next start a leftover is tried again.
         let aside = self.aside(address);
         files::remove(&aside).map_err(fail(&aside)).ok();
+        self.index.add(address, chunk.bytes.len() as u32);
         Ok(())
     }
 
@@ -236,8 +245,11 @@ impl Chunks {
     /// Deletes a chunk, if it is there or has been set aside.
     pub fn delete(&self, address: Address) -> Result<(), DiskError> {
         let (path, aside) = (self.path(address), self.aside(address));
+        self.index.remove(address);
         files::remove(&aside).map_err(fail(&aside))?;
-        files::remove(&path).and_then(|_| self.syncs.sync_parent(&path)).map_err(fail(&path))
+        files::remove(&path).and_then(|_| self.syncs.sync_parent(&path)).map_err(fail(&path))?;
+        self.index.sync();
+        Ok(())
     }
 
     fn path(&self, address: Address) -> PathBuf {

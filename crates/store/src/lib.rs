@@ -10,6 +10,7 @@
 //! | `reserve` | space that is given up, a little at a time, when the journal finds the disk full |
 //! | `chunks/` | one file for each chunk: see [`Chunks`] |
 //! | `damaged/` | copies that could not be read, as `ADDRESS.bad`, until they are replaced |
+//! | `index` | the chunks that should be in those two, so that a lost one is missed: see `index.rs` |
 //! | `tmp/` | files that are not complete yet; emptied at every start |
 //!
 //! Everything here blocks. What a function has reported as written survives a loss of power.
@@ -20,6 +21,7 @@ mod error;
 mod files;
 mod folder;
 mod format;
+mod index;
 mod journal;
 mod mark;
 mod watched;

@@ -54,6 +54,31 @@ fn a_node_keeps_its_key_and_port_and_takes_a_newer_ticket() {
 }
 
 #[test]
+fn a_file_that_vanishes_is_missed_until_the_node_replaces_or_deletes_it() {
+    let ((dir, store), chunks) = (fresh(), [10, 20, 30, 40].map(chunk));
+    chunks.iter().for_each(|(address, chunk)| store.chunks.put(*address, chunk).unwrap());
+    let [vanished, deleted, aside, kept] = chunks.each_ref().map(|(address, _)| *address);
+    fs::remove_file(file_of(dir.path(), vanished)).unwrap();
+    store.chunks.delete(deleted).unwrap();
+    store.chunks.set_aside(aside).unwrap();
+    drop(store);
+    let open = || Store::open(dir.path(), None).unwrap().chunks;
+    let lost = || {
+        let chunks = open();
+        chunks.list_lost([&chunks.list().unwrap(), &chunks.list_set_aside().unwrap()])
+    };
+    assert_eq!([lost(), lost()], [[(vanished, 10)]; 2]);
+    open().put(vanished, &chunks[0].1).unwrap();
+    assert_eq!(lost(), []);
+
+    // A start lists the files that the index lacks.
+    fs::remove_file(dir.path().join("index")).unwrap();
+    assert_eq!(lost(), []);
+    fs::remove_file(file_of(dir.path(), kept)).unwrap();
+    assert_eq!(lost(), [(kept, 40)]);
+}
+
+#[test]
 fn a_founder_gets_the_key_that_it_was_given_and_only_once() {
     let dir = tempdir().unwrap();
     let identity = Identity { key: key("node", 0), invite: cast().invite(0, None) };

@@ -71,6 +71,7 @@ fn boot(scene: &NodeScene) -> Boot {
         journal: scene.disk.journal.clone(),
         chunks: scene.disk.files().collect(),
         set_aside: scene.disk.set_aside().collect(),
+        lost: Vec::new(),
         limits: Limits { upload: Some(100_000), ..Limits::default() },
         reach: Default::default(),
         seed: [0; 32],

@@ -21,6 +21,8 @@ pub struct Disk {
     positions: BTreeSet<(Position, Hash)>,
     files: BTreeMap<Address, File>,
     set_aside: BTreeMap<Address, File>,
+    /// The chunks whose files have vanished, and that the node's index still lists.
+    lost: BTreeMap<Address, u32>,
     used_bytes: u64,
     /// A chunk that would pass this is refused, whatever the node believes its capacity to be.
     pub(crate) room_bytes: u64,
@@ -69,6 +71,7 @@ impl Disk {
             positions,
             files,
             set_aside,
+            lost: BTreeMap::new(),
             used_bytes: 0,
             room_bytes: u64::MAX,
         }
@@ -97,6 +100,19 @@ impl Disk {
     /// The same for the files that are set aside.
     pub fn set_aside(&self) -> impl Iterator<Item = (Address, u32)> {
         self.set_aside.iter().map(|(address, file)| (*address, file.len()))
+    }
+
+    /// The same for the files that have vanished, and that the node has not replaced or deleted.
+    pub(crate) fn lost(&self) -> impl Iterator<Item = (Address, u32)> {
+        self.lost.iter().map(|(address, len)| (*address, *len))
+    }
+
+    /// Deletes a chunk's file behind the node's back.
+    pub(crate) fn lose(&mut self, address: &Address) {
+        if let Some(len) = self.files.get(address).or(self.set_aside.get(address)).map(File::len) {
+            self.delete(address);
+            self.lost.insert(*address, len);
+        }
     }
 
     /// Whether a read of the chunk's file has had, or would have, a reason to fail.
@@ -260,6 +276,7 @@ impl Disk {
     }
 
     fn delete(&mut self, address: &Address) {
+        self.lost.remove(address);
         for file in self.files.remove(address).into_iter().chain(self.set_aside.remove(address)) {
             self.used_bytes -= footprint(file.len());
         }

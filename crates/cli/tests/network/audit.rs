@@ -182,8 +182,21 @@ fn an_audit_without_a_link_notices_a_lost_record_that_is_under_no_name() {
     assert!(!passes, "the audit passes although a saved record is on no node");
 }
 
-/// The same if the nodes have restarted since, and so do not remember it. `script` saves it.
-fn passes_without_a_forgotten_record(script: &str) -> Result<bool> {
+#[test]
+fn a_lost_record_fails_no_more_audits_once_it_is_withdrawn() -> Result<()> {
+    let network = start("--nodes 5 --elders 1");
+    let shell = Shell::of(&network);
+    let link = shell.script("echo -n lost | sectionstore put -")?;
+    network.await_repair("every copy", || shell.run("audit"))?;
+    destroy(&network, &[Address::of(b"lost")].into())?;
+    shell.run("audit").unwrap_err();
+    std::os::unix::fs::symlink(network.dir().join("steward"), shell.path("steward"))?;
+    shell.run(&format!("steward withdraw {} --yes", link.trim()))?;
+    wait_for("an audit that passes", || shell.run("audit")).map(drop)
+}
+
+/// The same if the nodes have restarted since. `script` saves it. Those that `keep_index` remember it.
+fn passes_without_a_forgotten_record(script: &str, keep_index: bool) -> Result<bool> {
     let network = start("--nodes 5 --elders 1 --gateways 0");
     let (shell, nodes) = (Shell::of(&network), network.nodes()?);
     shell.script(&format!("echo -n lost | sectionstore {script}"))?;
@@ -192,6 +205,9 @@ fn passes_without_a_forgotten_record(script: &str) -> Result<bool> {
     let lost =
         format!("find {}/ -name {} -print -delete", network.dir().display(), Address::of(b"lost"));
     assert_eq!(shell.script(&lost)?.lines().count(), 5);
+    if !keep_index {
+        nodes.iter().try_for_each(|node| std::fs::remove_file(node.dir.join("index")))?;
+    }
     network.restart(&nodes)?;
     let report = wait_for("an answer from every node", || {
         let report: Value =
@@ -207,12 +223,19 @@ fn passes_without_a_forgotten_record(script: &str) -> Result<bool> {
 #[test]
 fn an_audit_without_a_link_notices_a_lost_record_of_an_earlier_version() {
     let script = "put - --into sample/lost --no-wait; sectionstore rm sample/lost --yes --no-wait";
-    assert!(!passes_without_a_forgotten_record(script).unwrap(), "the audit passes");
+    assert!(!passes_without_a_forgotten_record(script, false).unwrap(), "the audit passes");
 }
 
 #[test]
+fn an_audit_without_a_link_notices_a_nameless_record_that_was_lost_before_a_restart() {
+    let passes = passes_without_a_forgotten_record("put -", true).unwrap();
+    assert!(!passes, "the audit passes although a saved record is on no node");
+}
+
+/// As if its keepers had lost their disks, or left.
+#[test]
 #[should_panic(expected = "the audit passes although a saved record is on no node")]
 fn an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten() {
-    let passes = passes_without_a_forgotten_record("put -").unwrap();
+    let passes = passes_without_a_forgotten_record("put -", false).unwrap();
     assert!(!passes, "the audit passes although a saved record is on no node");
 }

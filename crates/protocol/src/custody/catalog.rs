@@ -253,12 +253,13 @@ impl Catalog {
     }
 
     /// A page of the missing chunks that have been held. What it has only heard of may be made up.
+    /// A withdrawn one is left out, or nothing could end an audit's complaints about a chunk that is gone for good.
     pub fn list_lost(&self, after: Option<Address>) -> Response {
         let rest =
             self.missing.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         let mut lost = rest
             .map(|(address, _)| (*address, &self.chunks[address]))
-            .filter(|(_, known)| known.was_held);
+            .filter(|(address, known)| known.was_held && self.takedowns.of(address).is_none());
         let chunks = lost.by_ref().take(PAGE).map(|(address, known)| (address, known.len));
         Response::List { chunks: chunks.collect(), more: lost.next().is_some() }
     }

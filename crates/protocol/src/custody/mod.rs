@@ -129,6 +129,12 @@ impl Custody {
         self
     }
 
+    /// Has the node go on missing the `chunks` whose files vanished before this start.
+    pub fn with_lost(mut self, chunks: Vec<(Address, u32)>) -> Self {
+        chunks.into_iter().for_each(|(address, len)| self.storage.catalog.miss(address, len));
+        self
+    }
+
     /// Has the node show `join`, its own, with each chunk that it hands over.
     pub fn with_join(mut self, join: Join) -> Self {
         self.handoff.join = Some(join.into());

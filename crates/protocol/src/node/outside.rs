@@ -22,6 +22,8 @@ pub struct Boot {
     pub chunks: Vec<(Address, u32)>,
     /// The same for the copies that it has set aside, as they could not be read.
     pub set_aside: Vec<(Address, u32)>,
+    /// The same for the chunks that it has stored and not deleted, and whose files are gone.
+    pub lost: Vec<(Address, u32)>,
     /// What its owner allows it to use.
     pub limits: custody::Limits,
     /// Where it can be dialled.

@@ -484,9 +484,8 @@ fn three_lying_holders_do_not_keep_far_copies_from_the_other_two() {
     world.run_until("the honest holders have it", World::REPAIR_TIME, have_it);
 }
 
-/// No keeper knows of the chunk any more, so its link looks like one that is made up.
+/// No keeper has a file of the chunk any more, so its link could look like one that is made up.
 #[test]
-#[should_panic(expected = "only far copies are left")]
 fn far_copies_are_read_although_every_keeper_has_forgotten_the_chunk() {
     let (mut world, chunk, far) = with_far_copies();
     let mut near = world.keepers(&chunk);
@@ -496,4 +495,16 @@ fn far_copies_are_read_although_every_keeper_has_forgotten_the_chunk() {
     world.run_for(secs(5));
     let client = world.add_client();
     assert!(world.read(client, chunk).is_ok(), "only far copies are left, and it is not read");
+}
+
+#[test]
+fn holders_that_have_lost_a_chunk_and_restarted_get_it_from_far_copies_in_time() {
+    let (mut world, chunk, far) = with_far_copies();
+    let mut near = world.keepers(&chunk);
+    near.retain(|node| !far.contains(node));
+    near.iter().for_each(|node| world.delete_file(*node, chunk));
+    near.iter().for_each(|node| world.restart(*node));
+    let holders = world.holders(&chunk);
+    let have_it = |w: &World| holders.iter().all(|node| w.disk(*node).has(&chunk));
+    world.run_until("the holders have it", World::REPAIR_TIME, have_it);
 }

@@ -35,10 +35,20 @@ impl Veteran {
         invite.ticket.peers = super::departed();
         let identity = Identity { key: key("node", NUMBER), invite };
         let store = Store::create(&dir, &identity)?;
-        let (journal, chunks, set_aside, limits, reach, seed) = Default::default();
+        let (journal, chunks, set_aside, lost, limits, reach, seed) = Default::default();
         let (network, release) = (cast.network.clone(), Release::OWN);
-        let boot =
-            Boot { network, identity, journal, chunks, set_aside, limits, reach, release, seed };
+        let boot = Boot {
+            network,
+            identity,
+            journal,
+            chunks,
+            set_aside,
+            lost,
+            limits,
+            reach,
+            release,
+            seed,
+        };
         Ok(Self { node: Node::new(Time::default(), boot), store, dir, entries: 0 })
     }
 
