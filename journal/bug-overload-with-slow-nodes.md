@@ -1,15 +1,23 @@
 # A gateway whose nodes were slow refused nobody at once
 
-**P26. Open.** Past its capacity a gateway is to refuse at once, but it does not notice an overload in which each fetch takes over two seconds.
-
-Still open: if the nodes' links are what is overloaded, a gateway may let readers wait for 5 to 20 s before it refuses them. Expected to fail: `a_gateway_whose_nodes_are_slow_refuses_at_once`.
+**P26. Fixed.** Past its capacity a gateway is to refuse at once, but it did not notice an overload in which each fetch took over two seconds.
 
 **How it showed.** In the scenario `crowded` of the [outside check](../testing/promises/RESULTS.md), twelve nodes sent 100 KB/s each, which is five records of 256 KiB a second, and readers asked for fifty.
 Of 700 requests 624 got 503, none sooner than after 4.6 s, and 227 after 20 s. The gateway served again once the overload was over, and gave no wrong answer.
 
-**Cause.** A gateway is at its capacity while a request waits for its turn to fetch. But a fetch gives up its turn after `LONGEST_TURN`, two seconds, and goes on without one, so that missing chunks hold up no others.
-So 32 MiB of new fetches begin each second in a small network, however little arrives, and nobody waits. The bound of 4 MiB at a time for each node, in [http.md](../docs/http.md#memory-and-capacity), is passed too.
+**Cause.** A gateway was at its capacity only while a request waited for its turn to fetch. But a fetch gives up its turn after two seconds, and goes on without one, so that missing chunks hold up no others.
+So 32 MiB of new fetches began each second in a small network, however little arrived, and nobody waited.
 
-**No fix has been tried.** Fetches that have given up their turns could count towards a second, larger bound. That must not let made-up links shut other readers out (`chunks_that_never_come_do_not_keep_their_turns`).
+**Fix** (`gateway/backlog.rs`). The gateway counts all that is under way, with or without a turn. It is also at its capacity in two more cases:
 
-**Test.** It offers 400 reads a second where 512 would be needed to fill the turns. With 1,000 a second, the gateway does refuse at once.
+- **The links are slow.** Five of the last nine chunks to arrive took over 2 s, and more is under way than arrives in 5 s, and than 512 KiB for each node. No fetch counts as more than that, so a few large downloads are no overload.
+- **Nothing arrives,** and 12 MiB for each node are under way. That takes more fetches than to fill the turns.
+
+A second fixed bound alone would not do. One that is low enough lets a few made-up links, or a section that is down, have all readers refused. Neither can make a real chunk arrive late, so only arrivals count as evidence.
+
+**Tests.** `a_gateway_whose_nodes_are_slow_refuses_at_once` was the expected failure. `links_that_carry_a_tenth_of_the_demand_are_kept_busy_and_the_rest_is_refused` has the numbers of `crowded`, and fails without the fix.
+`slow_links_that_keep_up_and_chunks_that_are_missing_get_nobody_refused` is the other side. @CROWDED@
+
+**Cost.** While chunks arrive late and the backlog is long, a reader whose own chunk lies on an idle node is refused too, and made-up links count towards that backlog. No format has changed.
+
+**Limits.** Those who come in the three seconds before the first late arrivals are let in, and may wait up to 20 s. The bounds grow with the network, so in a large one they do not notice a few slow sections, or the gateway's own link.

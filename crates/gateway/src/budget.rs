@@ -3,7 +3,7 @@
 //! Both are queues, so a short burst only has to wait. If someone has waited for long, the gateway
 //! is overloaded, and sheds load: new requests are refused at once and do not join the queue. So
 //! the network gets no more work than it can do, and the refusals end as soon as the queue has
-//! drained.
+//! drained. It is overloaded too while the nodes have too long a [`Backlog`].
 //!
 //! Memory is given out in two ways. A [`Lease`] is the little that a response cannot do without,
 //! and it waits for that. A [`Loan`] is for reading ahead, and is granted at once or not at all.
@@ -17,6 +17,7 @@ use std::time::Duration;
 use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::backlog::{Backlog, LATE};
 use crate::problem::Problem;
 
 /// The longest wait for memory: enough to ride out a burst.
@@ -43,7 +44,7 @@ pub(crate) const GRACE: Duration = Duration::from_secs(2);
 
 /// What is fetched at once, for each node of the network: 25 times what a home link has in flight.
 /// With much more, nodes refuse chunks that they have already read, and hedges feed on the delay.
-const BYTES_PER_NODE: usize = 4 << 20;
+pub(crate) const BYTES_PER_NODE: usize = 4 << 20;
 /// With less than this under way, the network is quiet. A home link sends it in a fifth of a second.
 const QUIET_BYTES_PER_NODE: usize = BYTES_PER_NODE / 8;
 /// About a round trip.
@@ -56,8 +57,6 @@ const LARGE_QUEUED_BYTES: usize = BYTES_PER_NODE / 4;
 const LEAST_NODES: usize = 16;
 /// What any fetch counts as, since a small one still costs a call and a seek.
 const LEAST_FETCH_BYTES: usize = 64 * 1024;
-/// A fetch then gives up its turn, though not its try, so that missing chunks hold up no others.
-const LONGEST_TURN: Duration = Duration::from_secs(2);
 
 pub(crate) struct Budget {
     total_kib: u32,
@@ -70,6 +69,7 @@ pub(crate) struct Budget {
     /// The places of large fetches in that queue, in the same unit.
     large: Semaphore,
     nodes: AtomicUsize,
+    backlog: Backlog,
     /// Whoever has waited for too long holds a clone.
     overdue: Arc<()>,
     /// When such a wait last ended.
@@ -103,6 +103,7 @@ impl Budget {
             turns,
             large,
             nodes,
+            backlog: Backlog::default(),
             overdue,
             last_overload: Mutex::default(),
         }
@@ -127,7 +128,7 @@ impl Budget {
 
     /// Whether a new request should be refused, unless it can be answered without any wait.
     pub fn is_overloaded(&self) -> bool {
-        Arc::strong_count(&self.overdue) > 1
+        Arc::strong_count(&self.overdue) > 1 || self.backlog.is_too_long(self.nodes())
     }
 
     /// Reserves `bytes`, or the whole budget if that is less.
@@ -188,6 +189,19 @@ impl Budget {
         (lent, (lent + self.free.available_permits()) / 2)
     }
 
+    /// Runs a `fetch` from the network in its turn, and counts it towards the backlog from then on.
+    pub async fn fetch<T, E>(
+        &self,
+        len: u32,
+        fetch: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let counted = async {
+            let under_way = self.backlog.begin(LEAST_FETCH_BYTES.max(len as usize));
+            fetch.await.inspect(|_| under_way.arrive())
+        };
+        self.in_turn(len, counted).await
+    }
+
     /// Runs a `fetch` of about `len` bytes in its turn.
     pub async fn in_turn<T>(&self, len: u32, fetch: impl Future<Output = T>) -> T {
         let share = LEAST_FETCH_BYTES.max(len as usize).div_ceil(self.nodes.load(Relaxed));
@@ -205,7 +219,7 @@ impl Budget {
         };
         let turn = self.queue(granted, too_long).await;
         let mut fetch = std::pin::pin!(fetch);
-        let early = timeout(LONGEST_TURN, &mut fetch).await;
+        let early = timeout(LATE, &mut fetch).await;
         drop(turn);
         match early {
             Ok(fetched) => fetched,

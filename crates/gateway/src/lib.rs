@@ -8,6 +8,7 @@
 //! borrows what it reads ahead. It is refused with 503 if there is not even that little, or if it
 //! would have to queue for the network when that queue is too long.
 
+mod backlog;
 mod budget;
 mod cache;
 mod config;

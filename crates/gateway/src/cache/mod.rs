@@ -226,7 +226,7 @@ impl Tiers {
             }
             .await
         };
-        let bytes = self.budget.in_turn(len, read).await?;
+        let bytes = self.budget.fetch(len, read).await?;
         self.metrics.fetched_bytes.inc_by(bytes.len() as u64);
         match cause {
             FetchCause::Reader => self.allowances.earn(bytes.len() as u64),

@@ -58,7 +58,6 @@ async fn reads_that_queue_for_the_network_leave_memory_for_what_is_cached() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no read was refused at once")]
 async fn a_gateway_whose_nodes_are_slow_refuses_at_once() {
     // There are turns for 1,024 of these. They come 400 a second for 10 s, and none is answered.
     let site = Site::new(0, 1024).await;
@@ -74,6 +73,61 @@ async fn a_gateway_whose_nodes_are_slow_refuses_at_once() {
     }));
     let is_refused_at_once = |(status, took)| status == 503 && took < Duration::from_secs(2);
     assert!(answers.await.into_iter().any(is_refused_at_once), "no read was refused at once");
+}
+
+/// Fetches of 256 KiB come `per_second`, unless the gateway is overloaded. Gives the times that they have
+/// taken, and how many were refused.
+async fn offer(
+    per_second: u32,
+    seconds: u32,
+    fetch: impl AsyncFn(u32) -> Result<(), ()>,
+) -> (Vec<Duration>, usize) {
+    let budget = Budget::new(1024);
+    let times = join_all((0..per_second * seconds).map(async |number| {
+        tokio::time::sleep(Duration::from_secs(1) * number / per_second).await;
+        let asked = tokio::time::Instant::now();
+        if budget.is_overloaded() {
+            return None;
+        }
+        budget.fetch(MIB as u32 / 4, fetch(number)).await.ok();
+        Some(asked.elapsed())
+    }));
+    let times = times.await;
+    assert!(!budget.is_overloaded(), "it has not recovered");
+    let refused = times.iter().filter(|time| time.is_none()).count();
+    (times.into_iter().flatten().collect(), refused)
+}
+
+#[tokio::test(start_paused = true)]
+async fn links_that_carry_a_tenth_of_the_demand_are_kept_busy_and_the_rest_is_refused() {
+    let links = tokio::sync::Mutex::new(());
+    let fetch = async |_| {
+        let _busy = links.lock().await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        Ok(())
+    };
+    let (times, _) = offer(50, 120, fetch).await;
+    // Those of the first seconds come in before anything shows the overload.
+    assert!((590..700).contains(&times.len()), "{} were let in", times.len());
+    assert!(times[200..].iter().all(|time| *time < Duration::from_secs(8)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_links_that_keep_up_and_chunks_that_are_missing_get_nobody_refused() {
+    let after = async |millis, result| {
+        tokio::time::sleep(Duration::from_millis(millis)).await;
+        result
+    };
+    assert_eq!(offer(2, 60, async |_| after(15_000, Ok(())).await).await.1, 0);
+    assert_eq!(offer(30, 60, async |_| after(4000, Ok(())).await).await.1, 0);
+    // A third of the nodes are slow, or three links in four are made up.
+    let mixed = async |number| after(if number % 3 == 0 { 15_000 } else { 100 }, Ok(())).await;
+    assert_eq!(offer(30, 60, mixed).await.1, 0);
+    let made_up = async |number| match number % 4 {
+        0 => after(100, Ok(())).await,
+        _ => after(20_000, Err(())).await,
+    };
+    assert_eq!(offer(30, 60, made_up).await.1, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,106 @@
+//! Noticing that the nodes' links are what is overloaded.
+//!
+//! A fetch that is late gives its turn up, so in such an overload nobody waits for one. It shows in what
+//! is under way instead. But a chunk that is missing is late too, and anyone can make up a link to one. So
+//! the low bound holds only on the evidence of chunks that have *arrived* late, which no reader can fake.
+
+use std::collections::VecDeque;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// A fetch that takes longer is late. It gives up its turn, though not its try, so that missing chunks hold up no others.
+pub(crate) const LATE: Duration = Duration::from_secs(2);
+/// With less than this under way for each node, some links are idle, however slow they are. No fetch
+/// counts as more, so that a few readers of large files are no overload.
+const BUSY_BYTES_PER_NODE: usize = 512 * 1024;
+/// With this much for each node, the gateway needs no evidence. It is what would begin in three turns.
+const MOST_BYTES_PER_NODE: usize = 3 * crate::budget::BYTES_PER_NODE;
+/// A slow network may have as much under way as it delivers in this time.
+const LONGEST_QUEUE: Duration = Duration::from_secs(5);
+/// The network is slow if most of so many latest arrivals were late. One slow node does not make it so.
+const WITNESSES: usize = 9;
+/// Its speed is judged by so many arrivals at most, and by none older than this.
+const REMEMBERED: (usize, Duration) = (64, Duration::from_secs(10));
+/// Fewer arrivals say nothing of the speed until this time has passed.
+const SHORTEST_MEASURE: Duration = Duration::from_secs(1);
+
+/// The fetches under way, and the latest that have arrived.
+#[derive(Default)]
+pub(crate) struct Backlog(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    bytes: usize,
+    /// The newest first.
+    arrivals: VecDeque<Arrival>,
+}
+
+struct Arrival {
+    at: Instant,
+    bytes: usize,
+    was_late: bool,
+}
+
+/// A fetch, which counts until this is dropped.
+pub(crate) struct UnderWay<'a> {
+    backlog: &'a Backlog,
+    began: Instant,
+    bytes: usize,
+}
+
+impl Backlog {
+    pub fn begin(&self, bytes: usize) -> UnderWay<'_> {
+        let bytes = bytes.min(BUSY_BYTES_PER_NODE);
+        self.state().bytes += bytes;
+        UnderWay { backlog: self, began: Instant::now(), bytes }
+    }
+
+    /// Whether a network of so many `nodes` should be given no new work.
+    pub fn is_too_long(&self, nodes: usize) -> bool {
+        let state = self.state();
+        state.bytes > nodes * MOST_BYTES_PER_NODE
+            || state.bytes > nodes * BUSY_BYTES_PER_NODE
+                && state
+                    .slow_rate()
+                    .is_some_and(|rate| state.bytes as f64 > rate * LONGEST_QUEUE.as_secs_f64())
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl State {
+    /// The bytes that arrive each second, if they arrive late.
+    fn slow_rate(&self) -> Option<f64> {
+        let now = Instant::now();
+        let recent = self.arrivals.iter().take_while(|it| now - it.at < REMEMBERED.1);
+        let late = recent.clone().take(WITNESSES).filter(|it| it.was_late).count();
+        let time = (now - recent.clone().last()?.at).as_secs_f64();
+        let is_measured =
+            time >= SHORTEST_MEASURE.as_secs_f64() || recent.clone().count() == REMEMBERED.0;
+        let bytes: usize = recent.map(|it| it.bytes).sum();
+        (late > WITNESSES / 2 && is_measured).then(|| bytes as f64 / time)
+    }
+}
+
+impl UnderWay<'_> {
+    /// It has brought its bytes.
+    pub fn arrive(self) {
+        let (at, mut state) = (Instant::now(), self.backlog.state());
+        state.arrivals.truncate(REMEMBERED.0 - 1);
+        state.arrivals.push_front(Arrival {
+            at,
+            bytes: self.bytes,
+            was_late: at - self.began > LATE,
+        });
+    }
+}
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.backlog.state().bytes -= self.bytes;
+    }
+}
