@@ -15,12 +15,14 @@
 
 ## What is left of S20's flood
 
-A node has room for 28 replies of a whole chunk. So 28 sources that each ask for one, and take it slowly, still have the next such reader refused, for up to 180 s at a time
-(`many_sources_that_each_read_one_chunk_slowly_do_not_keep_a_reader_out`, which is expected to fail). A reader of a range displaces one of them. In the same way 16 sources can hold the wide windows that writers need.
+A node has room for 28 replies of a whole chunk. So 28 sources that each asked for one, and took it slowly, still had the next such reader refused. That reader now
+[gets it in pieces](bug-stolen-keys-and-many-sources.md#the-flood). But in the same way 16 sources can hold the wide windows that writers need.
 
-No code was written for this, as each rule for displacing them that we thought of fails:
+Each rule for displacing them that we thought of fails:
 
 - If a newcomer displaces the oldest, then under an honest overload no reply ever ends.
 - If a reply is safe for some seconds, or while it moves at some rate, the attacker asks afresh that often, or reads that fast. It then does just what honest readers on slow links do.
 
-A node could instead read a reply from its disk piece by piece, as the reader takes it. That would raise the number to the 512 connections that strangers may have. It is a new path for reads, and not a change of a rule.
+## The attack
+
+By reading, nothing broke the rule. A first claim that finds too little to displace has still ended the claims that it found, but those were second ones, which any smaller first claim could end too.

@@ -1,17 +1,32 @@
 # What stolen keys and many sources can still do
 
-**S20. Open.** Strangers at many addresses can stop reads, a used invite lets its thief take a volunteer's place, and the thieves of the service's and the steward's keys do harm that a new key does not undo.
+**S20. Partly fixed.** Strangers at many addresses could stop reads and can stop writes, a used invite lets its thief take a volunteer's place, and the thieves of the service's and the steward's keys do harm that a new key does not undo.
 
-Still open: a flood from a few dozen addresses gets a node's readers refused, a stolen invite takes a sleeping volunteer's place, a stolen service's key misleads new parties, and a section that the steward's thief has captured needs a re-founding. Expected to fail: `many_sources_that_each_read_one_chunk_slowly_do_not_keep_a_reader_out`, `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_false_checkpoint_misleads_no_new_party`, `replacing_the_key_wins_back_a_captured_section`.
+Still open: a flood from a few dozen addresses gets a node's writers refused, a stolen invite takes a sleeping volunteer's place, a stolen service's key misleads new parties, and a section that the steward's thief has captured needs a re-founding. Expected to fail: `many_sources_that_each_write_one_chunk_slowly_do_not_keep_a_writer_out`, `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_false_checkpoint_misleads_no_new_party`, `replacing_the_key_wins_back_a_captured_section`.
 
-[SECURITY.md](../SECURITY.md) has each in full. No fix was tried. Three of them had tests that asserted the bug as if it were right, and those assertions are now the expected failures.
+[SECURITY.md](../SECURITY.md) has each in full. Three of them had tests that asserted the bug as if it were right, and those assertions are now the expected failures.
 
 | | cause | what a fix would take |
 |---|---|---|
-| many sources | Sources that each hold a little [now make room](bug-many-sources-that-each-hold-a-little.md). But readers are anonymous, so 28 sources that each read a chunk slowly are as good as readers. | Replies that are read from the disk as they are taken, or room that is kept for readers with a credential. |
+| many sources | Readers are [fixed](#the-flood). But an upload holds its room from its first byte, so 16 sources that each write slowly are as good as publishers. | Room that is kept for those who have shown a grant's key on this connection. A stamp will not do, as anyone can copy one. That was not tried. |
 | a used invite | An address that is free goes to any key that has the invite, as a volunteer with a new disk has a new key. | Invites that name their node, which exist, as the only kind. |
 | the service's key | A party without a map has nothing else to trust. | A second signature, or a proof from the genesis beside each checkpoint. |
 | a captured section | A removal is an entry, and the thief's elders decide none. | A re-founding is the cure, and works. |
+
+## The flood
+
+A reply holds its room until the reader has it, and a node has room for 28 whole chunks. So 28 sources that each read one slowly had the next reader refused. No rule for [displacing them](bug-many-sources-that-each-hold-a-little.md#what-is-left-of-s20s-flood) works.
+
+**Fix** (`net/pieces.rs`). A node that has no room tells a source that holds none to ask for pieces of 48 KiB, one after the other. Each is a call of its own, and takes its room from whoever has more. There is room for
+one piece for each of the 512 connections that strangers may have. To send the pieces on one stream was rejected: QUIC does not say when a part of a stream has arrived, so a reader could still make the node hold all of it.
+
+**Tests.** `many_sources_that_each_read_one_chunk_slowly_do_not_keep_a_reader_out` was the expected failure, and is otherwise unchanged. In `nor_do_slow_sources_that_keep_asking_keep_a_gateways_reads_out`, which also fails without the fix, a hundred sources ask anew
+whenever they lose their room. Both use real connections and a stand-in for the state machine. No flood was run against a whole network.
+
+**Cost.** A chunk then takes 22 round trips, and the node reads and checks all of it for each. That holds in an honest crowd of over 28 addresses too, where the reader was sent to another copy at once. A gateway is one source, so under a flood it is sure
+of only one read at a time from that node. A node with an allowance sets the chunk aside twice from the hour's budget. There is one new code for ending a stream, and a call for a piece has its offset as its payload. The simulator has no such room, and no pieces.
+
+**Limits.** Only reads go in pieces: an audit's proofs and another section's repair can still be refused. With over 512 sources, connections are what runs out.
 
 ## Why no fix is possible
 
@@ -33,3 +48,12 @@ and the party would then fall back on a past that retired keys can sign. That tu
 **A captured section.** The thief's elders are over a third, and vote for nothing. By promise 3, every entry needs a quorum of the sitting elders, so none removes them. Nor may the others go on alone once the key is replaced: that run
 is the same to them as one in which those elders are cut off with a quorum, have not heard of the replacement, and still decide entries and confirm writes. So it takes a statement by the root that ends their term and names who follows, with the
 loss of what they have decided meanwhile. That is a re-founding, which works (`a_section_that_the_thief_has_captured_is_won_back_by_a_re_founding`). `replace-key` could only run it unasked.
+
+## The attack
+
+A second developer went through the three arguments, by reading.
+
+- **The used invite.** That the thief is admitted cannot be avoided while a wiped node must be. That it *keeps* the place could be, and no attempt has been made. But a node's journal holds its invite beside its key,
+  so whoever has the invite from a disk has the earlier key too. "The earlier key wins" would give that thief the place of a volunteer who is running, where today it must wait until he sleeps. It would help only against one who has the invite from a letter.
+- **The false checkpoint** holds for a party that reaches only the thief's nodes. For one that reaches only true nodes, it shows that the obvious fix does harm, and not that there is no other.
+- **The captured section** holds as it stands.

@@ -4,6 +4,8 @@ use iroh::endpoint::{ReadError, StoppedError, VarInt, WriteError};
 
 /// Ends a stream for which there is no room.
 pub const BUSY: VarInt = VarInt::from_u32(1);
+/// Ends a stream whose reply can be had in [pieces](crate::pieces), though there is no room for it now.
+pub const CROWDED: VarInt = VarInt::from_u32(2);
 /// Ends a stream for any other reason.
 pub const ABANDONED: VarInt = VarInt::from_u32(0);
 
@@ -18,6 +20,8 @@ pub enum Fault {
     Abandoned,
     #[error("there is no room")]
     Busy,
+    #[error("there is room only for pieces")]
+    Crowded,
     #[error("the peer is too slow")]
     Slow,
     #[error("the frame is malformed or too large")]
@@ -26,7 +30,11 @@ pub enum Fault {
 
 impl Fault {
     pub fn of_code(code: VarInt) -> Self {
-        if code == BUSY { Self::Busy } else { Self::Abandoned }
+        match code {
+            BUSY => Self::Busy,
+            CROWDED => Self::Crowded,
+            _ => Self::Abandoned,
+        }
     }
 }
 

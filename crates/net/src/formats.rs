@@ -1,11 +1,13 @@
 //! How messages lie on their streams, against the bytes in `testing/fixtures`.
 
 use sectionstore_fixtures::{Fixtures, variants};
+use sectionstore_protocol::Address;
 use sectionstore_protocol::release::FIRST_PROTOCOL;
-use sectionstore_protocol::wire::{Priority, Reply, Response};
+use sectionstore_protocol::wire::{Call, Priority, Reply, Request, Response};
 
 use crate::frame::{self, Frame, FrameHeader};
 use crate::parity::{Decoder, Encoder};
+use crate::pieces::{self, PIECE_BYTES};
 
 const MAX_BYTES: usize = 1 << 20;
 
@@ -29,6 +31,22 @@ fn frames_of_every_priority_have_their_committed_bytes() {
     let mut fixtures = Fixtures::default();
     fixtures.check("frames", &[Agreement, Reader, Urgent, Spare, Scrub], write, read);
     fixtures.assert_complete(&[variants::<Priority>()]);
+}
+
+#[test]
+fn a_call_for_a_piece_has_its_committed_bytes() {
+    let request = Request::Read { address: Address([7; 32]), range: None };
+    let call = Call { known: Default::default(), request };
+    let write = |offset: &u32| Frame::for_piece(FIRST_PROTOCOL, &call, *offset).parts.concat();
+    let read = |bytes: &[u8]| {
+        let (header, rest) = bytes.split_at(FrameHeader::BYTES);
+        let (message, payload) =
+            rest.split_at(FrameHeader::decode(header, MAX_BYTES).ok()?.message_len);
+        let (read, offset) =
+            pieces::assemble(FIRST_PROTOCOL, message, payload.to_vec().into()).ok()?;
+        offset.filter(|_| read == call)
+    };
+    Fixtures::default().check("pieces", &[PIECE_BYTES as u32], write, read);
 }
 
 #[test]

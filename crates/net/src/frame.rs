@@ -102,7 +102,16 @@ pub struct Frame {
 impl Frame {
     pub fn new(protocol: u32, priority: Priority, mut message: impl FrameMessage) -> Self {
         let payload = message.payload().map(std::mem::take).unwrap_or_default();
-        let message = message.encode_in(protocol);
+        Self::of(priority, message.encode_in(protocol), payload)
+    }
+
+    /// Asks for the [piece](crate::pieces) at `offset` of the reply to `call`.
+    pub fn for_piece(protocol: u32, call: &Call, offset: u32) -> Self {
+        let offset = Bytes::copy_from_slice(&offset.to_le_bytes());
+        Self::of(call.request.priority(), call.encode_in(protocol), offset)
+    }
+
+    fn of(priority: Priority, message: Vec<u8>, payload: Bytes) -> Self {
         let header =
             FrameHeader { priority, message_len: message.len(), payload_len: payload.len() };
         Self { header, parts: [[header.encode(), message].concat().into(), payload] }

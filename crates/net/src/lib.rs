@@ -30,6 +30,7 @@
 //! | `shared` | The one of each part below that those tasks share. |
 //! | `peers` | Whom we are connected to, and what members and strangers may each cost us. |
 //! | `stream`, `parity`, `pacer`, `turns` | Moving one frame over one QUIC stream, in spite of loss, and under limits that are shared fairly. |
+//! | `pieces` | Reading a chunk from a node that has no room to hold all of it. |
 //! | `rations` | What each member may move past a limit without waiting. |
 //! | `meter` | The month's traffic, against its owner's allowance. |
 //! | `quic` | iroh's settings, and our repairs to its congestion control. |
@@ -52,6 +53,7 @@ mod meter;
 mod pacer;
 mod parity;
 mod peers;
+mod pieces;
 mod places;
 mod progress;
 mod quic;

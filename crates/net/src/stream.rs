@@ -9,7 +9,7 @@ use sectionstore_protocol::wire::{Priority, Reply};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fault::{ABANDONED, Fault};
-use crate::frame::{self, Frame, FrameHeader, FrameMessage, SMALL_BYTES};
+use crate::frame::{Frame, FrameHeader, SMALL_BYTES};
 use crate::pacer::{Pacer, Transfer};
 use crate::parity::{Decoder, Encoder};
 use crate::progress::CallWatch;
@@ -248,14 +248,13 @@ impl Receiver {
         FrameHeader::decode(&bytes, max_bytes)
     }
 
-    /// Reads the rest of the stream, as fast as `pacer` allows.
-    pub async fn message<M: FrameMessage>(
+    /// Reads the rest of the stream, as fast as `pacer` allows: the message, and its payload.
+    pub async fn parts(
         &mut self,
-        protocol: u32,
         header: FrameHeader,
         pacer: &Pacer,
         by: Initiator,
-    ) -> Result<M, Fault> {
+    ) -> Result<(Vec<u8>, Bytes), Fault> {
         let mut transfer = pacer.transfer(by, header.priority, header.len());
         let mut parts = [Vec::new(), Vec::new()];
         for (part, len) in parts.iter_mut().zip([header.message_len, header.payload_len]) {
@@ -269,7 +268,7 @@ impl Receiver {
             return Err(Fault::Malformed);
         }
         let [message, payload] = parts;
-        frame::assemble(protocol, &message, payload.into())
+        Ok((message, payload.into()))
     }
 
     /// Tells the peer to stop, with `code`.

@@ -93,6 +93,11 @@ impl Quota {
         let id = ledger.insert(source, by.key, Reservation { amount, evict: Some(evict.clone()) });
         Ok(Claim { quota: self.clone(), id })
     }
+
+    /// Whether `source` holds any of it.
+    pub fn serves(&self, source: Source) -> bool {
+        lock(&self.ledger).sources.contains_key(&source)
+    }
 }
 
 impl Usage {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use iroh::endpoint::RecvStream;
 use sectionstore_protocol::allowance::{is_stored, read_bytes, upload_bytes};
 use sectionstore_protocol::wire::{Call, Priority, Reply, Request, Response};
@@ -12,13 +13,14 @@ use tokio_util::sync::CancellationToken;
 use tracing::debug;
 
 use super::gossip;
-use crate::fault::{BUSY, Fault};
-use crate::frame::{Frame, FrameHeader, FrameMessage, SMALL_BYTES};
+use crate::fault::{BUSY, CROWDED, Fault};
+use crate::frame::{self, Frame, FrameHeader, SMALL_BYTES};
 use crate::parity::Encoder;
 use crate::peers::conn::{Conn, InUse};
 use crate::peers::group::{Delivery, PeerGroup};
 use crate::peers::quota::Claim;
 use crate::peers::session::Session;
+use crate::pieces::{self, PIECE_BYTES};
 use crate::quic::copies::RequestCopies;
 use crate::quic::endpoint::{CALL_STREAMS, NARROW_WINDOW, NOTE_STREAMS};
 use crate::quic::estimator::NEAR;
@@ -102,7 +104,7 @@ impl Caller {
             if header.priority != Priority::Agreement {
                 return Err(Fault::Malformed);
             }
-            let (note, room) = self.receive(&mut from, header).await?;
+            let (note, room) = self.receive(&mut from, header, frame::assemble).await?;
             self.deliver(room, |room| (Delivery::Note(self.session.key, note, room), ())).await
         };
         if let Err(fault) =
@@ -114,10 +116,15 @@ impl Caller {
 
     async fn call(self, mut to: Sender, mut from: Receiver, _task: Claim) {
         let ended = to.ended();
+        let mut is_piece = false;
         let answered = async {
             let header = from.header(self.shared.max_message_bytes).await?;
-            let frame = self.request(&mut from, header).await?;
-            let _room = self.claim_bytes(frame.header)?;
+            let ((call, piece), room) = self.receive(&mut from, header, pieces::assemble).await?;
+            if call.request.priority() != header.priority {
+                return Err(Fault::Malformed);
+            }
+            is_piece = piece.is_some();
+            let (frame, _room) = self.answer(call, piece, room).await?;
             let sent = async {
                 let is_near = self.conn.rtt() < NEAR;
                 let pacer = if is_near { &self.shared.upload } else { &self.shared.uplink };
@@ -143,21 +150,47 @@ impl Caller {
         };
         if let Err(fault) = outcome {
             self.conn.count_failed_call();
+            // Whoever has taken a piece's room will not keep it, and the reader need not begin anew.
+            let fault = if is_piece && self.evict.is_cancelled() { Fault::Crowded } else { fault };
             self.fail(to, from, fault);
         }
     }
 
-    /// Reads a request, and gives the machine's reply.
-    async fn request(&self, from: &mut Receiver, header: FrameHeader) -> Result<Frame, Fault> {
-        let (call, room) = self.receive::<Call>(from, header).await?;
-        if call.request.priority() != header.priority {
-            return Err(Fault::Malformed);
+    /// The reply to `call`, or a `piece` of it, with the room that it takes.
+    async fn answer(
+        &self,
+        call: Call,
+        piece: Option<u32>,
+        room: Option<Claim>,
+    ) -> Result<(Frame, Option<Claim>), Fault> {
+        let (priority, upload) = (call.request.priority(), upload_bytes(&call.request));
+        if let Some(offset) = piece {
+            // This comes first, so that asking again costs the disk nothing.
+            let header =
+                FrameHeader { priority, message_len: SMALL_BYTES, payload_len: PIECE_BYTES };
+            let held = self.claim_bytes(header).map_err(|_| Fault::Crowded)?;
+            let mut reply = self.request(call, room).await?;
+            pieces::cut(&mut reply, offset);
+            return Ok((self.ration(priority, reply, upload)?, held));
         }
+        let can_be_cut = pieces::can_be_cut(&call.request);
+        let frame = self.ration(priority, self.request(call, room).await?, upload)?;
+        match self.claim_bytes(frame.header) {
+            // One that has its share already should rather try another copy.
+            Err(_) if can_be_cut && !self.group().bytes.serves(self.conn.origin.source()) => {
+                Err(Fault::Crowded)
+            }
+            held => Ok((frame, held?)),
+        }
+    }
+
+    /// The machine's reply to a `call` that takes this `room`.
+    async fn request(&self, call: Call, room: Option<Claim>) -> Result<Reply, Fault> {
         let mut origin = self.conn.origin;
         match (&call.request, self.conn.relay) {
             (Request::Notices(theirs), _) => {
                 let response = Response::Notices(gossip::answer(&self.shared, theirs).into());
-                return self.ration(header.priority, Reply { tip: call.known, response }, None);
+                return Ok(Reply { tip: call.known, response });
             }
             // A zone is recorded for good, and the connection may be from before the node was removed.
             (Request::Join(_), Some(relay)) => {
@@ -167,10 +200,8 @@ impl Caller {
             }
             _ => {}
         }
-        let upload = upload_bytes(&call.request);
         let answer = self.deliver(room, |room| Delivery::request(origin, call, room));
-        let reply = answer.await?.await.map_err(|_| Fault::Abandoned)?;
-        self.ration(header.priority, reply, upload)
+        answer.await?.await.map_err(|_| Fault::Abandoned)
     }
 
     /// Frames the `reply` to a request that has brought an `upload`, if the allowance gives it.
@@ -194,17 +225,19 @@ impl Caller {
     }
 
     /// Makes room for the message that `header` announces, and reads it.
-    async fn receive<M: FrameMessage>(
+    async fn receive<M>(
         &self,
         from: &mut Receiver,
         header: FrameHeader,
+        assemble: fn(u32, &[u8], Bytes) -> Result<M, Fault>,
     ) -> Result<(M, Option<Claim>), Fault> {
         let room = self.claim_bytes(header)?;
         if header.len() > NARROW_WINDOW as usize / 4 {
             self.shared.peers.widen(&self.conn)?;
         }
         let by = self.shared.initiator(&self.conn, &self.shared.messages, header);
-        Ok((from.message(self.conn.protocol, header, &self.shared.download, by).await?, room))
+        let (message, payload) = from.parts(header, &self.shared.download, by).await?;
+        Ok((assemble(self.conn.protocol, &message, payload)?, room))
     }
 
     /// Queues the message that `wrap` makes for the state machine. Each source has only one message
@@ -243,9 +276,10 @@ impl Caller {
     }
 
     fn fail(&self, mut to: Sender, mut from: Receiver, fault: Fault) {
-        if fault == Fault::Busy {
-            to.reset(BUSY);
-            from.stop(BUSY);
+        if matches!(fault, Fault::Busy | Fault::Crowded) {
+            let code = if fault == Fault::Busy { BUSY } else { CROWDED };
+            to.reset(code);
+            from.stop(code);
         }
         self.count(fault);
     }
@@ -253,7 +287,7 @@ impl Caller {
     fn count(&self, fault: Fault) {
         debug!(peer = ?self.session.key, "a peer's message came to nothing: {fault}");
         match fault {
-            Fault::Busy => lock(&self.shared.counted).refused += 1,
+            Fault::Busy | Fault::Crowded => lock(&self.shared.counted).refused += 1,
             Fault::Malformed => lock(&self.shared.counted).malformed += 1,
             _ => {}
         }

@@ -22,6 +22,7 @@ use crate::frame::{Frame, SMALL_BYTES};
 use crate::peers::conn::Conn;
 use crate::peers::group::Delivery;
 use crate::peers::session::Session;
+use crate::pieces;
 use crate::progress::CallWatch;
 use crate::quic::endpoint::NODE_STREAM_WINDOW;
 use crate::shared::Shared;
@@ -54,7 +55,9 @@ pub async fn call(
     match timeout(limit, replied).await.unwrap_or(Err(Fault::Slow)) {
         Ok(reply) => Ok(reply),
         // The callee's machine has not spoken, so the tip brings no news.
-        Err(Fault::Busy) => Ok(Reply { tip, response: Response::Refused(Refusal::Busy) }),
+        Err(Fault::Busy | Fault::Crowded) => {
+            Ok(Reply { tip, response: Response::Refused(Refusal::Busy) })
+        }
         Err(Fault::Slow) => Err(CallError::TimedOut),
         Err(Fault::Malformed) => Err(CallError::Malformed),
         Err(Fault::Unreachable | Fault::Lost | Fault::Abandoned) => Err(CallError::Unreachable),
@@ -78,10 +81,17 @@ async fn call_peer(
         }
         turns.push(session.streams.acquire().await);
     }
-    exchange(shared, &session, to, |conn| async move {
-        converse(shared, &conn, call.clone(), watch).await
-    })
-    .await
+    let ask = |piece, watch| {
+        exchange(shared, &session, to, move |conn| async move {
+            converse(shared, &conn, call, piece, watch).await
+        })
+    };
+    match ask(None, watch).await {
+        Err(Fault::Crowded) if pieces::can_be_cut(&call.request) => {
+            pieces::gather(shared.max_message_bytes, |offset| ask(Some(offset), None)).await
+        }
+        reply => reply,
+    }
 }
 
 fn is_glance(request: &Request) -> bool {
@@ -97,13 +107,17 @@ fn is_glance(request: &Request) -> bool {
 async fn converse(
     shared: &Shared,
     conn: &Conn,
-    call: Call,
+    call: &Call,
+    piece: Option<u32>,
     watch: Option<&CallWatch>,
 ) -> Result<Reply, Fault> {
     if matches!(call.request, Request::Custody(_)) {
         conn.use_for_custody();
     }
-    let frame = &Frame::new(conn.protocol, call.request.priority(), call);
+    let frame = &match piece {
+        Some(offset) => Frame::for_piece(conn.protocol, call, offset),
+        None => Frame::new(conn.protocol, call.request.priority(), call.clone()),
+    };
     let (to, from) = conn.connection.open_bi().await.map_err(|_| Fault::Lost)?;
     let (priority, us) = (frame.header.priority, Initiator::Member(shared.key));
     // Nobody waits for a node's own reads and lookups, so they get no extra packets against loss.

@@ -59,9 +59,8 @@ async fn many_sources_that_each_hold_a_little_do_not_keep_a_reader_out() {
     assert!(is_served, "the reader is refused");
 }
 
-/// Open: journal/bug-stolen-keys-and-many-sources.md. Each does just what a reader on a slow link does.
+/// Each does just what a reader on a slow link does.
 #[tokio::test]
-#[should_panic(expected = "the reader is refused")]
 async fn many_sources_that_each_read_one_chunk_slowly_do_not_keep_a_reader_out() {
     let (mut node, mut held) = (Party::node(0).await, Vec::new());
     for number in 1..=40 {
@@ -77,6 +76,61 @@ async fn many_sources_that_each_read_one_chunk_slowly_do_not_keep_a_reader_out()
     let read = node.serve_during(honest.call(&peer, read(MIB))).await;
     let is_served = read.is_ok_and(|read| read.response == Response::Whole(bytes(MIB)));
     assert!(is_served, "the reader is refused");
+}
+
+/// They hold whole chunks, or pieces, and ask anew whenever they lose their room.
+#[tokio::test]
+async fn nor_do_slow_sources_that_keep_asking_keep_a_gateways_reads_out() {
+    let mut node = Party::node(1).await;
+    let peer = node.peer.clone();
+    for number in 1..=100 {
+        let (listen, download) = (([127, 0, 1, number], 0).into(), Some(1000));
+        let (mut slow, peer) =
+            (Party::new(Config { listen, download, ..flooder(number.into()) }).await, peer.clone());
+        tokio::spawn(async move {
+            loop {
+                slow.begin_within(&peer, read(MIB), 100 * PATIENCE);
+                slow.transport.next().await;
+            }
+        });
+        let (id, request) = node.request().await;
+        node.answer(id, &request);
+    }
+    let reads = async {
+        let mut gateway = Party::client(&peer).await;
+        for len in [MIB, MIB / 2, 96 * 1024] {
+            let read = gateway.call(&peer, read(len)).await.unwrap();
+            assert!(read.response == Response::Whole(bytes(len)), "the reader is refused");
+        }
+        // Of those that it makes at once, it may be told to try another copy for all but one.
+        (0..8).for_each(|_| _ = gateway.begin(&peer, read(MIB)));
+        let mut served = 0;
+        for _ in 0..8 {
+            served += u32::from(
+                gateway.result().await.1.unwrap().response == Response::Whole(bytes(MIB)),
+            );
+        }
+        assert!(served > 0, "the reader is refused");
+    };
+    node.serve_during(reads).await;
+}
+
+/// Open: journal/bug-stolen-keys-and-many-sources.md. Each does what a publisher does whose link has stalled.
+#[tokio::test]
+#[should_panic(expected = "the writer is refused")]
+async fn many_sources_that_each_write_one_chunk_slowly_do_not_keep_a_writer_out() {
+    let mut node = Party::node(0).await;
+    let peer = node.peer.clone();
+    for number in 1..=40 {
+        let (listen, upload) = (([127, 0, 1, number], 0).into(), Some(4000));
+        let (mut slow, peer) =
+            (Party::new(Config { listen, upload, ..flooder(number.into()) }).await, peer.clone());
+        slow.begin_within(&peer, write(MIB), 100 * PATIENCE);
+        tokio::spawn(async move { drop(slow.transport.next().await) });
+    }
+    until(|| node.transport.stats().refused >= 12).await;
+    let written = node.serve_during(Party::node(1).await.call(&peer, write(MIB))).await;
+    assert!(written.is_ok_and(|reply| reply.response == PONG), "the writer is refused");
 }
 
 #[tokio::test]
