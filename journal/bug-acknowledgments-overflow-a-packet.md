@@ -22,3 +22,11 @@ waits for the next packet. And ACK_FREQUENCY waits for a packet that has room fo
 **Cost.** We keep 1.9 MB of another project's source, and its releases no longer reach us by `cargo update`. A peer may send a packet again whose acknowledgment was left out. No format has changed.
 
 **Limits.** Only the code that fills a packet was read. Any other panic in it aborts the process too. Its authors have not been told yet.
+
+## The attack
+
+**The packet that closes a connection** also lists the acknowledgments of all paths, and they now filled it to its end. A build with debug assertions then panicked, and a shipped one left the close out, so the peer was not told.
+They now leave room for it (`nor_do_they_crowd_out_the_close_of_their_connection`, which was seen to fail first).
+
+A stranger can now choose how much of a packet is left after the acknowledgments. So a second developer read the check before each later frame against that frame's size, and found no other that is too small.
+The code that takes packets in was not read.

@@ -18,6 +18,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{DigitallySignedStruct, Error, SignatureScheme};
 use sectionstore_protocol::Peer;
+use sectionstore_protocol::allowance::{Allowance, LEAST_BYTES};
+use sectionstore_protocol::io::Source;
 use sectionstore_protocol::release::PROTOCOL;
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
@@ -158,11 +160,9 @@ impl Stranger {
     }
 }
 
-/// The library's panic ends only a task here. A shipped node would abort.
-#[tokio::test]
-async fn gaps_on_many_paths_do_not_make_the_quic_library_panic() {
-    let mut node = Party::node(0).await;
-    let mut stranger = Stranger::dial(&node.peer).await;
+/// Gives `node` more to acknowledge than fits a packet.
+async fn leave_gaps(node: &Peer) -> Stranger {
+    let mut stranger = Stranger::dial(node).await;
     let (to, mut paths) = (stranger.to, vec![PathId::ZERO]);
     stranger.converse(|connection| !connection.is_handshaking()).await;
     let open = |connection: &mut Connection| {
@@ -181,8 +181,41 @@ async fn gaps_on_many_paths_do_not_make_the_quic_library_panic() {
         // The node runs on this thread, so it finds a packet of each path waiting.
         tokio::time::sleep(Duration::from_millis(2)).await;
     }
+    stranger
+}
+
+/// The library's panic ends only a task here. A shipped node would abort.
+#[tokio::test]
+async fn gaps_on_many_paths_do_not_make_the_quic_library_panic() {
+    let mut node = Party::node(0).await;
+    let _stranger = leave_gaps(&node.peer).await;
     // The panic would have poisoned the connection's lock.
     assert_eq!(node.transport.stats().connections, 1);
     let peer = node.peer.clone();
     node.serve_during(Party::node(1).await.ping(&peer)).await;
+}
+
+/// A close carries the acknowledgments of all paths, also those that have been sent before.
+#[tokio::test]
+async fn nor_do_they_crowd_out_the_close_of_their_connection() {
+    let config = config(0);
+    let (meter, node) = (config.meter.clone(), Party::new(config).await);
+    let mut stranger = leave_gaps(&node.peer).await;
+    let mut allowance = Allowance::new(Some(LEAST_BYTES), 0, 720);
+    allowance.count(Some(Source::of(Some([127, 0, 0, 2].into()))), LEAST_BYTES / 100);
+    meter.update(|books| books.allowance = allowance);
+    node.transport.read_meter();
+    // It only listens, as its own acknowledgments would empty the node's lists.
+    let mut bytes = [0; 2000];
+    while !stranger.connection.is_closed() {
+        let len = timeout(PATIENCE, stranger.socket.recv(&mut bytes)).await;
+        let packet = bytes[..len.expect("the stranger is not told").unwrap()].into();
+        let event =
+            stranger.endpoint.handle(Instant::now(), stranger.to, None, packet, &mut Vec::new());
+        if let Some(DatagramEvent::ConnectionEvent(_, event)) = event {
+            stranger.connection.handle_event(event);
+        }
+    }
+    let mut events = std::iter::from_fn(|| stranger.connection.poll());
+    assert!(events.any(|event| format!("{event:?}").contains("its share")), "it is not told why");
 }
