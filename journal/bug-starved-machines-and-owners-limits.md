@@ -14,14 +14,22 @@ The elders have mostly never talked to a suspect, so they do not know that it is
 Probes and votes of the node's own section never wait for the pacer, so that a full link gets no node removed ([turns.md](turns.md)). Nothing bounded how many a member could send, and as their bytes are
 taken from everyone else, it could also stop the node's readers and repair. A stranger could do the same with notes from behind, each of which the node answered with a note that did not wait.
 
-**That is fixed.** Each member has a ration in each direction: 16 KB of answers and 2 MiB of its own messages, which grow back at a sixteenth of the limit. Probes and votes have one ration, and other tiny messages
-another. Beyond it the member takes turns as a stranger does. The note that says "you are behind" counts as an answer.
+**That is fixed.** Each member has a ration in each direction: 16 KB of answers and 2 MiB of its own messages, which grow back at a sixteenth of the limit. Probes and votes have one ration, other calls of agreement a second, and other tiny messages
+a third. Beyond it the member takes turns as a stranger does. The note that says "you are behind" counts as an answer.
 
 **Tests.** `a_members_probes_do_not_pass_an_upload_limit`, `a_members_votes_do_not_pass_a_download_limit` and `nor_do_the_notes_that_a_stranger_draws`, which all fail without the fix.
 
 **Cost.** Under a limit, a member beyond its ration waits for its turn. No format has changed. The simulator has no pacer, so only real processes meet the rations.
 
 **What it leaves.** The node's own probes and votes still pass its limit, as they must. Each member can pass it by a sixteenth for each ration, and no node can stop packets from arriving.
+
+## The attack
+
+**Strangers could use up a healthy member's ration.** A member passes their requests for confirmations on as its own, 1,024 for each source, and those shared the ration of its probes and votes. Some 200 emptied that for answers.
+The member's probes of a node with a limit, and with more requests its votes, then waited among the strangers' flood. Confirmations now have a ration of their own
+(`confirmations_do_not_use_up_the_ration_for_a_members_probes`, which was seen to fail first). That a node was so removed, or a vote lost, was not shown: by reckoning it took several hundred sources.
+
+By reading, an honest member that passes its ration, as with large drafts under a low limit, only waits for its turn, and its votes go before its drafts. A probe itself comes in on the second ration, and if that is used up, goes first as the shortest message.
 
 ## Others, without a test
 

@@ -23,12 +23,29 @@ pub const MESSAGE_BYTES: usize = 4 * MAX_CONTROL_BYTES;
 /// A ration grows back at this part of the limit.
 const PART: u64 = 16;
 
+/// What a member has a ration of its own for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    /// Votes and the answers to probes. Only the member itself can use this one up.
+    Voting,
+    /// Other calls of agreement. Any stranger can have a member pass confirmations on.
+    Asking,
+    /// Repair's many short questions, and other tiny messages.
+    Other,
+}
+
+impl Purpose {
+    /// That of a call or an answer with this `priority`, unless it is known to be a probe's.
+    pub fn of_call(priority: Priority) -> Self {
+        if priority == Priority::Agreement { Self::Asking } else { Self::Other }
+    }
+}
+
 pub struct Rations {
     limit: Option<u64>,
     bytes: usize,
     /// When each will be whole again. It is kept by key, or a new connection would bring a new one.
-    /// Votes and probes have their own, so that repair's many short questions hold up none of them.
-    whole_at: Mutex<BTreeMap<(PublicKey, bool), Instant>>,
+    whole_at: Mutex<BTreeMap<(PublicKey, Purpose), Instant>>,
 }
 
 impl Rations {
@@ -38,13 +55,13 @@ impl Rations {
     }
 
     /// Whether a frame goes as a `member`'s. If it then does not wait, it is counted.
-    pub fn allows(&self, member: PublicKey, frame: FrameHeader) -> bool {
+    pub fn allows(&self, member: PublicKey, purpose: Purpose, frame: FrameHeader) -> bool {
         let Some(limit) = self.limit.filter(|_| is_prompt(frame.priority, frame.len())) else {
             return true;
         };
         let time = |bytes| Duration::from_secs(bytes as u64 * PART).div_f64(limit.max(1) as f64);
         let (now, mut whole_at) = (Instant::now(), lock(&self.whole_at));
-        let ration = (member, frame.priority == Priority::Agreement);
+        let ration = (member, purpose);
         if !whole_at.contains_key(&ration) {
             whole_at.retain(|_, at| *at > now);
         }
@@ -66,7 +83,11 @@ mod tests {
         let rations = Rations::new(Some(1600), 1000);
         let passed = |member, priority| {
             let frame = FrameHeader { priority, message_len: 91, payload_len: 0 };
-            (0..100).filter(|_| rations.allows(PublicKey([member; 32]), frame)).count()
+            (0..100)
+                .filter(|_| {
+                    rations.allows(PublicKey([member; 32]), Purpose::of_call(priority), frame)
+                })
+                .count()
         };
         assert_eq!([passed(1, Priority::Urgent), passed(1, Priority::Agreement)], [10, 10]);
         assert_eq!([passed(2, Priority::Agreement), passed(1, Priority::Agreement)], [10, 0]);

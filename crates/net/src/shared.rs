@@ -17,7 +17,7 @@ use crate::peers::{Peers, Queues};
 use crate::quic::endpoint::BindError;
 use crate::quic::estimator::UplinkEstimator;
 use crate::quic::socket::Socket;
-use crate::rations::{ANSWER_BYTES, MESSAGE_BYTES, Rations};
+use crate::rations::{ANSWER_BYTES, MESSAGE_BYTES, Purpose, Rations};
 use crate::relays::KnownRelays;
 use crate::relays::monitor::RelayMonitor;
 use crate::relays::sources::Sources;
@@ -93,9 +93,18 @@ impl Shared {
     }
 
     /// On whose account a `frame` passes a limit, in an exchange that the peer of `conn` has begun.
-    pub fn initiator(&self, conn: &Conn, rations: &Rations, frame: FrameHeader) -> Initiator {
+    pub fn initiator(
+        &self,
+        conn: &Conn,
+        rations: &Rations,
+        purpose: Purpose,
+        frame: FrameHeader,
+    ) -> Initiator {
         let key = conn.origin.key;
-        Initiator::new(conn.origin, self.peers.is_member(&key) && rations.allows(key, frame))
+        Initiator::new(
+            conn.origin,
+            self.peers.is_member(&key) && rations.allows(key, purpose, frame),
+        )
     }
 
     /// Brings the meter up to date.

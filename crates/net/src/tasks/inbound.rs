@@ -24,6 +24,7 @@ use crate::pieces::{self, PIECE_BYTES};
 use crate::quic::copies::RequestCopies;
 use crate::quic::endpoint::{CALL_STREAMS, NARROW_WINDOW, NOTE_STREAMS};
 use crate::quic::estimator::NEAR;
+use crate::rations::Purpose;
 use crate::shared::Shared;
 use crate::stream::{Receiver, Sender};
 use crate::sync::lock;
@@ -104,7 +105,8 @@ impl Caller {
             if header.priority != Priority::Agreement {
                 return Err(Fault::Malformed);
             }
-            let (note, room) = self.receive(&mut from, header, frame::assemble).await?;
+            let (note, room) =
+                self.receive(&mut from, header, Purpose::Voting, frame::assemble).await?;
             self.deliver(room, |room| (Delivery::Note(self.session.key, note, room), ())).await
         };
         if let Err(fault) =
@@ -119,10 +121,13 @@ impl Caller {
         let mut is_piece = false;
         let answered = async {
             let header = from.header(self.shared.max_message_bytes).await?;
-            let ((call, piece), room) = self.receive(&mut from, header, pieces::assemble).await?;
+            let purpose = Purpose::of_call(header.priority);
+            let ((call, piece), room) =
+                self.receive(&mut from, header, purpose, pieces::assemble).await?;
             if call.request.priority() != header.priority {
                 return Err(Fault::Malformed);
             }
+            let purpose = if call.request == Request::Ping { Purpose::Voting } else { purpose };
             is_piece = piece.is_some();
             let (frame, _room) = self.answer(call, piece, room).await?;
             let sent = async {
@@ -133,7 +138,8 @@ impl Caller {
                 let loss =
                     if is_far_reader { self.conn.loss(self.shared.estimator.loss()) } else { 0.0 };
                 let reply = Encoder::new(&frame, loss);
-                let by = self.shared.initiator(&self.conn, &self.shared.answers, frame.header);
+                let by =
+                    self.shared.initiator(&self.conn, &self.shared.answers, purpose, frame.header);
                 to.send_reply(frame.header, &reply, pacer, by).await?;
                 if is_far_reader && reply.parity_bytes == 0 {
                     self.conn.tail.expect();
@@ -229,13 +235,14 @@ impl Caller {
         &self,
         from: &mut Receiver,
         header: FrameHeader,
+        purpose: Purpose,
         assemble: fn(u32, &[u8], Bytes) -> Result<M, Fault>,
     ) -> Result<(M, Option<Claim>), Fault> {
         let room = self.claim_bytes(header)?;
         if header.len() > NARROW_WINDOW as usize / 4 {
             self.shared.peers.widen(&self.conn)?;
         }
-        let by = self.shared.initiator(&self.conn, &self.shared.messages, header);
+        let by = self.shared.initiator(&self.conn, &self.shared.messages, purpose, header);
         let (message, payload) = from.parts(header, &self.shared.download, by).await?;
         Ok((assemble(self.conn.protocol, &message, payload)?, room))
     }

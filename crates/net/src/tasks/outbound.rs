@@ -25,6 +25,7 @@ use crate::peers::session::Session;
 use crate::pieces;
 use crate::progress::CallWatch;
 use crate::quic::endpoint::NODE_STREAM_WINDOW;
+use crate::rations::Purpose;
 use crate::shared::Shared;
 use crate::stream::{ReplyReceiver, Sender};
 use crate::sync::lock;
@@ -180,7 +181,9 @@ async fn notify_peer(
         let mut to = Sender::new(conn.connection.open_uni().await.map_err(|_| Fault::Lost)?);
         // This one is an answer, which anyone can draw with a note of its own.
         let by = match note.body {
-            NoteBody::Ahead => shared.initiator(&conn, &shared.answers, frame.header),
+            NoteBody::Ahead => {
+                shared.initiator(&conn, &shared.answers, Purpose::Voting, frame.header)
+            }
             _ => Initiator::Member(shared.key),
         };
         to.send(frame, &shared.upload, by).await?;

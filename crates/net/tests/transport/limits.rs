@@ -208,6 +208,24 @@ async fn a_members_probes_do_not_pass_an_upload_limit() {
     }
 }
 
+/// Any stranger can have a member pass those on. In their turn, the probes would take a minute.
+#[tokio::test]
+async fn confirmations_do_not_use_up_the_ration_for_a_members_probes() {
+    let mut member = Party::node(0).await;
+    let mut limited = Party::new(Config { upload: Some(100), ..config(1) }).await;
+    limited.transport.set_members([member.peer.key].into());
+    let (peer, confirm) = (limited.peer.clone(), Request::Confirm { nonce: Hash([0; 32]) });
+    while limited.transport.stats().messages_sent.agreement < 16 * 1024 + 100 {
+        limited.serve_during(member.call(&peer, confirm.clone())).await.unwrap();
+    }
+    let probes = async {
+        for _ in 0..400 {
+            member.ping(&peer).await;
+        }
+    };
+    timeout(PATIENCE, limited.serve_during(probes)).await.expect("the probes wait their turn");
+}
+
 /// A node answers a note from behind with one of its own, whoever has sent it.
 #[tokio::test]
 async fn nor_do_the_notes_that_a_stranger_draws() {
