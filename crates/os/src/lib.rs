@@ -64,9 +64,9 @@ pub fn space(path: &Path) -> io::Result<Space> {
     Ok(Space { free: disk.available_space(), total: disk.total_space() })
 }
 
-/// Makes a file that takes up `len` bytes, without writing them.
+/// Makes a file take up `len` bytes, without writing them. If that fails, it keeps those that it had.
 pub fn allocate(path: &Path, len: u64) -> io::Result<()> {
-    let file = File::create(path)?;
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
     // Windows's files have no holes, unless they are asked for.
     if cfg!(windows) { file.set_len(len) } else { fs4::FileExt::allocate(&file, len) }
 }
@@ -127,6 +127,18 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    /// As under a quota, of which the disk's free space says nothing.
+    #[test]
+    fn a_file_that_cannot_grow_keeps_its_room() {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = scratch.path().join("reserve");
+        allocate(&path, 1 << 16).unwrap();
+        allocate(&path, u64::MAX).unwrap_err();
+        assert_eq!(fs::metadata(&path).unwrap().len(), 1 << 16);
+        allocate(&path, 1 << 17).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().len(), 1 << 17);
+    }
 
     #[test]
     fn a_private_file_stays_private_when_it_replaces_another() {
