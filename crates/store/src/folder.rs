@@ -252,7 +252,12 @@ impl Folder {
             sectionstore_os::sync_dir(&self.dir.join("chunks"))?;
             files::sync_parent(&format)
         };
-        prepare().map_err(StoreError::at(&self.dir))?;
+        let new = Vec::from_iter(
+            SUBFOLDERS.map(|name| self.dir.join(name)).into_iter().filter(|it| !it.exists()),
+        );
+        // A failed sync may have lost their names, and the next try's would not write those.
+        let undo = |_: &_| new.iter().for_each(|folder| _ = fs::remove_dir(folder));
+        prepare().inspect_err(undo).map_err(StoreError::at(&self.dir))?;
         Ok(tmp)
     }
 

@@ -274,6 +274,24 @@ fn a_name_whose_sync_was_lost_gets_no_receipt_on_a_full_disk_or_after_a_restart(
     }
 }
 
+/// A running node makes it anew, and tries again by itself.
+#[test]
+fn a_folder_of_chunks_whose_name_was_lost_in_a_sync_takes_no_chunk_with_it() {
+    let cast = Cast::new(Params::default());
+    let (address, chunk) = record(&cast);
+    for sound in 0.. {
+        let disk = fresh(&cast).0;
+        let dir = disk.path().join("node");
+        fs::remove_dir(dir.join("chunks")).unwrap();
+        File::open(&dir).unwrap().sync_all().unwrap();
+        if losing_sync(sound, || drop(Store::open(&dir, None))).is_none() {
+            return assert!(sound >= 2);
+        }
+        Store::open(&dir, None).unwrap().chunks.put(address, &chunk).unwrap();
+        assert!(cut_power(&disk).1.chunks.get(address).is_ok(), "sync {sound} took the chunk");
+    }
+}
+
 /// The system reports a failure once, to whichever sync comes first.
 #[test]
 fn a_put_is_refused_if_the_sync_of_another_has_lost_its_name() {
