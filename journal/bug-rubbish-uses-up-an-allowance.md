@@ -35,8 +35,8 @@ Once the whole is used, all strangers' connections are closed for the hour. A fi
 
 Only nodes with an allowance pay it, and no format has changed.
 
-- An upload is rubbish until it is stored. So a publisher with more than 41 MB on its way to one such node, or 8 MB if that has 100 GB, is shut out for the hour, and under attack sooner. It then writes through another member.
-- So is one that has sent half of the hour's budget and those 41 MB, where it could send three quarters. The same goes for an audit's proofs.
+- An upload is rubbish until it is stored, beyond those that are [taken on trust](#the-attack). So under attack a publisher can be shut out for the hour. It then writes through another member.
+- So is, without any attack, one that has sent half of the hour's budget and those 41 MB, where it could send three quarters. The same goes for an audit's proofs.
 - Some two hundred sources can have the node close all strangers' connections for an hour, and nine can if each gets 20 MB through in a quarter of a second. That includes those of publishers and of other sections. Before, those could still talk to it until it stepped aside.
 
 ## Why no fix is possible for the rest
@@ -54,3 +54,12 @@ absorbs, and four thousand take 118, which can make a node step aside. They coul
 
 By reading, a member that shares its address with a source that is shut out cannot dial the node directly for that hour, though the node can dial it. Beyond 4,096 sources in an hour, all further ones count as one such.
 Rubbish is taken from the later hours' budgets, so a flood that lasts all month leaves readers some 40% less.
+
+## The attack
+
+**The fix shut honest publishers out of nodes with small allowances.** A publisher has six chunks on their way to a node, and they counted as rubbish until they were stored. That passes what a node allows if it has under about 80 GB a month.
+Under 13 GB one chunk does, so no publisher could give such a node a whole chunk. The test had used quarters of one.
+
+An upload is now taken on trust while it is on its way. What is not stored in the end is rubbish as before, and uses the hour's trust up, which is 16 MB or half of the hour's budget. So an attacker gains that much an hour,
+and nothing once the node is low. The tests are `a_publisher_is_not_shut_out_for_chunks_that_are_still_on_their_way`, which was seen to fail first, and `uploads_that_are_not_stored_use_the_hours_trust_up…`.
+Under about 14 GB the trust covers fewer than six chunks, but so does the publisher's share of the hour. The simulator counts an upload when all of it has come, and has no such trust.

@@ -38,6 +38,23 @@ pub struct Books {
     unread: u64,
 }
 
+/// An upload that is [taken on trust](Allowance::trust_upload), until this is dropped.
+pub(crate) struct TrustedUpload {
+    meter: Meter,
+    source: Source,
+    bytes: u64,
+    pub is_stored: bool,
+}
+
+impl Drop for TrustedUpload {
+    fn drop(&mut self) {
+        self.meter.0.send_if_modified(|books| {
+            books.allowance.end_upload(self.source, self.bytes, self.is_stored);
+            false
+        });
+    }
+}
+
 impl Books {
     fn is_open(&self) -> bool {
         self.allowance.limit.is_none()
@@ -118,6 +135,16 @@ impl Meter {
             false
         });
         is_given
+    }
+
+    /// A stranger has announced an upload of so many `bytes`.
+    pub(crate) fn trust_upload(&self, source: Source, bytes: u64) -> Option<TrustedUpload> {
+        let mut is_trusted = false;
+        self.0.send_if_modified(|books| {
+            is_trusted = books.allowance.trust_upload(source, bytes);
+            false
+        });
+        is_trusted.then(|| TrustedUpload { meter: self.clone(), source, bytes, is_stored: false })
     }
 
     /// The node has answered a stranger with so many bytes, which are no chunk, and has `stored` so

@@ -49,6 +49,9 @@ const RUBBISH_HALVINGS: u64 = 10;
 /// Bytes are counted only after they have come, so a source can pass its limit in one burst. However
 /// large that is, it uses up no more than this part of what the others may move.
 const LARGEST_BURST: u64 = 8;
+/// Uploads are no rubbish while they are on their way, up to this much in an hour that is not stored in the
+/// end, or half of the hour's budget. It is what two publishers have under way.
+const TRUSTED_BYTES: u64 = 16_000_000;
 /// Three handshakes. Only a handshake tells a member from a stranger, so any source may make a few.
 const KNOCKING_BYTES: u64 = 30_000;
 /// Headers, acknowledgments and parity add at most this part to a chunk, through a relay too.
@@ -97,6 +100,8 @@ struct Hour {
     blamed: u64,
     /// The sum of the accounts' `promised`.
     promised: u64,
+    /// Of [`TRUSTED_BYTES`].
+    trusted: u64,
     /// Of [`DIALLED_BYTES`].
     dialled: u64,
     /// What [`Allowance::excuse_news`] has added to those.
@@ -115,8 +120,16 @@ struct Account {
     overhead: u64,
     /// The part of `moved` that was neither.
     rubbish: u64,
-    /// That, up to the [`LARGEST_BURST`].
+    /// The uploads that are on their way, which may yet turn out to be no rubbish.
+    arriving: u64,
+    /// What is [held against it](Self::proved_rubbish), up to the [`LARGEST_BURST`].
     blamed: u64,
+}
+
+impl Account {
+    fn proved_rubbish(&self) -> u64 {
+        self.rubbish.saturating_sub(self.arriving)
+    }
 }
 
 impl Allowance {
@@ -166,13 +179,35 @@ impl Allowance {
             account.overhead -= overhead;
             account.rubbish += rubbish;
             self.hour.blamed -= account.blamed;
-            account.blamed = account.rubbish.min(most_blamed);
+            account.blamed = account.proved_rubbish().min(most_blamed);
             self.hour.blamed += account.blamed;
             self.hour.promised -= kept;
             self.hour.rubbish += rubbish;
             // It is taken from all hours, and not from this one's readers.
             self.hour.used_before += rubbish;
         }
+    }
+
+    /// Whether an upload of so many `bytes`, which begins now, is taken on trust until [`Self::end_upload`].
+    /// Otherwise a small allowance would shut a publisher out before its first chunk had come.
+    pub fn trust_upload(&mut self, source: Source, bytes: u64) -> bool {
+        let bytes = bytes + bytes / OVERHEAD;
+        let is_trusted = self.limit.is_some()
+            && self.hour.trusted + bytes <= TRUSTED_BYTES.min(self.budget() / 2);
+        if is_trusted {
+            self.hour.trusted += bytes;
+            self.hour.accounts.entry(self.hour.name(source)).or_default().arriving += bytes;
+        }
+        is_trusted
+    }
+
+    /// Such an upload has ended. Only one that [`is_stored`] gives the trust back for others.
+    pub fn end_upload(&mut self, source: Source, bytes: u64, is_stored: bool) {
+        let Some(account) = self.hour.accounts.get_mut(&self.hour.name(source)) else { return };
+        let bytes = account.arriving.min(bytes + bytes / OVERHEAD);
+        account.arriving -= bytes;
+        self.hour.trusted -= if is_stored { bytes } else { 0 };
+        self.count(Some(source), 0);
     }
 
     /// The node has stored an upload of so many `bytes`, which have been counted as they came or soon
@@ -233,7 +268,7 @@ impl Allowance {
         }
         let ((of_one, of_all), own) = (self.rubbish_limits(), self.hour.account(source));
         let halvings = RUBBISH_HALVINGS * (self.hour.blamed - own.blamed) / of_all;
-        self.hour.blamed > of_all || own.rubbish > of_one >> halvings
+        self.hour.blamed > of_all || own.proved_rubbish() > of_one >> halvings
     }
 
     /// Whether it must not even begin a handshake with `source`, though a member may be calling.
@@ -317,6 +352,23 @@ mod tests {
 
     fn source(number: u32) -> Source {
         Source::of(Some(number.to_be_bytes().into()))
+    }
+
+    #[test]
+    fn uploads_that_are_not_stored_use_the_hours_trust_up_and_are_then_rubbish() {
+        let mut allowance = Allowance::new(Some(10 * GB), 0, HOURS);
+        let trusted = (0..100).filter(|number| {
+            let (from, is_trusted) =
+                (source(*number), allowance.trust_upload(source(*number), CHUNK));
+            if is_trusted {
+                allowance.count(Some(from), CHUNK);
+                assert!(!allowance.shuts_out(from));
+                allowance.end_upload(from, CHUNK, false);
+                assert!(allowance.shuts_out(from));
+            }
+            is_trusted
+        });
+        assert_eq!(trusted.count(), 4);
     }
 
     /// Reads chunks until it is refused, and says how many bytes that was.

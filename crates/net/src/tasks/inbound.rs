@@ -15,6 +15,7 @@ use tracing::debug;
 use super::gossip;
 use crate::fault::{BUSY, CROWDED, Fault};
 use crate::frame::{self, Frame, FrameHeader, SMALL_BYTES};
+use crate::meter::TrustedUpload;
 use crate::parity::Encoder;
 use crate::peers::conn::{Conn, InUse};
 use crate::peers::group::{Delivery, PeerGroup};
@@ -121,7 +122,7 @@ impl Caller {
         let mut is_piece = false;
         let answered = async {
             let header = from.header(self.shared.max_message_bytes).await?;
-            let purpose = Purpose::of_call(header.priority);
+            let (purpose, trusted) = (Purpose::of_call(header.priority), self.trust(header));
             let ((call, piece), room) =
                 self.receive(&mut from, header, purpose, pieces::assemble).await?;
             if call.request.priority() != header.priority {
@@ -129,7 +130,7 @@ impl Caller {
             }
             let purpose = if call.request == Request::Ping { Purpose::Voting } else { purpose };
             is_piece = piece.is_some();
-            let (frame, _room) = self.answer(call, piece, room).await?;
+            let (frame, _room) = self.answer(call, piece, room, trusted).await?;
             let sent = async {
                 let is_near = self.conn.rtt() < NEAR;
                 let pacer = if is_near { &self.shared.upload } else { &self.shared.uplink };
@@ -168,6 +169,7 @@ impl Caller {
         call: Call,
         piece: Option<u32>,
         room: Option<Claim>,
+        mut trusted: Option<TrustedUpload>,
     ) -> Result<(Frame, Option<Claim>), Fault> {
         let (priority, upload) = (call.request.priority(), upload_bytes(&call.request));
         if let Some(offset) = piece {
@@ -180,7 +182,9 @@ impl Caller {
             return Ok((self.ration(priority, reply, upload)?, held));
         }
         let can_be_cut = pieces::can_be_cut(&call.request);
-        let frame = self.ration(priority, self.request(call, room).await?, upload)?;
+        let reply = self.request(call, room).await?;
+        trusted.iter_mut().for_each(|upload| upload.is_stored = is_stored(&reply.response));
+        let frame = self.ration(priority, reply, upload)?;
         match self.claim_bytes(frame.header) {
             // One that has its share already should rather try another copy.
             Err(_) if can_be_cut && !self.group().bytes.serves(self.conn.origin.source()) => {
@@ -228,6 +232,14 @@ impl Caller {
             None => meter.served(source, frame.header.len() as u64, stored),
         }
         Ok(frame)
+    }
+
+    /// Has the allowance wait for the end of a stranger's upload before it judges it.
+    fn trust(&self, header: FrameHeader) -> Option<TrustedUpload> {
+        if header.payload_len <= SMALL_BYTES || self.shared.peers.is_member(&self.session.key) {
+            return None;
+        }
+        self.shared.config.meter.trust_upload(self.conn.origin.source(), header.payload_len as u64)
     }
 
     /// Makes room for the message that `header` announces, and reads it.

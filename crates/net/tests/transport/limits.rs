@@ -174,6 +174,27 @@ async fn a_strangers_uploads_are_rubbish_only_if_they_are_not_stored() {
     }
 }
 
+/// One chunk is more than the rubbish that the node allows.
+#[tokio::test]
+async fn a_publisher_is_not_shut_out_for_chunks_that_are_still_on_their_way() {
+    let (mut node, mut publisher) = (modest_node().await, Party::node(1).await);
+    (0..3).for_each(|_| _ = publisher.begin(&node.peer, write(MIB)));
+    let mut waiting = Vec::new();
+    for _ in 0..3 {
+        let request = timeout(PATIENCE, node.request()).await;
+        waiting.push(request.expect("the publisher is shut out").0);
+        node.transport.read_meter();
+    }
+    let response = Response::Receipt(codec::decode(&[0; 64]).unwrap());
+    for id in waiting {
+        let reply = Reply { tip: Default::default(), response: response.clone() };
+        node.transport.execute(NetOp::Reply { id, reply });
+        assert_eq!(publisher.result().await.1.unwrap().response, response);
+        node.transport.read_meter();
+    }
+    assert_eq!(publisher.transport.stats().dials, 1);
+}
+
 #[tokio::test]
 async fn a_member_still_gets_in_once_all_strangers_are_shut_out() {
     let config = config(0);
