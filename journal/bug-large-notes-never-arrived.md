@@ -14,3 +14,8 @@
 **Cost.** A large note to a slow peer holds its place and its memory for longer: 110 s for the largest. No format has changed.
 
 **Limits.** A locked draft still waits for a proposer with about 1 Mbit/s. The simulator does not drop a note that the network merely delays, as a packet that has left can arrive at any time.
+
+## The attack
+
+By reading, nothing broke. A stranger can draw only the shortest notes, a large one holds only its own peer's places, short ones overtake it, and a node that stops does not wait out its time.
+On real connections, `a_members_votes_do_not_pass_a_download_limit` has notes of 256 KB arrive under a limit of 50 KB/s.

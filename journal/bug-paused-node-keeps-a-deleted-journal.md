@@ -26,3 +26,6 @@ A restore that begins between a check and its write can still damage the journal
 **`node pause` returned before the node had closed its journal,** by up to 2 s, so a script that paused and restored met a running node. It now waits.
 
 The tests are `a_backup_that_is_written_over_an_open_journal_is_left_whole_and_is_a_copy`, which was seen to fail first, and `a_backup_that_is_written_over_a_running_node_or_just_after_a_pause_is_a_copy`.
+
+A third developer read the watch on the header for false alarms, and found none: a write that fails, a full disk and a commit that is tried again all end in a new opening, which reads the header afresh. A backup that is still
+being written when the node opens its folder again can pass for a damaged journal, and the node then stops with that error.

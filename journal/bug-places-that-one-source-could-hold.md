@@ -51,3 +51,7 @@ None of these was run. Each costs others only time, or has another way round it.
 - **A gateway's 8 lookups of unknown names, and 4 walks to read ahead.** Others wait for the next round, or are not read ahead for.
 - **A node's own page,** which only users of its machine reach, and all from one address.
 - **An elder's confirmations, through members.** A member passes on 32 of a source's requests as its own, so a source that goes through 160 members or more fills both halves of the table.
+
+## The attack
+
+A second developer read the five changes, and broke none. A turn at a gateway's pages is given back when its reader leaves.
