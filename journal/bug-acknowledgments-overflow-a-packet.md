@@ -26,7 +26,7 @@ waits for the next packet. And ACK_FREQUENCY waits for a packet that has room fo
 ## The attack
 
 **The packet that closes a connection** also lists the acknowledgments of all paths, and they now filled it to its end. A build with debug assertions then panicked, and a shipped one left the close out, so the peer was not told.
-They now leave room for it (`nor_do_they_crowd_out_the_close_of_their_connection`, which was seen to fail first).
+They now leave room for it (`nor_do_they_crowd_out_the_close_of_their_connection`, which fails without that).
 
 A stranger can now choose how much of a packet is left after the acknowledgments. So a second developer read the check before each later frame against that frame's size, and found no other that is too small.
 The code that takes packets in was not read.

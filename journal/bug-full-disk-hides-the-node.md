@@ -25,4 +25,4 @@ for the first such block, and the program that keeps the disk full had taken the
 `the_reserve_pays_for_many_writes_on_a_disk_that_is_kept_full` fails without it. The cost is that a full disk has the database opened again for each slice. Once the reserve is spent, a node still waits for room, and says so.
 
 **Under a quota the reserve still went all at once,** as a second developer found by reading. The disk then shows room, so the first append after a slice set the reserve aside anew, and began that by emptying it.
-It now only grows (`a_file_that_cannot_grow_keeps_its_room`, which was seen to fail first). No real quota was tried.
+It now only grows (`a_file_that_cannot_grow_keeps_its_room`, which fails without that). No real quota was tried.

@@ -16,7 +16,7 @@ So 32 MiB of new fetches began each second in a small network, however little ar
 A second fixed bound alone would not do. One that is low enough lets a few made-up links, or a section that is down, have all readers refused. Neither can make a real chunk arrive late, so only arrivals count as evidence.
 
 **Tests.** `a_gateway_whose_nodes_are_slow_refuses_at_once` was the expected failure. `links_that_carry_a_tenth_of_the_demand_are_kept_busy_and_the_rest_is_refused` has the numbers of `crowded`, and fails without the fix.
-`slow_links_that_keep_up_and_chunks_that_are_missing_get_nobody_refused` is the other side. @CROWDED@
+`slow_links_that_keep_up_and_chunks_that_are_missing_get_nobody_refused` is the other side. `crowded` was run once on the fix, at seed 1 on a busy machine, and passed: 508 of its 638 refusals came at once.
 
 **Cost.** While chunks arrive late and the backlog is long, a reader whose own chunk lies on an idle node is refused too, and made-up links count towards that backlog. No format has changed.
 

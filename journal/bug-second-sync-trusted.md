@@ -24,6 +24,6 @@ Moving a copy to `damaged/` relies on the file system to keep one of the two nam
 ## The attack
 
 A second developer found a sixth place. **A start that makes `chunks/` anew** and fails to sync that name is tried again, and the second sync passed. A power cut then took the folder, with every chunk that had got a receipt since.
-The folders that a failed start has made are now taken away again (`a_folder_of_chunks_whose_name_was_lost_in_a_sync_takes_no_chunk_with_it`, which was seen to fail first).
+The folders that a failed start has made are now taken away again (`a_folder_of_chunks_whose_name_was_lost_in_a_sync_takes_no_chunk_with_it`, which fails without that).
 
 The rest was read. Two puts of one chunk could undo each other's name, but the node never runs those together. At the very first start, the same can still happen to the names of the node's own folder and of its journal.

@@ -27,7 +27,7 @@ a third. Beyond it the member takes turns as a stranger does. The note that says
 
 **Strangers could use up a healthy member's ration.** A member passes their requests for confirmations on as its own, 1,024 for each source, and those shared the ration of its probes and votes. Some 200 emptied that for answers.
 The member's probes of a node with a limit, and with more requests its votes, then waited among the strangers' flood. Confirmations now have a ration of their own
-(`confirmations_do_not_use_up_the_ration_for_a_members_probes`, which was seen to fail first). That a node was so removed, or a vote lost, was not shown: by reckoning it took several hundred sources.
+(`confirmations_do_not_use_up_the_ration_for_a_members_probes`, which fails without that). That a node was so removed, or a vote lost, was not shown: by reckoning it took several hundred sources.
 
 By reading, an honest member that passes its ration, as with large drafts under a low limit, only waits for its turn, and its votes go before its drafts. A probe itself comes in on the second ration, and if that is used up, goes first as the shortest message.
 
