@@ -47,6 +47,7 @@ The first left three cases that it need not have, and one of them was its own do
   make the others precommit, after which they confirm nothing. So more than f that have precommitted one value count as well. `copies_that_have_forgotten_a_prevote_cast_it_again` fails without either.
 - **Most of a section at once.** Members that were copies themselves bore the elders out. Now most members must be originals at the same entry, or else every member must be there. `most_of_a_section_that_is_restored_together…` passes.
   The same is asked before a wait ends, so a decision that the members have heard of cannot be hidden (`liars_hide_no_decision_from_copies_if_the_members…`).
+- **While it is needed, a copy only echoes.** That came of [the second attack](#the-second-attack).
 
 **The wait has a price,** which the first fix did not have: see [below](#why-no-fix-is-possible). We pay it because the stall needed no liar, and random faults reached it. Its only way out was a re-founding, which drops a hidden decision just the same.
 
@@ -65,7 +66,7 @@ The three cases of the next section, and two more. **A copy that has forgotten a
 It takes a section that loses its quorum in the middle of a decision, and then has an elder restored. To recall such a vote, the elder would have to enter Malachite in that round with its old lock, and its peers keep only its latest vote. That was not tried.
 
 **A copy does not take over another elder's lock.** By reading, if liars and copies are more than f, a few honest elders may have precommitted a value for which only liars hold the certificate. Those elders answer and do not confirm,
-and a copy that its section needs then votes unlocked, which can fork that slot. That is the forgotten vote that only liars hold, as before the second fix, but here the copy has a sign of it. To wait whenever an elder has precommitted would stall a section after a power cut with false alarms.
+and a copy that its section needs then votes unlocked, which can fork that slot. That is the forgotten vote that only liars hold, as before the second fix, but here the copy has a sign of it. It takes a liar among those whom the copy echoes. To wait whenever an elder has precommitted would stall a section after a power cut with false alarms.
 What is left to try is for those elders to show the copy their polka, and for it to lock on that.
 
 A disk that keeps no numbers for its files, as FAT on Windows, cannot show a restore that keeps every time. Such a folder is bit for bit the old one, as after a snapshot.
@@ -76,7 +77,7 @@ Each case is a pair of runs that look the same to the restored elders. The promi
 
 **A file system that has itself gone back:** a snapshot of a machine, an image of a disk, or the original disk after its copy has run. In the first run, three elders were switched off at the time of the snapshot, two others were cut off from then on, and the last two and the other
 members have died. Five honest elders reach each other, so they must go on. In the second, the three went on, decided an entry with the last two, and were rolled back, and those who know of the entry are cut off. The five have the same disks in both, bit for bit, and get the same messages. Their clocks are the same too.
-To treat every restart as a restore would stop the second run, and the first with it: a section would not come back from a power cut in which one elder had died. Such an elder still asks a quorum for its votes, catches up with any member that is further on, and counts among the f.
+To treat every restart as a restore would stop the second run, and the first with it: a section would not come back from a power cut in which one elder had died ([we tried it](#the-second-attack)). Such an elder still asks a quorum for its votes, catches up with any member that is further on, and counts among the f.
 The same goes for a node whose owner vouches for a backup, and for a section of which every node is restored.
 
 **A vote that only liars hold, where the section needs the copy.** In the first run, an elder has a false alarm, and two liars answer questions but cast no votes. It is one of only five honest elders, so it must vote. In the second it is a backup, which has forgotten a vote that reached only those two.
@@ -103,3 +104,21 @@ On a file system without times of birth, a restore that keeps the times and gets
 Wine also changes that time with each write, so that a journal passed for another file (`a_file_stays_the_same_when_it_is_written_and_renamed`). CI runs both on Linux only, where they always held. Neither has run on Windows itself.
 
 Two tests with real files had never been seen to fail. `a_journal_that_is_put_back…` does if `Mark::find` takes any mark, and `a_copy_of_the_founder…` does with the program of 9196d54.
+
+## The second attack
+
+**The wait forked the history with no liar.** Three elders of seven precommit a value with its proposer, which is then cut off, and they are restored. The other three confirm, truthfully. One of those then
+loses sight of the copies and reaches the proposer, whose votes make it precommit too: that is a certificate. Three minutes later the copies and the last two decide another entry. A confirmation says that nothing has been decided
+so far, and promises nothing. `copies_fork_nothing_by_precommits_that_only_a_silent_elder_holds` failed with two certified entries.
+
+Fresh confirmations would only have shortened the window. So a copy that is needed now **stays a copy until the slot is filled, and only echoes.** Its engine sees a proposal once more than f elders that are no copies have voted for it
+in that round. If a quorum has precommitted a value, with old votes or new, at most f others are left, so no copy helps another value to a polka. It proposes nothing and confirms nothing, so no other copy takes it for an original.
+It can still contradict a vote that only the silent hold, and be banned.
+
+That costs one failed round for each copy whose turn it is to propose, in that one slot. A copy that restarts in it waits again, and if no more than f originals vote, so does the section.
+The test, and the three in which a section needs its copies, also passed on six other seeds.
+
+By reading, the transport answers "busy" in the caller's own tip, so a copy could take an overloaded node for one that is at its entry and no copy. It now ignores a refusal that comes before an elder's hold has run out. No test shows that.
+
+**Every restart as a restore,** which would end the fork by snapshots, was tried again now that one dead elder no longer stalls the copies. Of the first 40 seeds of a sweep, which all pass otherwise, 13 then never calmed down, most with a dead member that nobody removed. We did not trace them one by one.
+The wait needs more than f elders that have not restarted, and a power cut leaves none.

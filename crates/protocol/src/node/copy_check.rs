@@ -16,7 +16,9 @@
 //!   quorum has one of them in it, so only liars among them can hide a decision. The fewer they are,
 //!   the fewer liars that takes, and the longer the node waits for the elders that are silent. More
 //!   than f that are no copies and have precommitted one value do as well, as their locks let no
-//!   other be decided.
+//!   other be decided. The node then only *echoes* until the slot is filled: it backs a proposal once
+//!   more than f elders that are no copies have. A silent elder may hold precommits that it has forgotten,
+//!   and may yet complete them with one of those who have confirmed. No other value then gets so many.
 //! - **Every elder answers, but no quorum confirms.** They may all be copies. Here too, liars can
 //!   hide a decision that the members have not heard of.
 //!
@@ -36,6 +38,8 @@ use crate::{PublicKey, Time};
 
 /// Enough for a dial, and for an elder that holds the request for 10 s, as it has precommitted.
 const TIMEOUT: Duration = Duration::from_secs(13);
+/// A refusal as busy that comes sooner is the transport's, and says nothing of the node behind it.
+const HELD: Duration = Duration::from_secs(9);
 /// How long the confirmations of a quorum may take, once every elder has answered.
 const STRAGGLING: Duration = Duration::from_secs(5);
 /// The least and the most time between rounds of questions.
@@ -61,7 +65,10 @@ pub struct CopyCheck {
     /// When an elder last answered or confirmed for the first time. The wait begins anew with each,
     /// or the first few to be reached after a long partition would do.
     since: Time,
-    calls: BTreeMap<CallId, PublicKey>,
+    /// With when each was made.
+    calls: BTreeMap<CallId, (PublicKey, Time)>,
+    /// Whether the section cannot do without the node in this slot.
+    is_needed: bool,
     /// The member that was asked last. The next round goes on from there.
     cursor: Option<PublicKey>,
     rounds: u32,
@@ -86,13 +93,31 @@ impl CopyCheck {
             return true;
         }
         let Some(elder) = elder.filter(|_| authority.seats.len() > 1) else { return false };
-        let count = self.confirmed(cx).max(elder.locked(&(&self.witnesses | &self.busy)));
-        let (lacking, waited) = (authority.quorum().saturating_sub(count), cx.now - self.since);
+        self.backing(cx, elder) < authority.quorum()
+            && elder.all_have_answered()
+            && cx.now - self.since >= STRAGGLING
+            && self.members_agree(cx)
+    }
+
+    /// The elders whose votes the node is to echo, once its section has long waited for it.
+    pub fn originals_to_echo(
+        &mut self,
+        cx: &Context,
+        elder: &Elder,
+    ) -> Option<BTreeSet<PublicKey>> {
+        let (authority, count) = (&cx.section.authority, self.backing(cx, elder));
+        let lacking = authority.quorum().saturating_sub(count);
         let patience = PATIENCE.saturating_mul(2u32.saturating_pow(lacking as u32));
         let is_in_every_quorum = count + authority.quorum() > authority.seats.len();
-        let is_needed = is_in_every_quorum && waited >= patience
-            || lacking > 0 && elder.all_have_answered() && waited >= STRAGGLING;
-        is_needed && self.members_agree(cx)
+        if is_in_every_quorum && cx.now - self.since >= patience && self.members_agree(cx) {
+            (self.is_needed, self.current) = (true, Some(cx.section.generation));
+        }
+        self.is_needed.then(|| &self.witnesses | &self.busy)
+    }
+
+    /// How many elders that are no copies have confirmed, or else have precommitted one value.
+    fn backing(&self, cx: &Context, elder: &Elder) -> usize {
+        self.confirmed(cx).max(elder.locked(&(&self.witnesses | &self.busy)))
     }
 
     fn members_agree(&self, cx: &Context) -> bool {
@@ -112,9 +137,10 @@ impl CopyCheck {
         id: CallId,
         result: CallResult,
     ) -> Option<(PublicKey, Tip)> {
-        let (from, Reply { tip, response }) = self.calls.remove(&id).zip(result.ok())?;
+        let ((from, asked), Reply { tip, response }) = self.calls.remove(&id).zip(result.ok())?;
         let authority = &cx.section.authority;
-        if tip == cx.section.tip() {
+        let is_unheard = response == Response::Refused(Refusal::Busy) && cx.now - asked < HELD;
+        if tip == cx.section.tip() && !is_unheard {
             if self.level.insert(from) && authority.has(&from) {
                 self.since = cx.now;
             }
@@ -151,7 +177,8 @@ impl CopyCheck {
             return;
         } else if self.current.is_some() {
             cx.notify_elders(&NoteBody::Consensus(Message::Restored(section.slot())));
-        } else {
+        }
+        if self.current.is_none() || self.is_needed {
             for seat in section.authority.seats.iter().filter(|seat| seat.key != own) {
                 self.ask(cx, seat.key, Request::Confirm { nonce: section.head() });
             }
@@ -175,8 +202,9 @@ impl CopyCheck {
     }
 
     fn ask(&mut self, cx: &mut Context, key: PublicKey, request: Request) {
-        if !self.witnesses.contains(&key) && !self.calls.values().any(|callee| *callee == key) {
-            self.calls.insert(cx.call(key, request, TIMEOUT), key);
+        if !self.witnesses.contains(&key) && !self.calls.values().any(|(callee, _)| *callee == key)
+        {
+            self.calls.insert(cx.call(key, request, TIMEOUT), (key, cx.now));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sectionstore_protocol::history::VoteKind;
+use sectionstore_protocol::history::{SignedVote, VoteKind};
 use sectionstore_protocol::node::Stall;
 use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Hash, Prefix};
@@ -344,6 +344,48 @@ fn liars_hide_no_decision_from_copies_if_the_members_have_heard_of_it() {
 #[should_panic(expected = "fork: ")]
 fn liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off() {
     hide_a_decision(true);
+}
+
+/// Nobody lies. Three elders precommit a value with the proposer, which is then cut off, and they are restored.
+/// The other three confirm. Then one of those loses sight of the copies, and decides with the proposer.
+#[test]
+fn copies_fork_nothing_by_precommits_that_only_a_silent_elder_holds() {
+    for switch_after in [20, 170] {
+        let mut world = one_section(10, 7, 16);
+        let (mut sitting, section) = (elders(&world), root(&world));
+        sitting.rotate_left(section.generation as usize % 7);
+        let (proposer, copies, late) = (sitting[0], &sitting[1..4], sitting[6]);
+        let (old, unaware) = (backups(&world, copies), [sitting[4], sitting[5]]);
+        let held = world.drop_messages(move |e| {
+            unaware.contains(&e.to) && matches!(e.kind, Kind::Consensus | Kind::MemberRequest)
+                || e.to == late && !votes(e).is_empty()
+        });
+        let is_lock = |v: &SignedVote| v.vote.kind == VoteKind::Precommit && v.vote.value.is_some();
+        let locks = world.record(move |e| e.to == proposer && votes(e).iter().any(is_lock));
+        let [first, second] = adults(&world)[..2].try_into().unwrap();
+        world.leave(first);
+        world.run_until("three have precommitted", secs(10), |_| locks.count() >= 3);
+        world.run_for(secs(1));
+        world.partition(&[proposer], Direction::Both);
+        copies.iter().for_each(|node| world.kill(*node));
+        world.run_for(secs(1));
+        world.unfilter(held);
+        // They notice. But they count as faulty, or the judge would stop at their first nil vote.
+        for (node, mut disk) in old {
+            disk.journal.is_copy = true;
+            world.restart_from(node, disk);
+        }
+        world.leave(second);
+        world.run_for(secs(switch_after));
+        assert_eq!(root(&world), section);
+
+        world.heal();
+        world.partition(&[proposer, late], Direction::Both);
+        world.run_for(secs(600));
+        assert!(root(&world).generation > section.generation);
+        world.heal();
+        assert_works(&mut world);
+    }
 }
 
 /// The f that confirm have missed an entry, and those who decided it are copies or cut off.

@@ -149,6 +149,16 @@ impl Height {
         self.inbox.may_recall = is_copy;
     }
 
+    /// Names the elders of whom more than f must have voted for a proposal before we do, if any must.
+    pub fn set_echo(&mut self, originals: Option<BTreeSet<PublicKey>>) {
+        self.inbox.originals = originals;
+    }
+
+    /// Whether any are named.
+    pub fn echoes(&self) -> bool {
+        self.inbox.originals.is_some()
+    }
+
     /// Takes an elder's message for this slot.
     pub fn admit(&mut self, cx: &mut Context, log: &mut Log, from: PublicKey, message: Message) {
         if let Err(Forgotten) = self.inbox.admit(cx, from, message, self.round()) {
@@ -232,8 +242,7 @@ impl Height {
                 return;
             }
         }
-        while let Some(input) = self.inbox.backlog.pop_front().or_else(|| self.overdue(cx, absent))
-        {
+        while let Some(input) = self.inbox.next(cx.section).or_else(|| self.overdue(cx, absent)) {
             self.apply(cx, log, input);
         }
         self.tick(cx, log);

@@ -38,6 +38,9 @@ pub struct Inbox {
     pub may_recall: bool,
     /// That prevote, until the engine has it.
     pub recalled: Option<SignedVote>,
+    /// If we may have forgotten a lock, the elders that have not. The engine sees a proposal only once
+    /// more than f of them have voted for it, as one of those is in any quorum that has locked.
+    pub originals: Option<BTreeSet<PublicKey>>,
     /// Whether an elder waits for this slot to be filled without it.
     is_awaited: bool,
     proposals: BTreeMap<u32, Vec<Signature>>,
@@ -50,7 +53,7 @@ impl Inbox {
         let (backlog, work, callers, proposals, polkas) = Default::default();
         let ballots = Ballots::new(section.slot(), section.authority.clone());
         let proposers = proposers(section);
-        let (may_recall, recalled, is_awaited) = Default::default();
+        let (may_recall, recalled, originals, is_awaited) = Default::default();
         Self {
             ballots,
             proposers,
@@ -59,6 +62,7 @@ impl Inbox {
             callers,
             may_recall,
             recalled,
+            originals,
             is_awaited,
             proposals,
             polkas,
@@ -76,6 +80,20 @@ impl Inbox {
     pub fn calls_for_height(&self, section: &Section) -> bool {
         let proposed = self.proposals.get(&0).is_some_and(|first| !first.is_empty());
         proposed && self.work.is_some() || self.callers.len() > section.authority.tolerated()
+    }
+
+    /// The next input that the engine may see.
+    pub fn next(&mut self, section: &Section) -> Option<Input> {
+        let is_due = |input: &Input| match (input, &self.originals) {
+            (Input::Proposal { proposal, .. }, Some(originals)) => {
+                let value = Some(proposal.draft.header.hash());
+                let backers =
+                    self.ballots.of_round(proposal.round).filter(|s| s.vote.value == value);
+                voters(backers).intersection(originals).count() > section.authority.tolerated()
+            }
+            _ => true,
+        };
+        self.backlog.remove(self.backlog.iter().position(is_due)?)
     }
 
     /// Takes a message for this slot from an elder, while the engine is in round `current`.

@@ -6,8 +6,8 @@
 //! - **It never contradicts itself.** Nothing that it signs leaves before the [`log`] that led to it
 //!   is durable. After a restart it replays the log and asks the others for its own votes ([`vote_recovery`]). If
 //!   anyone shows it an own vote that it has forgotten, it abstains for the rest of the slot. If its
-//!   journal is a copy, it signs nothing until its owner [trusts](Voter::trust) that again. If all
-//!   that it has forgotten is its first prevote, it then casts that one again.
+//!   journal is a copy, it signs nothing until its owner [trusts](Voter::trust) that again, or has
+//!   it [echo](Voter::echo) the others. If all that it has forgotten is its first prevote, it then casts that one again.
 //! - **It confirms a generation only while it has precommitted no value after it.**
 //! - **It is quiet with nothing to decide.** A [`height`] starts for valid work, or at the wish of
 //!   more than f elders, who ask for an empty one now and then to check [`missed_votes`].
@@ -200,6 +200,14 @@ impl Voter {
     /// The journal is no longer taken for a copy.
     pub fn trust(&mut self, cx: &mut Context) {
         self.is_copy = false;
+        self.height.set_echo(None);
+        self.advance(cx);
+    }
+
+    /// Has a copy vote in this slot, but only for a proposal that more than f of `originals` have voted for.
+    /// It still proposes and confirms nothing.
+    pub fn echo(&mut self, cx: &mut Context, originals: BTreeSet<PublicKey>) {
+        self.height.set_echo(Some(originals));
         self.advance(cx);
     }
 
@@ -219,7 +227,7 @@ impl Voter {
     /// Whether now is the time to start the height or to propose. The owner checks after every
     /// event, and answers at once with [`Self::offer`].
     pub fn wants_change(&self) -> bool {
-        self.may_sign() && self.height.wants_change()
+        !self.is_copy && self.may_sign() && self.height.wants_change()
     }
 
     /// The owner's work, which must be valid, or none after all.
@@ -341,7 +349,8 @@ impl Voter {
     }
 
     fn may_sign(&self) -> bool {
-        !self.is_copy && self.vote_recovery.as_ref().is_none_or(VoteRecovery::is_satisfied)
+        (!self.is_copy || self.height.echoes())
+            && self.vote_recovery.as_ref().is_none_or(VoteRecovery::is_satisfied)
     }
 
     /// Hands an elder's message to its slot, or back if that is neither this one nor a recent one.
