@@ -52,8 +52,10 @@ The tests are `a_liars_proposal_under_a_revoked_grant_or_invite_gets_no_vote…`
 
 That rule was a new bug. A thief of the steward's key gives each half of the elders a list that revokes the other half's pending joins or versions, and then names a list that nobody has. Each half goes by
 its last whole list, and ignores all that the other proposes, so the section decided nothing more. From round f+1 on, an elder now leaves joins and versions out of what it proposes, and nobody ignores that. They
-stay pending for the next entry. Under such an attack each entry takes f+1 failed rounds, which is about 20 s with 19 elders, and joins and versions wait until the key is replaced. Without one, a join or version can come one entry later if
-f+1 proposers in a row have failed. The tests are `elders_that_differ_on_what_is_revoked_still_decide`, with seven voters, and `a_late_proposal_has_all_but_the_joins_and_versions`.
+stay pending for the next entry. Under such an attack each entry takes f+1 failed rounds, which is about 20 s with 19 elders, and joins and versions wait until the key is replaced. The tests are `elders_that_differ_on_what_is_revoked_still_decide`, with seven voters, and `a_late_proposal_has_all_but_the_joins_and_versions`.
+
+That was a new bug in its turn, with no thief. Where proposals are seconds late and probes are not, as behind slow disks or uplinks, every entry takes more than f+1 rounds. The section then decided empty entries for ever,
+and took no join or version. Now only an elder that has itself ignored a proposal in that slot leaves them out. If no honest elder has, there is no need. `a_section_whose_proposals_are_always_late_still_admits_nodes` failed before.
 
 By reading, a member that answers the greeting and then stalls holds a node's list up for 10 s, after which the next is asked. Strangers are not asked while a member is connected.
 

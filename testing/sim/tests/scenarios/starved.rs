@@ -199,6 +199,17 @@ fn late_messages_do_not_cost_each_entry_a_minute_of_failed_rounds() {
     (0..3).for_each(|_| assert_decides(&mut world, secs(25)));
 }
 
+/// As behind a slow disk or uplink. Probes are prompt, so each entry takes more than f + 1 rounds.
+#[test]
+fn a_section_whose_proposals_are_always_late_still_admits_nodes() {
+    for seats in [4, 7] {
+        let mut world = one_section(0, seats, 10);
+        world.filter(|e| if proposed(e).is_some() { Fate::Delay(secs(4)) } else { Fate::Deliver });
+        let node = world.add_node();
+        world.run_until("it is admitted", secs(600), |w| w.is_member(node));
+    }
+}
+
 /// Open: journal/bug-stalls-and-stranded-nodes.md. An idle node needs about this share of a core.
 #[test]
 #[should_panic(expected = "nothing was decided for")]

@@ -217,7 +217,8 @@ impl Height {
             let mut draft = draft.or_else(|| self.inbox.work.clone());
             // An honest elder's turn has passed by now. Elders may differ on what is revoked, and then
             // ignore each other's proposals. A thief of the steward's key can keep that up for ever.
-            if self.round() as usize > cx.section.authority.tolerated() {
+            // Rounds also fail as disks or links are slow, and then in every slot. That is no reason.
+            if self.inbox.has_ignored && self.round() as usize > cx.section.authority.tolerated() {
                 draft = draft.and_then(|draft| without_the_revocable(cx, draft));
             }
             let draft = draft.unwrap_or_else(|| {

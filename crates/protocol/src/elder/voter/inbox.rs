@@ -41,6 +41,8 @@ pub struct Inbox {
     /// If we may have forgotten a lock, the elders that have not. The engine sees a proposal only once
     /// more than f of them have voted for it, as one of those is in any quorum that has locked.
     pub originals: Option<BTreeSet<PublicKey>>,
+    /// Whether we have ignored a proposal for something in it that we know to be revoked.
+    pub has_ignored: bool,
     /// Whether an elder waits for this slot to be filled without it.
     is_awaited: bool,
     proposals: BTreeMap<u32, Vec<Signature>>,
@@ -53,7 +55,7 @@ impl Inbox {
         let (backlog, work, callers, proposals, polkas) = Default::default();
         let ballots = Ballots::new(section.slot(), section.authority.clone());
         let proposers = proposers(section);
-        let (may_recall, recalled, originals, is_awaited) = Default::default();
+        let (may_recall, recalled, originals, has_ignored, is_awaited) = Default::default();
         Self {
             ballots,
             proposers,
@@ -63,6 +65,7 @@ impl Inbox {
             may_recall,
             recalled,
             originals,
+            has_ignored,
             is_awaited,
             proposals,
             polkas,
@@ -175,6 +178,7 @@ impl Inbox {
             // is as if the proposal were lost. The engine votes for one with a valid round only if it
             // has seen a quorum back it there, and then others may be locked on it.
             if valid_round.is_none() && is_unwelcome(cx, draft) {
+                self.has_ignored = true;
                 return;
             }
             seen.push(signature);

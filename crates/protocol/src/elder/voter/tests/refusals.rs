@@ -183,8 +183,10 @@ fn elders_that_differ_on_what_is_revoked_still_decide() {
 #[test]
 fn a_late_proposal_has_all_but_the_joins_and_versions() {
     let mut solo = Solo::new();
-    let Change::Batch(join) = Change::clone(&solo.draft(0).change) else { unreachable!() };
+    let draft = solo.draft(0);
+    let Change::Batch(join) = Change::clone(&draft.change) else { unreachable!() };
     hear_of_revocation(&mut solo);
+    solo.hear_proposal(0, None, &draft);
     let notices = Some(Box::new(std::mem::take(&mut solo.notices).brief()));
     let versions = vec![solo.cast.version("maps", None, "link")];
     let all = Batch { notices: notices.clone(), versions, ..join };
