@@ -16,7 +16,6 @@ If it lacks the version that a name needs next, it fetches the newest record fro
 
 **What is left.** A name that has moved on: see [below](#why-no-fix-is-possible). A node logs the lost version's record, if the name has not yet passed that number, and its publisher can publish the link again. A purge does not spare such a version.
 A version whose record is on no node, and in no entry, holds up the later ones.
-A node also sees only to the names of its own section, so if that has split since, each half needs one of the old nodes.
 
 **Tests.** `versions_come_back_with_the_nodes_that_have_decided_them` and `versions_come_back_although_those_nodes_restart_after_they_have_yielded`. `a_name_comes_back_although_its_versions_are_older_than_the_entries_that_are_kept` failed until the second fix.
 
@@ -26,6 +25,9 @@ A node also sees only to the names of its own section, so if that has split sinc
 
 In the simulator, versions came back to both halves of a section that had split first, and to a section that had been replaced whole and had no names.
 But they did not if the first missing version was older than the entries that nodes keep, which is now fixed. Nothing was tried on real processes.
+
+A node saw only to the names of its own section. So if that had split since, a half without any of the old nodes never got its versions back (`versions_come_back_to_a_half_that_has_none_of_the_old_nodes`, seen to fail).
+A node now follows such a name by a lookup in each round, and sends its versions to the elders there. The argument below was read again, and holds.
 
 ## Why no fix is possible
 

@@ -8,7 +8,8 @@
 //! on there, in the same write as the new head. It reads the entries behind that head, and sends the elders
 //! each version that its name now lacks, one after another. A version that is older than its entries it
 //! fetches from the holders of its record, to which the later versions point. It forgets the head once none
-//! is left. If a name has moved on meanwhile, two versions have one number, and the node can only tell its owner.
+//! is left. A name that a split has given to another section it follows by lookups, as no node there may know of it.
+//! If a name has moved on meanwhile, two versions have one number, and the node can only tell its owner.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,8 +39,10 @@ pub struct UndoneVersions {
     reading: Option<DiskId>,
     /// By name and number. They are no more than the archive holds, and a few that lead to older ones.
     versions: BTreeMap<Name, BTreeMap<u64, StampedVersion>>,
+    /// The sections, as last looked up, of those names that are not in the node's own.
+    elsewhere: BTreeMap<Name, Section>,
     calls: BTreeMap<CallId, PublicKey>,
-    /// The records whose sections are to be looked up, those for which that is under way, and those asked for.
+    /// The records and names whose sections are to be looked up, those for which that is under way, and those asked for.
     to_locate: Vec<Address>,
     locating: BTreeSet<Address>,
     fetches: BTreeMap<CallId, Address>,
@@ -70,6 +73,7 @@ impl UndoneVersions {
             return None;
         }
         self.abandoned.heads.insert(before.head());
+        self.elsewhere.clear();
         for (name, newest) in &before.names {
             let is_undone = |now: &Head| now.number <= newest.number && now != newest;
             let is_later = |noted: &Head| noted.number <= newest.number;
@@ -95,7 +99,8 @@ impl UndoneVersions {
             let Some(newest) = last.into_iter().chain(noted).max_by_key(|head| head.number) else {
                 return false;
             };
-            if let Some(head) = cx.section.names.get(name) {
+            let Some(section) = section_of(cx, &self.elsewhere, name) else { return true };
+            if let Some(head) = section.names.get(name) {
                 let at = |number| versions.get(&number).map(|stamped| &stamped.version);
                 if at(head.number).is_some_and(|same| same.address() != head.record)
                     || at(head.number + 1).is_some_and(|next| !next.follows(Some(head)))
@@ -106,10 +111,9 @@ impl UndoneVersions {
                 }
                 has_moved |= versions.extract_if(..=head.number, |_, _| true).count() > 0;
             }
-            // After a split, the nodes of the other child see to its names.
-            next_number(cx, name) <= newest.number
-                && cx.section.prefix().covers(&name.address(cx.network))
+            next_number(section, name) <= newest.number
         });
+        self.elsewhere.retain(|name, _| self.versions.contains_key(name));
         if self.versions.is_empty() {
             (self.abandoned, self.read, self.due) = Default::default();
             cx.out.disk(DiskOp::Append(vec![Record::Abandoned(Abandoned::default())]));
@@ -131,17 +135,23 @@ impl UndoneVersions {
         }
         self.due = Some(cx.now + back_off(PAUSES, self.tries));
         (self.tries, self.turn) = (self.tries.saturating_add(1), self.turn + 1);
-        let others = cx.section.authority.seats.iter().filter(|seat| seat.key != cx.key.public());
-        let elder = others.cycle().nth(usize::from(cx.address.0[31]) + self.turn % 256);
         let mut names = Vec::from_iter(self.versions.keys().cloned());
         let first = (self.turn * NAMES_AT_ONCE).checked_rem(names.len()).unwrap_or(0);
         names.rotate_left(first);
         self.locating.clear();
         for name in names.iter().take(NAMES_AT_ONCE) {
-            match (self.versions[name].get(&next_number(cx, name)), elder) {
+            let address = name.address(cx.network);
+            if !cx.section.prefix().covers(&address) {
+                self.to_locate.push(address);
+            }
+            let Some(section) = section_of(cx, &self.elsewhere, name) else { continue };
+            let seated = section.authority.seats.iter().map(|seat| seat.key);
+            let others = seated.filter(|key| *key != cx.key.public());
+            let elder = others.cycle().nth(usize::from(cx.address.0[31]) + self.turn % 256);
+            match (self.versions[name].get(&next_number(section, name)), elder) {
                 (Some(next), Some(elder)) => {
                     let request = Request::Publish(next.clone().into());
-                    self.calls.insert(cx.call(elder.key, request, TIMEOUT), elder.key);
+                    self.calls.insert(cx.call(elder, request, TIMEOUT), elder);
                 }
                 _ => self.to_locate.extend(self.missing(cx, name)),
             }
@@ -150,7 +160,7 @@ impl UndoneVersions {
 
     /// The record to fetch in order to get nearer to the version that `name` needs next, unless that is at hand.
     fn missing(&self, cx: &Context, name: &Name) -> Option<Address> {
-        let next = next_number(cx, name);
+        let next = next_number(section_of(cx, &self.elsewhere, name)?, name);
         match self.versions.get(name)?.range(next..).next() {
             Some((_, later)) => later.version.towards(next).map(|(_, record)| record),
             None => self.abandoned.names.get(name).map(|newest| newest.record),
@@ -164,14 +174,26 @@ impl UndoneVersions {
         Some(record)
     }
 
-    /// Asks the holders for `record`, if it is wanted. It is a kilobyte at most.
-    pub fn handle_located(&mut self, cx: &mut Context, record: Address, section: Option<&Section>) {
-        let Some(section) = section.filter(|_| self.locating.remove(&record)) else { return };
-        let own = cx.key.public();
-        for (_, holder) in section.holders(&record).into_iter().filter(|(_, key)| *key != own) {
-            let fetch = custody::Request::Fetch { address: record, need: custody::Need::Spare };
-            self.fetches.insert(cx.call(holder, fetch.into(), TIMEOUT), record);
+    /// Takes the section of a name, or asks the holders for a record that is wanted. That is a kilobyte at most.
+    pub fn handle_located(
+        &mut self,
+        cx: &mut Context,
+        address: Address,
+        section: Option<&Section>,
+    ) -> Vec<Event> {
+        let Some(section) = section.filter(|_| self.locating.remove(&address)) else {
+            return Vec::new();
+        };
+        if let Some(name) = self.versions.keys().find(|name| name.address(cx.network) == address) {
+            self.elsewhere.insert(name.clone(), section.clone());
+            return self.handle_section(cx);
         }
+        let own = cx.key.public();
+        for (_, holder) in section.holders(&address).into_iter().filter(|(_, key)| *key != own) {
+            let fetch = custody::Request::Fetch { address, need: custody::Need::Spare };
+            self.fetches.insert(cx.call(holder, fetch.into(), TIMEOUT), address);
+        }
+        Vec::new()
     }
 
     pub fn awaits_record(&self, id: CallId) -> bool {
@@ -242,6 +264,16 @@ impl UndoneVersions {
     }
 }
 
-fn next_number(cx: &Context, name: &Name) -> u64 {
-    cx.section.names.get(name).map_or(1, |head| head.number + 1)
+/// The section that has `name`, if it is known.
+fn section_of<'a>(
+    cx: &Context<'a>,
+    elsewhere: &'a BTreeMap<Name, Section>,
+    name: &Name,
+) -> Option<&'a Section> {
+    let is_own = cx.section.prefix().covers(&name.address(cx.network));
+    if is_own { Some(cx.section) } else { elsewhere.get(name) }
+}
+
+fn next_number(section: &Section, name: &Name) -> u64 {
+    section.names.get(name).map_or(1, |head| head.number + 1)
 }

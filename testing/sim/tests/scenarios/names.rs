@@ -360,9 +360,9 @@ fn a_name_comes_back_although_its_versions_are_older_than_the_entries_that_are_k
     returns_to_a_section_without_names(24);
 }
 
-/// Each half has some of the old nodes.
-#[test]
-fn versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile() {
+/// A section is re-founded behind the versions of a name in each half, and splits before it takes them.
+/// The old nodes under `lost` never come back.
+fn returns_after_a_split(lost: Option<Prefix>) {
     let mut world = sides(Setup::new(3).sections(4, 9, 7), [8, 8]);
     let (client, section) = (world.add_client(), root(&world));
     let mut survivors = adults(&world);
@@ -377,6 +377,8 @@ fn versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile() {
     });
     let entry = approve(&mut world, &section, &survivors);
     deliver(&mut world, entry, survivors[0]);
+    let dead = lost.map_or(Vec::new(), |side| nodes_under(&world, side));
+    dead.into_iter().filter(|node| away.contains(node)).for_each(|node| world.kill(node));
     let unheard = world.drop_messages(|e| matches!(e.message.request(), Some(Request::Publish(_))));
     world.heal();
     world.calm_down();
@@ -387,4 +389,14 @@ fn versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile() {
     for (name, newest) in names {
         assert_eq!(head(&mut world, &name), Some(newest));
     }
+}
+
+#[test]
+fn versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile() {
+    returns_after_a_split(None);
+}
+
+#[test]
+fn versions_come_back_to_a_half_that_has_none_of_the_old_nodes() {
+    ["0", "1"].into_iter().for_each(|side| returns_after_a_split(Some(prefix(side))));
 }
