@@ -647,16 +647,16 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | test | change, and why | verdict |
 |---|---|---|
 | `eight_sources_that_send_rubbish…` | It asserted a bug as if it were right. What holds is now `a_few_sources_of_rubbish…`, and what does not is in two expected failures. | Sound. The three counts and the month with two sources are demanded as before, and the rest was the bug. |
-| `a_side_that_has_been_absorbed_is_re_founded_only_as_part_of_its_parent`, and the simulator's check for false alarms | The first demanded that such an order raise no alarm, which was bug W1. It now demands the alarm, the same anchors, and that the parent's order clears it. The simulator allows an alarm only about a re-founding that the scenario has ordered. | not yet reviewed |
-| `retired_elders_can_neither_go_on…`, `a_merge_commit_cannot_undo_its_siblings_entries…` | Each demanded that a map ignore a rival entry of an ended term, and the second that it take a commit without a seal. That was bug W18. They now demand the alarm, and that the true entry is ignored. The second's sibling has sealed. | not yet reviewed |
-| `a_header_is_refused_unless_it_keeps_splits_or_absorbs…`, `a_captured_section_cannot_end_another_sections_term` | Their set-ups had a commit without a seal. The first's sibling now seals, and its cases are the same. The second's false commit is now refused, so a re-founding ends the stolen term instead. | not yet reviewed |
-| `a_node_keeps_only_the_steps_that_can_prove_its_own_section`, now `a_node_keeps_the_steps_of_the_side…` | It demanded that the 0-side keep none of the absorbed side's steps, which a proof now needs (W18). It demands exactly those steps, once each and in order. | not yet reviewed |
-| `a_split_leaves_each_child_only_its_own…` | A term's origin now covers the change as well as the parent (W18), so it expects that hash. | not yet reviewed |
-| `s46_without_a_service_a_fork_is_only_logged…` | Its rival entry was the founder's, so it demanded bug S16's alarm. The rival is now by four elders. It pins the same limit from both sides. | not yet reviewed |
-| `the_guide_leads_from_nothing…`, `the_founders_key_alone_stops_no_writes_once_its_term_has_ended` | The first runs the guide's one new command. The second shares its steps with a new test, and is otherwise the same. | not yet reviewed |
-| `a_change_that_would_not_fit_a_message_is_invalid` | Its oversized state now sheds its bans when it seals (H4), so the set-up adds them afterwards and certifies that. It demands the same. | not yet reviewed |
-| The set-up of `refound_after_a_merge` | It waited for a ticket with five peers, which can be five of the dead. It now waits for the five that run. Nothing else has changed. | not yet reviewed |
-| `two_prevotes_still_meet_15_entries_or_ten_minutes_later`, now `…a_thousand_entries_later` | It demanded that a double vote be missed after 16 entries and ten minutes (P16). It pins the new limit of 1,024 entries from both sides. | not yet reviewed |
+| `a_side_that_has_been_absorbed_is_re_founded_only_as_part_of_its_parent`, and the simulator's check for false alarms | The first demanded that such an order raise no alarm, which was bug W1. It now demands the alarm, the same anchors, and that the parent's order clears it. The simulator allows an alarm only about a re-founding that the scenario has ordered. | The test is as strict, and the old one demanded the bug. The simulator's check was looser, as it let any alarm about an ordered re-founding pass. It now allows that only while no node has obeyed the order. |
+| `retired_elders_can_neither_go_on…`, `a_merge_commit_cannot_undo_its_siblings_entries…` | Each demanded that a map ignore a rival entry of an ended term, and the second that it take a commit without a seal. That was bug W18. They now demand the alarm, and that the true entry is ignored. The second's sibling has sealed. | Stricter: an alarm where there was none, and the true entry is still ignored. |
+| `a_header_is_refused_unless_it_keeps_splits_or_absorbs…`, `a_captured_section_cannot_end_another_sections_term` | Their set-ups had a commit without a seal. The first's sibling now seals, and its cases are the same. The second's false commit is now refused, so a re-founding ends the stolen term instead. | As strict. The sixteen cases are the same, and the second still ends the stolen term and then follows the victim. |
+| `a_node_keeps_only_the_steps_that_can_prove_its_own_section`, now `a_node_keeps_the_steps_of_the_side…` | It demanded that the 0-side keep none of the absorbed side's steps, which a proof now needs (W18). It demands exactly those steps, once each and in order. | Right. A proof needs those steps, and it pins them exactly. |
+| `a_split_leaves_each_child_only_its_own…` | A term's origin now covers the change as well as the parent (W18), so it expects that hash. | As strict: still an exact value. |
+| `s46_without_a_service_a_fork_is_only_logged…` | Its rival entry was the founder's, so it demanded bug S16's alarm. The rival is now by four elders. It pins the same limit from both sides. | As strict: 4,095 and 4,096 are both still pinned. |
+| `the_guide_leads_from_nothing…`, `the_founders_key_alone_stops_no_writes_once_its_term_has_ended` | The first runs the guide's one new command. The second shares its steps with a new test, and is otherwise the same. | As strict. Only steps were added. |
+| `a_change_that_would_not_fit_a_message_is_invalid` | Its oversized state now sheds its bans when it seals (H4), so the set-up adds them afterwards and certifies that. It demands the same. | As strict: the same size, and the same refusal. |
+| The set-up of `refound_after_a_merge` | It waited for a ticket with five peers, which can be five of the dead. It now waits for the five that run. Nothing else has changed. | Stricter: it compares the keys, and not their number. |
+| `two_prevotes_still_meet_15_entries_or_ten_minutes_later`, now `…a_thousand_entries_later` | It demanded that a double vote be missed after 16 entries and ten minutes (P16). It pins the new limit of 1,024 entries from both sides. | Stricter, and pinned from both sides. |
 | The simulator's meter (`count_traffic`) | It follows the transport's new rule for a node's own calls. | Sound. It is a model and no judge, and excuses no more than the transport does. |
 | `a_write_says_what_stops_it` | On 2 of 20 seeds one of its two full holders had a spare copy, rightly deleted it, and took the write. It now draws a chunk whose first two holders have none. It passes seeds 101 to 120. | Sound. A holder that can make room is not full. The assertion is the same, and it passed six more seeds. |
 | `with_any_tenth_of_all_nodes_run_low…`, `nor_if_that_tenth…` | The two nodes that die were chosen by their distance from one chunk. On 6 and 1 of 20 seeds they shared too little with the low nodes, and on 3 one was a chunk's only keeper that was not low. They are now those that share the most, short of that. Both pass seeds 101 to 130. | Sound, and no easier: the low nodes have more to repair. A chunk whose running keepers are all low is refused to readers by design. No assertion changed. |
@@ -722,15 +722,14 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_wrong_key_or_notice_is_refused…`, `the_services_key_is_replaced_while_a_thief…`, `all_three` in the notices' tests, and the sample of a notice | The first two took offline notices from the folder's ticket, which no longer has them. One now reads the file `notice`, and the other makes the thief's ticket from it. The last two sign with a minor step, and so keep their numbers and bytes. No assertion has changed. | not yet reviewed |
 | `written_by_one_answer` | Its set-up drew chunks until the one elder was the second to fifth holder. If the elder is alone in its half of the addresses, as in one network of 64, no such chunk exists and the test never ended. After 200 draws it now starts another network. Nothing after the set-up changes. | As strict, by reading. It starts anew only before any write, fault or assertion. |
 | `s47_one_command_restarts_two_sections…` | It kills 22 of 24 nodes, which destroys chunks of the sample collection. `audit` now looks for those if the name has survived, and rightly fails; it used to see only chunks that had a copy. The test now lets it miss chunks of which the census after the deaths found no copy, and nothing else. | The old test was wrong. The first replacement also excused records that were saved after the census. It no longer does, on which condition it was approved, by reading. |
-| `a_copy_contradicts_no_vote_that_only_a_liar_holds` | It was an expected failure, with four seats and 30 s. That case is kept, and seven seats for 600 s are added. The honest elders' votes are now held for the first 10 s, so that the slot is open when the copy is back, and after that an entry without the copy ends the test. Four seats for 600 s still fail, as `a_copy_that_its_section_cannot_do_without…`. | not yet reviewed |
 | The simulator's transport, and `one_elder_cannot_stop_a_section_on_slow_links_with_a_large_entry` | The simulator now gives a note up when the transport would ([H17](bug-large-notes-never-arrived.md)), and counts answers and stored uploads against an allowance as the transport does ([S17](bug-rubbish-uses-up-an-allowance.md)). The test's body has become a function of the uplink's speed, and is otherwise as it was. | As strict, by reading: the test keeps its speed and its assertions, and the simulator now drops more notes, by the transport's own function. It shuts sources out by the transport's rules, but counts an upload only once all of it has come. |
 | `what_the_machine_has_is_not_evicted_and_what_is_evicted_does_not_reach_it` | Its one source gave seven eighths of the quota to the machine, which is [no longer allowed](bug-places-that-one-source-could-hold.md). A third source now has one of those eighths. The assertions are as they were. | As strict, by reading: seven eighths are still with the machine, one claim is still evicted, and it still cannot settle. |
+| `a_copy_contradicts_no_vote_that_only_a_liar_holds` | It was an expected failure, with four seats and 30 s. That case is kept, and seven seats for 600 s are added. The honest elders' votes are now held for the first 10 s, so that the slot is open when the copy is back, and after that an entry without the copy ends the test. Four seats for 600 s still fail, as `a_copy_that_its_section_cannot_do_without…`. | Sound. It covers less than the old name promised, but the rest is kept as an expected failure. |
 | `testing/promises`: a forger's receipts | A holder that lies as `forger` counted as a copy for B1, though its receipts are either true or invalid. It no longer does. The old judge misses the new doctored record. | not yet reviewed |
 | `testing/promises`: leavers that take over 400 s | The recorder ended `node leave` then, and never saw that node go. So it counted as running, and the three minutes began while nodes were still leaving. The command still ends at 400 s and is judged as before (D22), but the node is watched until the run ends, and its departure is recorded. This puts the three minutes off, as every other departure does. The doctor has a record that must fail 181 s after such a departure, and one that must pass at 176 s, which the old judge fails. | not yet reviewed |
 | `testing/promises`: a miss of B7 before a late leaver | Only the time after a calm's last departure was judged. Now each stretch of over 180 s without one is. The old judge misses the new doctored record. | not yet reviewed |
 | `testing/promises`: a gateway's lag behind a name | A lag of under 5 s behind an announced version was only a note, outside `name-lag`. The documents now promise none (D80), so it fails every scenario. The rules for 5 s stay. | not yet reviewed |
 | `a_members_probes_do_not_pass_an_upload_limit` | It was an expected failure. Now that the limit holds, its 6,000 answers would take over ten minutes, so it stops after 14 s. The assertion is as it was, and without the fix it fails within a second. | As strict, by reading, on a machine that makes 160 round trips a second on loopback. On a slower one it would pass without the fix, and never fail with it. |
-| `one_elder_cannot_undo_a_demotion` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | not yet reviewed |
 | `a_huge_chunk_that_does_not_exist_makes_nobody_full` | The answer to an offer now also has the node's room. The test demands `full: false` as before, and ignores the new field. | not yet reviewed |
 | `demand_service` in the simulator | It excuses a write that is refused for full disks, if some disk has a limit. That error is now two, `Full` and `FullInOutage`, which arise in the same cases as the one did. It excuses both. | not yet reviewed |
 | `a_publisher_that_writes_to_single_holders…` and `a_publisher_that_poses_as_a_node…` | Some fifteen of their 600 chunks had room on four holders, so anyone may save them. Those alone leave saved chunks short on one seed in twelve, also after an honest publisher ([the numbers](bug-room-for-repair.md)). Now all 600 are chunks for which two holders have no room. The seeds, faults and assertion are the same. | not yet reviewed |
@@ -738,5 +737,6 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | not yet reviewed |
 | `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`, `…_a_lost_record_of_an_earlier_version` | Both need nodes that have forgotten the record, so they now delete each [index](bug-far-copies.md#after-a-restart) too. The first one's old steps pass, as `…_that_was_lost_before_a_restart`. | not yet reviewed |
 | `World::delete_file` | It went through the node's own deletion. Now the simulated index keeps the chunk, as the real one does. | not yet reviewed |
+| `one_elder_cannot_undo_a_demotion` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | As strict: the same steps and assertion. |
 | `a_late_proposal_has_all_but_the_joins_and_versions` | It demanded such a proposal after any f+1 failed rounds, which [shut slow sections](bug-revoked-grant-writes.md). Its elder now first ignores a revoked proposal. The assertion is the same. | not yet reviewed |
 | `versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile` | Its body has become a function that a second test shares. Its steps and its assertion are the same. | not yet reviewed |

@@ -141,6 +141,11 @@ impl History {
         ensure(self.entries.contains(&head), Violation::Fork { prefix, entry: head })
     }
 
+    /// Whether the scenario has ordered this re-founding, and no node has obeyed it.
+    pub(crate) fn is_bypassed(&self, order: Hash) -> bool {
+        self.ordered.contains(&order) && !self.entries.contains(&order)
+    }
+
     /// A node writes `entry` down. Says whether that makes a new decision.
     pub(crate) fn record(&mut self, now: Time, entry: &Entry) -> Result<bool, Violation> {
         let (header, hash) = (entry.header(), entry.header().hash());

@@ -142,12 +142,14 @@ fn a_captured_section_cannot_absorb_a_sibling_that_has_not_sealed() {
     lie.sections.insert(one, sibling);
     lie.merge(ROOT);
 
-    let (verdict, map) = look_up(past.map(), &lie, ROOT.last());
-    assert_eq!(
-        map.section(&ROOT.last()),
-        Some(&past.sections[&one]),
-        "the lookup gave {verdict:?}"
-    );
+    // A proof with the invented seal is refused for that already, so they also leave it out.
+    let mut bare = lie.clone();
+    bare.steps.retain(|step| !step.header.is_seal());
+    for lie in [lie, bare] {
+        let (verdict, map) = look_up(past.map(), &lie, ROOT.last());
+        let sibling = map.section(&ROOT.last());
+        assert_eq!(sibling, Some(&past.sections[&one]), "the lookup gave {verdict:?}");
+    }
 }
 
 #[test]
