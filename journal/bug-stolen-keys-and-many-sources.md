@@ -21,7 +21,7 @@ A reply holds its room until the reader has it, and a node has room for 28 whole
 one piece for each of the 512 connections that strangers may have. To send the pieces on one stream was rejected: QUIC does not say when a part of a stream has arrived, so a reader could still make the node hold all of it.
 
 **Tests.** `many_sources_that_each_read_one_chunk_slowly_do_not_keep_a_reader_out` was the expected failure, and is otherwise unchanged. In `nor_do_slow_sources_that_keep_asking_keep_a_gateways_reads_out`, which also fails without the fix, a hundred sources ask anew
-whenever they lose their room. Both use real connections and a stand-in for the state machine. No flood was run against a whole network.
+whenever they lose their room. `slow_readers_from_many_sources_at_every_keeper_do_not_stop_get` floods every node of a real network, and without the fix `get` fails.
 
 **Cost.** A chunk then takes 22 round trips, and the node reads and checks all of it for each. That holds in an honest crowd of over 28 addresses too, where the reader was sent to another copy at once. A gateway is one source, so under a flood it is sure
 of only one read at a time from that node. A node with an allowance sets the chunk aside twice from the hour's budget. There is one new code for ending a stream, and a call for a piece has its offset as its payload. The simulator has no such room, and no pieces.

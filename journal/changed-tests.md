@@ -740,3 +740,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `one_elder_cannot_undo_a_demotion` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | As strict: the same steps and assertion. |
 | `a_late_proposal_has_all_but_the_joins_and_versions` | It demanded such a proposal after any f+1 failed rounds, which [shut slow sections](bug-revoked-grant-writes.md). Its elder now first ignores a revoked proposal. The assertion is the same. | not yet reviewed |
 | `versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile` | Its body has become a function that a second test shares. Its steps and its assertion are the same. | not yet reviewed |
+| `short_reads_at_every_keeper_do_not_stop_get…`, `gaps_on_many_paths_do_not_make…` | Each shares a part of its set-up with a new test, through a function. The steps and assertions are the same. | not yet reviewed |

@@ -41,10 +41,7 @@ fn short_reads_at_every_keeper_do_not_stop_get_under_an_upload_limit() -> Result
     let genesis = network.dev()?.ticket.parse::<Ticket>()?.genesis;
     let (strangers, mut counts) = (tokio::runtime::Runtime::new()?, Vec::new());
     for node in network.nodes()? {
-        let status = node.status()?;
-        let sockets = serde_json::from_value(status["sockets"].clone())?;
-        let key = status["key"].as_str().context("no key")?.parse()?;
-        let keeper = Peer { key, reach: Reach { sockets, relay: None }.into() };
+        let keeper = peer_of(&node.status()?)?;
         // The stranger has the reader's own IP address, which is the harder case.
         let config = Config::client(Network::new(genesis.clone())?, [7; 32].into(), &[]);
         let config = Config { listen: (Ipv4Addr::LOCALHOST, 0).into(), ..config };
@@ -63,6 +60,57 @@ fn short_reads_at_every_keeper_do_not_stop_get_under_an_upload_limit() -> Result
         assert!(std::fs::read(shell.path(&round.to_string()))? == record.content.bytes());
     }
     await_floods()
+}
+
+// Only Linux gives loopback more than one address.
+#[cfg(target_os = "linux")]
+#[test]
+fn slow_readers_from_many_sources_at_every_keeper_do_not_stop_get() -> Result<()> {
+    // Each of the five nodes keeps the one chunk.
+    let network = start("--nodes 5 --elders 4");
+    let (records, chunks) = network.fill(1, 1 << 20, 5)?;
+    let address: Address = chunks.first().context("no chunk")?.to_string().parse()?;
+    let archive = Network::new(network.dev()?.ticket.parse::<Ticket>()?.genesis)?;
+    let (nodes, strangers) = (network.nodes()?, tokio::runtime::Runtime::new()?);
+    let keepers = nodes.iter().map(|node| peer_of(&node.status()?)).collect::<Result<Vec<_>>>()?;
+    for host in 1..=40 {
+        let config =
+            Config::node(archive.clone(), [host; 32].into(), ([127, 0, 1, host], 0).into());
+        let (config, keepers) = (Config { download: Some(5000), ..config }, keepers.clone());
+        strangers.spawn(async move {
+            let mut stranger = Transport::bind(config).await.unwrap();
+            let request = Request::Read { address, range: None };
+            let ask = |keeper: u64| NetOp::Call {
+                id: CallId(keeper),
+                to: keepers[keeper as usize].clone(),
+                call: Call { known: Default::default(), request: request.clone() },
+                timeout: Duration::from_secs(600),
+            };
+            (0..keepers.len() as u64).for_each(|keeper| stranger.execute(ask(keeper)));
+            loop {
+                if let Incoming::Result(id, _) = stranger.next().await {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    stranger.execute(ask(id.0));
+                }
+            }
+        });
+    }
+    for node in &nodes {
+        wait_until("a full node", || Ok(node.status()?["net"]["refused"].as_u64() > Some(0)))?;
+    }
+    let (shell, record) = (Shell::of(&network), &records[0]);
+    for round in 0..3 {
+        shell.run(&format!("get {} -o {round}", record.link))?;
+        assert!(std::fs::read(shell.path(&round.to_string()))? == record.content.bytes());
+    }
+    Ok(())
+}
+
+/// The node that has this `status`.
+fn peer_of(status: &serde_json::Value) -> Result<Peer> {
+    let sockets = serde_json::from_value(status["sockets"].clone())?;
+    let key = status["key"].as_str().context("no key")?.parse()?;
+    Ok(Peer { key, reach: Reach { sockets, relay: None }.into() })
 }
 
 /// Keeps eight reads of 16 KiB open at `keeper`, and counts those that are `served`.
