@@ -725,10 +725,6 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The simulator's transport, and `one_elder_cannot_stop_a_section_on_slow_links_with_a_large_entry` | The simulator now gives a note up when the transport would ([H17](bug-large-notes-never-arrived.md)), and counts answers and stored uploads against an allowance as the transport does ([S17](bug-rubbish-uses-up-an-allowance.md)). The test's body has become a function of the uplink's speed, and is otherwise as it was. | As strict, by reading: the test keeps its speed and its assertions, and the simulator now drops more notes, by the transport's own function. It shuts sources out by the transport's rules, but counts an upload only once all of it has come. |
 | `what_the_machine_has_is_not_evicted_and_what_is_evicted_does_not_reach_it` | Its one source gave seven eighths of the quota to the machine, which is [no longer allowed](bug-places-that-one-source-could-hold.md). A third source now has one of those eighths. The assertions are as they were. | As strict, by reading: seven eighths are still with the machine, one claim is still evicted, and it still cannot settle. |
 | `a_copy_contradicts_no_vote_that_only_a_liar_holds` | It was an expected failure, with four seats and 30 s. That case is kept, and seven seats for 600 s are added. The honest elders' votes are now held for the first 10 s, so that the slot is open when the copy is back, and after that an entry without the copy ends the test. Four seats for 600 s still fail, as `a_copy_that_its_section_cannot_do_without…`. | Sound. It covers less than the old name promised, but the rest is kept as an expected failure. |
-| `testing/promises`: a forger's receipts | A holder that lies as `forger` counted as a copy for B1, though its receipts are either true or invalid. It no longer does. The old judge misses the new doctored record. | not yet reviewed |
-| `testing/promises`: leavers that take over 400 s | The recorder ended `node leave` then, and never saw that node go. So it counted as running, and the three minutes began while nodes were still leaving. The command still ends at 400 s and is judged as before (D22), but the node is watched until the run ends, and its departure is recorded. This puts the three minutes off, as every other departure does. The doctor has a record that must fail 181 s after such a departure, and one that must pass at 176 s, which the old judge fails. | not yet reviewed |
-| `testing/promises`: a miss of B7 before a late leaver | Only the time after a calm's last departure was judged. Now each stretch of over 180 s without one is. The old judge misses the new doctored record. | not yet reviewed |
-| `testing/promises`: a gateway's lag behind a name | A lag of under 5 s behind an announced version was only a note, outside `name-lag`. The documents now promise none (D80), so it fails every scenario. The rules for 5 s stay. | not yet reviewed |
 | `a_members_probes_do_not_pass_an_upload_limit` | It was an expected failure. Now that the limit holds, its 6,000 answers would take over ten minutes, so it stops after 14 s. The assertion is as it was, and without the fix it fails within a second. | As strict, by reading, on a machine that makes 160 round trips a second on loopback. On a slower one it would pass without the fix, and never fail with it. |
 | `a_huge_chunk_that_does_not_exist_makes_nobody_full` | The answer to an offer now also has the node's room. The test demands `full: false` as before, and ignores the new field. | not yet reviewed |
 | `demand_service` in the simulator | It excuses a write that is refused for full disks, if some disk has a limit. That error is now two, `Full` and `FullInOutage`, which arise in the same cases as the one did. It excuses both. | not yet reviewed |
@@ -741,3 +737,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_late_proposal_has_all_but_the_joins_and_versions` | It demanded such a proposal after any f+1 failed rounds, which [shut slow sections](bug-revoked-grant-writes.md). Its elder now first ignores a revoked proposal. The assertion is the same. | not yet reviewed |
 | `versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile` | Its body has become a function that a second test shares. Its steps and its assertion are the same. | not yet reviewed |
 | `short_reads_at_every_keeper_do_not_stop_get…`, `gaps_on_many_paths_do_not_make…` | Each shares a part of its set-up with a new test, through a function. The steps and assertions are the same. | not yet reviewed |
+| `testing/promises`: a forger's receipts | A holder that lies as `forger` counted as a copy for B1, though its receipts are either true or invalid. It no longer does. The old judge misses the new doctored record. | **Stricter.** A second developer read the forger: it only tampers with its node's own reply, or signs for another network, so none of its false receipts verifies. With the change taken back, the judge misses the doctored record. A clean record of `smoke` passes. |
+| `testing/promises`: leavers that take over 400 s | The recorder ended `node leave` then, and never saw that node go. So it counted as running, and the three minutes began while nodes were still leaving. The command still ends at 400 s and is judged as before (D22), but the node is watched until the run ends, and its departure is recorded. This puts the three minutes off, as every other departure does. The doctor has a record that must fail 181 s after such a departure, and one that must pass at 176 s, which the old judge fails. | **As strict as B7, which the old judge overstated:** a departure is churn. A second developer saw the record at 181 s caught, and the one at 176 s pass, which fails with the change taken back. Only an exit with 0 counts as a departure, and the recorder ends nodes with SIGKILL alone, so no fault can pass for one. The wait for a slow leaver is no excuse, by the next row, and D22 is judged as before. |
+| `testing/promises`: a miss of B7 before a late leaver | Only the time after a calm's last departure was judged. Now each stretch of over 180 s without one is. The old judge misses the new doctored record. | **Stricter.** It only adds checks. A second developer took it back, and the judge then missed the doctored record. |
+| `testing/promises`: a gateway's lag behind a name | A lag of under 5 s behind an announced version was only a note, outside `name-lag`. The documents now promise none (D80), so it fails every scenario. The rules for 5 s stay. | **Stricter.** A note became a violation, and both older rules are as they were. A second developer took it back, and the judge then missed the doctored record. With all four changes it catches 117 of 117. |
