@@ -87,6 +87,10 @@ pub enum Event {
     Fetched(names::Fetched),
     Notice(Notice),
     Given(Given),
+    /// The fault with this id has hit a relay too, and so perhaps the path between any two nodes.
+    HitRelay(u64),
+    /// The lab has stopped and started these nodes in order to set the run up, and not as a fault.
+    Restarted(BTreeSet<Address>, Span),
 }
 
 /// Where the record's copy of an entry came from. Nodes may have different certificates for one entry.
@@ -121,7 +125,8 @@ pub enum Order {
     Revoke,
 }
 
-/// How the names of a running node's chunk files have changed since the last look, a second ago.
+/// How the names of a running node's chunk files have changed since the last look. A fleet looks
+/// every second, and a storm just before each fault that destroys copies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Holdings {

@@ -13,6 +13,7 @@ pub mod figures;
 mod fleet;
 pub mod gateway;
 #[cfg(target_os = "linux")]
+mod holdings;
 pub mod homes;
 pub mod kit;
 mod lease;

@@ -2,8 +2,8 @@
 //!
 //! A chunk must be on the first five *usable* adults in its order. An adult is not usable if it withholds its
 //! chunks, if it lacks this one and is a liar or its disk stays full, or if it is gone and its section
-//! has no quorum to remove it. A file that the checker damaged behind a node's back may stay
-//! damaged: nothing promises when that is noticed. What a holder on a lost host has is not known,
+//! has no quorum to remove it. A file that the checker damaged behind a node's back is no copy,
+//! and gets no more time than a missing one. What a holder on a lost host has is not known,
 //! and is counted as that. Nobody takes its place, and the other holders are checked as ever.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -15,7 +15,7 @@ use super::facts::Facts;
 use super::section::Section;
 use super::{Check, HOLDERS, RECEIPTS, REPAIR_MS, Verdict};
 use crate::content;
-use crate::record::{Census, Disk, Fault, Kind, Millis, Span, Written};
+use crate::record::{Census, Disk, Event, Fault, Kind, Millis, Span, Written};
 
 /// A node whose own copies take less of its capacity than this may not refuse a publisher.
 const FULL_PERCENT: u64 = 80;
@@ -69,10 +69,8 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
                 verdict.violate(Check::Placement, format!("{name} has no section"));
                 continue;
             };
-            let (rotten, lacking): (Vec<_>, Vec<_>) =
-                scene.lacking(section, &chunk).partition(|node| scene.has_rotted(node, &chunk));
+            let lacking = Vec::from_iter(scene.lacking(section, &chunk));
             verdict.count("copies: chunks checked", usize::from(time < facts.trials));
-            verdict.count("copies: damaged by us and not yet noticed", rotten.len());
             if !lacking.is_empty() {
                 let what = format!("{name} has {copies} copies, none on {lacking:?}");
                 verdict.violate(Check::Placement, format!("{what} of /{}", section.prefix));
@@ -166,15 +164,6 @@ impl Scene<'_> {
         self.lasting.iter().any(|fault| fault.kind == Kind::FullDisk && fault.nodes.contains(node))
     }
 
-    fn has_rotted(&self, node: &Address, chunk: &Address) -> bool {
-        self.census.disks.get(node).is_some_and(|disk| disk.damaged.contains(chunk))
-            && self
-                .facts
-                .faults
-                .iter()
-                .any(|(f, _)| f.chunks.contains(chunk) && f.nodes.contains(node))
-    }
-
     /// Honest nodes that have not got back in, though nothing stands in their way.
     fn strays(&self, sections: &[&Section]) -> Vec<Address> {
         let strays = self.census.disks.iter().filter(|(node, disk)| {
@@ -186,7 +175,8 @@ impl Scene<'_> {
 }
 
 /// Whether promise 1 lets this chunk be lost: more than three of its holders lied or lost their
-/// copies in one repair window. A census closes every window, and so do three minutes.
+/// copies in one repair window. A window closes once five holders are seen to have the chunk again.
+/// A census closes it too, and so do three minutes.
 pub fn is_excused(facts: &Facts, chains: &Chains, write: &Written) -> bool {
     windows(facts, chains, write, &[]).iter().any(|failed| failed.len() >= RECEIPTS)
 }
@@ -245,8 +235,37 @@ fn windows<'a>(
         }
     }
     failures.sort_unstable_by_key(|(time, ..)| *time);
+    let looks = facts.events.iter().filter_map(|event| match event {
+        Event::Holdings(look) if look.gained.contains(&chunk) => Some((look.at, look.node, true)),
+        Event::Holdings(look) if look.lost.contains(&chunk) => Some((look.at, look.node, false)),
+        _ => None,
+    });
+    let looks = Vec::from_iter(looks);
+    // Only running nodes are looked at, so one that is under a fault may lack it.
+    let has = |node: &Address, time: Millis| {
+        let last = looks.iter().filter(|(at, of, _)| of == node && *at <= time).max();
+        last.is_some_and(|(seen, _, has)| {
+            *has && !facts.faults.iter().any(|(fault, undone)| {
+                let has_begun = fault.nodes.contains(node) && fault.span.start < time;
+                has_begun
+                    && match fault.kind {
+                        Kind::Join => false,
+                        Kind::Liar | Kind::Replace => true,
+                        Kind::Corruption => {
+                            fault.chunks.contains(&chunk) && *seen <= fault.span.end
+                        }
+                        Kind::EmptyDisk | Kind::OldDisk => *seen <= undone.start,
+                        _ => time <= undone.end,
+                    }
+            })
+        })
+    };
+    let is_whole = |time| holders_at(time).filter(|holder| has(holder, time)).count() == HOLDERS;
     let was_closed = |from: Millis, to: Millis| {
-        to - from > REPAIR_MS || facts.censuses.values().any(|c| (from..to).contains(&c.span.start))
+        let times = looks.iter().map(|(at, ..)| *at).chain([to]);
+        to - from > REPAIR_MS
+            || facts.censuses.values().any(|c| (from..to).contains(&c.span.start))
+            || times.filter(|time| from + facts.skew < *time && *time <= to).any(is_whole)
     };
     let windows = failures.chunk_by(|a, b| !was_closed(a.0, b.0)).map(|window| {
         let mut failed = Failed::new();

@@ -10,6 +10,7 @@ mod names;
 mod notices;
 mod operations;
 mod outages;
+mod removals;
 mod repair;
 mod section;
 mod shares;
@@ -65,7 +66,7 @@ pub enum Check {
     Capacity,
     /// After the faults, every node is a member and every section that has room takes writes.
     Recovery,
-    /// No node ends by itself, and no honest one is banned.
+    /// No node ends by itself, no honest one is banned, and no healthy one is removed.
     Conduct,
     /// The run did enough, and was recorded well enough, to mean something.
     Vacuity,
@@ -117,6 +118,7 @@ pub fn judge(events: &[Event], skew: Millis) -> Result<Verdict> {
         deletions::check(&facts, &chains, census, &mut verdict);
         notices::check_purges(&facts, census, &mut verdict);
     }
+    removals::check(&facts, &chains, &mut verdict);
     notices::check(&facts, &mut verdict);
     operations::check(&facts, &chains, &mut verdict);
     names::check(&facts, &mut verdict);

@@ -1,7 +1,7 @@
 //! Withdrawals, purges and revoked grants.
 //!
-//! A notice may be slow to reach a party while the faults last, so it binds only the reads that are
-//! due after them, and a gateway that has shown that it knows. A withdrawn chunk is still a saved one,
+//! A withdrawal binds every read that begins 20 s after it, whatever the faults. It binds sooner those
+//! that are due, and a gateway that has shown that it knows. A withdrawn chunk is still a saved one,
 //! so the other checks show that it is kept and repaired.
 
 use std::collections::BTreeMap;
@@ -10,6 +10,9 @@ use super::facts::Facts;
 use super::{Check, Verdict};
 use crate::content;
 use crate::record::{Answer, Census, Event, Millis, Order, Read};
+
+/// What the documents' "within seconds" is taken to mean.
+const SPREAD_MS: Millis = 20_000;
 
 pub fn check(facts: &Facts, verdict: &mut Verdict) {
     let reads = facts.events.iter().filter_map(|event| match event {
@@ -56,10 +59,15 @@ fn orders(facts: &Facts, read: &Read) -> [bool; 2] {
 /// With `knows`, the reader has refused this chunk before. No chunk is withdrawn twice.
 fn wrong_answer(facts: &Facts, read: &Read, knows: bool) -> Option<&'static str> {
     let [is_withdrawn, is_undone] = orders(facts, read);
+    let has_spread = facts.notices.iter().any(|notice| {
+        let is_old = notice.span.end + SPREAD_MS + facts.skew < read.span.start;
+        notice.seed == read.seed && notice.order == Order::Withdraw && is_old
+    });
+    let is_bound = read.due || knows || has_spread;
     match read.answer {
         Answer::TakenDown if !is_withdrawn => Some("refused, but never withdrawn"),
         Answer::TakenDown if is_undone && read.due => Some("refused, but given back"),
-        Answer::Bytes { length: 1.., .. } if is_withdrawn && !is_undone && (read.due || knows) => {
+        Answer::Bytes { length: 1.., .. } if is_withdrawn && !is_undone && is_bound => {
             Some("served, but withdrawn")
         }
         _ => None,

@@ -19,10 +19,12 @@ use self::victims::{LIARS_ZONE, Victims};
 use self::wire::{Ports, Rule, Wire};
 use crate::disks::Status;
 use crate::fleet::Fleet;
+use crate::holdings::Watch;
 use crate::kit::ZONES;
 use crate::observer::Observer;
 use crate::process::Child;
 use crate::recorder::Recorder;
+use crate::town::Town;
 use crate::wait_until;
 
 /// A rolled-back elder counts among the f for this long, by when its section has moved on.
@@ -54,6 +56,8 @@ pub(crate) struct Faults {
     recorder: Recorder,
     rng: fastrand::Rng,
     active: Vec<Active>,
+    /// It looks before each fault that destroys copies, so that the judge sees a repair window close.
+    holdings: Watch,
     /// Keys that count among the f, and until when.
     spent: BTreeMap<PublicKey, Millis>,
     /// The nodes that are off for the night, each with its fault's id and its key.
@@ -88,6 +92,7 @@ impl Faults {
             recorder,
             rng,
             active,
+            holdings: Watch::default(),
             spent,
             asleep: VecDeque::new(),
         }
@@ -223,6 +228,9 @@ impl Faults {
         if nodes.is_empty() {
             return Ok(());
         }
+        if matches!(kind, Kind::EmptyDisk | Kind::Replace | Kind::Corruption) {
+            self.holdings.look(&self.fleet, &self.recorder)?;
+        }
         let start = now();
         let mut fault = Active { id: fastrand::u64(..), kind, nodes, until, helpers: Vec::new() };
         let mut chunks = BTreeSet::new();
@@ -245,6 +253,12 @@ impl Faults {
         self.fleet.ticket = self.observer.ticket();
         let due: Vec<_> = self.active.extract_if(.., |fault| fault.until <= time).collect();
         for Active { id, kind, nodes, helpers, .. } in due {
+            if kind == Kind::OldDisk {
+                self.holdings.look(&self.fleet, &self.recorder)?;
+            }
+            if matches!(kind, Kind::OldDisk | Kind::EmptyDisk) {
+                nodes.iter().for_each(|index| self.holdings.forget(*index));
+            }
             let start = now();
             drop(helpers);
             if mixes(kind) && kind != Kind::Clock {
@@ -277,6 +291,10 @@ impl Faults {
         let nodes = fault.nodes.iter().filter_map(|index| Some(self.fleet.nodes.get(index)?.port));
         let clients = self.clients.iter().filter(|_| self.rng.u8(..4) == 0).flatten().copied();
         let ports: Ports = nodes.chain(clients).collect();
+        let has_a_relay = Town::relay_ports().iter().any(|port| ports.contains(port));
+        if self.fleet.town.is_some() && has_a_relay && mixes(fault.kind) {
+            self.recorder.add(Event::HitRelay(fault.id));
+        }
         match fault.kind {
             Kind::Partition => vec![Rule::Mute(ports.clone()), Rule::Deaf(ports)],
             Kind::OneWay if self.rng.bool() => vec![Rule::Mute(ports)],
@@ -314,7 +332,11 @@ impl Faults {
                 node.signal(Signal::USR1)?;
             }
             Kind::OldDisk => disk::back_up(node)?,
-            Kind::Corruption => damaged.extend(disk::corrupt(node, &mut self.rng)?),
+            Kind::Corruption => {
+                let chunks = disk::corrupt(node, &mut self.rng)?;
+                self.holdings.damage(index, &chunks);
+                damaged.extend(chunks);
+            }
             Kind::FullDisk => disk::fill(node)?,
             Kind::SlowDisk => {
                 let delay = Duration::from_millis(self.rng.u64(100..2000));

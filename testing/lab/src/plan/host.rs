@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use sectionstore_checker::record::{
-    Acknowledgment, Census, Event, Holdings, Kind, Millis, Span, Written, now,
+    Acknowledgment, Census, Event, Kind, Millis, Span, Written, now,
 };
 use sectionstore_client::Client;
 use sectionstore_protocol::{Address, Peer, PublicKey, Reach};
@@ -25,6 +25,7 @@ use super::{Phase, Share, plant, until};
 use crate::Process;
 use crate::disks::{self, Status};
 use crate::fleet::{Fleet, Node};
+use crate::holdings::Watch;
 use crate::kit::ZONES;
 use crate::load::recorded::{TRIES, prove};
 use crate::observer::Observer;
@@ -64,7 +65,7 @@ struct Host<'a> {
     /// The nodes that are switched off: until when, the fault's id, and the index.
     off: Vec<(Millis, u64, usize)>,
     /// The chunk files that each node was last seen with, and when to look again.
-    holdings: BTreeMap<usize, BTreeSet<Address>>,
+    holdings: Watch,
     next_watch: Millis,
 }
 
@@ -86,7 +87,7 @@ pub fn play(share: &Share) -> Result<()> {
         meter: Arc::default(),
         next_look: start,
         off: Vec::new(),
-        holdings: BTreeMap::new(),
+        holdings: Watch::default(),
         next_watch: Millis::MAX,
     };
     sleep(until(start));
@@ -167,12 +168,15 @@ impl Host<'_> {
         eprintln!("planting, {} s late", now().saturating_sub(span.end) / 1000);
         ensure!(self.waiting.is_empty(), "some nodes have yet to start: give `grow` more time");
         self.fleet.reap()?;
+        let start = now();
         self.fleet.nodes.values_mut().for_each(|node| node.process = None);
         for index in Vec::from_iter(self.fleet.nodes.keys().copied()) {
             let node = self.fleet.node(index);
             plant::move_in(&node.disk, &node.dir())?;
             self.fleet.start(index)?;
         }
+        let nodes = self.fleet.nodes.values().map(|node| node.address).collect();
+        self.share.recorder.add(Event::Restarted(nodes, Span::since(start)));
         self.next_watch = now();
         Ok(())
     }
@@ -182,17 +186,7 @@ impl Host<'_> {
             return Ok(());
         }
         self.next_watch = now() + WATCH_MS;
-        for (index, node) in self.fleet.running() {
-            let has = BTreeSet::from_iter(disks::files(&node.dir())?.into_keys());
-            let had = self.holdings.entry(index).or_default();
-            if has != *had {
-                let [gained, lost] = [&has - &*had, &*had - &has].map(Vec::from_iter);
-                let holdings = Holdings { node: node.address, at: now(), gained, lost };
-                self.share.recorder.add(Event::Holdings(holdings));
-                *had = has;
-            }
-        }
-        Ok(())
+        self.holdings.look(&self.fleet, &self.share.recorder)
     }
 
     fn tick(&mut self, phase: Phase) -> Result<()> {

@@ -1,5 +1,4 @@
-//! Records that are made up whole, and so need no processes. The expected failures are those that the
-//! judge should object to, and does not: see `journal/bug-judges-excuse-too-much.md`.
+//! Records that are made up whole, and so need no processes. Each has a twin that the judge must pass.
 
 use std::collections::BTreeSet;
 
@@ -136,64 +135,104 @@ fn extra_copies_do_not_excuse_a_refused_write() {
 }
 
 #[test]
-#[should_panic(expected = "a loss is excused by failures that had been repaired")]
 fn a_repair_closes_the_checkers_window() {
-    let (mut story, chunk) = (Story::new(), content::address(0));
-    // Each holder has the chunk again a second after losing its disk, and minutes before the next does.
-    for (node, second) in story.holders(0).into_iter().zip([100, 250, 400, 550]) {
-        during(&mut story.events, Kind::EmptyDisk, &[node], at(second));
-        let (at, gained, lost) = (at(second + 1).end, vec![chunk], Vec::new());
-        story.events.push(Event::Holdings(Holdings { node, at, gained, lost }));
-    }
-    story.census(600, |_, disk| _ = disk.sound.remove(&chunk));
-    assert!(story.breaks(Check::Survival), "a loss is excused by failures that had been repaired");
-}
-
-#[test]
-#[should_panic(expected = "a chunk passes with two sound copies")]
-fn the_checker_holds_rot_to_the_three_minutes() {
-    let (mut story, chunk) = (Story::new(), content::address(0));
-    let nodes = BTreeSet::from_iter(story.holders(0).into_iter().take(3));
-    let (kind, chunks) = (Kind::Corruption, [chunk].into());
-    let fault = Fault { id: 1, kind, nodes: nodes.clone(), chunks, span: at(100) };
-    story.events.extend([Event::Fault(fault), Event::Undone(1, at(100))]);
-    story.census(280, |node, disk| {
-        if nodes.contains(node) {
-            disk.damaged.extend(disk.sound.take(&chunk));
+    for kind in [Kind::EmptyDisk, Kind::Corruption] {
+        // The first holder gets the chunk back only in the first story, and the others in both.
+        for is_repaired in [true, false] {
+            let (mut story, chunk) = (Story::new(), content::address(0));
+            let gain = |node, second| {
+                let (at, gained, lost) = (at(second).end, vec![chunk], Vec::new());
+                Event::Holdings(Holdings { node, at, gained, lost })
+            };
+            let holders = story.holders(0);
+            story.events.extend(holders.iter().map(|node| gain(*node, 11)));
+            for (node, second) in holders.iter().zip([100, 250, 400, 550]) {
+                let (nodes, chunks, span) = ([*node].into(), [chunk].into(), at(second));
+                let fault = Fault { id: second, kind, nodes, chunks, span };
+                story.events.extend([Event::Fault(fault), Event::Undone(second, span)]);
+                story.events.extend((is_repaired || second > 100).then(|| gain(*node, second + 1)));
+            }
+            story.census(600, |_, disk| _ = disk.sound.remove(&chunk));
+            assert_eq!(story.breaks(Check::Survival), is_repaired, "{kind:?}");
         }
-    });
-    assert!(story.breaks(Check::Placement), "a chunk passes with two sound copies");
+    }
 }
 
 #[test]
-#[should_panic(expected = "a removal passes in a run without faults")]
+fn the_checker_holds_rot_to_the_three_minutes() {
+    for still_damaged in [3, 1, 0] {
+        let (mut story, chunk) = (Story::new(), content::address(0));
+        let holders = story.holders(0);
+        let nodes = BTreeSet::from_iter(holders.iter().copied().take(3));
+        let (kind, chunks) = (Kind::Corruption, [chunk].into());
+        let fault = Fault { id: 1, kind, nodes, chunks, span: at(100) };
+        story.events.extend([Event::Fault(fault), Event::Undone(1, at(100))]);
+        story.census(280, |node, disk| {
+            if holders[..still_damaged].contains(node) {
+                disk.damaged.extend(disk.sound.take(&chunk));
+            }
+        });
+        assert_eq!(story.breaks(Check::Placement), still_damaged > 0);
+    }
+}
+
+#[test]
 fn the_checker_objects_to_the_removal_of_a_healthy_node() {
-    let mut story = Story::new();
-    let is_seated =
-        |node: &Address| story.section.authority.seats.iter().any(|s| s.address == *node);
-    let node = *story.section.members.keys().find(|node| !is_seated(node)).unwrap();
-    story.decide(story.cast.find(&story.section, &[Observation::Unreachable(node)]), 100);
-    assert!(story.breaks(Check::Conduct), "a removal passes in a run without faults");
+    // A fault, whether it hits the node, how many elders it hits, its end, and whether it is an excuse.
+    let stories = [
+        None,
+        Some((Kind::Kill, true, 0, 195, true)),
+        Some((Kind::Kill, true, 0, 150, false)),
+        Some((Kind::Kill, false, 1, 195, false)),
+        Some((Kind::Replace, true, 0, 150, true)),
+        Some((Kind::EmptyDisk, true, 0, 150, true)),
+        Some((Kind::Join, true, 0, 195, false)),
+        Some((Kind::FullDisk, true, 0, 195, false)),
+        Some((Kind::Partition, true, 1, 195, true)),
+        Some((Kind::Partition, true, 2, 195, false)),
+        Some((Kind::Partition, false, 3, 195, true)),
+        Some((Kind::Partition, false, 2, 195, false)),
+        Some((Kind::Loss, true, 0, 195, true)),
+        Some((Kind::Loss, false, 2, 195, false)),
+    ];
+    for fault in stories {
+        let mut story = Story::new();
+        let elders = Vec::from_iter(story.section.authority.seats.iter().map(|s| s.address));
+        let node = *story.section.members.keys().find(|node| !elders.contains(node)).unwrap();
+        if let Some((kind, hits_it, hit_elders, end, _)) = fault {
+            let victims = elders[..hit_elders].iter().copied().chain(hits_it.then_some(node));
+            during(&mut story.events, kind, &Vec::from_iter(victims), between(140, end));
+        }
+        story.decide(Change::empty(), 190);
+        story.decide(story.cast.find(&story.section, &[Observation::Unreachable(node)]), 200);
+        let is_excused = fault.is_some_and(|(.., is_an_excuse)| is_an_excuse);
+        assert_eq!(story.breaks(Check::Conduct), !is_excused, "{fault:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "a record passes that is served ten minutes after its withdrawal")]
 fn the_checker_holds_a_gateway_to_a_withdrawal_within_seconds() {
-    let (mut story, bytes) = (Story::new(), content::file([0]));
-    let answer = Answer::Bytes { hash: content::hash(&bytes), length: bytes.len(), cut: false };
-    let (rest, span) = (Vec::new(), at(700));
-    story.events.extend([
-        Event::Notice(Notice { seed: 0, order: Order::Withdraw, span: at(100) }),
-        Event::Read(Read {
-            seed: 0,
-            rest,
-            range: None,
-            by_gateway: true,
-            span,
-            due: false,
-            answer,
-        }),
-    ]);
-    let objects = story.breaks(Check::Notices);
-    assert!(objects, "a record passes that is served ten minutes after its withdrawal");
+    for (second, is_late) in [(700, true), (121, true), (119, false)] {
+        for by_gateway in [true, false] {
+            let (mut story, bytes) = (Story::new(), content::file([0]));
+            let (hash, length) = (content::hash(&bytes), bytes.len());
+            let answer = Answer::Bytes { hash, length, cut: false };
+            let (rest, span) = (Vec::new(), at(second));
+            story.events.extend([
+                Event::Notice(Notice { seed: 0, order: Order::Withdraw, span: at(100) }),
+                Event::Read(Read {
+                    seed: 0,
+                    rest,
+                    range: None,
+                    by_gateway,
+                    span,
+                    due: false,
+                    answer,
+                }),
+            ]);
+            let holders = story.holders(0);
+            during(&mut story.events, Kind::Partition, &holders, between(90, 800));
+            assert_eq!(story.breaks(Check::Notices), is_late, "at {second} s");
+        }
+    }
 }
