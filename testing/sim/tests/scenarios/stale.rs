@@ -203,6 +203,24 @@ fn a_member_that_has_moved_while_all_its_contacts_did_comes_back_with_a_fresh_ti
     assert!(world.is_adult(lost) && world.is_up_to_date(lost));
 }
 
+/// The random runs help a node in this way, which must not hide a bug in how nodes find each other.
+#[test]
+#[should_panic(expected = "the network does not calm down")]
+fn a_node_that_has_a_live_contact_and_does_not_use_it_gets_no_fresh_ticket() {
+    let mut world = one_section(0, 4, 8);
+    let sleeper = adults(&world)[0];
+    let known = world.nodes();
+    remove(&mut world, &[sleeper]);
+    let ticket = world.disk(sleeper).identity.invite.ticket.clone();
+    world.grow(8);
+    // The planted bug: it never asks those whom it knows. Any newer node would let it in.
+    world.drop_messages(move |e| e.from == sleeper && known.contains(&e.to));
+    world.restart(sleeper);
+    world.nodes().into_iter().for_each(|node| world.rescue_if_lost(node));
+    assert!(world.disk(sleeper).identity.invite.ticket.peers == ticket.peers, "it was helped");
+    world.calm_down();
+}
+
 /// Sweep seed 1007100123. Neither half has a quorum, or an address of the other that still holds.
 #[test]
 fn two_halves_that_have_all_moved_while_apart_are_reunited_by_a_client_that_meets_both() {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use sectionstore_protocol::client::OpOutcome;
 use sectionstore_protocol::crypto::Ed25519;
 use sectionstore_protocol::wire::{NoteBody, Request};
 use sectionstore_sim::liar::{NeverReady, Silent};
@@ -86,15 +85,15 @@ fn seeds_that_once_failed() {
 #[ignore = "slow: .ci/run runs it"]
 fn every_chunk_returns_after_whole_neighbourhoods_have_come_and_gone() {
     let batch = Batch { arguments: "exodus".into(), jobs: None, patience: secs(1800) };
-    for run in [exodus::run, exodus::run_without_contact] {
+    for run in [exodus::run, exodus::run_without_contact, exodus::run_unhindered] {
         let tally = batch.run(0..4, move |seed| run(seed, Detail::Nothing));
         assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
     }
 }
 
-/// Any loss of messages, however rare, earns each read and write three tries.
+/// Each write fails at its first try, on links that count as lossy.
 #[test]
-#[should_panic(expected = "the sweep passes a calm network in which writes fail")]
+#[should_panic(expected = "a calm network does not take")]
 fn the_sweep_demands_that_a_calm_network_takes_a_write_at_once() {
     let mut world = one_section(1, 4, 8);
     world.setup.conditions.loss = f64::MIN_POSITIVE;
@@ -106,8 +105,6 @@ fn the_sweep_demands_that_a_calm_network_takes_a_write_at_once() {
         _ => Fate::Deliver,
     });
     Load::new(&mut world, 1).demand_service(&mut world);
-    let has_failed = world.outcomes().any(|outcome| matches!(outcome, OpOutcome::Written(Err(_))));
-    assert!(!has_failed, "the sweep passes a calm network in which writes fail");
 }
 
 /// Has one promotion make both a split and a handover due, and holds the "ready" that both need
