@@ -1,6 +1,7 @@
 //! Thousands of slow downloads from real processes.
 
 use sectionstore_lab::figures::SlowReaders;
+use serde_json::{Value, json};
 
 use crate::start;
 
@@ -35,4 +36,34 @@ fn five_thousand_slow_readers_get_nobody_refused_and_fit_in_the_buffers() {
         figure("/gateway_peak_mib") + figure("/kernel_peak_mib") < bound_mib as f64,
         "{figures}"
     );
+}
+
+/// At their full speed, a small machine is past its capacity and may refuse them. The rest holds on any.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn five_thousand_readers_at_their_full_speed_get_no_wrong_answer_and_fit_in_memory() {
+    let slow = SlowReaders {
+        dev: "--nodes 7 --elders 4 --cache-mib 0".into(),
+        readers: 5000,
+        kbit_per_s: 900,
+        packet_bytes: 1460,
+        records: 4,
+        record_mib: 32,
+        seconds: 30,
+    };
+    let figures = slow.measure(&start(&slow.dev)).unwrap();
+    println!("{figures}");
+    assert!(is_sound(&figures, slow.readers), "{figures}");
+    for (figure, doctored) in [("slow_wrong", 1), ("gateway_peak_mib", 1 << 16)] {
+        let mut figures = figures.clone();
+        figures[figure] = json!(doctored);
+        assert!(!is_sound(&figures, slow.readers), "{figure} is not judged");
+    }
+}
+
+/// The bound is the sum of those in docs/http.md: responses, connections and freed memory.
+fn is_sound(figures: &Value, readers: u32) -> bool {
+    let threads = std::thread::available_parallelism().unwrap().get() as u32;
+    let bound_mib = 1024 + readers * 128 / 1024 + 16 * threads;
+    figures["slow_wrong"] == 0 && figures["gateway_peak_mib"].as_f64().unwrap() < bound_mib.into()
 }

@@ -113,6 +113,7 @@ impl SlowReaders {
                 let [popular_ms, other_ms] = times.map(spread);
                 Ok(json!({
                     "slow_failed": failures.len(),
+                    "slow_wrong": failures.iter().filter(|it| !is_explicit(it)).count(),
                     "slow_first_failure": first_failure,
                     "slow_least_kbit_per_s": slow.iter().map(|(_, rate)| rate.round() as u64).min(),
                     "popular": { "failed": failed[0], "ms": popular_ms },
@@ -124,6 +125,12 @@ impl SlowReaders {
                 }))
             })
     }
+}
+
+/// Whether a reader was refused or cut off, as it may be by a gateway that is past its capacity.
+fn is_explicit(failure: &anyhow::Error) -> bool {
+    failure.is::<std::io::Error>()
+        || ["HTTP/1.1 503", "cut short", ""].contains(&&*failure.to_string())
 }
 
 struct Reader {
