@@ -1,8 +1,6 @@
 # The judges excuse what the promises do not
 
-**J5. Partly fixed.** The checker and the simulator had nine more exemptions that no promise grants, and nine tests asserted a bug as if it were right.
-
-Still open: the fault tests can pass a run in which rot lasts, a healthy node is removed, a withdrawn record is served during faults, a loss follows failures that had been repaired, or a write needs a second try. Expected to fail: `a_repair_closes_the_checkers_window`, `the_checker_holds_rot_to_the_three_minutes`, `the_checker_objects_to_the_removal_of_a_healthy_node`, `the_checker_holds_a_gateway_to_a_withdrawal_within_seconds`, `the_sweep_demands_that_a_calm_network_takes_a_write_at_once`.
+**J5. Fixed.** The checker and the simulator had nine more exemptions that no promise grants, and nine tests asserted a bug as if it were right.
 
 **How it showed.** An outside review read the judges beside the promises, and numbered the exemptions X1 to X12. The first three were [J1](bug-blind-sweep.md) and [J3](bug-checker-excused-crammed-disks.md).
 An exemption is no fault of the system, but a run that passes says nothing of what it excuses.
@@ -11,20 +9,44 @@ An exemption is no fault of the system, but a run that passes says nothing of wh
 
 The checker's tests here are in `network/checker/made_up.rs`. Their records are made up whole, so they start no process.
 
-| | what is excused | state | test |
+| | what was excused | the rule now | the record or run that it must catch |
 |---|---|---|---|
-| X4 | A refused write, if two holders and the section are 80% full, extra copies included. | **Removed** for extra copies. The 80% stays, against the node's 90%, as a census has no chunk's length. The old record of `full` keeps its 39 rightful refusals. | `extra_copies_do_not_excuse_a_refused_write` |
-| X5 | A loss after four failures that are up to 180 s apart, even if repair ended between them. | Open. A storm's record does not say when a copy came back, so the lab must record more first. | `a_repair_closes_the_checkers_window` |
-| X6 | Rot, under promise 5. The checker only counts it, and the sweep shows it to the node. | Open. Without a reader a node finds rot by chance or by its scrub, so runs would fail. | `the_checker_holds_rot_to_the_three_minutes`, and none for the sweep |
-| X7 | A stranded node, which gets a fresh ticket or a stable contact. | Open, as [H12](bug-stalls-and-stranded-nodes.md) is. | None of the judge. `a_sleeper_gets_in_without_a_stable_contact…` shows what it hides. |
-| X8 | A failed read in `sim exodus`, if the copies are beyond where a reader looks. | Open, as [P5](bug-far-copies.md) is in part. | None of the judge. `far_copies_are_read_although_every_keeper…` shows what it hides. |
-| X9 | Three tries for a read or a write, no run with the default parameters, and faults that are held back. | J1 has added `sim defaults`, and left one try where there is no loss and no liar. The other runs keep three. The sweep still spares an elder, and turns liars honest, to stay within f. | `the_sweep_demands_that_a_calm_network_takes_a_write_at_once`, for the tries |
-| X10 | In the simulator, any removal for a revocation, once anything is revoked. | **Removed.** The entry's proofs must be of that member's invite. | `the_revocation_of_one_invite_excuses_no_other_removal` |
-| X10 | In the checker, the removal of a healthy node. | Open. That happens on starved machines ([P17](bug-starved-machines-and-owners-limits.md)), so CI would fail now and then. The simulator and the outside check (D9) do ask. | `the_checker_objects_to_the_removal_of_a_healthy_node` |
-| X11 | A withdrawn record that is served during the faults, or for 20 s in `upkeep.py`. | Open. Nodes that are cut off together still serve it ([W10](bug-nodes-serve-what-is-taken-down.md)), and a record does not say on which side a reader was. The outside check (D47) allows 20 s in any fault. | `the_checker_holds_a_gateway_to_a_withdrawal_within_seconds` |
-| X12 | The 5,000 slow readers read at a tenth of their speed, and run alone. | Open. A gateway that is short of processor time refuses reads. | **None:** whether it fails depends on the machine. |
+| X4 | A refused write, if two holders and the section are 80% full, extra copies included. | Extra copies do not count. The 80% stays, against the node's 90%, as a census has no chunk's length. The old record of `full` keeps its 39 rightful refusals. | `extra_copies_do_not_excuse_a_refused_write` |
+| X5 | A loss after four failures that are up to 180 s apart, even if repair ended between them. | A window closes once five holders are seen to have the chunk. For that, a storm looks at the disks before each fault that destroys copies. | `a_repair_closes_the_checkers_window` |
+| X6 | Rot, under promise 5. The checker only counted it, and the sweep had a reader show it to the node. | A damaged file is a missing one, in both. The node must find it by itself. | `the_checker_holds_rot_to_the_three_minutes`. The simulator's rule was strict already, and only the reader has gone. |
+| X7 | A stranded node, which got a fresh ticket, and in `sim exodus` every node got a stable contact. | Only a node from which no chain of running nodes leads to a member is helped. D11 asks for one live contact. | `a_node_that_has_a_live_contact_and_does_not_use_it_gets_no_fresh_ticket` |
+| X8 | A failed read in `sim exodus`, if the copies are beyond where a reader looks. | Any member's copy binds a read, unless messages are being held back or were in the last 180 s. Each seed has a second run in which none are. | `a_read_that_fails_is_not_excused_by_the_distance_of_the_copies` |
+| X9 | Three tries for a read or a write, no run with the default parameters, and faults that are held back. | One try, also among liars. A lossy network gets its three, and then one with the loss ended. J1 has added `sim defaults`. | `the_sweep_demands_that_a_calm_network_takes_a_write_at_once` |
+| X10 | In the simulator, any removal for a revocation, once anything is revoked. | The entry's proofs must be of that member's invite. | `the_revocation_of_one_invite_excuses_no_other_removal` |
+| X10 | In the checker, the removal of a healthy node. | A removal needs a fault of the node's process, or a quorum of elders that lie or are cut off from it. Load is no excuse. | `the_checker_objects_to_the_removal_of_a_healthy_node` |
+| X11 | A withdrawn record that is served during the faults. | No read that begins 20 s after a withdrawal gets a byte, whatever the faults. Those 20 s are D47's, as in `upkeep.py`. | `the_checker_holds_a_gateway_to_a_withdrawal_within_seconds` |
+| X12 | The 5,000 slow readers read at a tenth of their speed, and run alone. | They also read at full speed. A gateway may then refuse them (D67), but must give no wrong answer, and keep to its bounds on memory. | `five_thousand_readers_at_their_full_speed…`, which doctors its own figures |
 
-The reasons for X5 to X12 are by reading. No run was made with one of those taken out.
+## What stays, and why
+
+- **The sweep spares an elder, and turns liars honest,** only so as to stay within f, which the promises assume.
+- **A read may miss a far copy while messages are held back.** With no such exemption, one of 40 seeds of `sim exodus` failed (270025). Its keepers had never been let to fetch the chunk, and had just restarted.
+  To a reader that is a made-up link, on which it may spend 20 calls (D72), and a read may fail while faults last (B12).
+- **A node that knows nobody who still runs gets a fresh ticket.** That it needs one is [H12](bug-stalls-and-stranded-nodes.md), which has its own expected failure.
+- **The checker cannot see when an entry was proposed,** so a fault excuses a removal if it was in force at any time from 30 s before the previous entry. A fault that hits a relay may have cut any path.
+
+Open bugs can now fail a run, as they should: a starved machine by [P17](bug-starved-machines-and-owners-limits.md), and a reader that is cut off together with some keepers by [W10](bug-nodes-serve-what-is-taken-down.md).
+The runs in CI have no withdrawals. Rot passes only because the runs' disks are small: the scrub reads about 290 small chunks in three minutes, and goes on at once when it has found a bad one.
+
+## What the stricter judges found
+
+No run has failed by one of the new rules. All were made near c4523073, on a machine with a load of 100 to 170 on 32 cores.
+
+| | runs | failed |
+|---|---|---|
+| `sim sweep`, seeds 0 to 299 and 150 from 1000270000, with one try even under loss | 450 | 0 |
+| `sim exodus`: 40 from 270020 with the contact for all, and 80 from 271000 | 120 | 0 |
+| `sim takedowns` from 1000273000, `sim names` from 274000, and 12 of `sim defaults` from 275000 | 132 | 0 |
+| `sim cramped` from 272000 | 60 | 1 |
+| `lab run`, on 30 to 40 nodes: CI's storm with liars, and three with notices and most kinds of fault. They had 63 removals. | 4 | 1 |
+
+Seed 272039 of `sim cramped` missed promise 5 by a rule that is as it was, and had no rot. A holder with 50 chunks of 50 deleted nothing, although it needed only 40, and so lacked one. That looks like [P3](bug-full-section-deadlock.md),
+and is not traced. The last leaver had gone only 121 s before, as the simulator counts from the moment at which they ask. In the run of the lab, a node ended by a SIGHUP, which came when the shell that had started the run went away.
 
 ## Tests that asserted a bug
 
@@ -33,4 +55,4 @@ Seven of the nine now demand what is right, as a passing test or an expected fai
 - `s46_without_a_service…` demands an alarm for a fork that only the founder's retired key has signed, 4,095 generations on. That is S16.
 - `s48_a_false_checkpoint_misleads…` needs a misled reader as its set-up, in order to show the cure, and says so. That is S20.
 
-**The cost.** None to the system.
+**The cost.** None to the system. CI takes about a minute longer, and `sim exodus` twice as long. A record has two new kinds of event, and older ones can still be read.

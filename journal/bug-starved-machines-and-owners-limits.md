@@ -9,6 +9,15 @@ Still open: a healthy node is removed if its machine is badly short of processor
 The elders have mostly never talked to a suspect, so they do not know that it is slow, and their handshakes make it slower. Their verdict comes after 7 s. The node joins again afterwards, and no chunk is lost by it.
 [churn-cost.md](churn-cost.md#starved-nodes) has the measurements, and the fix that halved the removals. The test gives fifteen nodes a thousandth of a core each.
 
+## Why no fix is possible
+
+In that test, the node that is removed sends its first packet 2.5 s after its machine has filled up, and the packet gets out after 23 s. The removal comes after 14 s. Until then nobody has had a single packet from it.
+So every other node has seen just what it would have seen had the machine lost its power, and must do the same in both cases. A dead adult must be removed (D6), after some finite time.
+Whatever that time is, a machine that is a little fuller holds its packets back for longer, so D6 and D9 cannot both hold on every machine. A watcher's word that a member is only slow would not help here, as the watchers have heard nothing either.
+
+Only the threshold can move. A longer wait leaves each dead elder in its seat for as long, and that is what [costs sections their quorum](../docs/promises.md#where-they-end). For plain adults it would delay the
+stand-ins' becoming holders, and with that the writes that share two dead ones. Neither was changed. The checker now [fails a run](bug-judges-excuse-too-much.md) in which a healthy node is removed.
+
 ## Limits
 
 Probes and votes of the node's own section never wait for the pacer, so that a full link gets no node removed ([turns.md](turns.md)). Nothing bounded how many a member could send, and as their bytes are

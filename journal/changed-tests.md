@@ -741,3 +741,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `testing/promises`: leavers that take over 400 s | The recorder ended `node leave` then, and never saw that node go. So it counted as running, and the three minutes began while nodes were still leaving. The command still ends at 400 s and is judged as before (D22), but the node is watched until the run ends, and its departure is recorded. This puts the three minutes off, as every other departure does. The doctor has a record that must fail 181 s after such a departure, and one that must pass at 176 s, which the old judge fails. | **As strict as B7, which the old judge overstated:** a departure is churn. A second developer saw the record at 181 s caught, and the one at 176 s pass, which fails with the change taken back. Only an exit with 0 counts as a departure, and the recorder ends nodes with SIGKILL alone, so no fault can pass for one. The wait for a slow leaver is no excuse, by the next row, and D22 is judged as before. |
 | `testing/promises`: a miss of B7 before a late leaver | Only the time after a calm's last departure was judged. Now each stretch of over 180 s without one is. The old judge misses the new doctored record. | **Stricter.** It only adds checks. A second developer took it back, and the judge then missed the doctored record. |
 | `testing/promises`: a gateway's lag behind a name | A lag of under 5 s behind an announced version was only a note, outside `name-lag`. The documents now promise none (D80), so it fails every scenario. The rules for 5 s stay. | **Stricter.** A note became a violation, and both older rules are as they were. A second developer took it back, and the judge then missed the doctored record. With all four changes it catches 117 of 117. |
+| The checker: repair windows, rot, removals and withdrawals | Four exemptions [are gone](bug-judges-excuse-too-much.md). Their four expected failures in `made_up.rs` now pass, and each has gained innocent twins. That of the window has also gained a first look at all five holders, without which nobody can know that it has closed. | not yet reviewed |
+| `lab run`: a look at the disks | It lists the nodes' files before each fault that destroys copies, which puts that fault off by the time that this takes. The plan's draws are as they were. | not yet reviewed |
+| The simulator: rot, and tries | No reader shows a node its damaged files any more. After the faults each read and write has one try, also among liars. A lossy network must first pass the old demand, and then the new one without loss. `the_sweep_demands_that_a_calm_network…` was an expected failure, and now expects the judge to object. | not yet reviewed |
+| `sim exodus` | Far copies bind a read unless messages are held back. The stable contact for all has become a fresh ticket for those who know nobody, given after the dead have restarted. The faults of a seed are as they were. A second run, without held messages, has the contact. | not yet reviewed |
