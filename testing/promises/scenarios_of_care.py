@@ -312,7 +312,8 @@ def undone(net, they_return=False):
     net.fill(100)
     time.sleep(5)
     net.look()
-    asleep = [n for n in net.up() if n not in net.elders()][:9]
+    # The founder must be one of them. The gateways' tickets name it, and nothing else leads anyone to nodes that the section has removed.
+    asleep = [n for n in net.up() if n is net.nodes[0] or n not in net.elders()][:9]
     net.kill(*asleep)
     for k in (2, 3):
         surely(lambda: net.put('alpha0', small(net, ''), f'alpha/page-{k}', 'alpha0'))
