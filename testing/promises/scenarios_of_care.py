@@ -416,6 +416,7 @@ def greedy(net):
     glutton = net.add_gateway(0)
     net.kill(glutton, kind='gateway restart')
     net.own_source(glutton, '127.5.0.1')
+    net.own_source(net.user('watcher'), '127.6.0.1')  # It makes new connections every second, and so uses up its own address's share.
     net.wake(glutton)
 
     @contextlib.contextmanager

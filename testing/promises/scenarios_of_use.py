@@ -554,7 +554,7 @@ def relayed(net):
             net.kill(relays[k], kind='relay killed')
         time.sleep(35)
         if k is None and not all(home.status()['net']['relayed'] for home in homes):
-            raise SetupFailed('not all of the eight use a relay')
+            raise SetupFailed(f"not all of the eight use a relay: {[(home, home.status()['net']) for home in homes]}")
         for written in net.random.sample(net.saved, 30):
             net.read(written, gateway, due='D58')
         net.put('archivist', small(net, ''), due='D58')
