@@ -127,7 +127,10 @@ impl Holder {
             Some(Response::Refused(Full) | Response::Lacks { makes_room: false, .. })
         );
         // A forwarder could say it of every holder, and so end a write that others would pass on.
-        self.was_full |= is_full && way == Way::Direct;
+        // And a holder that refuses the bytes may go by old news of the others' room, which that refusal
+        // makes it renew. If it is full itself, it says so when it is asked again.
+        let is_first_transfer = was_sending && self.wasted[0].0 == 1;
+        self.was_full |= is_full && way == Way::Direct && !is_first_transfer;
         match response {
             _ if is_full => self.needs_forwarder = true,
             // These pass by themselves, and going round them would only add to an overload.

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use sectionstore_protocol::chunk::{Chunk, footprint};
-use sectionstore_protocol::client::WriteError;
-use sectionstore_protocol::wire::{Request, Response, custody};
+use sectionstore_protocol::client::{WriteError, WriteOptions};
+use sectionstore_protocol::wire::{Refusal, Request, Response, custody};
 use sectionstore_protocol::{Address, Hash};
-use sectionstore_sim::{HostId, Kind, Setup, World, secs};
+use sectionstore_sim::{Bandwidth, HostId, Kind, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -382,4 +382,65 @@ fn full_disks_are_put_down_to_an_outage_only_for_a_night() {
     world.nodes().into_iter().for_each(|node| world.jump_clock(node, secs(12 * 3600)));
     world.calm_down();
     assert_eq!(first_error(&mut world), WriteError::Full);
+}
+
+/// Each holder remembers that the others had no room, until it next hears from them. On a slow link its
+/// refusal of the bytes comes when a write has no more patience with full disks.
+#[test]
+fn a_write_is_not_refused_for_disks_that_have_been_enlarged_since() {
+    const LEN: usize = 64 << 10;
+    for seed in 1..=6 {
+        let mut world = one_section(seed, 4, 8);
+        let resize = |world: &mut World, files: u64| {
+            let bytes = files * footprint(LEN as u32);
+            world.nodes().into_iter().for_each(|node| world.set_capacity(node, bytes));
+        };
+        resize(&mut world, 30);
+        let (client, mut refused) = (world.add_client(), 0);
+        while refused < 20 {
+            let chunk = world.new_chunk(LEN);
+            refused += usize::from(world.write(client, chunk).is_err());
+        }
+        resize(&mut world, 40);
+        world.run_for(secs(600));
+        let (client, chunk) = (world.add_client(), world.new_chunk(LEN));
+        world.set_bandwidth(client, Bandwidth { up: 60_000, ..Bandwidth::HOME });
+        let options = WriteOptions { ask_first: true, patient: true };
+        let write = world.begin_write_with(client, chunk, options);
+        world.finish(write);
+        assert!(world.succeeded(write), "{:?}", world.outcome(write));
+    }
+}
+
+/// Anyone can fetch a chunk with its stamp, and a node takes a chunk that it misses from anyone.
+#[test]
+fn a_stranger_cannot_put_back_the_extra_copies_that_a_full_node_deletes() {
+    let mut world = one_section(5, 4, 6);
+    let (chunks, node) = (world.stock(100, LEN), adults(&world)[0]);
+    world.grow(20);
+    world.settle();
+    // It forgets who else has its extra copies.
+    world.restart(node);
+    world.calm_down();
+    let mut stores = BTreeMap::new();
+    for address in chunks {
+        let fetch = custody::Request::Fetch { address, need: custody::Need::Spare };
+        if let Response::Custody(custody::Response::Chunk(chunk)) =
+            world.ask(node, fetch.into()).unwrap().response
+            && !nearest(&world, &address, 12).contains(&node)
+        {
+            stores.insert(address, custody::Request::Store { address, chunk, join: None });
+        }
+    }
+    world.set_capacity(node, world.disk(node).used_bytes());
+    for _ in 0..100 {
+        world.run_for(millis(200));
+        for (address, store) in &stores {
+            if !world.disk(node).has(address) {
+                let answer = world.ask(node, store.clone().into()).unwrap().response;
+                assert_eq!(answer, Response::Refused(Refusal::NotResponsible));
+            }
+        }
+    }
+    assert!(stores.keys().any(|address| !world.disk(node).has(address)));
 }
