@@ -461,6 +461,29 @@ fn a_stranger_cannot_have_a_holder_demoted_by_appealing() {
     assert_eq!(root(&world).members, before.members);
 }
 
+/// Open: journal/bug-publisher-demotes-a-slow-holder.md. The elders' transfers share the holder's
+/// link, so each of them times out.
+#[test]
+#[should_panic(expected = "an honest holder is demoted")]
+fn a_publisher_cannot_have_a_holder_on_a_slow_link_demoted() {
+    let mut setup = Setup::new(33).one_section(19);
+    setup.params.chunk_kib = 1024;
+    let mut world = World::grown(setup, 30);
+    let (publisher, (address, chunk)) = (world.add_client(), world.new_chunk(1 << 20));
+    let holder = world.holders(&address)[0];
+    world.set_bandwidth(publisher, Bandwidth::UNLIMITED);
+    world.set_bandwidth(holder, Bandwidth { down: 100_000, ..Bandwidth::HOME });
+    let request = Forwarded::Write { address, nonce: Hash([0; 32]), chunk: Some(chunk) };
+    let forward = Request::Forward { to: world.key(holder), request };
+    for _ in 0..30 {
+        for elder in elders(&world) {
+            world.inject_call(publisher, elder, forward.clone());
+        }
+        world.run_for(secs(20));
+        assert!(world.is_adult(holder), "an honest holder is demoted");
+    }
+}
+
 /// Refuses this chunk to everyone, elders too.
 #[derive(Debug)]
 struct RefusesOne(Address);
