@@ -729,9 +729,10 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `testing/promises`: a partition of nobody | If every elder of the chosen section was hit already, the recorder cut off an empty group, `nft` refused that, and the run broke off. That turn is now skipped, as for the other kinds of fault. The same random numbers are drawn before it. | not yet reviewed |
 | `testing/promises`: the watcher's address in `greedy` | The recorder's `status`, about once a second, came from the address of the readers that are judged. With no greedy reader at all it moved 2.6 MB at some nodes in 90 s, and a `put` from that address then failed. So a failure did not show that one source had stopped another. The watcher now has its own address. The greedy reader, the allowances, the reads and the judge are the same. | not yet reviewed |
 | `a_members_probes_do_not_pass_an_upload_limit` | It was an expected failure. Now that the limit holds, its 6,000 answers would take over ten minutes, so it stops after 14 s. The assertion is as it was, and without the fix it fails within a second. | As strict, by reading, on a machine that makes 160 round trips a second on loopback. On a slower one it would pass without the fix, and never fail with it. |
-| `a_huge_chunk_that_does_not_exist_makes_nobody_full` | The answer to an offer now also has the node's room. The test demands `full: false` as before, and ignores the new field. | not yet reviewed |
-| `demand_service` in the simulator | It excuses a write that is refused for full disks, if some disk has a limit. That error is now two, `Full` and `FullInOutage`, which arise in the same cases as the one did. It excuses both. | not yet reviewed |
-| `a_publisher_that_writes_to_single_holders…` and `a_publisher_that_poses_as_a_node…` | Some fifteen of their 600 chunks had room on four holders, so anyone may save them. Those alone leave saved chunks short on one seed in twelve, also after an honest publisher ([the numbers](bug-room-for-repair.md)). Now all 600 are chunks for which two holders have no room. The seeds, faults and assertion are the same. | not yet reviewed |
+| `a_huge_chunk_that_does_not_exist_makes_nobody_full` | The answer to an offer now also has the node's room. The test demands `full: false` as before, and ignores the new field. | As strict: the field is new, and the old one is still demanded. |
+| `demand_service` in the simulator | It excuses a write that is refused for full disks, if some disk has a limit. That error is now two, `Full` and `FullInOutage`, which arise in the same cases as the one did. It excuses both. | As strict: `FullInOutage` arises only where `Full` did. |
+| `a_publisher_that_writes_to_single_holders…` and `a_publisher_that_poses_as_a_node…` | Some fifteen of their 600 chunks had room on four holders, so anyone may save them. Those alone leave saved chunks short on one seed in twelve, also after an honest publisher ([the numbers](bug-room-for-repair.md)). Now all 600 are chunks for which two holders have no room. The seeds, faults and assertion are the same. | Less strict. The old workload fails on its seed 45, and lets in a few chunks that an honest publisher would keep back. It is back as an expected failure, `a_publisher_that_sends_any_chunks…`. The two narrower tests stay, and fail without the fix. |
+| `last_copy_on_a_revoked_node`, the set-up of L17's three tests | Its network now has a stable contact. Without one, the expected failure failed under a live grant too, as the node found no section. Seeds, faults and assertions are the same. | not yet reviewed |
 | `s38_a_provider_of_many_ranges…` | It demands exactly as many seats for the provider as a zone may have. That is one fewer [now](bug-zone-and-one-more.md). | not yet reviewed |
 | `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | not yet reviewed |
 | `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`, `…_a_lost_record_of_an_earlier_version` | Both need nodes that have forgotten the record, so they now delete each [index](bug-far-copies.md#after-a-restart) too. The first one's old steps pass, as `…_that_was_lost_before_a_restart`. | not yet reviewed |

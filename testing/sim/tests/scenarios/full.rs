@@ -308,6 +308,26 @@ fn a_publisher_that_poses_as_a_node_cannot_take_the_room_for_repair() {
     assert_eq!(short_after_sending(store), 0, "saved chunks are short");
 }
 
+/// Any 600 chunks, so the last of the room is taken meanwhile. A holder hears of that a second late.
+#[test]
+#[should_panic(expected = "chunks without room are kept")]
+fn a_publisher_that_sends_any_chunks_to_single_holders_cannot_take_the_room_for_repair() {
+    let send = |world: &mut World| {
+        let mut kept = 0;
+        for _ in 0..600 {
+            let (address, chunk) = world.new_chunk(LEN);
+            let holders = world.holders(&address);
+            let stats = holders.iter().map(|holder| world.node(*holder).unwrap().custody());
+            let cramped = stats.filter(|it| it.needed > 89 * footprint(LEN as u32)).count();
+            let write = Request::Write { address, nonce: Hash([0; 32]), chunk: Some(chunk) };
+            holders.into_iter().for_each(|holder| drop(world.ask(holder, write.clone()).unwrap()));
+            kept += usize::from(cramped >= 2 && !world.keepers(&address).is_empty());
+        }
+        assert_eq!(kept, 0, "chunks without room are kept");
+    };
+    (41..49).for_each(|seed| assert_eq!(short_after(seed, send), 0, "saved chunks are short"));
+}
+
 /// Each holder goes by the room that the others have now, and not by what they have yet to fetch.
 #[test]
 #[should_panic(expected = "saved chunks are short")]

@@ -445,6 +445,8 @@ fn a_notice_that_comes_without_its_list_stops_no_write_and_no_admission() {
 /// revoked meanwhile. Gives the chunk and that node.
 fn last_copy_on_a_revoked_node(seed: u32) -> (World, Address, HostId) {
     let mut world = one_section(seed, 4, 14);
+    // Without one, the node could not find a section of which it knows no member.
+    world.name_contact();
     let chunk = world.stock(1, 1024)[0];
     let node = *world.holders(&chunk).iter().find(|node| !world.is_elder(**node)).unwrap();
     remove(&mut world, &[node]);
@@ -501,6 +503,15 @@ fn last_copy_that_no_member_knows_of() -> (World, Address, HostId) {
 #[should_panic(expected = "in vain until the last copy is handed over")]
 fn a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_member_knows_of() {
     let (mut world, chunk, node) = last_copy_that_no_member_knows_of();
+    assert_hands_over(&mut world, node, chunk);
+}
+
+/// So the revoked grant is all that makes the test above fail.
+#[test]
+fn a_revoked_node_hands_over_a_last_copy_under_a_live_grant_although_no_member_knows_of_it() {
+    let (mut world, chunk, node) = last_copy_that_no_member_knows_of();
+    let invite = world.address(node).0;
+    revoke(&mut world, [invite]);
     assert_hands_over(&mut world, node, chunk);
 }
 
