@@ -21,3 +21,9 @@ For 12 hours after a loss has filled the disks for good, `put` waits its ten min
 ## The attack
 
 The fix for a forwarder's word was only read, and nothing was found.
+
+A second developer saw the outage's test fail with that fix taken out, and pass on three other seeds. Five large disks that died in a section that could decide nothing gave no "full", on four seeds.
+
+**The fix of [the room for repair](bug-room-for-repair.md) brought this bug back.** A holder remembers that its neighbours had no room until it next hears from them. So ten minutes after all disks had been enlarged,
+holders invited a chunk and then refused it as "full". On a slow uplink that came after a write's 3 s of patience, and ended it, on four seeds of six. A holder's first refusal of the bytes is now not final.
+It makes that holder ask its neighbours again, and one that is full itself says so at the next question. That costs a write to full disks one more round at most. The test is `a_write_is_not_refused_for_disks_that_have_been_enlarged_since`.

@@ -36,3 +36,5 @@ got its copy. With chunks on which they pass challenges it had none after ten mi
 Spares waited while any two sources had a holder's chunk queued. Now only those sources are not asked for spares, and one spare may be under way however many places the others take.
 The test is `two_neighbours_that_withhold_what_they_offer_do_not_keep_spares_waiting`. So in a storm a node begins its spares sooner, with the sources from which it needs nothing more pressing.
 That made no difference in the simulator: with `sim storm --nodes 250 --chunks-each 600 --kills 45 --together 4 --spares 2 --reads 40 --seeds 3`, five holders took 161 s and full spares 612 s, before and after.
+
+A third developer saw that test fail with spares waiting as before, and pass on three other seeds. By reading, the one spare that may always be under way takes one of the 4 to 16 places from holders' copies, and no more.

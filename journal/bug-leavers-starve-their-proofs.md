@@ -23,3 +23,13 @@ Each is one run. The first row's were on a crowded machine, and without the long
 
 **Cost.** A holder that lets its proofs time out holds each attempt up for a minute, and not 10 s. One that withholds its proofs, and does not answer that question either, is read from only once no chunk has got its proofs for three minutes. A leaver hears later that another has been restarted and stays.
 Leaving still needs four proofs of a kilobyte or two for each copy, and waits while repair fills the links.
+
+## The attack
+
+The test fails on its counts of messages with the reads and the rounds put back, and passes on three other seeds. The run on real processes was not repeated.
+
+An honest holder whose proofs are all late now says that it has the chunk, and is then taken for a liar. To see whether a leaver can go too soon that way, all nine nearest adults left, on twelve seeds and with 0, 2 or 4 spares.
+The five next holders lost every proof and three in four copies, and restarted in turn. Whenever a leaver went, all five had the chunk, and nine who stayed. On three seeds some were still waiting after 25 minutes, with five holders proving nothing.
+60 new seeds of `sim exodus`, 40 of `sim cramped` and 80 of `sim sweep`, from 8410000 on, broke no promise.
+
+The longer timeouts have a price. With two holders that let every proof time out, a leaver in a section of 14 took 260 s with one chunk in the section, and 1,530 s with 300. At that rate a full share takes days.

@@ -2,7 +2,7 @@
 
 **H6. Partly fixed.** One to three lying keepers, or full ones, kept a leaver waiting for ever, although enough honest nodes had its chunks.
 
-Still open: two lying holders can keep a node from finishing `node leave`, by acting towards it as if their links were too slow ever to take a chunk. Expected to fail: `two_holders_that_neither_show_a_chunk_nor_take_it_do_not_keep_a_leaver_for_good`.
+Still open: two lying holders can keep a node from finishing `node leave`, by acting towards it as if they were too slow or too busy ever to take a chunk. Expected to fail: `two_holders_that_neither_show_a_chunk_nor_take_it_do_not_keep_a_leaver_for_good`.
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
@@ -41,3 +41,6 @@ and they could then be slow towards that one too, as [two refusers](bug-two-refu
 It broke the first fix, which had also reworded the promise. With five honest holders that were slow to fetch, leavers went on the proofs of four spares, and no holder had the chunk:
 `leavers_wait_for_slow_holders_although_four_spares_have_proofs`. The promise has its old words again, and a holder is passed over only on evidence (`custody/inquiry.rs`). That leaves more of this bug open, as above.
 Two full holders also kept the leaver of an *extra* copy until those 180 s were over. It now asks them: `spares_stand_in_for_the_full_holders_of_a_leavers_extra_copy`.
+
+A second attack, on the sending of chunks, found no leaver that goes too soon: see [H21](bug-leavers-starve-their-proofs.md#the-attack) for the runs. The tests of `…go_on_denying_it…` and `…without_spares` fail if nothing is sent, and pass on three other seeds.
+By reading, the liars that are left need not let the sending time out. Any refusal of it does as well, such as "busy", as an honest holder may be that.

@@ -17,7 +17,7 @@ entry that adopted the revocation. And a write asks without its stamp first, whi
 with 24 nodes. The wait for dead peers is the one way that we found in which it can fail, and `a_list_is_not_held_up_by_peers_that_have_fallen_silent` shows that.
 
 **What is left.** A stamp has no time, so a member's new chunk is byte for byte a hand-over of a last copy, which promise 1 demands be taken. A fix needs evidence from before the revocation: a signed list of
-the grant's chunks that stay, or the write's proof stored with each chunk. Both change formats. The first [was tried, and broke promise 1](#a-list-of-what-stays).
+the grant's chunks that stay, or the write's proof stored with each chunk. Both change formats. The first [was tried, and broke promise 1](#a-list-of-what-stays). A form of the second [was tried, and did not stop the thief](#vouchers).
 
 **Tests.** `revoked_grant_without_quorum`, `a_grant_that_was_revoked_while_there_was_no_quorum_stores_no_chunk` and `…_publishes_no_version`.
 
@@ -40,8 +40,35 @@ No list that is made at or after the revocation can do better. Take two runs. In
 is the thief's. The steward sees the same in both, and so signs the same list. The node then returns with the same message in both. Promise 1 demands that it be taken in the first, and this bug that it be refused in the second.
 Gathering the list again later would list the thief's chunks too. A list also holds only half a million addresses, of an archive's 60 million.
 
-**What is left to try** is evidence that is made when the chunk is written, and is on four disks before the write is acknowledged. That was not built. It takes a second synced write of each copy, and a new format for chunks' files.
-Holders' receipts alone would not do, as any four invites can make them. The elders' confirmation would, but checking it years later needs the elders of that day, and nodes keep only a month of history.
+## Vouchers
+
+The second attempt made the evidence when the chunk is written. It was built and run in the simulator, without a format for files, and taken out again.
+
+Before a write, the publisher sends the chunk to four adults. Each checks that the grant is live, and signs a *voucher* with its join, which anyone can verify from the genesis for ever. The chunk is then written
+with its four vouchers, so every copy has them from the start, and none is written twice. Under a revoked grant a node takes or fetches a chunk only if four different invites vouch for it, and then from any node.
+
+| case, after the grant is revoked | today | with vouchers |
+|---|---|---|
+| a member hands over a new chunk | it is kept | refused, also with vouchers from three invites |
+| all keepers were off during the revocation, and one returns | repaired | 7 copies, on six seeds of six |
+| a revoked node has the last copy, and nobody remembers it ([L17](bug-revoked-node-with-a-last-copy.md)) | not handed over | handed over |
+| the thief has gathered vouchers beforehand, and stored nothing; it has one live invite | kept | **20 of 20 kept** |
+| the same, once that invite is revoked | refused | **20 of 20 kept** |
+| the thief has four invites, anywhere in the network, and makes new chunks | kept | **kept** |
+| the same, once all four are revoked | refused | **kept** |
+
+The second column's last four rows follow from today's rule, and were not run again. So vouchers lose no saved chunk, and both expected failures pass. But a thief who knows the rule is not stopped, as it has the grant before the revocation.
+If they are taken only from nodes with a live invite, the rows with revoked invites are as today, L17's too. What remains is a defence against a thief who has not prepared, for nine uploads of each chunk in place of five, a round trip, and 1,733 bytes in each copy.
+
+**What any fix would need.**
+
+1. Evidence from the time of the write, as the list has shown.
+2. That evidence must be made *after* the chunk is on disks, or a thief gathers it for chunks that it has not stored. It must also be on four disks before the acknowledgment. So each write takes a second round and a second sync, and a copy
+   that still lacks it must count for no repair, deletion or leave.
+3. It must come from the elders of that generation. Any fixed number of invites is too few, as nothing bounds the liars in the whole network, and a revoked invite's word must go on counting for the chunks that it truly took.
+4. So every node must be able to tell, years later and after any re-founding, who those elders were. A chain from the genesis does not show it, as the founder's retired key alone can forge one. Nodes keep a month of history.
+
+That is a new way to write and a permanent register of all terms, and a fault in either stops the repair of saved chunks. It has not been built, and is not shown to be impossible. Revoking the invite ends the writes, and `withdraw --written-by` finds what they have left.
 
 ## The attack
 

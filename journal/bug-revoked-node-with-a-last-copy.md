@@ -25,3 +25,14 @@ revocation: [the bug of the revoked grant](bug-revoked-grant-writes.md#a-list-of
 
 By reading only. A thief can put its revoked stamp on a chunk that a holder misses, also while the only others that have it are leaving or silent. The bytes are checked, and no sound copy is replaced.
 It cannot fill a disk that way, as only members' claims make an address known.
+
+A second attack ran it. The test of `…no_holder_knows_of` fails without the question, and all pass on three other seeds. It found two faults.
+
+- **A stranger could keep a full node from making room.** A node knows an extra copy for a while after it has deleted it, and so took it for one that it missed: from anyone, outside its share, and into the room for repair.
+  Of 141 deleted copies, 136 were put back. Outside its share a node now misses only a chunk whose damaged file it still has. It forgot the others within seconds anyway.
+  The test is `a_stranger_cannot_put_back_the_extra_copies_that_a_full_node_deletes`.
+- **The expected failure failed for another reason.** All whom the node knew had gone, so it found no section, even under a live grant. The network now has a stable contact, and
+  `a_revoked_node_hands_over_a_last_copy_under_a_live_grant_although_no_member_knows_of_it` shows that the revocation is all that is in the way.
+
+[Vouchers](bug-revoked-grant-writes.md#vouchers) were then built, and with them the node hands its copy over. But so does a thief whose grant and invites are all revoked, with chunks that were never stored, and the steward has nothing left to revoke.
+That is worse, so they were taken out.

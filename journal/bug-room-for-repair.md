@@ -2,7 +2,7 @@
 
 **S15. Partly fixed.** A publisher whose client does not ask first could fill the tenth of each disk that a full section keeps for repair.
 
-Still open: a dishonest publisher who sends single copies faster than a section can repair them can still overfill it, and saved chunks are then short of copies after the next failures. Expected to fail: `a_publisher_that_outruns_repair_cannot_take_the_room_for_it`.
+Still open: a dishonest publisher who sends single copies faster than a section can repair them can still overfill it, and saved chunks are then short of copies after the next failures. Expected to fail: `a_publisher_that_outruns_repair_cannot_take_the_room_for_it`, `a_publisher_that_sends_any_chunks_to_single_holders_cannot_take_the_room_for_repair`.
 
 **How it showed.** An outside review sent 600 chunks to each of their holders in a full section of 12, and stopped two nodes. Over 120 of 181 saved chunks stayed short of five copies, and none did after an honest publisher.
 
@@ -30,3 +30,12 @@ A publisher who also runs a node can hand new chunks over, as with [a revoked gr
 A holder could limit the new chunks that it has and that its neighbours do not claim yet. That was not built. It would have to refuse in any section, and the elders would demote it for that.
 
 **Cost.** The answer to an offer has one more field. In a section with no adult to spare, two lying holders can have a write refused by the others too. They could already refuse it themselves.
+
+## The attack
+
+Both tests fail with the rule taken out. **The fix caused a wrong answer:** an old answer did not cost only one more try, but could end `put` with "the disks are full". That is [mended](bug-disks-are-full.md#the-attack).
+
+The tests' first workload, any 600 chunks, was run again on 36 seeds. A holder hears a second late that its neighbours have filled up, so on 35 of them 1 to 9 chunks got in for which two holders had no room.
+Saved chunks were short afterwards on three seeds, one of them the test's own, and after an honest publisher on one. So the narrower workload hid a small part of what is left, and the first is back as an expected failure.
+
+By reading, no hand-over is refused by the new rule: every node shows its join with a `Store`, and then is no stranger, even if its invite is revoked.

@@ -27,3 +27,6 @@ elders, and at last through all in each round. `put` takes three minutes, and no
 ## The attack
 
 The second expected failure depended on luck, and passed on three of three other seeds: the elders' verdicts ended together, so one true complaint could get in at all of them. The liars now stagger those, and it fails on six of six.
+
+A second developer saw the three tests of liars fail with the appeal taken out. Those of the nonce and of the excuses pass on three other seeds.
+The appeal gives a publisher a cheaper way to [have an honest holder on a slow link demoted](bug-publisher-demotes-a-slow-holder.md). The fix stays, as that could be done without it too, and deletes no copy.
