@@ -29,3 +29,12 @@ As after any re-founding, the old elders can acknowledge writes until word reach
 
 **Cost.** Two siblings that have both lost most of their elders are re-founded as one section, or with one more flag. An order that was signed and never delivered can stop the section that its prefix has merged into,
 as it could have replaced that prefix before. So delete such a file. There is one new note on the wire.
+
+## The attack
+
+**A second re-founding of the same side hid the first.** An order took its date from the states that it started from, and those were by then far past the merge. So the merged section took itself for one that had yet to split, and went on.
+A state now keeps the generation of each split, 1 to 9 bytes each, and that is the date. `a_merged_section_stops_although_its_side_has_been_re_founded_twice` failed before.
+If the side has split and only a half is re-founded again, that order means nothing to the merged section. So a node now shows every order in its proof, and not only the latest. That was found by reading, and has no test.
+
+The simulator's test fails if the elders do not stop. It had also come to pass any alarm about an ordered re-founding. It is strict again, and no scenario has a false one.
+By reading, a merged section that splits again before its elders hear of the order has one owner for each address, but a node that had raised the alarm keeps it until the parent is re-founded. The tests on real processes were not run again.

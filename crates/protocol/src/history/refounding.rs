@@ -169,7 +169,8 @@ impl RefoundingProposal {
         state.banned.retain(|address| !state.members.contains_key(address));
         state.remember([refounding]);
         let seats = state.preferred(network.params(), prefix);
-        let origin = state.splits.last().copied().unwrap_or(network.id());
+        let (origin, split_at) =
+            state.splits.last().copied().unwrap_or((network.id(), generation - 1));
         let term = |since| Authority { prefix, since, origin, seats: seats.clone() }.into();
         (state.generation, state.authority) = (generation, term(generation));
         state.shed();
@@ -178,13 +179,10 @@ impl RefoundingProposal {
             |key| self.candidates.iter().find(|c| c.join.key == key).map(|c| c.consent);
         let consents = seats.iter().filter_map(|seat| consent_of(seat.key)).collect();
         let outcomes = vec![state.outcome()];
-        let known = self.stopped.iter().chain(&self.neighbour);
-        let since_split = known.filter(|section| section.splits.starts_with(&state.splits));
-        let split_by = since_split.map(|section| section.generation).min();
         let change = Arc::new(Change::Refound(state.into()));
         // The header's authority never sat. It names the nodes whose consents the approval has, and
         // dates the prefix: a wider section of that generation or a later one comes from a merge.
-        let (authority, parent) = (term(split_by.unwrap_or(generation - 1)), network.id());
+        let (authority, parent) = (term(split_at), network.id());
         let (permit, earlier, merge) = Default::default();
         let hash = change.hash();
         let header = Header {

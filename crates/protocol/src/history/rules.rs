@@ -233,7 +233,7 @@ impl Section {
             }
             Change::Split { .. } => {
                 let children = self.due_split(params).ok_or(Invalid::NotDue)?;
-                next.splits.push(self.head());
+                next.splits.push((self.head(), next.generation));
                 return Ok(Vec::from(children.map(|(prefix, seats)| {
                     let mut child = next.clone();
                     child.restrict(network, prefix);

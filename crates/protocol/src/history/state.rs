@@ -87,8 +87,8 @@ pub struct State {
     pub protocol: u32,
     /// The sitting elders, and the prefix.
     pub authority: Term,
-    /// For each bit of the prefix, the split that made it (named by that entry's parent).
-    pub splits: Vec<Hash>,
+    /// For each bit of the prefix, the split that made it: that entry's parent, and its own generation.
+    pub splits: Vec<(Hash, Generation)>,
     /// The entries that came shortly before.
     pub ancestry: Ancestry,
     /// Newcomers and adults.

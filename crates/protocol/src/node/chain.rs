@@ -7,7 +7,9 @@ use super::archive::KEEP_ENTRIES;
 use super::directory::contacts_of;
 use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
-use crate::history::{Certified, Change, Entry, Generation, Invalid, Seat, Section, Slot, Tip};
+use crate::history::{
+    Certified, Change, Entry, Generation, Invalid, Refounding, Seat, Section, Slot, Tip,
+};
 use crate::io::{Context, Outbox};
 use crate::lookup::{ProofChain, Resolver, RoutingTable};
 use crate::map::{Anchor, Correction, Map};
@@ -123,9 +125,10 @@ impl Chain {
     pub fn show_refounding(&mut self, peer: Peer, theirs: Tip) {
         let own = self.section.prefix();
         if self.section.was_refounded() && theirs.prefix != own && theirs.prefix.contains(own) {
-            let mut proof = self.proof_chain.proof(own, self.section.authority.id());
-            if let Some(order) = proof.find(|step| step.approval.is_some()) {
-                self.out.notify(peer, NoteBody::Refounded(order.clone()));
+            let proof = self.proof_chain.proof(own, self.section.authority.id());
+            // The latest may be for a prefix that only this branch has had, and so mean nothing there.
+            for order in proof.filter(|step| step.approval.is_some()).take(Refounding::KEPT) {
+                self.out.notify(peer.clone(), NoteBody::Refounded(order.clone()));
             }
         }
     }

@@ -237,3 +237,18 @@ fn only_a_merge_without_a_genuine_re_founding_stops_a_section() {
     past.refound(ROOT, 2);
     assert!(!stops(&past, past.map(), &order));
 }
+
+/// The first order is then in no proof, and the states that the second starts from are far past the merge.
+#[test]
+fn a_merged_section_stops_although_its_side_has_been_re_founded_twice() {
+    let (mut past, one) = (Past::new(), prefix("1"));
+    past.split(ROOT);
+    let mut apart = past.clone();
+    apart.refound(one, 1);
+    let order = apart.refound(one, 2).certified;
+    past.merge(ROOT);
+    for mut map in [past.map(), past.checkpointed()] {
+        assert_eq!(offer(&past, &mut map, order.clone()), Err(Rejected::Fork));
+        assert!(map.bypassed_refounding(&ROOT.first()).is_some());
+    }
+}
