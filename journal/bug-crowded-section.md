@@ -31,3 +31,5 @@ steward's key, and a merge of dozens of sections that it has filled.
 **Tests.** `two_crowded_sections_merge_into_a_state_that_fits_a_message` and `a_state_sheds_the_least_harmful_first_and_can_always_be_absorbed`.
 
 **Cost.** A state has one more field. In a section that large, members that are shed wait for the split to join again, one that has just left can no longer be banned, and beyond several thousand bans some are forgotten.
+
+A second developer saw both tests fail without the shedding, and read it without finding a fault. No section of that size was run.

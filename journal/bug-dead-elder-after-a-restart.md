@@ -24,3 +24,7 @@ An elder that has a quorum in sight keeps up the quick probes of another until i
 and `a_dead_elder_is_soon_unseated_once_a_lost_quorum_is_back` 23 s. The models of starved machines in `starved.rs` pass unchanged.
 
 **Cost.** A node that starts or comes back among prompt neighbours is no longer extra patient with a slow one. If more than f elders die before a quorum has had 8 to 12 s together, it is still lost.
+
+## The attack
+
+The change was read, and 900 new seeds of the simulator's sweeps passed with it. Nothing was found.

@@ -16,3 +16,8 @@ Delaying all messages in the simulator shows two such stalls. That they are the 
 | after | 5 | 9 | 13 | 16 |
 
 **Cost.** A round whose proposer is dead or silent, and not yet suspected, lasts one round trip longer. Two liars that an elder watches can stretch that to 8 s for it, by answering late. No timeout has a part in safety.
+
+## The attack
+
+Probes do not show a slow disk or a large proposal on a slow uplink, so there each entry still costs its failed rounds. With every proposal 4 s late, a section goes on. That case showed
+[another bug](bug-revoked-grant-writes.md), in what elders propose in late rounds.

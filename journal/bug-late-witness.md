@@ -16,3 +16,7 @@ It cannot be wholly closed in this way: a vote that no running node remembers pr
 **Tests.** `an_elder_that_votes_twice_is_banned_however_late_the_witness_is_heard`, which despite its name tries 4 and 17 entries, `…if_the_witness_is_heard_after_an_hour`, `…if_the_witness_catches_up_before_it_is_heard`, and `two_prevotes_still_meet_a_thousand_entries_later`.
 
 **Cost.** Up to about 4 MB of memory in each elder, by arithmetic, and a few notes from one that has missed a decision.
+
+## The attack
+
+`…after_an_hour` and `…catches_up_before_it_is_heard` fail if a witness hands nothing in. By reading, late votes are bounded for each slot, and need two genuine signatures to ban anyone. Nothing was found.

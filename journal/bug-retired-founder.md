@@ -24,3 +24,7 @@ so the attack always came first. It now names those entries whether or not there
 This is about the time before the root or the checkpoint service has spoken. Let the founder's key sign two first handovers, A and B, each to invited nodes that go on from there. In one run the archive's volunteers are
 under A, and in the other under B. In both, a client is shown A and then B, and gets the same messages, as nothing but the founder's key says which came of the genesis. It must go on writing in the first run to be rid
 of this bug, and must stop in the second, or it saves to a false network with no alarm. It cannot do both. So some other key must say which branch is true, and only the root's and the service's are trusted with history.
+
+## The attack
+
+The simulator's test and the map's both fail if the founder's terms are not named. The fix and the argument above were only read beyond that, and nothing was found.

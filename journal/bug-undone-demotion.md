@@ -13,3 +13,7 @@ The rule goes by `ranked_last` and not by `demoted()`, or leaving and joining ag
 
 **Cost.** A new observation, and a new rule for entries. Such a promotion waits for a quorum of elders and not for the first, so it is put off by a minute if more than f have just been seated or restarted.
 The rank lasts for 1,000 entries, so an elder that makes that many can still cut short a wait of several minutes.
+
+## The attack
+
+Only by reading: a request of any kind but a leave needs the reports, and the proposer leaves out one that lacks them, so it holds up no batch. Nothing was found.

@@ -34,3 +34,11 @@ checkpoint for that side by the usual rules. An elder that decides a commit befo
 **Cost,** by arithmetic. Headers, the hashes of entries and terms, and the saved map have new formats. A step grows by 32 bytes for each entry of its term, about 200 on average, and a section that keeps its elders has a step every 32 entries.
 A saved map's ended terms take up to 10 MB on average terms, where they took 2.6. A node keeps about 1 MB of steps for each other section that it follows. After a merge a proof is up to twice as long, and may take
 one more round trip. A member of the 0-side that does not know the sibling's last elders follows the commit by a lookup, and not from the entry.
+
+## The attack
+
+The two tests of forks fail if a map ignores a step's list, `a_merge_commit_needs_the_seal…` does without the check of the seal, and `a_map_takes_the_checkpoint_for_either_side…` if a lookup waits only for lower addresses.
+`a_captured_section_cannot_absorb…` passed without that check, as its proof had the invented seal in it. It now also leaves that out, and then fails without the check.
+
+There was no false alarm in 900 new seeds of `sim sweep`, `names` and `defaults`. Few terms there reach 32 entries, so 60 more ran with terms of two, and passed. By reading, a term that ends so restarts the elders' count against
+an adult that does not say "ready", and the gap between heartbeats. Neither was seen to hold anything up.
