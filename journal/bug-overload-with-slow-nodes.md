@@ -18,6 +18,7 @@ A second fixed bound alone would not do. One that is low enough lets a few made-
 **Tests.** `a_gateway_whose_nodes_are_slow_refuses_at_once` was the expected failure. `links_that_carry_a_tenth_of_the_demand_are_kept_busy_and_the_rest_is_refused` has the numbers of `crowded`, and fails without the fix.
 `slow_links_that_keep_up_and_chunks_that_are_missing_get_nobody_refused` is the other side. `crowded` was run once on the fix, at seed 1 on a busy machine, and passed: 508 of its 638 refusals came at once.
 
-**Cost.** While chunks arrive late and the backlog is long, a reader whose own chunk lies on an idle node is refused too, and made-up links count towards that backlog. No format has changed.
+**Cost.** While chunks arrive late and the backlog is long, a reader whose own chunk lies on an idle node is refused too, and made-up links count towards that backlog. Readers who would have been served after 5 to 20 s are now refused:
+in `greedy`, 48 at once on links of 100 KB/s got 5.2 records a second and 416 refusals, where they had got 5.6 and 39. No format has changed.
 
 **Limits.** Those who come in the three seconds before the first late arrivals are let in, and may wait up to 20 s. The bounds grow with the network, so in a large one they do not notice a few slow sections, or the gateway's own link.

@@ -63,3 +63,5 @@ Under 13 GB one chunk does, so no publisher could give such a node a whole chunk
 An upload is now taken on trust while it is on its way. What is not stored in the end is rubbish as before, and uses the hour's trust up, which is 16 MB or half of the hour's budget. So an attacker gains that much an hour,
 and nothing once the node is low. The tests are `a_publisher_is_not_shut_out_for_chunks_that_are_still_on_their_way`, which fails without that, and `uploads_that_are_not_stored_use_the_hours_trust_up…`.
 Under about 14 GB the trust covers fewer than six chunks, but so does the publisher's share of the hour. The simulator counts an upload when all of it has come, and has no such trust.
+
+**Handshakes are still rubbish.** In the outside check, an address that ran `status` every 0.7 s was shut out by nodes with 20 GB a month after about 90 s. That was left as it is.

@@ -118,7 +118,9 @@ impl TrafficLedger {
                 (books.allowance, books.served) = (Allowance::new(None, used, hours_left), served);
                 (books.credit, *write_at) = (0, used + LEASE_BYTES.0);
             }
-            if std::mem::replace(&mut books.allowance.limit, limit) != limit {
+            if books.allowance.limit != limit {
+                // As after a restart. One source may have had more of this hour than the new limit has for all.
+                books.allowance = Allowance::new(limit, books.allowance.used(), hours_left);
                 (books.credit, *write_at) = (0, 0);
             }
             books.allowance.set_hours_left(hours_left);
@@ -190,6 +192,24 @@ mod tests {
             ledger.meter.update(|books| books.allowance.count(None, credit - used));
         }
         assert_eq!(ledger.meter.look(|books| books.allowance.level()), Level::Spent);
+    }
+
+    #[tokio::test]
+    async fn what_one_source_has_read_before_a_limit_was_set_leaves_others_their_hour() {
+        let source = |host| sectionstore_protocol::io::Source::of(Some([10, 0, 0, host].into()));
+        for before in [None, Some(500_000_000_000)] {
+            let (dir, now) = (tempfile::tempdir().unwrap(), at("2001-01-02T12:00"));
+            let mut ledger = TrafficLedger::open(dir.path().into(), before).await.unwrap();
+            ledger.follow(now, before).await;
+            ledger.meter.update(|books| {
+                assert!(books.allowance.give(source(1), 30_000_000));
+                books.allowance.count(Some(source(1)), 30_000_000);
+            });
+            ledger.follow(now, Some(20_000_000_000)).await;
+            let mut allowance = ledger.meter.look(|books| books.allowance.clone());
+            assert!(allowance.give(source(2), 1 << 20), "the hour's budget is gone");
+            assert_eq!(allowance.used(), 30_000_000);
+        }
     }
 
     #[tokio::test]
