@@ -36,6 +36,12 @@ impl Radius {
         Self(self.0.saturating_add(1))
     }
 
+    /// One step larger, unless it is unlimited.
+    #[must_use]
+    pub fn larger(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
+
     /// The greatest distance that it covers, in the leading 64 bits of an address.
     pub fn reach(self) -> u64 {
         let (halvings, steps) = (self.0 / STEPS_TO_HALF, self.0 % STEPS_TO_HALF);

@@ -396,7 +396,7 @@ fn a_newcomer_with_the_least_radius_is_promoted_after_a_merge() {
 }
 
 #[test]
-#[should_panic(expected = "it is promoted with")]
+#[ignore = "slow: .ci/run runs it"]
 fn four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room() {
     (49..61).for_each(join_beside_four_inventors);
 }
@@ -429,4 +429,62 @@ fn join_beside_four_inventors(seed: u32) {
         }
     }
     assert!(world.is_adult(node));
+}
+
+/// A section whose chunks are as long as they may be, so that a disk for a hundred is a small one.
+fn with_full_chunks(seed: u32) -> World {
+    let mut setup = Setup::new(seed).one_section(7);
+    setup.params.chunk_kib = 1;
+    let mut world = World::grown(setup, 20);
+    world.stock(1000, 1024);
+    world
+}
+
+/// Has the node's four nearest neighbours offer it made-up chunks, right beside its address, until `is_done`.
+fn invent_chunks_until(world: &mut World, node: HostId, is_done: impl Fn(&World) -> bool) {
+    let address = world.address(node);
+    let liars = nearest(world, &address, 5).into_iter().filter(|liar| *liar != node);
+    let liars = Vec::from_iter(liars.take(4));
+    world.filter(move |e| match e.from == node && e.is_fetch() {
+        true => Fate::Delay(millis(200)),
+        false => Fate::Deliver,
+    });
+    let made_up = (0..1000_u32).map(|n| {
+        let mut made_up = Address::of_chunk(&n.to_be_bytes());
+        made_up.0[0] = address.0[0];
+        (made_up, 1024)
+    });
+    let request = Request::from(custody::Request::Offer { chunks: made_up.collect() });
+    let start = world.now();
+    while !is_done(world) {
+        assert!(world.now() - start < secs(300), "it is left with {:?}", radius(world, node));
+        liars.iter().for_each(|liar| world.inject_call(*liar, node, request.clone()));
+        world.run_for(millis(250));
+    }
+}
+
+#[test]
+fn four_neighbours_that_invent_chunks_do_not_leave_a_small_newcomer_empty() {
+    for seed in 1..=3 {
+        let (mut world, room) = (with_full_chunks(seed), 100 * footprint(1024));
+        let node = add_ranked(&mut world, Prefix::ROOT, false);
+        world.set_capacity(node, room);
+        world.run_until("it is admitted", secs(60), |w| w.is_member(node));
+        invent_chunks_until(&mut world, node, |w| w.is_adult(node));
+        let (used, radius) = (world.disk(node).used_bytes(), radius(&world, node));
+        assert!(used >= room / 2 && radius < Radius::UNLIMITED, "it has {used} in {radius:?}");
+    }
+}
+
+#[test]
+fn four_neighbours_that_invent_chunks_do_not_keep_an_adult_from_growing() {
+    for seed in 1..=3 {
+        let mut world = with_full_chunks(seed);
+        let node = adults(&world)[0];
+        world.set_capacity(node, 50 * footprint(1024));
+        world.run_for(secs(200));
+        assert!(radius(&world, node) < Radius::UNLIMITED);
+        world.set_capacity(node, 3000 * footprint(1024));
+        invent_chunks_until(&mut world, node, |w| radius(w, node) == Radius::UNLIMITED);
+    }
 }

@@ -142,7 +142,8 @@ impl Repair {
         let (aim, radius) = (self.neighbours.aim(), self.neighbours.radius());
         let gains = !self.neighbours.is_adult() || aim > radius;
         let intent = if gains || self.resizer.is_forced { Intent::Serve } else { Intent::Trim };
-        (if gains { self.has_share() } else { aim < radius }).then_some(intent(aim))
+        let is_ready = || self.has_share() && !self.resizer.is_in_doubt();
+        (if gains { is_ready() } else { aim < radius }).then_some(intent(aim))
     }
 
     /// Whether the node has all that it would keep and can get. One that has no room for the rest may
@@ -463,6 +464,9 @@ impl Repair {
             self.refresh(cx, storage);
         } else if now.reached(self.plan_at()) {
             self.plan(cx, storage);
+        }
+        if self.resizer.is_trying() && self.has_share() {
+            self.resizer.handle_share(&mut self.neighbours);
         }
         if self.search.take_due(now) {
             self.search_section(cx);

@@ -9,6 +9,9 @@
 //! - A newcomer starts from an unlimited radius, and cuts it down in the same way as it learns what
 //!   there is. So does an adult that has much room to spare, at most once a day. Both ask for the
 //!   radius only when they have what they would keep in it.
+//! - They cut it down on their neighbours' word, and four liars can invent any number of chunks. So
+//!   if what they could really fetch leaves half of the disk empty, they widen the radius again,
+//!   and now count only the copies that they have.
 
 use std::time::Duration;
 
@@ -24,6 +27,19 @@ use crate::{Address, Radius, Share, Time};
 
 /// Each growth costs a reconciliation of all that the node could hold, and an entry.
 const GROW_EVERY: Duration = Duration::from_secs(24 * 3600);
+/// The most by which a radius is widened at once. A few copies say little of how many lie beyond.
+const WIDEN_BY: u64 = 16;
+
+/// A newcomer's search for its radius, or an adult's for a larger one.
+#[derive(Clone, Copy, Debug, Default)]
+struct Trial {
+    /// The adult's radius when it began.
+    from: Option<Radius>,
+    /// The radius that it last took because the claims had not come true.
+    widened_to: Option<Radius>,
+    /// The one to take next, if the node can get no more copies than it has.
+    wider: Option<Radius>,
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct Resizer {
@@ -31,6 +47,7 @@ pub struct Resizer {
     pub grow_at: Time,
     /// Whether it aims at a smaller radius because a holder's copies do not fit.
     pub is_forced: bool,
+    trial: Option<Trial>,
     /// The last measurement, and all that it depended on. A share names its owner's radius.
     measured: Option<((u64, usize, Share, Share), Load)>,
 }
@@ -42,6 +59,11 @@ impl Resizer {
         let (signed, planned) = (neighbours.radius(), section.planned_copies(params));
         let mut load = self.measure(cx, &storage.catalog, neighbours, planned);
         let mut aim = neighbours.aim().max(signed);
+        let from = neighbours.is_adult().then_some(signed);
+        let trial = self.trial.filter(|trial| trial.from == from);
+        self.trial = trial.or(from.is_none().then(Trial::default));
+        let widened_to = self.trial.and_then(|trial| trial.widened_to);
+        let counts = if widened_to.is_some() { |known: &Known| known.held } else { is_real };
         // A merge widens the least radius that can be granted.
         if !neighbours.is_adult() || aim > signed {
             aim = aim.max(Radius::least(section.prefix()));
@@ -58,10 +80,10 @@ impl Resizer {
             if section.is_tight(params) { Watermark::TightGrowBelow } else { Watermark::GrowBelow }
         };
         if is_pressed || aim > signed {
-            let trimmed = fit(cx, storage, neighbours, aim, Reason::Trim);
+            let trimmed = fit(cx, (storage, counts), neighbours, aim, Reason::Trim);
             // What it is forced to give up takes the room of others' spares. Without those it would
             // only force them in turn, entry after entry.
-            let forced = || fit(cx, storage, neighbours, trimmed, Reason::Forced);
+            let forced = || fit(cx, (storage, counts), neighbours, trimmed, Reason::Forced);
             aim = if params.spares > 0 { forced() } else { trimmed };
             self.is_forced = aim < trimmed;
             aim = if has_room { aim.max(signed) } else { aim };
@@ -71,11 +93,37 @@ impl Resizer {
             && load.needed < storage.room().at(grows_below())
         {
             (aim, self.grow_at) = (Radius::UNLIMITED, cx.now + GROW_EVERY);
+            self.trial = Some(Trial { from, ..Trial::default() });
         }
         let is_least = signed <= Radius::least(section.prefix());
         load.cannot_shrink = is_pressed && aim >= signed && (is_least || section.is_tight(params));
         storage.load = load;
         neighbours.set_aim(aim);
+        if let Some(trial) = &mut self.trial {
+            // If it has been cut down since it was widened, real copies have done that.
+            trial.wider = wider(cx, storage, aim).filter(|_| widened_to <= Some(aim));
+        }
+    }
+
+    /// Whether [`Self::handle_share`] has anything to do.
+    pub fn is_trying(&self) -> bool {
+        self.trial.is_some()
+    }
+
+    /// Whether the node's copies are too few to bear out the radius that it aims at.
+    pub fn is_in_doubt(&self) -> bool {
+        self.trial.is_some_and(|trial| trial.wider.is_some())
+    }
+
+    /// The node has all that it can get within the radius that it aims at.
+    pub fn handle_share(&mut self, neighbours: &mut Neighbours) {
+        let Some(trial) = &mut self.trial else { return };
+        if let Some(wider) = trial.wider.take() {
+            trial.widened_to = Some(wider);
+            neighbours.set_aim(wider);
+        } else if trial.from >= Some(neighbours.aim()) {
+            self.trial = None;
+        }
     }
 
     /// It walks the whole catalog, and an idle node asks twice at every anti-entropy round.
@@ -110,6 +158,26 @@ fn is_real(known: &Known) -> bool {
     known.held || known.claims.count() >= RECEIPTS
 }
 
+/// A radius that would fill the disk, going by the copies that the node has within `aim`. None if
+/// those take enough of it, or if it may lack others for want of room.
+fn wider(cx: &Context, storage: &Storage, aim: Radius) -> Option<Radius> {
+    let (room, largest) = (storage.room(), footprint(cx.network.params().chunk_bytes() as u32));
+    if aim == Radius::UNLIMITED
+        || room.load.wanted >= room.at(Watermark::GrowBelow)
+        || room.for_spares() < largest
+    {
+        return None;
+    }
+    let ample = room.at(Watermark::ShrinkTo);
+    let has = room.load.wanted.max(ample / WIDEN_BY);
+    let reach = u128::from(aim.reach()) * u128::from(ample) / u128::from(has);
+    let mut radius = aim.larger();
+    while radius < Radius::UNLIMITED && u128::from(radius.larger().reach()) <= reach {
+        radius = radius.larger();
+    }
+    Some(if radius.spans(cx.section.prefix()) { Radius::UNLIMITED } else { radius })
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reason {
     Trim,
@@ -117,9 +185,10 @@ enum Reason {
 }
 
 /// The largest radius up to `radius` in which the node's copies fit, or the nearest that it may take.
+/// Only the chunks that are `real` count.
 fn fit(
     cx: &Context,
-    storage: &Storage,
+    (storage, real): (&Storage, fn(&Known) -> bool),
     neighbours: &Neighbours,
     mut radius: Radius,
     reason: Reason,
@@ -131,7 +200,7 @@ fn fit(
     };
     let share = Share::new((own, radius), prefix, cx.section.places(), count);
     let all = storage.catalog.under(share.prefix(), None);
-    let all = all.filter(|(chunk, known)| is_real(known) && share.covers(chunk));
+    let all = all.filter(|(chunk, known)| real(known) && share.covers(chunk));
     let (mut chunks, outside): (Vec<_>, Vec<_>) = all.partition(|(a, _)| radius.covers(&own, a));
     let size =
         |chunks: &[(&Address, &Known)]| chunks.iter().map(|it| footprint(it.1.len)).sum::<u64>();
