@@ -7,7 +7,7 @@
 //!
 //! | a node | | in |
 //! |---|---|---|
-//! | fetches | a chunk if fewer *usable* adults are ahead of it than there are keepers. An adult is not usable if it is unreachable, is leaving, fails challenges, or is full and lacks the chunk. Another copy is always safe, so this needs no quorum. | `neighbours`, `repair` |
+//! | fetches | a chunk if fewer *usable* adults are ahead of it than there are keepers. An adult is not usable if it is unreachable, is leaving, fails challenges, or lacks the chunk and is full or has long failed to get its chunks. Another copy is always safe, so this needs no quorum. | `neighbours`, `repair` |
 //! | keeps | every copy for as long as there is room. The *extra* ones serve readers, and the next storm. | `room` |
 //! | deletes | only to make room, and only once five adults ahead of it have proved their copies. Or at once, what the root has [purged](crate::notice::Takedowns). | `evict`, `storage` |
 //! | hands over | an extra copy that the holders lack. | `handoff` |

@@ -8,6 +8,7 @@ use super::catalog::{Catalog, Known};
 use super::flags::{Flag, Flags};
 use crate::history::{Generation, Role, State};
 use crate::io::{CallId, Context};
+use crate::network::HOLDERS;
 use crate::share::{Place, Share, overlapping_adults};
 use crate::wire::Request;
 use crate::wire::custody::Suspicion;
@@ -38,6 +39,10 @@ pub struct Neighbour {
     pub penalised_until: Time,
     /// A claim that it has not proved when asked, while it keeps it up.
     pub unproved: Option<Address>,
+    /// A chunk that it should hold and has long lacked, although it has room.
+    pub shirked: Option<Address>,
+    /// Whether several members say that it does not produce its chunks.
+    pub is_named: bool,
     /// Whether it says that its disk is full. `leaving` is also only its own word.
     pub full: bool,
     pub leaving: bool,
@@ -66,6 +71,11 @@ impl Neighbour {
 
     pub fn takes_copies(&self) -> bool {
         self.copies_count() && !self.full
+    }
+
+    /// Whether it seems usable, but may be a shirker. It then counts only for the chunks that it claims.
+    pub fn is_doubted(&self) -> bool {
+        self.takes_copies() && (self.shirked.is_some() || self.is_named)
     }
 }
 
@@ -128,6 +138,11 @@ impl Neighbours {
         self.get(adult).is_none_or(Neighbour::takes_copies)
     }
 
+    /// Whether an adult is taken to have all its chunks, without a look at them.
+    fn is_relied_on(&self, adult: &Address) -> bool {
+        self.get(adult).is_none_or(|n| n.takes_copies() && !n.is_doubted())
+    }
+
     /// The other holders of `chunk` that lack it, have no room for so many `bytes` from a publisher,
     /// and may be unable to make any.
     ///
@@ -168,7 +183,7 @@ impl Neighbours {
     /// Records something that has been found out about a neighbour.
     pub fn note(&mut self, address: &Address, change: impl FnOnce(&mut Neighbour)) {
         let Some(neighbour) = self.table.get_mut(address) else { return };
-        let state = |n: &Neighbour| (n.answers(), n.copies_count(), n.full);
+        let state = |n: &Neighbour| (n.answers(), n.copies_count(), n.full, n.is_doubted());
         let before = state(neighbour);
         change(neighbour);
         self.dirty |= before != state(neighbour);
@@ -193,7 +208,11 @@ impl Neighbours {
         let unusable = self.iter().filter(|(_, neighbour)| !neighbour.takes_copies());
         let own = self.leaving.then_some(Suspicion { member: self.own, chunk: None });
         let others = unusable.map(|(address, n)| Suspicion { member: *address, chunk: n.unproved });
-        own.into_iter().chain(others).collect()
+        // Only what it has seen itself, or a false report would go round for ever.
+        let shirkers = self.iter().filter(|(_, n)| n.is_doubted() && n.shirked.is_some());
+        let shirkers =
+            shirkers.map(|(address, n)| Suspicion { member: *address, chunk: n.shirked });
+        own.into_iter().chain(others).chain(shirkers).collect()
     }
 
     pub fn is_adult(&self) -> bool {
@@ -214,7 +233,7 @@ impl Neighbours {
     }
 
     /// Whether `chunk` is in the radius that an adult aims at, and not in the one that it has.
-    pub fn is_growing_into(&self, chunk: &Address) -> bool {
+    fn is_growing_into(&self, chunk: &Address) -> bool {
         self.aim.covers(&self.own, chunk) && !self.radius.covers(&self.own, chunk)
     }
 
@@ -243,13 +262,30 @@ impl Neighbours {
     /// **The rule for fetching.** Gives a function that counts the usable adults that are ahead of
     /// this node in a chunk's order, if they are few enough for the node to want it.
     pub fn wants(&self) -> impl Fn(&Address, &Known) -> Option<usize> {
-        let counts = |n: &Neighbour| self.stands_in() && n.copies_count() && n.full;
+        self.ranks(false)
+    }
+
+    /// Gives a function that says whether the node wants a chunk as a holder only because it doubts
+    /// some adult, or for a larger radius. That is as little pressing as a spare.
+    pub fn can_wait(&self) -> impl Fn(&Address, &Known) -> bool {
+        let trusting = self.table.values().any(Neighbour::is_doubted).then(|| self.ranks(true));
+        move |chunk, known| {
+            let rank = trusting.as_ref().map_or(Some(0), |rank| rank(chunk, known));
+            self.is_growing_into(chunk) || rank.is_none_or(|rank| rank >= HOLDERS)
+        }
+    }
+
+    /// The share leaves out the full and the doubted. This counts them for the chunks that they have,
+    /// and the doubted for all if it `trusts` them.
+    fn ranks(&self, trusts: bool) -> impl Fn(&Address, &Known) -> Option<usize> {
+        let counts =
+            |n: &Neighbour| self.stands_in() && (n.copies_count() && n.full || n.is_doubted());
         let full: Vec<_> = self.iter().filter(|(_, neighbour)| counts(neighbour)).collect();
         let own = (self.own, self.radius.max(self.aim));
         move |chunk, known| {
             let order = |(at, radius): Place| radius.order(&at, chunk);
             let usable = |(address, full): &&(&Address, &Neighbour)| {
-                (!full.heard || known.claims.has(full.flag))
+                (!full.heard || known.claims.has(full.flag) || trusts && full.is_doubted())
                     && order((**address, full.radius)) < order(own)
             };
             let rank = self.share.rank(chunk)? + full.iter().filter(usable).count();
@@ -304,7 +340,7 @@ impl Neighbours {
         let members =
             cx.section.members.iter().filter(|(_, m)| with_newcomers || m.role == Role::Adult);
         let others = members.map(|(address, member)| (*address, member.radius));
-        let usable = others.filter(|(other, _)| !self.stands_in() || self.is_usable(other));
+        let usable = others.filter(|(other, _)| !self.stands_in() || self.is_relied_on(other));
         let share = Share::new((self.own, self.radius.max(self.aim)), prefix, usable, self.copies);
         self.assigned_share = Share::new((self.own, self.radius), prefix, places(), self.copies);
         let before = std::mem::replace(&mut self.share, share);
@@ -317,7 +353,7 @@ impl Neighbours {
     /// section shares chunks with all of the other half.
     fn choose(&mut self, cx: &Context, catalog: &mut Catalog) {
         let (mut takers, idle): (Vec<_>, Vec<_>) =
-            cx.section.places().partition(|(adult, _)| self.is_usable(adult));
+            cx.section.places().partition(|(adult, _)| self.is_relied_on(adult));
         takers.retain(|(adult, _)| *adult != self.own || !self.leaving);
         let mut close = overlapping_adults(&self.own, cx.section.prefix(), &takers, self.copies);
         // Those that take no copies stay in view, so that their recovery is noticed.
@@ -349,6 +385,8 @@ impl Neighbours {
                 fails_challenges: false,
                 penalised_until: cx.now,
                 unproved: None,
+                shirked: None,
+                is_named: false,
                 full: false,
                 leaving: false,
                 room: u64::MAX,

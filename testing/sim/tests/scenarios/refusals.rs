@@ -582,7 +582,6 @@ impl Liar for ClaimsNothing {
 }
 
 #[test]
-#[should_panic(expected = "is still missing on")]
 fn a_holder_that_claims_nothing_is_stood_in_for() {
     let mut setup = Setup::new(32).one_section(7);
     setup.params.spares = 0;
@@ -616,7 +615,6 @@ impl Liar for Disowner {
 
 /// Its fellow holders find it out. But the next adult has none of its claims to challenge.
 #[test]
-#[should_panic(expected = "is still missing on")]
 fn a_holder_that_disowns_the_chunks_around_a_challenged_one_is_stood_in_for() {
     let mut setup = Setup::new(32).one_section(7);
     setup.params.spares = 0;

@@ -57,8 +57,8 @@ struct Group {
     /// fail challenges or are stalled.
     copies: u8,
     sources: Flags,
-    /// Whether they may take the room of a holder's copies. Those for a larger radius may, although
-    /// they are as little pressing as spares.
+    /// Whether they may take the room of a holder's copies. Those that [`Neighbours::can_wait`] may,
+    /// although they are as little pressing as spares.
     as_holder: bool,
 }
 
@@ -163,6 +163,7 @@ impl Fetcher {
         // A leaver's copies do not count, but it is a good source, and may be the only one that sends.
         let willing = neighbours.flags(|n| n.answers() && !n.fails_challenges);
         let (wants, room) = (neighbours.wants(), storage.room());
+        let can_wait = neighbours.can_wait();
         let under_way: BTreeSet<_> = self.transfers.values().map(|t| t.chunk).collect();
         self.queue.clear();
         self.shortfall = Shortfall::default();
@@ -189,7 +190,7 @@ impl Fetcher {
             } else if !fits {
                 self.shortfall.lacks_room |= copies > 0;
             } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
-                let (as_holder, spare) = (!spare, spare || neighbours.is_growing_into(chunk));
+                let (as_holder, spare) = (!spare, spare || can_wait(chunk, known));
                 let group = Group { spare, copies, sources, as_holder };
                 self.queue.entry(group).or_default().push(*chunk);
             }
@@ -209,10 +210,11 @@ impl Fetcher {
     /// Gives up the transfers from sources that are gone or silent, and those of spares of which the
     /// node has become a holder: on a busy link they would wait behind all else. A plan must follow.
     pub fn prune(&mut self, cx: &mut Context, catalog: &Catalog, neighbours: &Neighbours) {
-        let wants = neighbours.wants();
+        let (wants, can_wait) = (neighbours.wants(), neighbours.can_wait());
         let is_urgent = |chunk| {
-            let rank = catalog.get(&chunk).and_then(|known| wants(&chunk, known));
-            rank.is_some_and(|rank| rank < HOLDERS) && !neighbours.is_growing_into(&chunk)
+            catalog.get(&chunk).is_some_and(|known| {
+                wants(&chunk, known).is_some_and(|rank| rank < HOLDERS) && !can_wait(&chunk, known)
+            })
         };
         let lost =
             |t: &ChunkFetch| neighbours.get(&t.source).is_none_or(|source| !source.answers());

@@ -10,6 +10,7 @@
 //! | `reconciliation` | what a neighbour claims | `fetch` | pulls what is wanted |
 //! | `probe` | whether it answers | `offer` | tells others what has come |
 //! | `challenge` | whether its claims are true | `resize` | the rule for the radius |
+//! | `shirkers` | whether it gets what it lacks | | |
 //! | `scrub` | whether the node's own copies are sound | | |
 //! | `search` | who else has what no neighbour can give | | |
 //!
@@ -24,6 +25,7 @@ mod reconciliation;
 mod resize;
 mod scrub;
 mod search;
+mod shirkers;
 mod suspicions;
 
 use std::time::Duration;
@@ -37,6 +39,7 @@ use reconciliation::{Reconciliations, ReplyEffect};
 use resize::Resizer;
 use scrub::Scrubber;
 use search::Search;
+use shirkers::Shirkers;
 use suspicions::Suspicions;
 
 use super::catalog::Catalog;
@@ -84,6 +87,7 @@ pub struct Repair {
     offers: Offers,
     scrubber: Scrubber,
     search: Search,
+    shirkers: Shirkers,
     resizer: Resizer,
     nonces: Nonces,
     anti_entropy: AntiEntropy,
@@ -113,6 +117,7 @@ impl Repair {
             neighbours: Neighbours::new(cx),
             scrubber: Scrubber::new(Address(nonces.draw().0)),
             search: Search::default(),
+            shirkers: Shirkers::default(),
             resizer: Resizer::default(),
             reconciliations: Reconciliations::default(),
             probes: Probes::default(),
@@ -264,10 +269,12 @@ impl Repair {
 
     /// Takes note of what another member has found.
     pub fn handle_suspicions(&mut self, cx: &Context, from: PublicKey, suspicions: Vec<Suspicion>) {
-        suspicions
-            .into_iter()
-            .take(MAX_SUSPICIONS)
-            .for_each(|suspicion| self.suspicions.hear(cx, from, suspicion));
+        for suspicion in suspicions.into_iter().take(MAX_SUSPICIONS) {
+            self.suspicions.hear(cx, from, suspicion);
+            if suspicion.chunk.is_some() {
+                self.shirkers.hear(cx, from, suspicion.member);
+            }
+        }
     }
 
     fn look_into_suspicions(&mut self, cx: &mut Context, catalog: &Catalog) {
@@ -407,6 +414,11 @@ impl Repair {
                 callee,
                 result,
             );
+            if matches!(progress, ReplyEffect::Ended { .. })
+                && !self.reconciliations.is_pending(&callee)
+            {
+                self.shirkers.observe(cx, &storage.catalog, (neighbours, callee), nonces);
+            }
             // The routine round has found chunks that this node had never heard of. The other
             // neighbours may have them too, or more that it has missed.
             if progress == (ReplyEffect::Ended { news: true })
@@ -503,12 +515,14 @@ impl Repair {
 
     /// The routine that makes repair level-triggered: whatever has been missed, this finds.
     fn anti_entropy(&mut self, cx: &mut Context, storage: &mut Storage) {
+        self.shirkers.update(cx.now, &mut self.neighbours);
         self.refresh(cx, storage);
         let this_turn = self.anti_entropy.advance(cx, &self.neighbours);
         self.probes.false_alarms = self.probes.false_alarms.saturating_sub(1);
-        if let Some(address) = this_turn.filter(|address| !self.reconciliations.is_pending(address))
-        {
-            self.reconciliations.request(cx.now, address);
+        for address in this_turn.into_iter().chain(self.shirkers.due(cx.now, &self.neighbours)) {
+            if !self.reconciliations.is_pending(&address) {
+                self.reconciliations.request(cx.now, address);
+            }
         }
         // A radius that should shrink and does not may be waiting for the next holders' word.
         let waits_to_shrink = storage.room().is_shrinking() && self.intent().is_none();
