@@ -1,8 +1,6 @@
 # A holder that gave nothing to anyone was never found out
 
-**P4. Partly fixed.** A lying holder could answer every challenge with an excuse, and then nobody stood in for it.
-
-Still open: nobody stands in for a lying holder that tells the next node in line that it has no chunks, so only the spares make up for it. Expected to fail: `a_holder_that_claims_nothing_is_stood_in_for`, `a_holder_that_disowns_the_chunks_around_a_challenged_one_is_stood_in_for`.
+**P4. Fixed.** A lying holder could answer every challenge with an excuse, and then nobody stood in for it.
 
 **How it showed.** In an outside review's scenarios, without spares, chunks still had four true copies after 180 s.
 
@@ -14,13 +12,23 @@ neighbour lists it in bulk and not alone. A first trial counted it always, with 
 
 **Tests.** `a_holder_that_is_always_busy_when_challenged_is_stood_in_for`, `a_holder_that_disowns_each_chunk_that_is_challenged_is_stood_in_for`, `a_holder_that_answers_all_but_challenges_is_stood_in_for`.
 
-**What is left.** An adult stands in only for what it has seen itself, and it sees only the chunks of its own share. So it cannot catch a liar that claims none of those. To close that, the holders would name a
-chunk that the liar has lacked for a minute, the next adult would have them prove that it exists, and would then treat the liar as full. That was not tried.
-
 **Cost.** An honest node that is too swamped to answer three challenges is stood in for until it passes one. No format has changed.
 
 ## The attack
 
-A holder that disowns the chunks *around* a challenged one too is found out by its fellow holders, but the next adult does not stand in unless they share another chunk
-(`a_holder_that_disowns_the_chunks_around_a_challenged_one_is_stood_in_for`). That is the open case by another route: the liar need claim nothing only towards that adult. No list can close it, as the liar sees who asks.
+A holder that disowns the chunks *around* a challenged one too is found out by its fellow holders, but the next adult did not stand in unless they shared another chunk
+(`a_holder_that_disowns_the_chunks_around_a_challenged_one_is_stood_in_for`). That is [the case below](#a-holder-that-claims-nothing) by another route: the liar need claim nothing only towards that adult. No list can close it, as the liar sees who asks.
 By reading, false suspicions cannot make an honest node fail, and one that has failed is cleared by its next proof. Real overload was not tried. The three fixed cases pass six other seeds.
+
+## A holder that claims nothing
+
+An adult stands in only for what it has seen itself, and it saw only the chunks of its own share. So it could not catch a liar that claimed none of those.
+
+After each reconciliation, a node now notes up to 32 of its chunks that the neighbour should hold and lacks. If over three quarters of them are still lacking after 45 s, it names that neighbour, as it does one that fails challenges.
+A node that has seen that, or has been told by two members, *doubts* the neighbour (`repair/shirkers.rs`). It widens its share as if that one were gone, and counts it only for the chunks that it claims.
+So the liar must either claim a chunk, and be challenged for it, or be stood in for. Nobody has to be believed: an honest holder that is falsely named does claim its chunks, and nothing is fetched in its place.
+
+**Tests.** `a_holder_that_claims_nothing_is_stood_in_for`, `a_holder_that_disowns_the_chunks_around_a_challenged_one_is_stood_in_for`, `members_that_name_honest_holders_make_nobody_fetch`.
+
+**Cost.** One more walk of the catalog after each reconciliation, and a reconciliation every 20 s with each doubted neighbour. Two liars can bring that about for four neighbours of each node.
+An honest holder that is too slow for the three minutes is stood in for too. So those copies are fetched as late as spares, and never take the link from a holder. No format has changed.

@@ -593,6 +593,33 @@ fn a_holder_that_claims_nothing_is_stood_in_for() {
     world.await_repair();
 }
 
+#[test]
+fn members_that_name_honest_holders_make_nobody_fetch() {
+    let mut setup = Setup::new(32).one_section(7);
+    setup.params.spares = 0;
+    let mut world = World::grown(setup, 20);
+    let chunks = world.stock(100, 1024);
+    let (nodes, fetches) = (world.nodes(), world.record(|e| e.is_fetch()));
+    let name =
+        |node: &HostId| custody::Suspicion { member: world.address(*node), chunk: Some(chunks[0]) };
+    let named = Vec::from_iter(nodes[3..].iter().map(name));
+    let compares =
+        world.record(|e| matches!(e.message.custody(), Some(custody::Request::Compare { .. })));
+    world.run_for(secs(20));
+    let mut compare = compares.take()[0].message.custody().unwrap().clone();
+    let custody::Request::Compare { suspicions, .. } = &mut compare else { unreachable!() };
+    *suspicions = named;
+    for _ in 0..20 {
+        for (liar, node) in
+            nodes[..3].iter().flat_map(|liar| nodes[3..].iter().map(move |n| (liar, n)))
+        {
+            world.inject_call(*liar, *node, compare.clone().into());
+        }
+        world.run_for(secs(20));
+    }
+    assert_eq!(fetches.count(), 0);
+}
+
 /// A [`Pretender`] that owns to its chunks only when it is asked about a wide range of addresses.
 #[derive(Debug)]
 struct Disowner;
@@ -613,7 +640,7 @@ impl Liar for Disowner {
     }
 }
 
-/// Its fellow holders find it out. But the next adult has none of its claims to challenge.
+/// Its fellow holders find it out. The next adult has none of its claims to challenge, until it looks further.
 #[test]
 fn a_holder_that_disowns_the_chunks_around_a_challenged_one_is_stood_in_for() {
     let mut setup = Setup::new(32).one_section(7);
