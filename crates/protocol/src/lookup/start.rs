@@ -7,7 +7,7 @@ use crate::{Address, Peer, Prefix};
 
 /// Members asked before the lookup tries other sections too. Three are seldom all gone.
 const FIRST_MEMBERS: usize = 3;
-/// Sections whose members may be asked the way, and how many members of each.
+/// Sections whose members may be asked the way, and how many members of each in a row.
 const NEIGHBOURS: usize = 4;
 
 /// Whom to ask for `target`: a few members of its section as last seen, and then in turn members
@@ -33,12 +33,17 @@ pub fn starting_points(
     let others = peers.split_off(FIRST_MEMBERS.min(peers.len()));
 
     let siblings = (1..=prefix.depth()).rev().filter_map(|depth| prefix.truncate(depth).sibling());
-    let near = (siblings.flat_map(|sibling| map.overlapping(sibling)))
+    let mut sections: Vec<_> = (siblings.flat_map(|sibling| map.overlapping(sibling)))
         .map(|(prefix, anchor)| members(anchor.last_seen.as_ref(), *prefix, book))
         .filter(|members| !members.is_empty())
         .take(NEIGHBOURS)
-        .flat_map(|members| shuffled(members).into_iter().take(NEIGHBOURS))
+        .map(|members| shuffled(members).into_iter())
         .collect();
+    // The section's own members may all have gone, so these must not run out long before them.
+    let mut near = Vec::new();
+    while sections.iter().any(|members| members.len() > 0) {
+        near.extend(sections.iter_mut().flat_map(|members| members.take(NEIGHBOURS)));
+    }
 
     let mut groups = [near, shuffled(bootstrap.to_vec()), shuffled(fallback.to_vec()), others]
         .map(Vec::into_iter);
