@@ -56,7 +56,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 
 | Chunks | |
 |---|---|
-| [custody.md](custody.md) | Why four spares and keeping all that fits, and where the three minutes end. |
+| [custody.md](custody.md) | Why spares and keeping all that fits, and where the three minutes end. |
 | [placement.md](placement.md) | Overtaken: why 0.2.0 had two spares. |
 | [repair.md](repair.md) | Finding what is missing, the order of repair, and holders that lie. |
 | [radius.md](radius.md) | Unequal disks: the radius, and how a node divides its disk. |

@@ -3,7 +3,7 @@
 Each chunk has four spares, a node keeps every copy that fits, and a lost spare is refilled at once. A newcomer is promoted only when it has
 its spares too. With that, promise 5 holds in over 99% of the cases in which 2% of 25,000 nodes drop at once, and in 76 to 84% after 5%.
 
-The rules are in [docs/custody.md](../docs/custody.md). [placement.md](placement.md) has what 0.2.0 did.
+**The default is now six spares:** see [large drops](bug-large-drops.md). The rules are in [docs/custody.md](../docs/custody.md). [placement.md](placement.md) has what 0.2.0 did.
 
 ## What was measured
 

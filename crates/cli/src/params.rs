@@ -4,6 +4,9 @@ use anyhow::Result;
 use sectionstore_protocol::Params;
 use sectionstore_protocol::network::HOLDERS;
 
+/// With fewer, repair is late after many drops of 5% of the nodes.
+const FIRST_SPARES: u8 = 4;
+
 /// Those that are left out are the defaults, changed only as far as the given ones require.
 #[derive(Clone, Copy, Default, clap::Args)]
 #[command(next_help_heading = "Parameters (fixed at founding; defaults shrink to fit those given)")]
@@ -17,7 +20,7 @@ pub struct Chosen {
     /// Merge a section that has fewer adults than this [default: 20]
     #[arg(long, value_name = "M")]
     merge_at: Option<u16>,
-    /// Copies of each chunk beyond its five holders' [default: 4]
+    /// Copies of each chunk beyond its five holders' [default: 6]
     #[arg(long, value_name = "S")]
     spares: Option<u8>,
     /// The largest chunk, in KiB [default: 1024]
@@ -31,10 +34,12 @@ impl Chosen {
         let usual = Params::default();
         let byte = |number: u16| u8::try_from(number).unwrap_or(u8::MAX);
         let smallest = self.merge_at.or(self.split_at).unwrap_or(usual.merge_at);
-        let spares =
-            self.spares.unwrap_or(usual.spares.min(byte(smallest).saturating_sub(HOLDERS as u8)));
         // A section that has just split should be able to lose a quarter before it merges again.
         let roomy = self.merge_at.or(self.split_at.map(|at| at - at / 4)).unwrap_or(smallest);
+        // The first spares matter more than that.
+        let fit = |adults| byte(adults).saturating_sub(HOLDERS as u8);
+        let fitting = fit(roomy).max(fit(smallest).min(FIRST_SPARES));
+        let spares = self.spares.unwrap_or(usual.spares.min(fitting));
         let elders = self.elders.unwrap_or(usual.elders.min(byte(roomy).max(1) - 1) / 3 * 3 + 1);
 
         let needed = u16::from(elders).max(HOLDERS as u16 + u16::from(spares));
@@ -101,7 +106,7 @@ mod tests {
     fn sections_too_small_for_all_spares_take_as_many_as_fit() {
         let spares =
             |at| Chosen { merge_at: Some(at), ..Chosen::default() }.complete().unwrap().spares;
-        assert_eq!([5, 6, 7, 8, 9, 10].map(spares), [0, 1, 2, 3, 4, 4]);
+        assert_eq!([5, 6, 7, 8, 9, 10, 11, 12].map(spares), [0, 1, 2, 3, 4, 5, 6, 6]);
     }
 
     #[test]

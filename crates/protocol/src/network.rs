@@ -31,7 +31,7 @@ pub struct Params {
 
 impl Default for Params {
     fn default() -> Self {
-        Self { elders: 19, split_at: 45, merge_at: 20, spares: 4, chunk_kib: 1024 }
+        Self { elders: 19, split_at: 45, merge_at: 20, spares: 6, chunk_kib: 1024 }
     }
 }
 

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use super::cx::{Cx, OpInput};
 use super::outcome::ReadError;
 use super::speeds::UNPAID_DELAY;
-use super::stripes::{BEYOND, Stripes};
+use super::stripes::{Stripes, near_members};
 use crate::PublicKey;
 use crate::history::{Generation, Section};
 use crate::io::{CallId, CallResult};
@@ -308,7 +308,7 @@ impl Read {
     fn outward(&self, cx: &Cx, section: &Section) -> Vec<PublicKey> {
         let (keepers, mut members) = cx.members_in_order(section);
         if self.pass.refresh != Refresh::Done || !(self.is_saved || self.has_failed(cx)) {
-            let near = members.len().min(keepers + self.stood_in_for + BEYOND);
+            let near = members.len().min(near_members(keepers) + self.stood_in_for);
             // Beyond the near members, only former holders are asked. A member probably was one if
             // it is older than all but one of those ahead of it.
             let mut oldest = [Generation::MAX; 3];

@@ -36,7 +36,9 @@ use crate::{PublicKey, Time};
 /// of no more than this many goes to one source.
 const UNSTRIPED_LEAVES: u32 = 2;
 /// The members beyond the spares that may be sources. They often have extra copies.
-pub(super) const BEYOND: usize = 3;
+const BEYOND: usize = 3;
+/// They are fewer where they and the keepers would be more than this. A made-up link asks each of them.
+const NEAR: usize = 12;
 /// A further source must save more time than this many leaves take, as it costs a call and may be late.
 const LEAVES_FOR_A_CALL: u32 = 2;
 /// A stripe of no more than this many leaves is hedged early, at this many times what was expected. Those
@@ -49,6 +51,11 @@ const PROBING_LEAVES: usize = 16;
 const BLIND_CALLS: usize = 3;
 /// If no source sends anything for this long beyond what was expected, they are taken to be gone.
 const GIVE_UP: Duration = Duration::from_secs(4);
+
+/// How many members, from the start of a chunk's order, a read may ask without a reason to look further.
+pub(super) fn near_members(keepers: usize) -> usize {
+    (keepers + BEYOND).min(NEAR).max(keepers + 1)
+}
 
 /// A member that may have the chunk, and where it stands in its order.
 type StripeSource = (PublicKey, Rank);
@@ -163,7 +170,7 @@ impl Stripes {
             0..HOLDERS => Rank::Holder,
             _ => Rank::Spare,
         };
-        let near = members.iter().take(keepers + BEYOND).enumerate();
+        let near = members.iter().take(near_members(keepers)).enumerate();
         let mut sources = Vec::from_iter(near.map(|(rank, member)| (member.key, place(rank))));
         let (now, speeds) = (cx.shared.now, &cx.shared.speeds);
         sources.retain(|(key, _)| {

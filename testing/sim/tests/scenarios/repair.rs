@@ -437,14 +437,27 @@ fn a_holder_whose_fetches_were_lost_for_long_has_its_chunks_soon_after_that_ends
     }
 }
 
-/// A drop of 5% can take six neighbours. The few that are left of their neighbourhood must send gigabytes over home links.
+/// A drop of 5% can take six neighbours.
 #[test]
-#[should_panic(expected = "is still missing on")]
 fn repair_is_in_time_after_six_neighbours_have_gone_at_once() {
+    lose_neighbours(6, 24);
+}
+
+/// The few that are left of their neighbourhood must send gigabytes over home links.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+#[should_panic(expected = "is still missing on")]
+fn repair_is_in_time_after_eight_neighbours_have_gone_at_once() {
+    lose_neighbours(8, 48);
+}
+
+fn lose_neighbours(count: usize, nodes: usize) {
     let spares = Params::default().spares;
-    let (mut world, chunks) = Storm { nodes: 24, chunks_each: 3000, elders: 19, spares, ..STORM }
-        .world(26, Detail::Nothing);
-    nearest(&world, &chunks[0], 6).into_iter().for_each(|node| world.kill(node));
+    let (mut world, chunks) =
+        Storm { nodes, chunks_each: 3000, elders: 19, spares, ..STORM }.world(26, Detail::Nothing);
+    let lost = nearest(&world, &chunks[0], count);
+    assert!(lost.iter().filter(|node| world.is_elder(**node)).count() <= 6, "no quorum is left");
+    lost.into_iter().for_each(|node| world.kill(node));
     world.await_repair();
 }
 

@@ -173,7 +173,7 @@ fn fast_links_get_one_call_for_a_chunk() {
 
 #[test]
 fn a_made_up_chunk_costs_at_most_20_calls_although_it_is_striped() {
-    for spares in [3, 4] {
+    for spares in [3, 4, 6] {
         let mut setup = Setup::new(12).one_section(4);
         setup.params.spares = spares;
         let mut world = World::grown(setup, 60);
