@@ -190,17 +190,27 @@ impl Client {
     /// [`Error::Overtaken`] says that another publisher's version has got that number.
     pub async fn publish(
         &self,
-        (grant, publisher): (&Grant, &Publisher),
+        writer: (&Grant, &Publisher),
         previous: Option<&CollectionVersion>,
         edit: &Edit,
     ) -> Result<CollectionVersion, Error> {
+        self.decide(self.save_version(writer, previous, edit).await?).await
+    }
+
+    /// The first half of [`Self::publish`], which may wait for as long as the publisher's patience lasts.
+    pub async fn save_version(
+        &self,
+        (grant, publisher): (&Grant, &Publisher),
+        previous: Option<&CollectionVersion>,
+        edit: &Edit,
+    ) -> Result<StampedVersion, Error> {
         let (previous, link) =
             (previous.map(|version| &*version.record), codec::encode(edit.link()));
         let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
         let stamped = grant.version(self.network(), previous, link.into(), time);
         let stamped = stamped.ok_or(Error::NamelessGrant)?;
         publisher.put_chunks(edit.unsaved().into_iter().chain([stamped.version.encode()])).await?;
-        self.decide(stamped).await
+        Ok(stamped)
     }
 
     /// Announces once more the version whose chunk is at `record`, after those that lead up to it. It
@@ -222,7 +232,8 @@ impl Client {
         Ok(last)
     }
 
-    async fn decide(&self, stamped: StampedVersion) -> Result<CollectionVersion, Error> {
+    /// The second half: announces a version whose chunks are saved.
+    pub async fn decide(&self, stamped: StampedVersion) -> Result<CollectionVersion, Error> {
         let (own, reader) = (CollectionVersion::new(stamped.version.clone()), self.reader());
         let head = self.member_request(stamped).await?;
         // The name may have moved on already, from this version or from its competitor.

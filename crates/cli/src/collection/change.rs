@@ -14,7 +14,7 @@ use sectionstore_client::{
     Reference, Root,
 };
 use sectionstore_protocol::names::Head;
-use sectionstore_protocol::notice::Takedown;
+use sectionstore_protocol::notice::{Takedown, Takedowns};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -128,11 +128,11 @@ impl Publishing {
     async fn publish(
         &self,
         client: &Client,
-        writer: (&Grant, &Publisher),
+        (grant, publisher): (&Grant, &Publisher),
         (name, base): (&Name, Option<Head>),
         change: &CollectionChange,
     ) -> Result<(CollectionVersion, Option<Summary>)> {
-        let (reader, mut shown) = (client.reader(), None);
+        let (reader, mut publisher, mut shown) = (client.reader(), publisher.clone(), None);
         loop {
             let newest = self.newest(client, name).await?;
             let is_new = matches!(change, CollectionChange::Put { .. });
@@ -154,19 +154,24 @@ impl Publishing {
                     program()
                 );
             }
-            let summary = match shown {
-                None => self.confirm(&edit, &old, change).await?,
-                Some(summary) => summary,
-            };
-            change.ensure_safe_from_purges(client, writer.1, &found).await?;
-            match client.publish(writer, newest.as_ref(), &edit).await {
-                Err(Error::Overtaken { number, .. }) => {
-                    note(format_args!(
-                        "Another publisher was first with {name}@{number}. Going on from there."
-                    ));
-                    shown = Some(summary);
-                }
-                published => return Ok((published?, Some(summary))),
+            if shown.is_none() {
+                shown = Some(self.confirm(&edit, &old, change).await?);
+            }
+            let now = client.await_takedowns(&publisher).await.context("not published")?;
+            change.ensure_safe_from_purges(client, (&publisher, &now), &found).await?;
+            // The pages that the edit has made can be withdrawn too, as those of an earlier version.
+            publisher = publisher.refusing(now);
+            let saved = client.save_version((grant, &publisher), newest.as_ref(), &edit).await?;
+            // Checking and saving can take long enough for a withdrawal and a purge.
+            let now = client.await_takedowns(&publisher).await.context("not published")?;
+            if publisher.unaware_of(&now).next().is_some() {
+                continue;
+            }
+            match client.decide(saved).await {
+                Err(Error::Overtaken { number, .. }) => note(format_args!(
+                    "Another publisher was first with {name}@{number}. Going on from there."
+                )),
+                published => return Ok((published?, shown)),
             }
         }
     }
@@ -243,20 +248,19 @@ impl CollectionChange {
     async fn ensure_safe_from_purges(
         &self,
         client: &Client,
-        publisher: &Publisher,
+        (publisher, now): (&Publisher, &Takedowns),
         found: &Steps,
     ) -> Result<()> {
         match (self, found.first()) {
             (Self::Put { link, .. }, _) => {
-                client.ensure_still_saved(link, publisher).await.context("not published")
+                client.ensure_still_saved(link, publisher, now).await.context("not published")
             }
             (Self::Move { .. }, Some((_, Some(link)))) => client
-                .ensure_not_withdrawn(link)
+                .ensure_not_withdrawn(link, now)
                 .await
                 .context("not moved, as it must have nothing in it that is withdrawn (`rm` takes that out)"),
             // Its paths are those of the earlier version, which spares what it has unless it is withdrawn whole.
             (Self::Restore { link, .. }, _) => {
-                let now = client.fresh_takedowns().await?;
                 let top = link.top().iter().find(|top| now.of(top) == Some(Takedown::Withdrawn));
                 top.map_or(Ok(()), |top| Err(Error::TakenDown(*top))).context("not published")
             }

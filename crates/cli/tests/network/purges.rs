@@ -254,6 +254,34 @@ fn no_command_gives_a_withdrawn_chunk_a_new_path() -> Result<()> {
     archive.shell.run(&edit("mv letters/box letters/a")).map(drop)
 }
 
+/// Saving a version's own chunks can wait for ten minutes, which is time for a withdrawal and a purge.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn nothing_is_published_that_was_withdrawn_while_its_version_waited_to_be_saved() -> Result<()> {
+    let archive = Archive::new(&["maps"])?;
+    let Archive { network, shell } = &archive;
+    archive.scan("north/scan", 3000)?;
+    archive.add("maps", "north")?;
+    shell.script("mkdir south; touch south/{1..200}; mkfifo answer")?;
+    archive.add("maps", "south")?;
+    // This makes the top page of `maps@1` again. Its question holds it up until the quorum is gone.
+    let line = "script -qec 'sectionstore rm maps/south --grant maps.grant' /dev/null <>answer";
+    let edit = shell.start(shell.bash(&format!("{line} || true; echo ended")), "log");
+    edit.says("Type yes")?;
+    let elders = network.settle()?.elders().into_iter().take(2);
+    let off = elders.map(|elder| network.node(&elder)).collect::<Result<Vec<_>>>()?;
+    off.iter().try_for_each(|node| network.kill(node))?;
+    shell.script("echo yes > answer")?;
+    edit.says("waiting for the root section")?;
+    archive.steward("withdraw maps@1")?;
+    wait_until("the withdrawal", || Ok(shell.run("get maps@1/north/scan -o -").is_err()))?;
+    network.restart(&off)?;
+    edit.says("ended")?;
+    let said = shell.script("cat log")?;
+    assert!(!said.contains("Published") && said.contains("taken down"), "{said}");
+    archive.has("maps/north/scan", "north/scan")
+}
+
 /// Publishers keep away only from what the network has withdrawn.
 #[test]
 fn a_purge_deletes_nothing_that_the_network_still_serves() -> Result<()> {
