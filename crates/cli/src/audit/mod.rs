@@ -162,9 +162,8 @@ fn judge(
     }
     if let Some(name) = copies.and_then(|copies| copies.unwalked.first()) {
         bail!(
-            "cannot tell whether all of {name} is there, as {}: audit its parts, or have the steward \
-             withdraw what is junk",
-            sectionstore_client::Error::TooVast
+            "cannot tell whether all of {name} is there, as no node has given a part of it, or it is too \
+             vast: try again, audit its parts, or have the steward withdraw what is junk"
         );
     }
     Ok(())

@@ -63,7 +63,7 @@ pub struct Copies {
     pub surplus: usize,
     /// The members that stopped answering, or took far too long. Their copies do not count.
     pub silent: Vec<Address>,
-    /// The names whose versions are too vast to go through, so that a loss in them may have been missed.
+    /// The names whose versions are too vast, or could not all be read, so that a loss in them may have been missed.
     pub unwalked: Vec<Name>,
 }
 

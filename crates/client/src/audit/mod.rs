@@ -70,8 +70,9 @@ pub async fn copies(client: &Client, scope: &CountScope) -> Result<Copies, Error
     while let Some((name, (chunks, walked))) = walks.next().await {
         published.extend(chunks);
         match walked {
-            Err(Error::TooVast) => unwalked.push(name.clone()),
-            walked => walked?,
+            Err(Error::Closed) => return Err(Error::Closed),
+            Err(_) => unwalked.push(name.clone()),
+            Ok(()) => {}
         }
     }
     let found = copies::count(client, client.network(), &sections, (scope, &published, takedowns));
