@@ -136,7 +136,7 @@ struct Get<'a> {
     meter: ProgressCounter<'a>,
     names: Mutex<RequiredPaths>,
     left_out: Mutex<BTreeSet<PathBuf>>,
-    /// The half files that were there before. Those that this run does not finish are removed.
+    /// The half files that were there before, or are left out. Those that this run does not finish are removed.
     leftovers: Mutex<BTreeSet<PathBuf>>,
     has_sign: OnceCell<()>,
 }
@@ -256,6 +256,10 @@ impl Get<'_> {
         let spans = self.reader.data_spans(&link, 0..link.bytes);
         let ahead = self.window.most_chunks();
         let filled = spans.try_for_each_concurrent(ahead, |span| self.fill(&partial, span)).await;
+        if let Err(Error::TakenDown(_)) = filled {
+            // No later run can finish it, and this one may go on and take the sign away.
+            self.leftovers().insert(partial.hidden.clone());
+        }
         blocking(move || match filled {
             Ok(()) => partial.finish(link.bytes),
             Err(error) => partial.remove_if_empty().and(Err(error)),

@@ -294,6 +294,23 @@ async fn a_resumed_get_leaves_no_half_file_in_a_folder_that_is_gone() {
     assert_eq!(left(), 0, "a half file stays in a folder that the new version has dropped");
 }
 
+/// The film shares its first chunks with another, so only its end is withdrawn.
+#[tokio::test]
+async fn no_half_file_stays_of_what_is_left_out() {
+    let (memory, from, to) = (Memory::new(KIB), tempdir().unwrap(), tempdir().unwrap());
+    let (film, last) = (random(3 * KIB), Address::of_chunk(&random(3 * KIB)[2 * KIB..]));
+    fs::create_dir(from.path().join("data")).unwrap();
+    fs::write(from.path().join("data/film"), film).unwrap();
+    let root = memory.publisher().put(from.path(), |_| {}).await.unwrap();
+    let reader = memory
+        .reader()
+        .with_window(KIB)
+        .with_filter(move |chunk| (chunk != last).then_some(()).ok_or(Error::TakenDown(chunk)));
+    let got = reader.get(&root, to.path(), |_| {}).await;
+    assert!(matches!(got, Err(Error::PartlyTakenDown(_))), "{got:?}");
+    assert_eq!(Vec::from_iter(contents(to.path()).into_keys()), [Path::new("data")]);
+}
+
 #[tokio::test]
 async fn a_resumed_get_leaves_the_half_files_of_gets_into_folders_within_its_own() {
     let (memory, from, to) = (Memory::new(KIB), tempdir().unwrap(), tempdir().unwrap());
