@@ -341,7 +341,9 @@ impl Names {
         }
         let link = (self.collection_name() == Some(&name)).then(|| version.link().clone());
         // Before any reader gets the new link, as the deny list's paths must hold in it.
-        link.iter().for_each(|link| self.deny.set_collection(link.clone()));
+        if link.is_some() {
+            self.deny.set_collection(&version);
+        }
         self.deny.note_heads(
             &[(name.clone(), version.head())].into(),
             |_| false,

@@ -28,7 +28,8 @@ use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::cover::{PathCursor, Paths, TakedownLine};
 use sectionstore_client::{
-    Error, FileLink, Flaw, FolderEntry, FolderLink, Link, MAX_NESTING, Name, Reader,
+    CollectionVersion, Error, FileLink, Flaw, FolderEntry, FolderLink, Link, MAX_NESTING, Name,
+    Reader,
 };
 use sectionstore_protocol::Address;
 use sectionstore_protocol::names::Head;
@@ -89,6 +90,8 @@ enum Reach {
 struct Denied {
     /// The link that is spared. It changes with each version of a collection that has a name.
     collection: Option<Link>,
+    /// That version's name and number.
+    version: Option<(Name, u64)>,
     /// Those in force. They have their chunks only until the follower has taken them over.
     lines: Vec<TakedownLine>,
     /// Those in force that start with a name, each with whether it has been found to lead anywhere.
@@ -218,9 +221,10 @@ impl DenyList {
     }
 
     /// The collection has a new version. The lines' paths hold in it at once.
-    pub(crate) fn set_collection(&self, link: Link) {
+    pub(crate) fn set_collection(&self, version: &CollectionVersion) {
         let mut denied = self.denied_mut();
-        denied.collection = Some(link);
+        denied.collection = Some(version.link().clone());
+        denied.version = Some((version.name().clone(), version.number()));
         denied.find_paths();
     }
 
@@ -334,10 +338,15 @@ impl DenyList {
         place: &Location,
         reader: &Reader,
     ) -> Result<Admitted, Problem> {
-        let (paths, is_collection) = {
+        let (paths, is_collection, version) = {
             let denied = self.denied();
-            (denied.paths.clone(), denied.collection.as_ref() == Some(&place.root))
+            let is_collection = denied.collection.as_ref() == Some(&place.root);
+            (denied.paths.clone(), is_collection, denied.version.clone())
         };
+        // The collection is served by its link too, before the lines with its name have been followed into it.
+        if let Some((name, number)) = version.filter(|_| is_collection) {
+            self.check_name(&name, Some(number), &place.path)?;
+        }
         if paths.covers(&place.root, &place.path) {
             return Err(Problem::Denied);
         }

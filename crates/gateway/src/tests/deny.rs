@@ -178,6 +178,23 @@ async fn a_new_file_under_a_named_line_is_not_served_for_a_moment_nor_after_a_re
     assert_eq!(site.get(&other, &[]).await.status(), 200);
 }
 
+/// The collection is served although a line is unfinished, and a link has no name to judge its paths by.
+#[tokio::test(start_paused = true)]
+async fn a_new_file_under_a_named_line_is_not_served_under_the_collections_new_link() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let first = folder(&memory, &[("private/letter", b"letter".into())]).await;
+    let files = [("private/diary", b"diary".into()), ("map", b"map".into())];
+    let second = folder(&memory, &files).await;
+    let site = site_of_box(&memory, dir.path(), "box/private").await;
+    site.publish("box", &first);
+    let following = site.follow_deny_list();
+    until(&site, &site.save(b"other").await, 200).await;
+    drop(following);
+    site.publish("box", &second);
+    assert_eq!(site.get(&format!("/a/{second}/private/diary"), &[]).await.status(), 451);
+    assert_eq!(site.get(&format!("/a/{second}/map"), &[]).await.status(), 200);
+}
+
 /// The search of the collection takes 100 s here, and the pause after it four times that.
 #[tokio::test(start_paused = true)]
 async fn new_versions_close_nothing_else_while_the_collection_is_searched() {
