@@ -26,7 +26,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
-use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Reference, Root};
+use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Reference, Root, escape};
 use sectionstore_protocol::{Hash, io};
 use tokio::time::{Instant, timeout};
 use tracing::warn;
@@ -207,6 +207,7 @@ impl Content {
             part.map(content_range).map(|range| [(header::CONTENT_RANGE, range)]),
             mime.map(|mime| [(header::CONTENT_TYPE, mime)]),
             media::needs_sandbox(mime).then_some([(header::CONTENT_SECURITY_POLICY, "sandbox")]),
+            name_for_wget(path, &request.headers),
         );
         Ok((status, headers, self.body(pieces)).into_response())
     }
@@ -311,6 +312,18 @@ fn is_as_demanded(headers: &HeaderMap, etag: Option<&str>) -> bool {
     let lists = headers.get_all(header::IF_MATCH).iter().filter_map(|list| list.to_str().ok());
     let mut tags = lists.flat_map(|list| list.split(',')).map(str::trim);
     !headers.contains_key(header::IF_MATCH) || tags.any(|tag| tag == "*" || Some(tag) == etag)
+}
+
+/// wget 1 decodes a file's name twice, and so saves `x%41` over `xA`. It decodes this header's only once. Other
+/// programs may not decode that at all, and get none.
+fn name_for_wget(path: &str, request: &HeaderMap) -> Option<HeaderMap> {
+    let name = path.rsplit('/').next().filter(|name| name.contains('%'))?;
+    let mut headers = HeaderMap::from_iter([(header::VARY, header::USER_AGENT.into())]);
+    if text(request, header::USER_AGENT).is_some_and(|agent| agent.starts_with("Wget/1.")) {
+        let value = format!("inline; filename=\"{}\"", escape(name));
+        headers.insert(header::CONTENT_DISPOSITION, value.try_into().ok()?);
+    }
+    Some(headers)
 }
 
 fn has_tag(headers: &HeaderMap, etag: &str) -> bool {
