@@ -16,7 +16,8 @@ use crate::secret;
 
 /// The commands that run for long.
 const SERVICES: [&str; 3] = ["node", "gateway", "relay"];
-const SECRETS: [&str; 3] = ["invite", "grant", "token"];
+/// The flags whose values other users must not read.
+pub const SECRETS: [&str; 3] = ["invite", "grant", "token"];
 
 /// `cli` with the variables, and with the values of the file that `--config` names in `args`.
 pub fn apply(mut cli: Command, args: &[OsString]) -> Result<Command> {

@@ -31,9 +31,8 @@ pub fn parse<T: FromStr<Err = WordError>>(kind: &str, given: &str) -> Result<T> 
 /// The token that `given` is or names. A token has no checksum, so a mistyped file name could pass for
 /// one, and anyone could guess that. Hence one that is given outright must look like no file's name.
 pub fn token(given: &str) -> Result<String> {
-    let is_plain = given.len() >= TOKEN_CHARS && given.chars().all(|c| c.is_ascii_alphanumeric());
     ensure!(
-        is_plain || Path::new(given).exists(),
+        is_plain_token(given) || Path::new(given).exists(),
         "cannot use --token: no file has that name, and a token that is given outright must be at \
          least {TOKEN_CHARS} letters and digits; make one with `openssl rand -hex 32`"
     );
@@ -46,16 +45,21 @@ pub fn token(given: &str) -> Result<String> {
     Ok(token)
 }
 
+fn is_plain_token(given: &str) -> bool {
+    given.len() >= TOKEN_CHARS && given.chars().all(|c| c.is_ascii_alphanumeric())
+}
+
 /// Every user of a Unix machine can read a process's arguments, and only its owner its environment. So if
-/// `args` have an invite or a grant itself, this starts the program again, in the same process, with that in
+/// `args` have an invite, a grant or a token itself, this starts the program again, in the same process, with that in
 /// the environment. It returns if there is none, or if that fails.
 #[cfg(unix)]
 pub fn hide_secrets(args: &[std::ffi::OsString]) {
     use std::os::unix::process::CommandExt;
 
     let mut args = args.to_vec();
-    let secrets = [("invite", "SECTIONSTORE_INVITE"), ("grant", "SECTIONSTORE_GRANT")];
-    let secrets = secrets.map(|(kind, variable)| Some((variable, take_word(&mut args, kind)?)));
+    let secrets = crate::settings::SECRETS.map(|kind| {
+        Some((format!("SECTIONSTORE_{}", kind.to_uppercase()), take_word(&mut args, kind)?))
+    });
     if secrets.iter().any(Option::is_some)
         && let Ok(program) = std::env::current_exe()
     {
@@ -80,7 +84,8 @@ fn take_word(args: &mut Vec<std::ffi::OsString>, kind: &str) -> Option<String> {
         Some((_, word)) => (word, at),
         None => (*texts.get(at + 1)?, at + 1),
     };
-    let word = (word.starts_with(kind) && !Path::new(word).exists()).then(|| word.to_owned())?;
+    let is_word = if kind == "token" { is_plain_token(word) } else { word.starts_with(kind) };
+    let word = (is_word && !Path::new(word).exists()).then(|| word.to_owned())?;
     args.drain(at..=last);
     Some(word)
 }

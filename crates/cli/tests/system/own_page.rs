@@ -127,3 +127,20 @@ fn an_invite_is_not_in_the_list_of_processes() {
     let arguments = std::fs::read_to_string(format!("/proc/{}/cmdline", &pid[4..])).unwrap();
     assert!(!arguments.contains(&invite), "every user can read the invite");
 }
+
+#[test]
+fn nor_is_a_gateways_token() -> Result<()> {
+    let shell = Shell::new();
+    let ticket = shell.run("steward init --address 127.0.0.1:9")?;
+    let (grant, token, port) = (shell.run("steward grant")?, "5ec2e7".repeat(6), free_port());
+    let flags =
+        format!("--listen 127.0.0.1:{port} --ticket {ticket} --grant {grant} --token {token}");
+    let line = format!("echo pid $$; exec sectionstore gateway {flags}");
+    let gateway = shell.start(shell.bash(&line), "log");
+    let pid = gateway.says("pid ")?;
+    wait_for("the gateway", || Ok(std::net::TcpStream::connect(("127.0.0.1", port))?))?;
+    let arguments = std::fs::read_to_string(format!("/proc/{}/cmdline", &pid[4..]))?;
+    assert!(!arguments.contains(&grant), "every user can read the grant");
+    assert!(!arguments.contains(&token), "every user can read the token");
+    Ok(())
+}
