@@ -284,6 +284,11 @@ impl Steward {
         secret::replace(&dir.join(TICKET_FILE), &ticket.to_string())
     }
 
+    /// Whether the ticket, and so each new invite, has all that is signed here.
+    pub fn ticket_has_notices(&self) -> bool {
+        self.ticket.notices == self.notices.brief()
+    }
+
     /// So many more seats in the network.
     pub fn invites(&self, terms: &Terms, count: usize) -> Result<Vec<Invite>> {
         self.ensure_current()?;

@@ -260,12 +260,15 @@ impl NameRelays {
             Ok(notices
                 .amend_steward_slightly(network, &key.secret, |notice| notice.name_relays(list))?)
         };
-        console.word("ticket", &self.announcement.sign(sign).await?.steward.ticket)?;
-        note(format_args!(
-            "New invites name these relays. Running nodes also hear of them once this ticket is used:\n  \
-             {} status --ticket TICKET",
-            program()
-        ));
+        let steward = self.announcement.sign(sign).await?.steward;
+        console.word("ticket", &steward.ticket)?;
+        if steward.ticket_has_notices() {
+            note(format_args!(
+                "New invites name these relays. Running nodes also hear of them once this ticket is used:\n  \
+                 {} status --ticket TICKET",
+                program()
+            ));
+        }
         Ok(())
     }
 }

@@ -28,12 +28,15 @@ impl Args {
             let key = self.root_key.read(dir, network)?;
             Ok(notices.amend_root(network, &key, |root| root.least_protocol = self.protocol)?)
         };
-        console.word("ticket", &self.announcement.sign(sign).await?.steward.ticket)?;
-        note(format_args!(
-            "Older programs go on working, and ask to be upgraded. They hear of this once the \
-             ticket is used:\n  {} status --ticket TICKET",
-            program()
-        ));
+        let steward = self.announcement.sign(sign).await?.steward;
+        console.word("ticket", &steward.ticket)?;
+        note("Older programs go on working, and ask to be upgraded.");
+        if steward.ticket_has_notices() {
+            let program = program();
+            note(format_args!(
+                "They hear of this once the ticket is used:\n  {program} status --ticket TICKET"
+            ));
+        }
         Ok(())
     }
 }

@@ -270,6 +270,22 @@ fn what_a_backup_revokes_or_replaces_offline_is_in_no_ticket_or_invite_until_it_
 }
 
 #[test]
+fn a_ticket_that_lacks_the_new_notice_is_not_said_to_spread_it() -> Result<()> {
+    let shell = Shell::new();
+    shell.run("steward init --address 127.0.0.1:9")?;
+    let promises = |line: &str| {
+        let said = shell.script(&format!("sectionstore steward {line} 2>&1"))?;
+        anyhow::Ok(said.contains("ticket is used"))
+    };
+    assert!(promises("relays --none")?);
+    shell.run("steward grant --label Ben")?;
+    shell.run("steward revoke Ben --yes")?;
+    let require = format!("require-protocol {}", sectionstore_protocol::release::PROTOCOL);
+    assert!(!promises("relays --none")? && !promises(&require)?);
+    Ok(())
+}
+
+#[test]
 fn init_leaves_root_key() -> Result<()> {
     let (shell, init) = (Shell::new(), "steward init --address 127.0.0.1:9");
     shell.refuses(&format!("{init} --root-key ./steward/root"), "name a file outside it");
