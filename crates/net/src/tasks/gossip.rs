@@ -16,6 +16,7 @@ use sectionstore_protocol::notice::Swap;
 use sectionstore_protocol::wire::{Call, Reply, Request, Response};
 use sectionstore_protocol::{Notices, Peer, PublicKey};
 use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 use tracing::debug;
 
 use super::outbound;
@@ -25,6 +26,9 @@ use crate::shared::Shared;
 
 /// A lost swap is made up for by the next connection's.
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// A piece that has not come within that may be on a slow link, where to begin again would never end. So the
+/// next peer is asked, and this call is kept for so long in all.
+const PIECE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The pause after a peer had no piece grows to the second of these, as a thief may name a list
 /// that nobody has.
 const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
@@ -146,15 +150,17 @@ pub async fn spread(shared: Arc<Shared>) {
 /// Asks one connected peer after another for the pieces that are missing, until the transport ends.
 pub async fn fetch_lists(shared: Arc<Shared>) {
     let (mut changes, mut pause, mut turn) = (shared.relays.changes(), RETRY.0, 0);
-    let mut source = None;
+    let (mut source, mut overdue) = (None, Vec::new());
     loop {
         let ours = changes.borrow_and_update().clone();
         let ask = pull(&shared, &ours);
         if ask.lacks.is_empty() {
             source = None;
+            overdue.clear();
             _ = changes.changed().await;
             continue;
         }
+        let lacked = ask.lacks.clone();
         // A node's other peers are mostly readers, which have no lists.
         let mut peers = shared.peers.connected();
         if peers.iter().any(|key| shared.peers.is_member(key)) {
@@ -168,11 +174,20 @@ pub async fn fetch_lists(shared: Arc<Shared>) {
             let peer = Peer { key, reach: Arc::default() };
             let greeting = timeout(pause.max(SIGN_OF_LIFE), call(&shared, &peer, ours.swap(None)));
             if source == Some(key) || matches!(greeting.await, Ok(Some(_))) {
-                source = call(&shared, &peer, ask).await.map(|_| key);
+                let (shared, peer) = (shared.clone(), peer.clone());
+                let pull = async move { call_within(PIECE_TIMEOUT, &shared, &peer, ask).await };
+                let mut pull = AbortOnDropHandle::new(tokio::spawn(pull));
+                source =
+                    matches!(timeout(TIMEOUT, &mut pull).await, Ok(Ok(Some(_)))).then_some(key);
+                overdue.push(pull);
+                overdue.retain(|pull| !pull.is_finished());
             }
         }
         if timeout(pause, changes.changed()).await.is_ok() {
             pause = RETRY.0;
+            if pull(&shared, &shared.relays.latest()).lacks != lacked {
+                overdue.clear();
+            }
         } else {
             (pause, turn) = ((pause + pause / 4).min(RETRY.1), turn + 1);
         }
@@ -189,8 +204,17 @@ fn pull(shared: &Shared, ours: &Notices) -> Swap {
 }
 
 async fn call(shared: &Arc<Shared>, peer: &Peer, ours: Swap) -> Option<Swap> {
+    call_within(TIMEOUT, shared, peer, ours).await
+}
+
+async fn call_within(
+    limit: Duration,
+    shared: &Arc<Shared>,
+    peer: &Peer,
+    ours: Swap,
+) -> Option<Swap> {
     let call = Call { known: Default::default(), request: Request::Notices(ours.into()) };
-    match outbound::call(shared.clone(), peer.clone(), call, TIMEOUT, None).await {
+    match outbound::call(shared.clone(), peer.clone(), call, limit, None).await {
         Ok(Reply { response: Response::Notices(theirs), .. }) => {
             if shared.relays.learn(&theirs.gives) {
                 shared.config.meter.excuse_news();

@@ -70,6 +70,21 @@ async fn a_list_of_many_pieces_goes_from_a_client_to_one_node_and_on_to_another(
     until(|| *second.transport.notices().borrow() == notices).await;
 }
 
+/// A piece that was given up after ten seconds was begun again from nothing, and so never came.
+#[tokio::test]
+async fn a_list_gets_through_a_link_on_which_a_piece_takes_over_ten_seconds() {
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (list, pieces) = List::new((0..4000u32).map(|number| Hash::of("item", &number).0));
+    notices.amend_root(&cast.network, cast.root(), |notice| notice.purged = list).unwrap();
+    notices.add_pieces(&pieces);
+    let node = Party::new(Config { download: Some(10_000), ..config(0) }).await;
+    let mut member = party(1, &notices).await;
+    member.begin(&node.peer, Request::Ping);
+    let mut changes = node.transport.notices();
+    let whole = changes.wait_for(|its| *its == notices);
+    assert!(timeout(Duration::from_secs(60), whole).await.is_ok(), "the list never comes");
+}
+
 /// Every reader would push the same piece at once, and on a slow link none would get through.
 #[tokio::test]
 async fn a_client_pushes_a_list_only_when_it_is_told_to() {
