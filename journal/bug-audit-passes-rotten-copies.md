@@ -32,6 +32,14 @@ The outside check's `audit` still failed, as its lost records have no name. It p
 That costs a new request, one more call to each member, and a read of every version's record and of the pages that it has changed. An audit now goes on failing for a lost chunk of an earlier version until it is put again,
 or withdrawn: a thief's version cannot be mended, so that must be a way out. It fails for a lost chunk under no name until that is put again, or withdrawn (`a_lost_record_fails_no_more_audits_once_it_is_withdrawn`).
 
+## The second attack
+
+The walk went on in silence past a manifest or a version's record that no node gave. That is right if the chunk is lost, as the count then fails. But nodes can refuse a reader, as busy ones do, and still show the audit
+their copies, and a loss further down was then missed. Such a name is now `unwalked`, and the audit fails. Test: `a_manifest_or_a_record_that_no_node_gives_leaves_the_walk_unfinished`, which was seen to fail first.
+So an audit of busy nodes may have to be run again.
+
+Versions' records are read past the takedowns, and only manifests through them. By reading that is right: a withdrawn record is followed and counted. The argument below was checked, and holds.
+
 ## Why no fix is possible
 
 This is for a record under no name, all of whose keepers have lost their disks or left. Take one run in which it was saved, and one in which it never was. A write tells nobody but the chunk's keepers: the elders confirm

@@ -17,3 +17,8 @@ that a new client could safely start from: the old checkpoint may be the thief's
 **Tests.** `a_client_that_was_suspended_for_a_month_finds_its_section`, `a_new_client_gets_in_just_after_the_services_key_is_replaced`, and for the command `a_replaced_services_key_comes_with_its_first_checkpoint`.
 
 **Cost.** A driver reads two more clocks for each event.
+
+## The attack
+
+Only by reading. The time asleep can waver by a second, which does not matter beside a day. The first checkpoint is not stored where the service keeps its last, and the service takes it up all the same, as it has signed none
+with that key. Nothing was found.

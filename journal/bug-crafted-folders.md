@@ -36,3 +36,5 @@ The rest had bounds. `get` has `--max-files`, the disk's size and 128 levels. A 
 is as long as its certified number. `get -o -`, a download and `audit --sha256` read as many bytes as the link states, in bounded memory, however few chunks those are made of.
 
 **Cost.** Those walks take up to 60 bytes for each manifest, where they took 16 MiB in all. `audit` refuses a link of over 16 million chunks: audit its parts.
+
+A second reader went through these walks, and ran no new case. All that waits is counted off again when it is opened, so no honest walk spends that budget by its length. Nothing was found.

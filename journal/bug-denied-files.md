@@ -38,3 +38,8 @@ that a line has too give 503 outside the newest version, until the next search h
 
 Only 200,000 spared chunks of a line are remembered. A line with more, such as a stranger's folder that lists the whole collection, covers one that is dropped only after the next search. The gateway learns of a version as it
 follows names, so up to five seconds late, and not while it cannot reach the name's section.
+
+## The second attack
+
+The collection is served while a line is unfinished, and a `NAME/path` line judged only requests by name. So a new file at that path was served under the new version's link, as `/a/LINK/path`, until the line had been followed there.
+The newest version's link is now judged as its name is. Test: `a_new_file_under_a_named_line_is_not_served_under_the_collections_new_link`, which was seen to fail first. The rest of `deny/moves.rs` was only read.

@@ -11,3 +11,8 @@
 **Test.** `a_dot_in_a_path_is_the_folder_itself_and_leads_round_no_line`.
 
 **Cost.** None.
+
+## The attack
+
+The test fails without the fix. By reading, the dots go after the URL is decoded and before both kinds of line are looked at, so `%2E` leads round none either. A line that has `./` in it leads nowhere, and is logged as a mistake.
+The same check found another name that a mirror gets wrong ([W26](bug-wget-and-percent-signs.md)).

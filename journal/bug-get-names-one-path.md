@@ -11,3 +11,7 @@
 **Test.** `get_names_every_path_that_it_leaves_out`.
 
 **Cost.** None.
+
+## The attack
+
+Only by reading. Paths are printed with their control characters escaped, and there are at most `--max-files`. If a page of a folder is withdrawn, that folder is named, as its entries cannot be known.

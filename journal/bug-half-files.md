@@ -22,3 +22,12 @@ searches all folders under the target. So a target in which nothing was interrup
 
 Tests: `a_resumed_get_leaves_no_half_file_in_a_folder_that_is_gone` and `a_resumed_get_leaves_the_half_files_of_gets_into_folders_within_its_own`. It costs one more sync for each `get` of nested folders,
 and that search after an interruption. If the top is closed to writing, there is no sign, and a half file in a dropped folder stays.
+
+## The second attack
+
+By reading, `get` deletes none of the user's files: only plain files named `.sectionstore-`, 16 or more hex digits and `.part`, that are no entries of the link, and never through a symbolic link.
+
+But a half file stayed if only a later chunk of its file was withdrawn. The run went on, and removed the sign that would have led the next one there. It now removes that half file too.
+Test: `no_half_file_stays_of_what_is_left_out`, which was seen to fail first.
+
+By reading, a half file in a dropped folder still stays if the second `get` has another target than the first, such as its parent. It cannot be told from that of a `get` which is at work there.

@@ -2,7 +2,7 @@
 
 **W10. Partly fixed.** A node served a withdrawn or purged record between two lists, while it lacked a list, and while it was cut off.
 
-Still open: nodes that are cut off together, and a gateway that reaches only such nodes, go on serving a record that was withdrawn meanwhile, and a node that a purge's list cannot reach keeps its copies until that has come. Expected to fail: `keepers_that_are_cut_off_together_serve_nothing_withdrawn`, `a_purged_copy_goes_within_20_s_although_the_list_does_not_get_through`.
+Still open: nodes that are cut off together, and a gateway that reaches only such nodes, go on serving a record that was withdrawn meanwhile, and a node that a purge's list cannot reach, or whose slow link is full, keeps its copies until that has come. Expected to fail: `keepers_that_are_cut_off_together_serve_nothing_withdrawn`, `a_purged_copy_goes_within_20_s_although_the_list_does_not_get_through`.
 
 **How it showed.** In outside reviews, a node that had slept through a purge and a later withdrawal gave the purged record while the purge's list was on its way. After a `steward withdraw` that was killed,
 nodes that joined served all that had been withdrawn before. A keeper that was cut off together with a reader served the record after 21 s.
@@ -39,6 +39,20 @@ filled the link. But every client pushed the pieces that it had to each node tha
 
 Now only a client that announces notices pushes their lists. With that change alone to how lists spread, `purged` passes at the seed at which it had failed in every earlier run. Test: `a_client_pushes_a_list_only_when_it_is_told_to`.
 The cost is that a list which only some gateway has is no longer handed to nodes that have other members to ask. The steward's command must be run again.
+
+## The second attack
+
+That pass was luck: `purged` has since failed twice at the same seed. Nothing was served, but the copy was still there after 20 s.
+
+One cause is fixed. A piece was one call, which was given up after 10 s with all that had arrived. So under about 14 KB/s a full piece never came. The node still asks the next peer after 10 s, but keeps the first call
+for a minute. Test: `a_list_gets_through_a_link_on_which_a_piece_takes_over_ten_seconds`, which fails without that. It costs up to six calls for one piece at once.
+
+**That has not cured `purged`.** With it, the copy went in time in one of four runs of the scenario's slow half. A count of packets shows why. The readers alone send one to three times what the link carries, and the members up to
+fifty times, in bursts. Without readers it went in time in one of four, so the members' traffic is enough. The link there drops at once and has no delay, so lost packets are sent again within a millisecond.
+Having the kernel pass packets one by one did not cure it either. Holding custody's exchanges back while a purge's list is missing has not been tried, and nor has a slower pace on a near path that loses most of its packets.
+The argument below does not cover this case.
+
+Both arguments below were checked by a second reader, and hold. The first rests on the promise that a section without a quorum still serves its bytes.
 
 ## Why no fix is possible
 

@@ -44,3 +44,6 @@ And one quick liar cut the wait for the other nodes' notices to 2 s. That now ta
 A second attack found that the new order had a cost. A copy that had replaced the key offline, and was outranked by a purge, could not replace it again: the next key got the same epoch as the copy's
 own, and the command refused that as undoing a change of key. The stolen key stayed good meanwhile. The next epoch is now above the folder's too, which also voids the key that never took effect
 (`a_backup_whose_change_of_key_a_purge_has_outranked_can_replace_the_key_again`, on real nodes, which was seen to fail first).
+
+A third attack, by reading, found no way for a backup's ticket or invite to lift anything. But `steward relays` and `require-protocol` still said that their ticket would spread the news when it lacked it, as after
+an offline revocation. They now say so only if it has it (`a_ticket_that_lacks_the_new_notice_is_not_said_to_spread_it`, which was seen to fail first).

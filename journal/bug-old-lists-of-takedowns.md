@@ -21,3 +21,12 @@ While a list that a section has *adopted* is nowhere, which takes a thief of the
 
 They had the same fault: a gateway said 201 by the lists that it had when the upload began, or by none just after its start. Now it answers only while its lists are current, and looks through the file's chunks if they have changed.
 Test: `an_upload_is_not_acknowledged_by_old_lists_of_takedowns`. So a gateway that serves no record for want of the lists acknowledges no upload either.
+
+## The attack
+
+Broken once, on real nodes. The second look covered only what a change brings, and not the pages that the edit makes. Those can be an earlier version's: `rm` took a folder out again, the steward withdrew `maps@1` while
+the new version waited for a quorum, and `rm` said "Published" of a version whose top page no reader could get. Every change now saves its pages by the lists of that moment, asks for them again before it announces the version,
+and begins again if they have grown. Test: `nothing_is_published_that_was_withdrawn_while_its_version_waited_to_be_saved`, which was seen to fail first.
+
+That costs a lookup and eight small calls for each version, and twice that for `rm`. `mv` and `restore` now wait for the lists as long as `put` does. A version that is refused so late has been signed and saved, like one
+whose command was killed, and `bring-back` can still publish it. The gateway's test was seen to fail without its second look.

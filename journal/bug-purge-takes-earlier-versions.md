@@ -45,3 +45,11 @@ A reader found three more, and each was then shown by a test.
 
 **Cost.** While anything is withdrawn and not purged, `mv` reads the manifests under what it moves, and fails if it cannot. A folder with a withdrawn file cannot be moved until `rm` has taken that out.
 `--give-up NAME` takes a budget's time for each vast version.
+
+## The third attack
+
+The command did not have to be frozen. Between its check and its request it saves the version's own chunks, which can wait for ten minutes, and the check's own walk takes time too. It now asks for the lists
+once more after saving, and begins again if they have grown ([the test](bug-old-lists-of-takedowns.md#the-attack)). What is left is the request to the elders itself.
+
+The two fixes for `--give-up NAME` were only read, and no way round them was found. `restore NAME@VERSION/path` can still give a withdrawn chunk a path if the top of that part is spared. It passes over what is taken down
+on purpose, and does not say that that is saved.

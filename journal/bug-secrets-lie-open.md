@@ -17,3 +17,5 @@ other users no arguments. No program can help the milliseconds before it first r
 ## The attack
 
 Both scripts that first showed it pass. By reading, the path that other sites may open still needs the secret, and changes nothing. No browser in a sandbox was tried.
+
+A second attack found a sibling: a gateway's `--token` stayed in the list of processes, and lets anyone upload under its grant. It now leaves as an invite does (`nor_is_a_gateways_token`, which was seen to fail first).

@@ -8,7 +8,9 @@ This is outside the assumptions, by which that key stays secret.
 
 **Cause.** Invites choose addresses, and addresses choose keepers. The displaced honest nodes keep their copies until they need the room, and then delete them on the proofs of the thief's nodes.
 
-**Why no rule of custody can stop it.** An outside review argued so, and a second reader has checked the argument. Take two runs with the same invites and the same messages. In one the new nodes are honest. In the other they are the
+## Why no fix is possible
+
+No rule of custody can stop it. An outside review argued so, and a second reader has checked the argument. Take two runs with the same invites and the same messages. In one the new nodes are honest. In the other they are the
 thief's, and drop the record at the end. Until then no honest node can tell the runs apart, so it acts alike in both. In the first, the old volunteers must be free to leave once the new ones have proved their copies, or no network could
 outlive its first members. So they leave in the second too, and no honest copy remains. The review ran that in the simulator, with no disk limited and nothing deleted.
 
@@ -27,3 +29,5 @@ What would stop it is not custody's: a second key that must sign each invite bef
 
 A third reader finds that the argument stands. It needs only that no honest node can tell the thief's nodes from honest ones before the last honest copy has gone, and that honest volunteers may leave.
 The expected failure fails on three other seeds too.
+
+A fourth reader adds that the second key only moves the question. Whatever keys suffice to invite honest nodes suffice for their thief, and the two runs are alike again. It would make a theft harder, as keeping the one key offline does.

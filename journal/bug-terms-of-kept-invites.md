@@ -14,3 +14,8 @@ A node that the thief had got in on changed terms *before* the replacement stays
 **Tests.** `a_replaced_key_cannot_give_a_kept_grant_another_name`, `a_replaced_key_cannot_bind_a_kept_invite_to_another_node`, `what_the_root_has_kept_is_good_on_its_own_terms`, `the_ledger_has_the_terms_that_elders_look_for`.
 
 **Cost.** A rule for entries has changed. The root's list is up to twice as long, so it holds 262,000 invites.
+
+## The attack
+
+Only by reading. A version's name must be granted by the key that has issued its stamp, so the old key cannot name a grant of the new one. The ledger gives back each zone that an invite can have, byte for byte,
+so no honest invite loses its terms. Nothing was found.

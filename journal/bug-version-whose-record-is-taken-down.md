@@ -26,3 +26,7 @@ so the first of these stands in its place.
 ## The attack
 
 Only by reading. A purge leaves the records of all decided versions, whatever decodes as a version and whatever it cannot read, and elders check a version's pointers to earlier ones. No way to a loss was found.
+
+A second reader asked whether the new rule serves withdrawn content, also by reading. Only a chunk that decodes as a version to its last byte gets out, whole or in ranges, and proofs and fetches are still refused.
+Such a chunk can carry about 800 bytes of its author's choice. No manifest can be one, as its second byte is no letter or digit, so every folder and every larger file can still be taken down.
+While a node lacks the newest list, it withholds a record that is on a piece which it has, or on the adopted list. That ends when the list is whole.

@@ -715,11 +715,11 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The set-ups of the lab's flood, and of `s33_a_section_without_quorum…` | Both demand that no entry at all follows, and the flood once failed on an empty one. It came 6.03 s after the set-up's last entry: the heartbeat that is due when an elder has missed a vote (`SUSPECT_GAP`). They now begin once no entry has come for 10 s. What they demand is the same. | As strict. The old set-up could end with an entry due, which the design asks for and the assertion forbids. The flood's load and length, and the comparison of the whole map, are the same, and so an entry that the flood causes still fails it. Neither form has a section vote during the flood on purpose. |
 | The ports of `lab run`, and `free_port` in the tests | Two runs at once could draw the same block of ports, and one then took the port of the other's node while that was down. That failed the storm with liars in `.ci/run`. Each run now reserves its block, and the tests' own ports lie above those. No limit, timing, workload or seed changes. | As strict: a node that cannot listen is still a crash. The cause is confirmed: `a_run_on_unequal_disks…` failed in the same `.ci/run`, in the same block. Three runs at once got three blocks. A run of over 500 nodes still spills into the next block, and `free_port` still reserves nothing, so two test programs could, rarely, pick one port. |
 | The ports of the three plans for a fleet (`play`) | They began at a port that the system had handed out, so any socket could take that of a node which was off. That failed `a_planted_fleet_of_homes…` in `.ci/run`. They now reserve a block as `lab run` does. Nothing else changes. | As strict: the plans and assertions are the same, and the largest needs under 100 ports. With this change the three passed side by side, each in a block of its own. |
-| `a_purge_that_was_never_signed_does_not_ride_on_the_next` | Its set-up moved a withdrawn file with `mv`, which now refuses that. It publishes the same tree as a publisher's own program would. The assertions are the same. | not yet reviewed |
-| `the_ticket_of_a_backup_that_has_signed_offline…` | As an expected failure it waited for the revoked grant to write, which now takes the whole six minutes. It asks instead whether a node would take anything from that ticket, and then tries one write. | not yet reviewed |
-| `Replaced::new` in the history's tests, and `replace_key` in the scenarios | They build the root's list by hand, and now add the terms as the command does. No assertion has changed. | not yet reviewed |
-| `a_client_that_was_suspended_for_a_month…`, `a_new_client_gets_in_just_after…` | As their comments foresaw, the first now tells the client how long it has slept, as a driver does, and the second announces the first checkpoint with the key, as the command does. The assertions are the same. | not yet reviewed |
-| `a_wrong_key_or_notice_is_refused…`, `the_services_key_is_replaced_while_a_thief…`, `all_three` in the notices' tests, and the sample of a notice | The first two took offline notices from the folder's ticket, which no longer has them. One now reads the file `notice`, and the other makes the thief's ticket from it. The last two sign with a minor step, and so keep their numbers and bytes. No assertion has changed. | not yet reviewed |
+| `a_purge_that_was_never_signed_does_not_ride_on_the_next` | Its set-up moved a withdrawn file with `mv`, which now refuses that. It publishes the same tree as a publisher's own program would. The assertions are the same. | As strict. It publishes the tree that `mv` made, and no assertion differs. |
+| `the_ticket_of_a_backup_that_has_signed_offline…` | As an expected failure it waited for the revoked grant to write, which now takes the whole six minutes. It asks instead whether a node would take anything from that ticket, and then tries one write. | As strict. A ticket from which no node takes anything can lift nothing however long one waits, and the old bug fails that at once. |
+| `Replaced::new` in the history's tests, and `replace_key` in the scenarios | They build the root's list by hand, and now add the terms as the command does. No assertion has changed. | As strict. The list now has the terms under another name and node than the thief's, and a new test shows that the true ones pass. |
+| `a_client_that_was_suspended_for_a_month…`, `a_new_client_gets_in_just_after…` | As their comments foresaw, the first now tells the client how long it has slept, as a driver does, and the second announces the first checkpoint with the key, as the command does. The assertions are the same. | As strict for the protocol. But they now do the drivers' and the command's part themselves: the command has its own test, and no test shows that a driver tells the time asleep. |
+| `a_wrong_key_or_notice_is_refused…`, `the_services_key_is_replaced_while_a_thief…`, `all_three` in the notices' tests, and the sample of a notice | The first two took offline notices from the folder's ticket, which no longer has them. One now reads the file `notice`, and the other makes the thief's ticket from it. The last two sign with a minor step, and so keep their numbers and bytes. No assertion has changed. | As strict. The same notices reach the same assertions. |
 | `written_by_one_answer` | Its set-up drew chunks until the one elder was the second to fifth holder. If the elder is alone in its half of the addresses, as in one network of 64, no such chunk exists and the test never ended. After 200 draws it now starts another network. Nothing after the set-up changes. | As strict, by reading. It starts anew only before any write, fault or assertion. |
 | `s47_one_command_restarts_two_sections…` | It kills 22 of 24 nodes, which destroys chunks of the sample collection. `audit` now looks for those if the name has survived, and rightly fails; it used to see only chunks that had a copy. The test now lets it miss chunks of which the census after the deaths found no copy, and nothing else. | The old test was wrong. The first replacement also excused records that were saved after the census. It no longer does, on which condition it was approved, by reading. |
 | The simulator's transport, and `one_elder_cannot_stop_a_section_on_slow_links_with_a_large_entry` | The simulator now gives a note up when the transport would ([H17](bug-large-notes-never-arrived.md)), and counts answers and stored uploads against an allowance as the transport does ([S17](bug-rubbish-uses-up-an-allowance.md)). The test's body has become a function of the uplink's speed, and is otherwise as it was. | As strict, by reading: the test keeps its speed and its assertions, and the simulator now drops more notes, by the transport's own function. It shuts sources out by the transport's rules, but counts an upload only once all of it has come. |
@@ -752,3 +752,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `repair_is_in_time_after_six_neighbours_have_gone_at_once` | It passes with the new default of six spares. Its steps are the same, in a function that it shares with a new expected failure for eight, which also checks that a quorum is left. | not yet reviewed |
 | `sections_too_small_for_all_spares_take_as_many_as_fit`, `a_made_up_chunk_costs_at_most_20_calls…` | Both also cover six spares. With a `--merge-at` of 10, five now fit. | not yet reviewed |
 | `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room` | It passes, so it runs all twelve sections and is marked slow. | not yet reviewed |
+| `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection` | It has three more files, with `%` in their names or beside one ([W26](bug-wget-and-percent-signs.md)), and runs the guide's `wget` with its two new flags. The assertions are the same. | not yet reviewed |
