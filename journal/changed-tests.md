@@ -729,6 +729,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `testing/promises`: a partition of nobody | If every elder of the chosen section was hit already, the recorder cut off an empty group, `nft` refused that, and the run broke off. That turn is now skipped, as for the other kinds of fault. The same random numbers are drawn before it. | not yet reviewed |
 | `testing/promises`: the watcher's address in `greedy` | The recorder's `status`, about once a second, came from the address of the readers that are judged. With no greedy reader at all it moved 2.6 MB at some nodes in 90 s, and a `put` from that address then failed. So a failure did not show that one source had stopped another. The watcher now has its own address. The greedy reader, the allowances, the reads and the judge are the same. | not yet reviewed |
 | `testing/promises`: eleven keepers | The default is now six spares. So `ghosts` moves eleven keepers and not nine, or two would have stayed readable. `drops`, `worst-drops` and `hoods` wait for eleven copies of each chunk before their faults, as they did for nine, and for at most the same 90 s. | not yet reviewed |
+| `testing/promises`: wget in `mirrored` | Its command follows the readers' guide, which has gained `--no-iri --content-disposition` for W26. It also mirrors two more files, `x%41` and `xA`. The guide's old command still fails. | not yet reviewed |
 | `a_members_probes_do_not_pass_an_upload_limit` | It was an expected failure. Now that the limit holds, its 6,000 answers would take over ten minutes, so it stops after 14 s. The assertion is as it was, and without the fix it fails within a second. | As strict, by reading, on a machine that makes 160 round trips a second on loopback. On a slower one it would pass without the fix, and never fail with it. |
 | `a_huge_chunk_that_does_not_exist_makes_nobody_full` | The answer to an offer now also has the node's room. The test demands `full: false` as before, and ignores the new field. | As strict: the field is new, and the old one is still demanded. |
 | `demand_service` in the simulator | It excuses a write that is refused for full disks, if some disk has a limit. That error is now two, `Full` and `FullInOutage`, which arise in the same cases as the one did. It excuses both. | As strict: `FullInOutage` arises only where `Full` did. |

@@ -138,13 +138,14 @@ def mirrored(net):
                   'a:b', '.hidden', 'x/y/z/deep', *[f'many/{k}' for k in range(230)])
     files.update({'empty': ['', 0], 'large': net.new_file(200_000)})
     box = surely(lambda: net.put('archive', files, 'archive/box', 'archive'))
-    # Apart, as wget fails on these two, and a failure among faults is not judged.
-    escapes = surely(lambda: net.put('archive', small(net, 'a%20b', 'a b/c'), 'archive/escapes', 'archive'))
+    # Apart, as wget has failed on these (W26), and a failure among faults is not judged.
+    escapes = surely(lambda: net.put('archive', small(net, 'a%20b', 'a b/c', 'x%41', 'xA'), 'archive/escapes', 'archive'))
     net.folders.clear()
 
     def mirror(gateway, start, must, written=box):
         url, files = f"http://{gateway.ip}:8080/{start}/{written['into'].split('/')[1]}/", written['files']
-        for tool, command in (('wget', f"wget -q -r -l inf -np -nH --cut-dirs=3 --restrict-file-names=nocontrol -e robots=off -R 'index.html*' -P . {url}"),
+        for tool, command in (('wget', f"wget -q -r -l inf -np -nH --cut-dirs=3 --restrict-file-names=nocontrol --no-iri --content-disposition "
+                                       f"-e robots=off -R 'index.html*' -P . {url}"),
                               ('rclone', f'rclone copy --config "" --http-url {url} :http: .')):
             os.makedirs(target := f'{net.work}/mirror-{next(net.count)}')
             code = subprocess.run(command, shell=True, cwd=target, capture_output=True, timeout=200, env={'PATH': os.environ['PATH'], 'LC_ALL': 'C.UTF-8'}).returncode
