@@ -2,7 +2,7 @@
 
 **P9. Partly fixed.** If a drop takes more neighbours than a chunk has spares, the few that are left cannot send their share over home links in 180 s. Six spares make that over a hundred times rarer than four.
 
-Still open: after about one in 10,000 sudden losses of 5% of all nodes, and more often after larger ones, some chunks take over three minutes to have five copies again. Expected to fail: `repair_is_in_time_after_eight_neighbours_have_gone_at_once`.
+Still open: after about one in 5,000 sudden losses of 5% of all nodes, and more often after larger ones, some chunks take over three minutes to have five copies again. Expected to fail: `repair_is_in_time_after_eight_neighbours_have_gone_at_once`.
 
 **How it showed.** In `sim outage`, and on real processes with slow links when six neighbours of 150 went at once.
 
@@ -19,10 +19,11 @@ These are the chances that all 512 sections are in time, with 95% intervals. The
 |---|---|---|---|---|---|---|
 | Return | 4 | 48 | 99.96% | **97.4%** (93.9 to 98.2) | 26.7 | 12.5 |
 | | 6 | the same 48 | 100% | **99.99%** (96.2 to 100) | 30.2 | 14.8 |
+| | 6 | 108, with those | 100% | **99.98%** (98.3 to 99.99) | 29.3 | 14.8 |
 | Gone | 4 | 12 | 99.7% | **85.2%** (51 to 93) | 423 | 11.1 |
 | | 6 | the same 12 | 100% | **99.98%** (58 to 100) | 509 | 13.4 |
 
-An interval allows for one more late look than was seen, so its lower end says only how many sections were run. In each group of twelve sections, Return gave 97.0 to 97.7% with four spares, and 99.97 to 100% with six.
+An interval allows for one more late look than was seen, so its lower end says only how many sections were run. In each of the four groups of twelve that ran both ways, Return gave 97.0 to 97.7% with four spares, and 99.97 to 100% with six.
 The [earlier run](custody.md#the-result) of 512 sections with four gave 97.4% (96.9 to 97.6). Night was not run again.
 
 The bench takes the quorums for granted. By arithmetic, some section loses seven of its 19 elders in 1.2% of the drops of 5%, which is now the larger risk. It still makes copies, on the first five that can serve.

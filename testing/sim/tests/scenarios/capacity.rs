@@ -449,7 +449,7 @@ fn invent_chunks_until(world: &mut World, node: HostId, is_done: impl Fn(&World)
         true => Fate::Delay(millis(200)),
         false => Fate::Deliver,
     });
-    let made_up = (0..1000_u32).map(|n| {
+    let made_up = (0..2000_u32).map(|n| {
         let mut made_up = Address::of_chunk(&n.to_be_bytes());
         made_up.0[0] = address.0[0];
         (made_up, 1024)
@@ -484,7 +484,7 @@ fn four_neighbours_that_invent_chunks_do_not_keep_an_adult_from_growing() {
         world.set_capacity(node, 50 * footprint(1024));
         world.run_for(secs(200));
         assert!(radius(&world, node) < Radius::UNLIMITED);
-        world.set_capacity(node, 3000 * footprint(1024));
+        world.set_capacity(node, 1800 * footprint(1024));
         invent_chunks_until(&mut world, node, |w| radius(w, node) == Radius::UNLIMITED);
     }
 }
