@@ -12,6 +12,8 @@ use crate::{Contact, Invite, PublicKey, Time, Zone};
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const ASK_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+/// Unanswered requests after which the section has probably moved on. They take ten seconds.
+const UNHEARD_AFTER: u32 = 5;
 
 #[derive(Debug)]
 pub struct Applicant {
@@ -22,6 +24,8 @@ pub struct Applicant {
     calls: BTreeMap<CallId, PublicKey>,
     /// Whether an elder took the last request.
     noted: bool,
+    /// The requests in a row that no elder has answered, with the last.
+    unanswered: u32,
     pause: Duration,
     next: Time,
     refusal: Option<Refusal>,
@@ -31,7 +35,7 @@ impl Applicant {
     pub fn new(now: Time, invite: Invite) -> Self {
         let zone = invite.zone.unwrap_or(Zone::Unknown);
         let (named, calls, noted, pause, refusal) = Default::default();
-        Self { invite, zone, named, calls, noted, pause, next: now, refusal }
+        Self { invite, zone, named, calls, noted, unanswered: 0, pause, next: now, refusal }
     }
 
     /// The section has moved on without admitting the node. A request that the elders hold stays
@@ -60,9 +64,14 @@ impl Applicant {
         self.calls = elders
             .map(|seat| (cx.call(seat.key, request.clone(), ASK_TIMEOUT), seat.key))
             .collect();
-        self.noted = false;
+        (self.noted, self.unanswered) = (false, self.unanswered.saturating_add(1));
         self.pause = (self.pause + ASK_EVERY).min(ASK_AT_LEAST_EVERY);
         self.next = cx.now + self.pause;
+    }
+
+    /// Whether the elders that it knows seem to have gone.
+    pub fn is_unheard(&self) -> bool {
+        self.unanswered >= UNHEARD_AFTER
     }
 
     pub fn was_noted(&self) -> bool {
@@ -76,6 +85,7 @@ impl Applicant {
 
     /// Gives a refusal that the node's owner has not been told of yet.
     pub fn handle_response(&mut self, response: Response) -> Option<Refusal> {
+        self.unanswered = 0;
         match response {
             Response::Noted => self.noted = true,
             // One elder that agrees is enough, so a liar's word on the zone costs one more try.

@@ -293,6 +293,13 @@ impl Chain {
         resolver.refresh(now, out, address, at_least, ask_first);
     }
 
+    /// Begins a lookup of news at one of the ticket's peers. Members come first otherwise, and those
+    /// that have been away with this node would end every lookup before it got to a fresh ticket.
+    pub fn ask_ticket(&mut self, now: Time, address: Address, rng: &mut fastrand::Rng) {
+        let peer = Vec::from_iter(rng.choice(&self.identity.invite.ticket.peers).cloned());
+        self.resolver.refresh(now, &mut self.out, address, self.section.generation + 1, peer);
+    }
+
     /// Asks a `caller` from another section the way, if the routing table has lost a part of the network.
     pub fn ask_the_way(&mut self, now: Time, routes: &mut RoutingTable, caller: PublicKey) {
         if !self.section.knows(&caller)

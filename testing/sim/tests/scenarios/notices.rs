@@ -74,6 +74,25 @@ fn nodes_that_come_back_together_do_not_keep_each_other_in_the_past() {
     }
 }
 
+/// Exodus seed 276010. They tell it that it has been removed, and know nothing later.
+#[test]
+fn a_fresh_ticket_gets_a_sleeper_in_although_others_that_have_slept_answer_it() {
+    let mut world = one_section(118, 4, 30);
+    world.run_for(secs(10));
+    let sleepers = adults(&world);
+    sleep(&mut world, &sleepers[..1]);
+    world.grow(8);
+    let sleepers = [&sleepers[..1], &adults(&world)[..]].concat();
+    sleepers.iter().for_each(|node| world.kill(*node));
+    world.grow(8);
+    world.calm_down();
+    replace_everyone(&mut world);
+    sleepers.iter().for_each(|node| world.restart(*node));
+    world.run_for(secs(20));
+    world.rescue_if_lost(sleepers[0]);
+    world.run_until("it is an adult", secs(60), |w| w.is_adult(sleepers[0]));
+}
+
 #[test]
 fn a_node_that_is_cut_off_asks_the_contacts_again_and_a_calm_one_daily() {
     let mut world = one_section(7, 4, 8);
