@@ -35,7 +35,7 @@ The runs in CI have no withdrawals. Rot passes only because the runs' disks are 
 
 ## What the stricter judges found
 
-No run has failed by one of the new rules. All were made near c4523073, on a machine with a load of 100 to 170 on 32 cores.
+The rule for X7 has found [H23](bug-fresh-ticket-is-never-asked.md), in two of 100 seeds of `sim exodus` from 276000. CI's 300 seeds passed on that commit too. No other run has failed by a new rule. These were made near c4523073, on a machine with a load of 100 to 170 on 32 cores.
 
 | | runs | failed |
 |---|---|---|
@@ -43,7 +43,7 @@ No run has failed by one of the new rules. All were made near c4523073, on a mac
 | `sim exodus`: 40 from 270020 with the contact for all, and 80 from 271000 | 120 | 0 |
 | `sim takedowns` from 1000273000, `sim names` from 274000, and 12 of `sim defaults` from 275000 | 132 | 0 |
 | `sim cramped` from 272000 | 60 | 1 |
-| `lab run`, on 30 to 40 nodes: CI's storm with liars, and three with notices and most kinds of fault. They had 63 removals. | 4 | 1 |
+| `lab run`, on 30 to 40 nodes: CI's storm with liars, three with notices and most kinds of fault, and one on homes whose relays were cut off. They had 69 removals. | 5 | 1 |
 
 Seed 272039 of `sim cramped` missed promise 5 by a rule that is as it was, and had no rot. A holder with 50 chunks of 50 deleted nothing, although it needed only 40, and so lacked one. That looks like [P3](bug-full-section-deadlock.md),
 and is not traced. The last leaver had gone only 121 s before, as the simulator counts from the moment at which they ask. In the run of the lab, a node ended by a SIGHUP, which came when the shell that had started the run went away.

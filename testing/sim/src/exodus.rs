@@ -40,8 +40,10 @@ pub fn run_without_contact(seed: u32, detail: Detail) -> Tally {
     run_with(seed, detail, FAULTS, |_| {})
 }
 
+/// All at once. One's fresh ticket is no way in for the others, who may learn that it was removed and forget it.
 fn rescue_the_lost(world: &mut World) {
-    world.nodes().into_iter().for_each(|node| world.rescue_if_lost(node));
+    let lost = Vec::from_iter(world.nodes().into_iter().filter(|node| world.is_lost(*node)));
+    lost.into_iter().for_each(|node| world.give_fresh_ticket(node));
 }
 
 fn run_with(seed: u32, detail: Detail, faults: u8, after_faults: fn(&mut World)) -> Tally {
