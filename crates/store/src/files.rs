@@ -57,6 +57,16 @@ pub fn remove(path: &Path) -> io::Result<bool> {
     }
 }
 
+/// Makes a private folder durably, with those above it, unless it exists. If that fails they are taken
+/// away again, as no later sync would write a name that a failed one has lost.
+pub fn create_folder(dir: &Path) -> io::Result<()> {
+    let is_new = |path: &&Path| !path.as_os_str().is_empty() && !path.exists();
+    let new = Vec::from_iter(dir.ancestors().take_while(is_new));
+    sectionstore_os::create_private_dir(dir)
+        .and_then(|()| new.iter().try_for_each(|folder| sync_parent(folder)))
+        .inspect_err(|_| new.iter().for_each(|folder| _ = fs::remove_dir(folder)))
+}
+
 /// Writes a new file that only its owner can read, and that survives a loss of power.
 pub fn create_secret(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = sectionstore_os::create_private_file(path)?;

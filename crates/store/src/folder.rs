@@ -196,7 +196,7 @@ impl Folder {
     fn lock(dir: &Path) -> Result<Self, StoreError> {
         // A newer folder must not be touched, not even by its lock.
         Format::read(dir)?;
-        sectionstore_os::create_private_dir(dir).map_err(StoreError::at(dir))?;
+        files::create_folder(dir).map_err(StoreError::at(dir))?;
         let path = dir.join("lock");
         let lock = File::options()
             .write(true)
@@ -245,8 +245,9 @@ impl Folder {
             SUBFOLDERS.iter().try_for_each(|name| fs::create_dir_all(self.dir.join(name)))?;
             fs::read_dir(&tmp)?.try_for_each(|entry| files::remove(&entry?.path()).map(drop))?;
             if self.format != Some(own) {
-                own.write(&self.dir)?;
+                // Its owner may have made the folder. This comes first, or a second try would skip it.
                 files::sync_parent(&self.dir)?;
+                own.write(&self.dir)?;
             }
             // A node that was killed may have named a chunk and not yet synced the name.
             sectionstore_os::sync_dir(&self.dir.join("chunks"))?;
@@ -268,7 +269,11 @@ impl Folder {
         is_new: bool,
     ) -> Result<(), StoreError> {
         let temporary = self.prepare(network)?.join("journal");
-        JournalFile::create(&temporary, &self.journal(), identity, is_new)
+        let journal = self.journal();
+        // No later sync would write a name that this one has lost, and the key is not in use yet.
+        JournalFile::create(&temporary, &journal, identity, is_new)
+            .and_then(|()| files::sync_parent(&journal).map_err(StoreError::at(&journal)))
+            .inspect_err(|_| _ = files::remove(&journal))
     }
 
     fn open(self, invite: Option<&Invite>) -> Result<Store, StoreError> {

@@ -292,6 +292,30 @@ fn a_folder_of_chunks_whose_name_was_lost_in_a_sync_takes_no_chunk_with_it() {
     }
 }
 
+#[test]
+fn a_node_whose_first_start_has_lost_a_sync_keeps_its_folder_and_its_journal() {
+    let cast = Cast::new(Params::default());
+    let (invite, (address, chunk)) = (cast.invite(1, None), record(&cast));
+    for place in ["node", "new/deep/node"] {
+        for sound in 0.. {
+            let (disk, left) = (tempdir().unwrap(), tempdir().unwrap());
+            let dir = disk.path().join(place);
+            File::open(&disk).unwrap().sync_all().unwrap();
+            let has_failed =
+                losing_sync(sound, || drop(Store::open(&dir, Some(&invite)))).is_some();
+            Store::open(&dir, Some(&invite)).unwrap().chunks.put(address, &chunk).unwrap();
+            restore(&SYNCED.lock().unwrap(), id(&disk.path().metadata().unwrap()), left.path());
+            let survivor = Store::open(&left.path().join(place), None);
+            let is_whole = survivor.is_ok_and(|store| store.chunks.get(address).is_ok());
+            assert!(is_whole, "sync {sound} took the node in {place}");
+            if !has_failed {
+                assert!(sound >= 4);
+                break;
+            }
+        }
+    }
+}
+
 /// The system reports a failure once, to whichever sync comes first.
 #[test]
 fn a_put_is_refused_if_the_sync_of_another_has_lost_its_name() {
