@@ -128,7 +128,12 @@ impl Budget {
 
     /// Whether a new request should be refused, unless it can be answered without any wait.
     pub fn is_overloaded(&self) -> bool {
-        Arc::strong_count(&self.overdue) > 1 || self.backlog.is_too_long(self.nodes())
+        self.is_overdue() || self.backlog.is_too_long(self.nodes())
+    }
+
+    /// Whether that is because someone has waited too long for memory or for a turn.
+    pub fn is_overdue(&self) -> bool {
+        Arc::strong_count(&self.overdue) > 1
     }
 
     /// Reserves `bytes`, or the whole budget if that is less.

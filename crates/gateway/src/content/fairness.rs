@@ -18,6 +18,9 @@ use crate::cache::without_network;
 
 /// A browser has six requests under way, and a mirroring tool a few more.
 const LEAST_GREEDY: usize = 16;
+/// A backlog gets nobody refused while fewer requests wait. A few downloads that read ahead make one, and
+/// those cannot be shed. A source that has half of these can.
+const LEAST_FOR_BACKLOG: usize = 2 * LEAST_GREEDY;
 /// A greedy source has this many times the requests of a modest one, so equals never take turns.
 const GREED: usize = 4;
 /// How soon a request that waits notices an overload.
@@ -31,6 +34,8 @@ pub(crate) struct Fairness(Mutex<WaitingBySource>);
 struct WaitingBySource {
     /// How many each has, and what ends them.
     waiting: BTreeMap<Source, (usize, CancellationToken)>,
+    /// The sum of those.
+    all: usize,
     /// Those that have enough to be greedy, so that the others need not be looked at.
     large: BTreeSet<Source>,
 }
@@ -48,7 +53,10 @@ impl Fairness {
         budget: &Budget,
         answer: impl Future<Output = T>,
     ) -> Option<T> {
-        let has_room = || !budget.is_overloaded() || self.sources().end_the_greedy(source);
+        let is_overloaded = || {
+            budget.is_overdue() || budget.is_overloaded() && self.sources().all >= LEAST_FOR_BACKLOG
+        };
+        let has_room = || !is_overloaded() || self.sources().end_the_greedy(source);
         if !has_room() && !is_popular {
             // What is in the cache costs the network nothing, and is still served.
             return without_network(answer).await;
@@ -74,6 +82,7 @@ impl WaitingBySource {
     fn enter(&mut self, source: Source) -> CancellationToken {
         let (count, ended) = self.waiting.entry(source).or_default();
         *count += 1;
+        self.all += 1;
         self.large.extend((*count >= LEAST_GREEDY).then_some(source));
         ended.clone()
     }
@@ -81,6 +90,7 @@ impl WaitingBySource {
     fn leave(&mut self, source: Source) {
         let (count, _) = self.waiting.get_mut(&source).expect("it has entered");
         *count -= 1;
+        self.all -= 1;
         if *count < LEAST_GREEDY {
             self.large.remove(&source);
         }

@@ -130,6 +130,27 @@ async fn slow_links_that_keep_up_and_chunks_that_are_missing_get_nobody_refused(
     assert_eq!(offer(30, 60, made_up).await.1, 0);
 }
 
+/// Its downloads read ahead, and make a long backlog. But they have their headers, so none can be shed.
+#[tokio::test(start_paused = true)]
+async fn one_browsers_downloads_from_slow_nodes_get_nobody_refused() {
+    let site = Site::with(Config { cache_mib: 0, ..Config::default() }, Memory::new(MIB)).await;
+    let (mut large, mut small) = (Vec::new(), Vec::new());
+    for number in 0..6 {
+        large.push(site.save(&random(16 * MIB + number)).await);
+    }
+    for number in 0..30u32 {
+        small.push(site.save(&number.to_le_bytes()).await);
+    }
+    site.memory.state().delay = Duration::from_secs(8);
+    let browser = join_all(large.iter().map(async |path| body(site.get(path, &[]).await).await));
+    let others = join_all(small.iter().zip(0..).map(async |(path, number)| {
+        tokio::time::sleep(Duration::from_millis(1010) * number).await;
+        site.get(path, &[]).await.status()
+    }));
+    let statuses = tokio::join!(browser, others).1;
+    assert!(statuses.iter().all(|status| *status == 200), "{statuses:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn chunks_that_never_come_do_not_keep_their_turns() {
     let site = Site::new(0, 1024).await;
