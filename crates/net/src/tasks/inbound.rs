@@ -119,7 +119,7 @@ impl Caller {
 
     async fn call(self, mut to: Sender, mut from: Receiver, _task: Claim) {
         let ended = to.ended();
-        let mut is_piece = false;
+        let (mut is_piece, mut can_be_cut) = (false, false);
         let answered = async {
             let header = from.header(self.shared.max_message_bytes).await?;
             let (purpose, trusted) = (Purpose::of_call(header.priority), self.trust(header));
@@ -129,7 +129,7 @@ impl Caller {
                 return Err(Fault::Malformed);
             }
             let purpose = if call.request == Request::Ping { Purpose::Voting } else { purpose };
-            is_piece = piece.is_some();
+            (is_piece, can_be_cut) = (piece.is_some(), pieces::can_be_cut(&call.request));
             let (frame, _room) = self.answer(call, piece, room, trusted).await?;
             let sent = async {
                 let is_near = self.conn.rtt() < NEAR;
@@ -157,8 +157,10 @@ impl Caller {
         };
         if let Err(fault) = outcome {
             self.conn.count_failed_call();
-            // Whoever has taken a piece's room will not keep it, and the reader need not begin anew.
-            let fault = if is_piece && self.evict.is_cancelled() { Fault::Crowded } else { fault };
+            // A reader that has lost its room can go on in pieces, or where it was among them.
+            let goes_on =
+                self.evict.is_cancelled() && (is_piece || can_be_cut && !self.has_other_room());
+            let fault = if goes_on { Fault::Crowded } else { fault };
             self.fail(to, from, fault);
         }
     }
@@ -186,12 +188,14 @@ impl Caller {
         trusted.iter_mut().for_each(|upload| upload.is_stored = is_stored(&reply.response));
         let frame = self.ration(priority, reply, upload)?;
         match self.claim_bytes(frame.header) {
-            // One that has its share already should rather try another copy.
-            Err(_) if can_be_cut && !self.group().bytes.serves(self.conn.origin.source()) => {
-                Err(Fault::Crowded)
-            }
+            Err(_) if can_be_cut && !self.has_other_room() => Err(Fault::Crowded),
             held => Ok((frame, held?)),
         }
+    }
+
+    /// A source that has is offered no pieces, and should rather try another copy.
+    fn has_other_room(&self) -> bool {
+        self.group().bytes.serves(self.conn.origin.source())
     }
 
     /// The machine's reply to a `call` that takes this `room`.

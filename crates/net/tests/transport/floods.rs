@@ -115,6 +115,31 @@ async fn nor_do_slow_sources_that_keep_asking_keep_a_gateways_reads_out() {
     node.serve_during(reads).await;
 }
 
+/// A piece takes its room from a whole chunk, whose reader must then be offered pieces too.
+#[tokio::test]
+async fn a_reader_whose_room_is_taken_for_others_pieces_goes_on_in_pieces() {
+    let mut node = Party::node(0).await;
+    let peer = node.peer.clone();
+    // Of equals, the highest address gives way.
+    let (listen, download) = (([127, 0, 2, 1], 0).into(), Some(40_000));
+    let mut honest = Party::new(Config { listen, download, ..config(1) }).await;
+    honest.begin_within(&peer, read(MIB), 100 * PATIENCE);
+    let (id, request) = node.request().await;
+    node.answer(id, &request);
+    let flood = async {
+        let mut held = Vec::new();
+        for number in 1..=60 {
+            let (listen, download) = (([127, 0, 1, number], 0).into(), Some(1000));
+            let mut slow = Party::new(Config { listen, download, ..flooder(number.into()) }).await;
+            slow.begin_within(&peer, read(MIB), 100 * PATIENCE);
+            held.push(slow);
+        }
+        honest.transport.next().await
+    };
+    let Incoming::Result(_, read) = node.serve_during(flood).await else { unreachable!() };
+    assert!(read.unwrap().response == Response::Whole(bytes(MIB)), "the reader is refused");
+}
+
 /// Open: journal/bug-stolen-keys-and-many-sources.md. Each does what a publisher does whose link has stalled.
 #[tokio::test]
 #[should_panic(expected = "the writer is refused")]
