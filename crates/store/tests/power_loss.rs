@@ -121,6 +121,9 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
     if FAILS.with_borrow_mut(VecDeque::pop_front) == Some(true) {
         if LOSES.get() && synced.contains_key(&id) {
             clean.insert(id, now);
+            // These stay open too, or one that is made anew could get its inode and pass for the old.
+            let named = fs::read_dir(&path).into_iter().flatten().flatten();
+            named.for_each(|entry| std::mem::forget(File::open(entry.path())));
         }
         // This sets errno to ENOSPC.
         File::create("/dev/full").unwrap().write_all(b"x").unwrap_err();
