@@ -24,7 +24,9 @@ use sectionstore_protocol::{Name, Notices, Prefix, PublicKey, Ticket, Zone};
 use serde_json::json;
 
 use self::announce::Announcement;
-pub use self::folder::{Founder, ROOT_KEY_FILE, SERVICE_KEY_WORD, Steward, Terms};
+#[cfg(unix)]
+pub use self::folder::ROOT_KEY_FILE;
+pub use self::folder::{Founder, SERVICE_KEY_WORD, Steward, Terms};
 use self::folder::{RootKey, StewardDir, TICKET_FILE};
 use crate::console::{Console, note, program, quoted};
 use crate::{params, words};
