@@ -16,7 +16,7 @@
 ## What is left of S20's flood
 
 A node has room for 28 replies of a whole chunk. So 28 sources that each asked for one, and took it slowly, still had the next such reader refused. That reader now
-[gets it in pieces](bug-stolen-keys-and-many-sources.md#the-flood). But in the same way 16 sources can hold the wide windows that writers need.
+[gets it in pieces](bug-stolen-keys-and-many-sources.md#the-flood). In the same way 16 sources held the wide windows that writers need, until [those got room of their own](bug-stolen-keys-and-many-sources.md#slow-writers).
 
 Each rule for displacing them that we thought of fails:
 

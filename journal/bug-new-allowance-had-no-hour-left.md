@@ -14,3 +14,7 @@ Another address then got no record from any node.
 **Cost.** Each change of the limit gives strangers a new hour, also those that were shut out. No format has changed.
 
 **Limits.** A node without an allowance counts its connections every 2 s. So what a fast reader has moved just before the change counts as its [rubbish](bug-rubbish-uses-up-an-allowance.md), by reading, and can shut it out for the hour.
+
+## The attack
+
+A second developer read it, and found nothing. The month's count and the credit's reset are as they were, so no change of the limit lets a further byte through, and only the owner can make one.

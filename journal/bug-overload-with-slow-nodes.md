@@ -22,3 +22,11 @@ A second fixed bound alone would not do. One that is low enough lets a few made-
 in `greedy`, 48 at once on links of 100 KB/s got 5.2 records a second and 416 refusals, where they had got 5.6 and 39. No format has changed.
 
 **Limits.** Those who come in the three seconds before the first late arrivals are let in, and may wait up to 20 s. The bounds grow with the network, so in a large one they do not notice a few slow sections, or the gateway's own link.
+
+## The attack
+
+A second developer found that **one reader got everybody refused** where chunks take 8 s. Six downloads of large files read 24 MiB ahead, which is a backlog, and a download that has its headers cannot be shed.
+So a backlog now gets a request refused only while 32 or more wait for their headers. A source that has 16 of those is shed first, as before, so neither downloads nor made-up links from one source do it alone.
+The test is `one_browsers_downloads_from_slow_nodes_get_nobody_refused`, which fails without that. The made-up links were only reasoned about, and `crowded` was not run again.
+
+Three sources with 15 made-up links each are still taken for a crowd while chunks arrive late, by reading.

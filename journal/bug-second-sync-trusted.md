@@ -26,4 +26,7 @@ Moving a copy to `damaged/` relies on the file system to keep one of the two nam
 A second developer found a sixth place. **A start that makes `chunks/` anew** and fails to sync that name is tried again, and the second sync passed. A power cut then took the folder, with every chunk that had got a receipt since.
 The folders that a failed start has made are now taken away again (`a_folder_of_chunks_whose_name_was_lost_in_a_sync_takes_no_chunk_with_it`, which fails without that).
 
-The rest was read. Two puts of one chunk could undo each other's name, but the node never runs those together. At the very first start, the same can still happen to the names of the node's own folder and of its journal.
+The rest was read. Two puts of one chunk could undo each other's name, but the node never runs those together.
+
+A third developer closed **the very first start**. A lost sync took the name of the node's folder or of its journal, a second try skipped the folder's sync, and new folders above it were never synced. Each is now synced when it is made,
+and taken away again if that fails (`a_node_whose_first_start_has_lost_a_sync_keeps_its_folder_and_its_journal`, which fails without that). A folder that was there before, such as one that its owner has just made, is only synced again.

@@ -1,14 +1,14 @@
 # What stolen keys and many sources can still do
 
-**S20. Partly fixed.** Strangers at many addresses could stop reads and can stop writes, a used invite lets its thief take a volunteer's place, and the thieves of the service's and the steward's keys do harm that a new key does not undo.
+**S20. Partly fixed.** Strangers at many addresses could stop reads and writes, a used invite lets its thief take a volunteer's place, and the thieves of the service's and the steward's keys do harm that a new key does not undo.
 
-Still open: a flood from a few dozen addresses gets a node's writers refused, a stolen invite takes a sleeping volunteer's place, a stolen service's key misleads new parties, and a section that the steward's thief has captured needs a re-founding. Expected to fail: `many_sources_that_each_write_one_chunk_slowly_do_not_keep_a_writer_out`, `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_false_checkpoint_misleads_no_new_party`, `replacing_the_key_wins_back_a_captured_section`.
+Still open: a stolen invite takes a sleeping volunteer's place, a stolen service's key misleads new parties, and a section that the steward's thief has captured needs a re-founding. Expected to fail: `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_false_checkpoint_misleads_no_new_party`, `replacing_the_key_wins_back_a_captured_section`.
 
 [SECURITY.md](../SECURITY.md) has each in full. Three of them had tests that asserted the bug as if it were right, and those assertions are now the expected failures.
 
 | | cause | what a fix would take |
 |---|---|---|
-| many sources | Readers are [fixed](#the-flood). But an upload holds its room from its first byte, so 16 sources that each write slowly are as good as publishers. | Room that is kept for those who have shown a grant's key on this connection. A stamp will not do, as anyone can copy one. That was not tried. |
+| many sources | A reply or an upload holds its room until it has all moved. | It is fixed, for [readers](#the-flood) and for [writers](#slow-writers). |
 | a used invite | An address that is free goes to any key that has the invite, as a volunteer with a new disk has a new key. | Invites that name their node, which exist, as the only kind. |
 | the service's key | A party without a map has nothing else to trust. | A second signature, or a proof from the genesis beside each checkpoint. |
 | a captured section | A removal is an entry, and the thief's elders decide none. | A re-founding is the cure, and works. |
@@ -27,6 +27,20 @@ whenever they lose their room. `slow_readers_from_many_sources_at_every_keeper_d
 of only one read at a time from that node. A node with an allowance sets the chunk aside twice from the hour's budget. There is one new code for ending a stream, and a call for a piece has its offset as its payload. The simulator has no such room, and no pieces.
 
 **Limits.** Only reads go in pieces: an audit's proofs and another section's repair can still be refused. With over 512 sources, connections are what runs out.
+
+## Slow writers
+
+An upload holds its room, and one of 16 wide windows, from its first byte. So 16 sources that each wrote slowly had the next writer refused. A chunk's stamp does not tell them from publishers, as anyone can copy one.
+
+**Fix** (`net/pass.rs`). Before its first upload on a connection, a publisher shows a *pass*: a stamp on that connection's key. If its grant is live, its uploads have room for four chunks that no other stranger can take, beside the
+common room. And they go on with a narrow window if no wide one is to be had.
+
+**Tests.** `many_sources_that_each_write_one_chunk_slowly_do_not_keep_a_writer_out` was the expected failure, and its writer now has a grant. `nor_do_those_that_show_a_homemade_or_a_revoked_grant`,
+`publishers_share_the_strangers_room_too` and `a_pass_has_its_committed_bytes_and_is_only_for_its_own_key` guard the edges. `slow_writers_from_many_sources_at_every_node_do_not_stop_put` floods every node of a real network.
+
+**Cost.** One more round trip before the first upload on each connection, which was not measured. Up to 4 MiB more for a node. Under a flood, four chunks at a time and 64 KiB in flight for each publisher at that node. A ping may now have a payload.
+
+**Limits.** Whoever has a live grant can flood as before, until it is revoked. Another section's repair shows no pass. The simulator has no such room, and no passes.
 
 ## Why no fix is possible
 
@@ -57,3 +71,10 @@ A second developer went through the three arguments, by reading.
   so whoever has the invite from a disk has the earlier key too. "The earlier key wins" would give that thief the place of a volunteer who is running, where today it must wait until he sleeps. It would help only against one who has the invite from a letter.
 - **The false checkpoint** holds for a party that reaches only the thief's nodes. For one that reaches only true nodes, it shows that the obvious fix does harm, and not that there is no other.
 - **The captured section** holds as it stands.
+
+A third developer attacked the pieces.
+
+- **A reader that had been let in was still refused,** by running. Others' pieces take their room from whole chunks, and the one who lost it was told "busy". It is now offered pieces too
+  (`a_reader_whose_room_is_taken_for_others_pieces_goes_on_in_pieces`, which fails without that). It begins again at the first byte. An honest crowd of over 28 addresses met the same.
+- **Wrong bytes,** by reading: pieces are put together below the client, which checks the whole as it does any reply.
+- **The disk,** by reading: a call for a piece past the end has a whole chunk read, for an empty answer. So has a plain read that is cancelled, or refused for want of room, so a stranger gains nothing new.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{StreamExt, stream};
-use sectionstore_net::{Config, Scanning, Transport};
+use sectionstore_net::{Config, Publishing, Scanning, Transport};
 use sectionstore_protocol::chunk::{BadChunk, Chunk};
 use sectionstore_protocol::client::{
     Client as Machine, OpId, OpOutcome, ReadError, WriteError, WriteOptions, WriteProof,
@@ -78,6 +78,7 @@ pub struct Client {
     first_peers: Option<Arc<[Peer]>>,
     has_asked: Arc<OnceCell<()>>,
     pub(crate) scanning: Scanning,
+    publishing: Publishing,
 }
 
 impl Client {
@@ -122,7 +123,7 @@ impl Client {
             Config::client(network.clone(), key.unwrap_or(entropy()?.into()), &ticket.peers);
         (config.notices, config.spreads_notices) = (machine.notices().clone(), spreads_notices);
         let map_file = map_file.filter(|_| spreads_notices);
-        let scanning = config.scanning.clone();
+        let (scanning, publishing) = (config.scanning.clone(), config.publishing.clone());
         let mut transports = vec![Transport::bind(config).await.map_err(cannot_start)?];
         for _ in 1..endpoints {
             transports.push(transports[0].sibling(entropy()?.into()).await.map_err(cannot_start)?);
@@ -131,7 +132,7 @@ impl Client {
         let (commands, queue) = mpsc::unbounded_channel();
         let (endpoints, proofs) = (Endpoints::new(transports), ProofLog::new(network.clone()));
         tokio::spawn(Driver::new(machine, endpoints, proofs, map_file).run(queue));
-        Ok(Self { network, commands, first_peers, has_asked: Arc::default(), scanning })
+        Ok(Self { network, commands, first_peers, has_asked: Arc::default(), scanning, publishing })
     }
 
     /// Gives the last copies of saved chunks a moment to arrive, saves the map and ends the
@@ -171,6 +172,7 @@ impl Client {
         if !grant.verify(&self.network) {
             return Err(Error::ForeignGrant);
         }
+        self.publishing.set(grant.clone());
         Ok(Publisher::new(Arc::new(StampingClient { client: self.clone(), grant })))
     }
 

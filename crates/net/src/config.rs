@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use sectionstore_protocol::{Network, Notices, Peer, Release, SecretKey};
 
 use crate::meter::Meter;
+use crate::pass::Publishing;
 
 /// iroh's tables hold 114,688 keys in 12 MiB, and then double. One source needs 95 minutes for it.
 const HANDSHAKES_PER_ENDPOINT: usize = 100_000;
@@ -76,6 +77,8 @@ pub struct Config {
     pub handshakes: usize,
     /// For a client.
     pub scanning: Scanning,
+    /// For a client that uploads.
+    pub publishing: Publishing,
 }
 
 impl Config {
@@ -97,6 +100,7 @@ impl Config {
             meter: Meter::default(),
             handshakes,
             scanning: Scanning::default(),
+            publishing: Publishing::default(),
         }
     }
 

@@ -1,12 +1,14 @@
 //! How messages lie on their streams, against the bytes in `testing/fixtures`.
 
 use sectionstore_fixtures::{Fixtures, variants};
-use sectionstore_protocol::Address;
 use sectionstore_protocol::release::FIRST_PROTOCOL;
+use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::{Call, Priority, Reply, Request, Response};
+use sectionstore_protocol::{Address, Params, Stamp};
 
 use crate::frame::{self, Frame, FrameHeader};
 use crate::parity::{Decoder, Encoder};
+use crate::pass::{self, Publishing};
 use crate::pieces::{self, PIECE_BYTES};
 
 const MAX_BYTES: usize = 1 << 20;
@@ -47,6 +49,24 @@ fn a_call_for_a_piece_has_its_committed_bytes() {
         offset.filter(|_| read == call)
     };
     Fixtures::default().check("pieces", &[PIECE_BYTES as u32], write, read);
+}
+
+#[test]
+fn a_pass_has_its_committed_bytes_and_is_only_for_its_own_key() {
+    let (cast, publishing) = (Cast::new(Params::default()), Publishing::default());
+    let [own, other] = [0, 1].map(|number| key("client", number).public());
+    publishing.set(cast.grant());
+    let pass = publishing.pass(&cast.network, own).unwrap();
+    let write = |pass: &Stamp| pass::frame(FIRST_PROTOCOL, pass).parts.concat();
+    let read = |bytes: &[u8]| {
+        let (header, rest) = bytes.split_at(FrameHeader::BYTES);
+        let (message, payload) =
+            rest.split_at(FrameHeader::decode(header, MAX_BYTES).ok()?.message_len);
+        Some(pass::assemble(FIRST_PROTOCOL, message, payload.to_vec().into()).ok()?.1)
+    };
+    Fixtures::default().check("pass", &[pass], write, read);
+    let checked = [own, other].map(|key| pass::check(&cast.network, &pass, key));
+    assert_eq!(checked, [Some(cast.grant().credential()), None]);
 }
 
 #[test]

@@ -107,8 +107,12 @@ impl Frame {
 
     /// Asks for the [piece](crate::pieces) at `offset` of the reply to `call`.
     pub fn for_piece(protocol: u32, call: &Call, offset: u32) -> Self {
-        let offset = Bytes::copy_from_slice(&offset.to_le_bytes());
-        Self::of(call.request.priority(), call.encode_in(protocol), offset)
+        Self::with_payload(protocol, call, Bytes::copy_from_slice(&offset.to_le_bytes()))
+    }
+
+    /// A `call` that has no chunk bytes, with a `payload` for the other transport in their place.
+    pub fn with_payload(protocol: u32, call: &Call, payload: Bytes) -> Self {
+        Self::of(call.request.priority(), call.encode_in(protocol), payload)
     }
 
     fn of(priority: Priority, message: Vec<u8>, payload: Bytes) -> Self {

@@ -31,6 +31,7 @@
 //! | `peers` | Whom we are connected to, and what members and strangers may each cost us. |
 //! | `stream`, `parity`, `pacer`, `turns` | Moving one frame over one QUIC stream, in spite of loss, and under limits that are shared fairly. |
 //! | `pieces` | Reading a chunk from a node that has no room to hold all of it. |
+//! | `pass` | How a publisher gets room for its uploads that no stranger can take. |
 //! | `rations` | What each member may move past a limit without waiting. |
 //! | `meter` | The month's traffic, against its owner's allowance. |
 //! | `quic` | iroh's settings, and our repairs to its congestion control. |
@@ -52,6 +53,7 @@ mod frame;
 mod meter;
 mod pacer;
 mod parity;
+mod pass;
 mod peers;
 mod pieces;
 mod places;
@@ -71,6 +73,7 @@ mod turns;
 
 pub use config::{Config, PartyRole, Scanning, listen_near};
 pub use meter::{Books, Meter};
+pub use pass::Publishing;
 pub use places::{Place, Places};
 pub use progress::Reports;
 pub use quic::endpoint::BindError;

@@ -43,13 +43,14 @@ pub(crate) struct TrustedUpload {
     meter: Meter,
     source: Source,
     bytes: u64,
+    has_grant: bool,
     pub is_stored: bool,
 }
 
 impl Drop for TrustedUpload {
     fn drop(&mut self) {
         self.meter.0.send_if_modified(|books| {
-            books.allowance.end_upload(self.source, self.bytes, self.is_stored);
+            books.allowance.end_upload(self.source, self.bytes, self.has_grant, self.is_stored);
             false
         });
     }
@@ -138,13 +139,24 @@ impl Meter {
     }
 
     /// A stranger has announced an upload of so many `bytes`.
-    pub(crate) fn trust_upload(&self, source: Source, bytes: u64) -> Option<TrustedUpload> {
+    pub(crate) fn trust_upload(
+        &self,
+        source: Source,
+        bytes: u64,
+        has_grant: bool,
+    ) -> Option<TrustedUpload> {
         let mut is_trusted = false;
         self.0.send_if_modified(|books| {
-            is_trusted = books.allowance.trust_upload(source, bytes);
+            is_trusted = books.allowance.trust_upload(source, bytes, has_grant);
             false
         });
-        is_trusted.then(|| TrustedUpload { meter: self.clone(), source, bytes, is_stored: false })
+        is_trusted.then(|| TrustedUpload {
+            meter: self.clone(),
+            source,
+            bytes,
+            has_grant,
+            is_stored: false,
+        })
     }
 
     /// The node has answered a stranger with so many bytes, which are no chunk, and has `stored` so

@@ -100,8 +100,8 @@ struct Hour {
     blamed: u64,
     /// The sum of the accounts' `promised`.
     promised: u64,
-    /// Of [`TRUSTED_BYTES`].
-    trusted: u64,
+    /// Of [`TRUSTED_BYTES`]: for those who have shown no grant, and as much again for those who have.
+    trusted: [u64; 2],
     /// Of [`DIALLED_BYTES`].
     dialled: u64,
     /// What [`Allowance::excuse_news`] has added to those.
@@ -190,23 +190,27 @@ impl Allowance {
 
     /// Whether an upload of so many `bytes`, which begins now, is taken on trust until [`Self::end_upload`].
     /// Otherwise a small allowance would shut a publisher out before its first chunk had come.
-    pub fn trust_upload(&mut self, source: Source, bytes: u64) -> bool {
-        let bytes = bytes + bytes / OVERHEAD;
-        let is_trusted = self.limit.is_some()
-            && self.hour.trusted + bytes <= TRUSTED_BYTES.min(self.budget() / 2);
+    ///
+    /// Anyone can use that trust up by only announcing uploads, so one who `has_grant` draws on another.
+    pub fn trust_upload(&mut self, source: Source, bytes: u64, has_grant: bool) -> bool {
+        let (bytes, most) = (bytes + bytes / OVERHEAD, TRUSTED_BYTES.min(self.budget() / 2));
+        let trusted = &mut self.hour.trusted[usize::from(has_grant)];
+        let is_trusted = self.limit.is_some() && *trusted + bytes <= most;
         if is_trusted {
-            self.hour.trusted += bytes;
+            *trusted += bytes;
             self.hour.accounts.entry(self.hour.name(source)).or_default().arriving += bytes;
         }
         is_trusted
     }
 
     /// Such an upload has ended. Only one that [`is_stored`] gives the trust back for others.
-    pub fn end_upload(&mut self, source: Source, bytes: u64, is_stored: bool) {
+    pub fn end_upload(&mut self, source: Source, bytes: u64, has_grant: bool, is_stored: bool) {
         let Some(account) = self.hour.accounts.get_mut(&self.hour.name(source)) else { return };
         let bytes = account.arriving.min(bytes + bytes / OVERHEAD);
         account.arriving -= bytes;
-        self.hour.trusted -= if is_stored { bytes } else { 0 };
+        // It may have begun in the hour before.
+        let trusted = &mut self.hour.trusted[usize::from(has_grant)];
+        *trusted = trusted.saturating_sub(if is_stored { bytes } else { 0 });
         self.count(Some(source), 0);
     }
 
@@ -359,16 +363,39 @@ mod tests {
         let mut allowance = Allowance::new(Some(10 * GB), 0, HOURS);
         let trusted = (0..100).filter(|number| {
             let (from, is_trusted) =
-                (source(*number), allowance.trust_upload(source(*number), CHUNK));
+                (source(*number), allowance.trust_upload(source(*number), CHUNK, false));
             if is_trusted {
                 allowance.count(Some(from), CHUNK);
                 assert!(!allowance.shuts_out(from));
-                allowance.end_upload(from, CHUNK, false);
+                allowance.end_upload(from, CHUNK, false, false);
                 assert!(allowance.shuts_out(from));
             }
             is_trusted
         });
         assert_eq!(trusted.count(), 4);
+    }
+
+    #[test]
+    fn a_month_of_uploads_that_abuse_all_trust_is_counted_and_makes_no_node_step_aside() {
+        for limit in [2 * GB, 10 * GB, 500 * GB] {
+            let (mut allowance, mut moved) = (Allowance::new(Some(limit), 0, HOURS), 0);
+            for left in (1..=HOURS).rev() {
+                allowance.set_hours_left(left);
+                for (number, has_grant) in (0..100).zip([false, true].into_iter().cycle()) {
+                    let from = source(number);
+                    if !allowance.shuts_out(from) && allowance.trust_upload(from, CHUNK, has_grant)
+                    {
+                        allowance.count(Some(from), CHUNK);
+                        moved += CHUNK;
+                        if number % 3 == 0 {
+                            allowance.end_upload(from, CHUNK, has_grant, true);
+                            allowance.accept(from, CHUNK);
+                        }
+                    }
+                }
+            }
+            assert!(moved > 0 && allowance.used() == moved && allowance.level() <= Level::Low);
+        }
     }
 
     /// Reads chunks until it is refused, and says how many bytes that was.

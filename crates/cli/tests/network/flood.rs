@@ -13,11 +13,12 @@ use iroh::{Endpoint, EndpointAddr, EndpointId};
 use sectionstore_lab::figures::Flood;
 use sectionstore_lab::wait_until;
 use sectionstore_net::{Config, Incoming, Transport};
+use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::history::{Batch, Certified, Change, Entry, Header, Section};
 use sectionstore_protocol::io::{CallId, NetOp};
 use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::wire::{Call, Priority, Reply, Request, Response};
-use sectionstore_protocol::{Address, Hash, Network, Peer, PublicKey, Reach, Ticket, codec};
+use sectionstore_protocol::{Address, Grant, Hash, Network, Peer, PublicKey, Reach, Ticket, codec};
 
 use crate::shell::Shell;
 use crate::start;
@@ -103,6 +104,43 @@ fn slow_readers_from_many_sources_at_every_keeper_do_not_stop_get() -> Result<()
         shell.run(&format!("get {} -o {round}", record.link))?;
         assert!(std::fs::read(shell.path(&round.to_string()))? == record.content.bytes());
     }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn slow_writers_from_many_sources_at_every_node_do_not_stop_put() -> Result<()> {
+    let network = start("--nodes 5 --elders 4");
+    let archive = Network::new(network.dev()?.ticket.parse::<Ticket>()?.genesis)?;
+    // It stands for a stamp that the strangers have copied.
+    let (address, grant) = (Address([0; 32]), network.dev()?.grant.parse::<Grant>()?);
+    let chunk =
+        Some(Chunk { stamp: grant.stamp(&archive, address), bytes: vec![0; 1 << 20].into() });
+    let request = Request::Write { address, nonce: Hash([0; 32]), chunk };
+    let (nodes, strangers) = (network.nodes()?, tokio::runtime::Runtime::new()?);
+    let peers = nodes.iter().map(|node| peer_of(&node.status()?)).collect::<Result<Vec<_>>>()?;
+    for (host, to) in (1..=20).flat_map(|host| peers.iter().map(move |to| (host, to.clone()))) {
+        let config =
+            Config::node(archive.clone(), [host; 32].into(), ([127, 0, 1, host], 0).into());
+        let call = Call { known: Default::default(), request: request.clone() };
+        let upload = NetOp::Call { id: CallId(0), to, call, timeout: Duration::from_secs(600) };
+        strangers.spawn(async move {
+            let config = Config { upload: Some(4000), ..config };
+            let mut stranger = Transport::bind(config).await.unwrap();
+            loop {
+                stranger.execute(upload.clone());
+                stranger.next().await;
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+    for node in &nodes {
+        wait_until("a full node", || Ok(node.status()?["net"]["refused"].as_u64() > Some(0)))?;
+    }
+    let (shell, scan) = (Shell::of(&network), "a scan ".repeat(400_000));
+    shell.write("scan", &scan);
+    shell.run(&format!("get {} -o back", shell.run("put scan")?))?;
+    assert!(std::fs::read(shell.path("back"))? == scan.as_bytes());
     Ok(())
 }
 

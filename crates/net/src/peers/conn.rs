@@ -4,14 +4,16 @@ use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 use std::ops::Deref;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use iroh::TransportAddr;
 use iroh::endpoint::Connection;
 use sectionstore_protocol::PublicKey;
 use sectionstore_protocol::io::Origin;
+use sectionstore_protocol::notice::Credential;
 use sectionstore_protocol::wire::Priority;
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -49,6 +51,10 @@ pub struct Conn {
     /// Shared by all connections of its source.
     pub turn: Arc<Turn>,
     pub tail: Tail,
+    /// The grant behind the peer's [pass](crate::pass). Only its first is checked, as that takes time.
+    pub grant: OnceLock<Option<Credential>>,
+    /// Set once the peer has seen ours.
+    pub has_our_pass: OnceCell<()>,
     /// Its endpoint's.
     retired: CancellationToken,
     wide: AtomicBool,
@@ -99,6 +105,8 @@ impl Conn {
             origin,
             turn,
             tail: Tail::default(),
+            grant: OnceLock::new(),
+            has_our_pass: OnceCell::new(),
             retired,
             wide,
             for_custody: false.into(),

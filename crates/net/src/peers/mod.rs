@@ -24,6 +24,7 @@ use tokio::sync::mpsc;
 
 use self::conn::Conn;
 use self::group::{Delivery, PeerGroup};
+use self::quota::Reserve;
 use self::session::Session;
 use crate::fault::Fault;
 use crate::sync::lock;
@@ -36,6 +37,7 @@ const MAX_WIDE_STRANGERS: usize = 16;
 /// Room in messages of the largest size. Together they keep a node under 64 MiB.
 const MEMBERS_QUOTA: usize = 16;
 const STRANGERS_QUOTA: usize = 32;
+const PUBLISHERS_QUOTA: usize = 4;
 
 /// The other ends of the groups' queues.
 pub struct Queues {
@@ -47,6 +49,8 @@ pub struct Peers {
     member_keys: Mutex<BTreeSet<PublicKey>>,
     members: PeerGroup,
     strangers: PeerGroup,
+    /// For the uploads of strangers who have shown a [pass](crate::pass).
+    pub publishers: Reserve,
     sessions: Mutex<HashMap<PublicKey, Weak<Session>>>,
 }
 
@@ -56,7 +60,8 @@ impl Peers {
         let (strangers, from_strangers) = PeerGroup::new(STRANGERS_QUOTA, max_message_bytes);
         let (member_keys, sessions) = Default::default();
         let queues = Queues { members: from_members, strangers: from_strangers };
-        (Self { member_keys, members, strangers, sessions }, queues)
+        let publishers = Reserve::new(PUBLISHERS_QUOTA * max_message_bytes);
+        (Self { member_keys, members, strangers, publishers, sessions }, queues)
     }
 
     pub fn session(&self, key: PublicKey) -> Arc<Session> {

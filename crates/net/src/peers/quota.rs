@@ -100,6 +100,31 @@ impl Quota {
     }
 }
 
+/// Room that some peers have beside their group's [`Quota`], and that the others cannot take.
+#[derive(Debug)]
+pub struct Reserve(Arc<Quota>);
+
+impl Reserve {
+    /// It is the half of a quota that the lowest priority may fill, so one source can settle all of it.
+    pub fn new(size: usize) -> Self {
+        Self(Quota::new(2 * size, 2 * size))
+    }
+
+    /// Takes `amount` from here, or else from the `common` quota. Only if neither has it free does
+    /// another lose its place here.
+    pub fn claim(
+        &self,
+        by: Origin,
+        amount: usize,
+        evict: &CancellationToken,
+        common: impl FnOnce() -> Result<Claim, Fault>,
+    ) -> Result<Claim, Fault> {
+        let own = || self.0.claim(by, Priority::Spare, amount, evict);
+        let is_free = lock(&self.0.ledger).used + amount <= self.0.size / 2;
+        if is_free { own().or_else(|_| common()) } else { common().or_else(|_| own()) }
+    }
+}
+
 impl Usage {
     /// What a source holds, and what a key within it does.
     fn held(&self, source: Source, key: &PublicKey) -> (usize, usize) {

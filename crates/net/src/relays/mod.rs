@@ -11,7 +11,7 @@ use std::net::{IpAddr, SocketAddrV4};
 
 use iroh::{Endpoint, RelayConfig, RelayUrl, Watcher};
 use iroh_relay::RelayQuicConfig;
-use sectionstore_protocol::notice::StewardNotice;
+use sectionstore_protocol::notice::{Credential, StewardNotice};
 use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::{Hash, Network, Notices, PublicKey};
 use tokio::sync::watch;
@@ -44,6 +44,10 @@ impl KnownRelays {
 
     pub fn latest(&self) -> Notices {
         self.latest.borrow().clone()
+    }
+
+    pub fn has_revoked(&self, credential: Credential) -> bool {
+        self.latest.borrow().has_revoked(credential)
     }
 
     /// Keeps what is later and authentic in `notices`, and says whether there was any.

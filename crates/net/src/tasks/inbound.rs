@@ -17,6 +17,7 @@ use crate::fault::{BUSY, CROWDED, Fault};
 use crate::frame::{self, Frame, FrameHeader, SMALL_BYTES};
 use crate::meter::TrustedUpload;
 use crate::parity::Encoder;
+use crate::pass;
 use crate::peers::conn::{Conn, InUse};
 use crate::peers::group::{Delivery, PeerGroup};
 use crate::peers::quota::Claim;
@@ -123,8 +124,17 @@ impl Caller {
         let answered = async {
             let header = from.header(self.shared.max_message_bytes).await?;
             let (purpose, trusted) = (Purpose::of_call(header.priority), self.trust(header));
+            // No call of agreement has chunk bytes.
             let ((call, piece), room) =
-                self.receive(&mut from, header, purpose, pieces::assemble).await?;
+                if header.priority == Priority::Agreement && header.payload_len > 0 {
+                    let ((ping, pass), room) =
+                        self.receive(&mut from, header, purpose, pass::assemble).await?;
+                    let (network, key) = (&self.shared.config.network, self.session.key);
+                    self.conn.grant.get_or_init(|| pass::check(network, &pass, key));
+                    ((ping, None), room)
+                } else {
+                    self.receive(&mut from, header, purpose, pieces::assemble).await?
+                };
             if call.request.priority() != header.priority {
                 return Err(Fault::Malformed);
             }
@@ -243,7 +253,14 @@ impl Caller {
         if header.payload_len <= SMALL_BYTES || self.shared.peers.is_member(&self.session.key) {
             return None;
         }
-        self.shared.config.meter.trust_upload(self.conn.origin.source(), header.payload_len as u64)
+        let (source, bytes) = (self.conn.origin.source(), header.payload_len as u64);
+        self.shared.config.meter.trust_upload(source, bytes, self.is_publishers(header))
+    }
+
+    /// Whether `header` announces the upload of one who has shown a live grant.
+    fn is_publishers(&self, header: FrameHeader) -> bool {
+        let grant = self.conn.grant.get().copied().flatten();
+        header.payload_len > 0 && grant.is_some_and(|grant| !self.shared.relays.has_revoked(grant))
     }
 
     /// Makes room for the message that `header` announces, and reads it.
@@ -254,9 +271,16 @@ impl Caller {
         purpose: Purpose,
         assemble: fn(u32, &[u8], Bytes) -> Result<M, Fault>,
     ) -> Result<(M, Option<Claim>), Fault> {
-        let room = self.claim_bytes(header)?;
+        let (peers, is_publishers) = (&self.shared.peers, self.is_publishers(header));
+        let room = if is_publishers && header.len() > SMALL_BYTES {
+            let common = || self.claim_common(header);
+            Some(peers.publishers.claim(self.conn.origin, header.len(), &self.evict, common)?)
+        } else {
+            self.claim_bytes(header)?
+        };
         if header.len() > NARROW_WINDOW as usize / 4 {
-            self.shared.peers.widen(&self.conn)?;
+            // If others hold all the wide windows, a publisher gets by with a narrow one.
+            peers.widen(&self.conn).or_else(|fault| is_publishers.then_some(()).ok_or(fault))?;
         }
         let by = self.shared.initiator(&self.conn, &self.shared.messages, purpose, header);
         let (message, payload) = from.parts(header, &self.shared.download, by).await?;
@@ -289,9 +313,11 @@ impl Caller {
 
     /// Small frames are bounded by the number of tasks.
     fn claim_bytes(&self, header: FrameHeader) -> Result<Option<Claim>, Fault> {
-        let (room, origin) = (&self.group().bytes, self.conn.origin);
-        let claim = || room.claim(origin, header.priority, header.len(), &self.evict);
-        (header.len() > SMALL_BYTES).then(claim).transpose()
+        (header.len() > SMALL_BYTES).then(|| self.claim_common(header)).transpose()
+    }
+
+    fn claim_common(&self, header: FrameHeader) -> Result<Claim, Fault> {
+        self.group().bytes.claim(self.conn.origin, header.priority, header.len(), &self.evict)
     }
 
     fn group(&self) -> &PeerGroup {

@@ -16,13 +16,12 @@ use tokio::time::timeout;
 use tracing::debug;
 
 use super::dial;
-use crate::config::PartyRole;
+use crate::config::{Config, PartyRole};
 use crate::fault::Fault;
 use crate::frame::{Frame, SMALL_BYTES};
 use crate::peers::conn::Conn;
 use crate::peers::group::Delivery;
 use crate::peers::session::Session;
-use crate::pieces;
 use crate::progress::CallWatch;
 use crate::quic::endpoint::NODE_STREAM_WINDOW;
 use crate::rations::Purpose;
@@ -30,6 +29,7 @@ use crate::shared::Shared;
 use crate::stream::{ReplyReceiver, Sender};
 use crate::sync::lock;
 use crate::turns::Initiator;
+use crate::{pass, pieces};
 
 /// One connection may be dead and the next be closed as unused just as we pick it.
 const CONNECTIONS_TRIED: usize = 3;
@@ -119,6 +119,26 @@ async fn converse(
         Some(offset) => Frame::for_piece(conn.protocol, call, offset),
         None => Frame::new(conn.protocol, call.request.priority(), call.clone()),
     };
+    if frame.header.payload_len > 0 && frame.header.len() > SMALL_BYTES {
+        // The upload may well find room without it.
+        conn.has_our_pass.get_or_try_init(|| show_pass(shared, conn)).await.ok();
+    }
+    ask(shared, conn, frame, watch).await
+}
+
+async fn show_pass(shared: &Shared, conn: &Conn) -> Result<(), Fault> {
+    let Config { publishing, network, .. } = &shared.config;
+    let pass = publishing.pass(network, shared.key).ok_or(Fault::Abandoned)?;
+    ask(shared, conn, &pass::frame(conn.protocol, &pass), None).await.map(drop)
+}
+
+/// Sends the `frame` of a call, and reads the reply.
+async fn ask(
+    shared: &Shared,
+    conn: &Conn,
+    frame: &Frame,
+    watch: Option<&CallWatch>,
+) -> Result<Reply, Fault> {
     let (to, from) = conn.connection.open_bi().await.map_err(|_| Fault::Lost)?;
     let (priority, us) = (frame.header.priority, Initiator::Member(shared.key));
     // Nobody waits for a node's own reads and lookups, so they get no extra packets against loss.

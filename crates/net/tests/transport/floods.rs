@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use sectionstore_net::{Config, Incoming};
-use sectionstore_protocol::Peer;
+use sectionstore_protocol::notice::{List, StewardNotice};
 use sectionstore_protocol::release::PROTOCOL;
+use sectionstore_protocol::testing::{Cast, impostor, key, steward_notice};
 use sectionstore_protocol::wire::{self, Request, Response};
-use tokio::time::timeout;
+use sectionstore_protocol::{Grant, Params, Peer};
+use tokio::time::{sleep, timeout};
 
 use crate::hostile::{dial, frame, rogue_with};
 use crate::party::*;
@@ -140,22 +142,67 @@ async fn a_reader_whose_room_is_taken_for_others_pieces_goes_on_in_pieces() {
     assert!(read.unwrap().response == Response::Whole(bytes(MIB)), "the reader is refused");
 }
 
-/// Open: journal/bug-stolen-keys-and-many-sources.md. Each does what a publisher does whose link has stalled.
-#[tokio::test]
-#[should_panic(expected = "the writer is refused")]
-async fn many_sources_that_each_write_one_chunk_slowly_do_not_keep_a_writer_out() {
-    let mut node = Party::node(0).await;
+/// Each does what a publisher does whose link has stalled, with a copied stamp, and shows `grant` if there is one.
+async fn write_beside_slow_writers(mut node: Party, grant: Option<Grant>) {
     let peer = node.peer.clone();
     for number in 1..=40 {
         let (listen, upload) = (([127, 0, 1, number], 0).into(), Some(4000));
-        let (mut slow, peer) =
-            (Party::new(Config { listen, upload, ..flooder(number.into()) }).await, peer.clone());
+        let config = Config { listen, upload, ..flooder(number.into()) };
+        grant.iter().for_each(|grant| config.publishing.set(grant.clone()));
+        let mut slow = Party::new(config).await;
         slow.begin_within(&peer, write(MIB), 100 * PATIENCE);
         tokio::spawn(async move { drop(slow.transport.next().await) });
     }
-    until(|| node.transport.stats().refused >= 12).await;
-    let written = node.serve_during(Party::node(1).await.call(&peer, write(MIB))).await;
+    let refused = |node: &Party| node.transport.stats().refused;
+    let filled = async {
+        while refused(&node) < 12 {
+            node.serve_during(sleep(Duration::from_millis(10))).await;
+        }
+    };
+    timeout(PATIENCE, filled).await.expect("the node is full");
+    let mut writer = Party::publisher(config(1), Cast::new(Params::default()).grant()).await;
+    let written = node.serve_during(writer.call(&peer, write(MIB))).await;
     assert!(written.is_ok_and(|reply| reply.response == PONG), "the writer is refused");
+}
+
+#[tokio::test]
+async fn many_sources_that_each_write_one_chunk_slowly_do_not_keep_a_writer_out() {
+    write_beside_slow_writers(Party::node(0).await, None).await;
+}
+
+#[tokio::test]
+async fn nor_do_those_that_show_a_homemade_or_a_revoked_grant() {
+    let cast = Cast::new(Params::default());
+    let (network, thief) = (&cast.network, key("thief", 0));
+    let homemade = Grant::issue(network, &impostor(network, &thief), thief.clone());
+    write_beside_slow_writers(Party::node(0).await, Some(homemade)).await;
+
+    let stolen = Grant::issue(network, cast.steward(), thief);
+    let (revoked, pieces) = List::new([stolen.credential().item]);
+    let notice = StewardNotice { revoked, ..StewardNotice::default() };
+    let mut notices = steward_notice(network, &cast.steward().secret, (0, 1), &notice);
+    notices.add_pieces(&pieces);
+    write_beside_slow_writers(Party::new(Config { notices, ..config(0) }).await, Some(stolen))
+        .await;
+}
+
+/// Their own room is small, and they must not take it from each other while there is other room.
+#[tokio::test]
+async fn publishers_share_the_strangers_room_too() {
+    let (mut node, mut publishers, mut waiting) = (Party::node(0).await, Vec::new(), Vec::new());
+    for number in 1..=3 {
+        let mut publisher =
+            Party::publisher(config(number), Cast::new(Params::default()).grant()).await;
+        (0..6).for_each(|_| _ = publisher.begin(&node.peer, write(MIB)));
+        publishers.push(publisher);
+    }
+    while waiting.len() < 18 {
+        match node.request().await {
+            (id, Request::Ping) => node.answer(id, &Request::Ping),
+            (id, _) => waiting.push(id),
+        }
+    }
+    assert_eq!(node.transport.stats().refused, 0);
 }
 
 #[tokio::test]

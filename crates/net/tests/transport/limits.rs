@@ -6,11 +6,15 @@ use sectionstore_net::Config;
 use sectionstore_protocol::allowance::{Allowance, LEAST_BYTES};
 use sectionstore_protocol::io::{NetOp, Source};
 use sectionstore_protocol::notice::List;
+use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::testing::Cast;
-use sectionstore_protocol::wire::{Note, NoteBody, Refusal, Reply, Request, Response, custody};
+use sectionstore_protocol::wire::{
+    Note, NoteBody, Priority, Refusal, Reply, Request, Response, custody,
+};
 use sectionstore_protocol::{Address, Hash, Notices, Params, Peer, codec};
 use tokio::time::timeout;
 
+use crate::hostile::{dial, frame, rogue_with};
 use crate::party::*;
 
 const RATE: u64 = 200_000;
@@ -172,6 +176,31 @@ async fn a_strangers_uploads_are_rubbish_only_if_they_are_not_stored() {
         }
         assert_eq!(is_shut_out, !is_stored);
     }
+}
+
+/// It costs a stranger nine bytes to announce one.
+#[tokio::test]
+async fn uploads_that_are_only_announced_leave_a_publisher_its_trust() {
+    let mut node = modest_node().await;
+    let rogue = rogue_with(Config { listen: ([127, 0, 0, 2], 0).into(), ..config(2) }).await;
+    let connection = dial(&rogue, &node.peer, PROTOCOL).await.unwrap();
+    for _ in 0..10 {
+        let (mut to, mut from) = connection.open_bi().await.unwrap();
+        to.write_all(&frame(Priority::Reader as u8, 100, MIB, &[])).await.unwrap();
+        to.finish().unwrap();
+        from.read_to_end(100).await.unwrap_err();
+    }
+    let mut publisher = Party::publisher(config(1), Cast::new(Params::default()).grant()).await;
+    (0..3).for_each(|_| _ = publisher.begin(&node.peer, write(MIB)));
+    let mut uploads = 0;
+    while uploads < 3 {
+        match timeout(PATIENCE, node.request()).await.expect("the publisher is shut out") {
+            (id, Request::Ping) => node.answer(id, &Request::Ping),
+            _ => uploads += 1,
+        }
+        node.transport.read_meter();
+    }
+    assert_eq!(node.transport.stats().connections, 2, "the publisher is shut out");
 }
 
 /// One chunk is more than the rubbish that the node allows.

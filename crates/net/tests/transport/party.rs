@@ -11,7 +11,7 @@ use sectionstore_protocol::history::Tip;
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, RequestId};
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::{Call, Note, NoteBody, Reply, Request, Response};
-use sectionstore_protocol::{Address, Hash, Params, Peer, Reach};
+use sectionstore_protocol::{Address, Grant, Hash, Params, Peer, Reach};
 use tokio::time::{sleep, timeout};
 
 /// Far longer than anything takes, yet shorter than QUIC needs to give up on a connection.
@@ -65,6 +65,12 @@ pub struct Party {
 impl Party {
     pub async fn node(number: u32) -> Self {
         Self::new(config(number)).await
+    }
+
+    /// One that shows `grant` before it uploads.
+    pub async fn publisher(config: Config, grant: Grant) -> Self {
+        config.publishing.set(grant);
+        Self::new(config).await
     }
 
     pub async fn client(of: &Peer) -> Self {
