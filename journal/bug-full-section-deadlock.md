@@ -1,17 +1,44 @@
 # A full section deadlocks although it has room
 
-**P3. Open.** After a nearly full section has lost a third of its adults, large disks stay holders of more than they can store, and nobody may shrink.
+**P3. Partly fixed.** After a nearly full section had lost a third of its adults, large disks stayed holders of more than they could store, and nobody might shrink.
 
-Still open: in a nearly full section that has lost many adults, some chunks stay off their five holders, and a node can stay above a lowered capacity. Expected to fail: `every_holder_of_a_full_section_has_its_chunks_after_a_third_have_gone`, `all_get_below_their_capacity`.
+Still open: in a section with room for five copies of each chunk but not for six, some copies can stay on other adults than the holders, and a node can stay above a lowered capacity. Expected to fail: `every_holder_has_its_chunks_with_room_for_little_more_than_five_copies`.
 
 **How it showed.** An outside review filled 60 unequal disks and removed 20. There was room for 6.2 copies, and after 180 s, 13 to 164 of about 585 chunks were not on all of their holders. Each had five copies
 in the section. With room for six copies and capacities that change, nodes were above theirs after half an hour.
 
-**Cause.** What too few adults cover falls to the largest radius, whatever that disk can take, and `fit` stops shrinking at half of the disk. A node deletes only on proofs from those ahead of it, so it must shrink first.
-It will not while four of the next holders lack a chunk, and full ones never fetch it.
+**Cause.** What too few adults cover falls to the largest radius, whatever that disk can take. A node deletes only on proofs from those ahead of it, so it must shrink first. Three things were wrong with that:
 
-**Fixes that failed,** all by the review: passing over full successors left 67 to 351 chunks short. Shrinking past the floor gave no result in eight minutes. Waiving the successors while over the capacity passed two seeds of four.
+- It would not shrink while four of the next holders lacked a chunk, and full ones never fetch it.
+- It stopped when its own addresses took half of its disk.
+- It guessed what a smaller radius would leave it, as if it lost all that lay beyond and kept all that fell to it from outside. And it aimed at 80% of its disk, which in such a section is less than the average. So it forced others without need.
 
-**What is left to try.** Let the signed order know each disk's size. That is a new rule for entries, and has not been designed.
+**Fixes that failed,** all by the review, each mended one or two of these. Passing over full successors left 67 to 351 chunks short. Shrinking past the floor gave no result in eight minutes. Waiving the successors while over the capacity passed two seeds of four.
 
-**Cost.** Nothing has changed.
+**Fix.** A node whose copies as a holder take over 98% of its disk works out from the signed order what it would hold with each smaller radius, and takes the largest with which that fits. It waits for nobody (`force` in `custody/repair/resize.rs`).
+A smaller radius only ever adds to what others hold. So no node passes the radii that suit all disks, if there are any, and all come to rest there. It is an auction, in which a radius is a price that only rises.
+The signed order need not know the disks' sizes, and they would not be enough: what a disk holds also depends on where the chunks and the other adults happen to lie.
+
+Where no radii suit all disks, the shrinking must end some other way. It stops when a node's own addresses take 3% of its disk. We first stopped at a quarter, which makes fewer entries there. That was enough after a third had gone,
+but not when capacities changed again and again: 13 of 16 seeds were left with chunks off their holders. Only the ratios of the radii count, and they seldom grow, so each change needs all of them smaller.
+
+**Tests.** `every_holder_of_a_full_section_has_its_chunks_after_a_third_have_gone` and `all_get_below_their_capacity`, which were expected failures.
+The first case passed on 24 seeds, with room for 6.0 to 7.0 copies, and the slowest took 80 s. The outside check's `full` passed, with every chunk on its holders after 64 s. Both were run with the floor at a quarter.
+In the second, on 16 seeds, every holder had its chunks and every node was below its capacity within 180 s of each change.
+
+**What is left.** One step of a radius changes what falls to a node by 6 to 12%. It can be much more, as two adults that are near each other are equally far from a distant chunk, so the larger radius takes all of those.
+In the model, suitable radii were found in all of twelve sections with room for about 6.1 copies or more, and in four of six with about 5.9. With room for 5.2 and the higher floor, the simulator left 181 chunks off a holder, each with five copies on the first adults that could take them.
+Finer steps, and an order that scatters what nobody covers, would narrow the gap. Both change the signed order, and were not tried. No radii can close it: five copies in room for five must fill every disk to the last file.
+
+**Cost.** More entries: mostly a few in the four minutes after a third had gone, and once 65. Where no radii suit, each adult may ask for up to 80 steps before it reaches the floor, and chunks are moved for nothing meanwhile.
+The radii are then far too small when the room comes back, and each grows at most once a day.
+A forced node ends at up to 98% of its disk and not at 80%, so it refuses publishers until the section has more room. A chunk's new holders may lack it for as long as they take to fetch it. No format has changed.
+
+## How it could be abused
+
+No rule for entries has changed: elders have always granted a forced radius on the member's word alone.
+
+- **A liar that shrinks without need** could do so before, and does no more than by leaving. It keeps no honest node from shrinking any more, as two could by withholding their claims.
+- **Four liars that invent chunks** still move only an adult whose own copies take 80% of its disk. They can now bring its addresses down to 3% of the disk with chunks outside its radius, where it was half. With chunks inside they could always go further.
+- **A crash** loses only the radius that the node aims at, which it works out again. A request names the member's last change, so it cannot be replayed.
+- **No copy is at risk,** as the rule for deleting is the same. If all five holders are forced at once, the copies may be far down the order until the new ones have fetched them. Those know of the chunk, and tell readers to look further.

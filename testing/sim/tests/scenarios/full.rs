@@ -169,7 +169,7 @@ fn a_full_section_without_a_quorum_has_five_copies_in_time() {
 
 /// The disks that are left have room for 6.2 copies of each chunk, and there is a quorum throughout.
 #[test]
-#[should_panic(expected = "are not on all of their holders")]
+#[ignore = "slow: .ci/run runs it"]
 fn every_holder_of_a_full_section_has_its_chunks_after_a_third_have_gone() {
     for seed in 2..10 {
         let (mut world, saved, nodes) = filled(seed);
@@ -207,9 +207,29 @@ fn assert_all_get_below_their_capacity(seed: u32) {
 }
 
 #[test]
-#[should_panic(expected = "after half an hour")]
+#[ignore = "slow: .ci/run runs it"]
 fn all_get_below_their_capacity() {
     (0..16).for_each(assert_all_get_below_their_capacity);
+}
+
+/// One step of a radius moves a tenth of what a node holds or more, so no radii suit disks that are this full.
+#[test]
+#[should_panic(expected = "are not on all of their holders")]
+fn every_holder_has_its_chunks_with_room_for_little_more_than_five_copies() {
+    for seed in 0..16 {
+        let mut setup = Setup::new(seed).one_section(7);
+        setup.params.spares = 4;
+        let mut world = World::grown(setup, 20);
+        let chunks = world.stock(300, LEN);
+        for (at, node) in world.nodes().into_iter().enumerate() {
+            world.set_capacity(node, [42, 60, 90, 120][at % 4] * footprint(LEN as u32));
+        }
+        world.run_for(World::REPAIR_TIME);
+        assert!(chunks.iter().all(|chunk| world.keepers(chunk).len() >= 5));
+        let is_held = |chunk| world.holders(chunk).iter().all(|node| world.disk(*node).has(chunk));
+        let short = chunks.iter().filter(|chunk| !is_held(chunk)).count();
+        assert_eq!(short, 0, "so many chunks are not on all of their holders");
+    }
 }
 
 /// The disks that are left have room for ten copies of each saved chunk.

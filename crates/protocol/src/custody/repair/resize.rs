@@ -4,8 +4,8 @@
 //!   [`Watermark::ShrinkAbove`] of its capacity. It gives up only addresses that enough other adults
 //!   cover, and the history sees to that. So a section that fills up keeps its radii, and then refuses
 //!   publishers.
-//! - If even a holder's copies do not fit, it is *forced* to shrink, whoever covers the rest. What too
-//!   few then cover falls to large disks.
+//! - If even a holder's copies do not fit, it is *forced* to shrink, whoever covers the rest, and just
+//!   so far that they do. That may force others in turn, until the chunks have come to disks with room.
 //! - A newcomer starts from an unlimited radius, and cuts it down in the same way as it learns what
 //!   there is. So does an adult that has much room to spare, at most once a day. Both ask for the
 //!   radius only when they have what they would keep in it.
@@ -80,11 +80,10 @@ impl Resizer {
             if section.is_tight(params) { Watermark::TightGrowBelow } else { Watermark::GrowBelow }
         };
         if is_pressed || aim > signed {
-            let trimmed = fit(cx, (storage, counts), neighbours, aim, Reason::Trim);
+            let trimmed = trim(cx, (storage, counts), neighbours, aim);
             // What it is forced to give up takes the room of others' spares. Without those it would
             // only force them in turn, entry after entry.
-            let forced = || fit(cx, (storage, counts), neighbours, trimmed, Reason::Forced);
-            aim = if params.spares > 0 { forced() } else { trimmed };
+            aim = if params.spares > 0 { force(cx, (storage, counts), trimmed) } else { trimmed };
             self.is_forced = aim < trimmed;
             aim = if has_room { aim.max(signed) } else { aim };
         } else if neighbours.is_adult()
@@ -178,39 +177,62 @@ fn wider(cx: &Context, storage: &Storage, aim: Radius) -> Option<Radius> {
     Some(if radius.spans(cx.section.prefix()) { Radius::UNLIMITED } else { radius })
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Reason {
-    Trim,
-    Forced,
+/// Picks the chunks whose room counts.
+type IsReal = fn(&Known) -> bool;
+
+/// The `real` chunks for which the node is among the first `count` if it has this radius.
+fn share_with<'a>(
+    cx: &Context,
+    (storage, real): (&'a Storage, IsReal),
+    radius: Radius,
+    count: usize,
+) -> Vec<(&'a Address, &'a Known)> {
+    let share = Share::new((cx.address, radius), cx.section.prefix(), cx.section.places(), count);
+    let all = storage.catalog.under(share.prefix(), None);
+    all.filter(|(chunk, known)| real(known) && share.covers(chunk)).collect()
 }
 
-/// The largest radius up to `radius` in which the node's copies fit, or the nearest that it may take.
-/// Only the chunks that are `real` count.
-fn fit(
+fn size<'a>(chunks: impl IntoIterator<Item = &'a (&'a Address, &'a Known)>) -> u64 {
+    chunks.into_iter().map(|(_, known)| footprint(known.len)).sum()
+}
+
+/// The largest radius up to `radius` with which a holder's copies fit, or the nearest that it may take.
+///
+/// A smaller radius puts the node further back in every order, so it only ever adds to what others hold.
+/// If each gives up no more than it must, they therefore stop at the largest radii that suit all disks.
+/// It asks for nobody's word, as the next holders may be waiting for room too. Its copies stay until
+/// five ahead of it have proved theirs, and a keeper that lacks a chunk sends readers further.
+fn force(cx: &Context, (storage, real): (&Storage, IsReal), radius: Radius) -> Radius {
+    let (own, room) = (cx.address, storage.room());
+    let load = |radius| size(&share_with(cx, (storage, real), radius, HOLDERS));
+    let chunks = share_with(cx, (storage, real), radius, HOLDERS);
+    if size(&chunks) <= room.at(Watermark::HoldersOnly) {
+        return radius;
+    }
+    let smaller = std::iter::successors(Some(radius), |radius| Some(radius.smaller()));
+    let mut radii =
+        Vec::from_iter(smaller.take_while(|it| *it >= Radius::least(cx.section.prefix())));
+    // Where no radii suit all disks, the nodes only pass the chunks round. That has to end.
+    let within = |radius: &Radius| size(chunks.iter().filter(|it| radius.covers(&own, it.0)));
+    radii.truncate(1 + radii.partition_point(|it| within(it) >= room.at(Watermark::ForcedTo)));
+    let Some(&least) = radii.last() else { return radius };
+    let target = load(least).max(room.at(Watermark::HoldersOnly));
+    radii[radii.partition_point(|radius| load(*radius) > target)]
+}
+
+/// The largest radius up to `radius` in which the planned copies fit, or the nearest that it may take.
+fn trim(
     cx: &Context,
-    (storage, real): (&Storage, fn(&Known) -> bool),
+    (storage, real): (&Storage, IsReal),
     neighbours: &Neighbours,
     mut radius: Radius,
-    reason: Reason,
 ) -> Radius {
     let (own, prefix, room) = (cx.address, cx.section.prefix(), storage.room());
-    let (count, above) = match reason {
-        Reason::Trim => (cx.section.planned_copies(cx.network.params()), Watermark::ShrinkAbove),
-        Reason::Forced => (HOLDERS, Watermark::HoldersOnly),
-    };
-    let share = Share::new((own, radius), prefix, cx.section.places(), count);
-    let all = storage.catalog.under(share.prefix(), None);
-    let all = all.filter(|(chunk, known)| real(known) && share.covers(chunk));
-    let (mut chunks, outside): (Vec<_>, Vec<_>) = all.partition(|(a, _)| radius.covers(&own, a));
-    let size =
-        |chunks: &[(&Address, &Known)]| chunks.iter().map(|it| footprint(it.1.len)).sum::<u64>();
-    // A smaller radius gets less of what falls to it from outside. But where all are short of room they
-    // only pass that round, so it stops at half of its disk, or all radii would go to nothing.
-    let (mut bytes, outside) =
-        (size(&chunks), if reason == Reason::Forced { size(&outside) } else { 0 });
-    let target =
-        room.at(Watermark::ShrinkTo).saturating_sub(outside).max(room.at(Watermark::GrowBelow));
-    if bytes + outside <= room.at(above) {
+    let count = cx.section.planned_copies(cx.network.params());
+    let mut chunks = share_with(cx, (storage, real), radius, count);
+    chunks.retain(|(chunk, _)| radius.covers(&own, chunk));
+    let mut bytes = size(&chunks);
+    if bytes <= room.at(Watermark::ShrinkAbove) {
         return radius;
     }
     chunks.sort_unstable_by_key(|(chunk, _)| own.distance(chunk));
@@ -220,13 +242,12 @@ fn fit(
     let counts = |adult: &Address| *adult != own && neighbours.get(adult).is_none_or(|n| !n.full);
     let others = Coverage::new(cx.section.places().filter(|(adult, _)| counts(adult)));
     let mut next = radius;
-    while bytes > target && next > Radius::least(prefix) {
+    while bytes > room.at(Watermark::ShrinkTo) && next > Radius::least(prefix) {
         let from = next;
         next = from.smaller();
         let beyond = chunks.split_off(chunks.partition_point(|(a, _)| next.covers(&own, a)));
         let may_give_up = || {
-            let left = || others.least_given_up(prefix, own, from, next);
-            (reason == Reason::Forced || left().is_none_or(|left| left >= count))
+            others.least_given_up(prefix, own, from, next).is_none_or(|left| left >= count)
                 && beyond.iter().all(|chunk| has_successors(cx, neighbours, *chunk))
         };
         // A newcomer, or an adult that is growing, gives up nothing that it has.
