@@ -63,7 +63,7 @@ fn a_full_node_makes_room_for_the_chunks_that_it_lacks_within_three_minutes() {
 }
 
 #[test]
-#[should_panic(expected = "though it could delete")]
+#[ignore = "slow: .ci/run runs it"]
 fn a_few_lost_messages_do_not_keep_a_full_node_from_making_room() {
     (1..=40).for_each(|seed| assert_full_nodes_make_room(seed, 0.05));
 }

@@ -27,6 +27,9 @@ const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The second read gets extra time: this many times what the listing took. A neighbour that is
 /// merely overloaded is slow for both.
 const SLACK: u32 = 8;
+/// The second read is sent so many times at once, and the first answer decides. Each member that hears
+/// of a failure challenges too, so if one lost message were enough, each false failure would cause another.
+const LAST_CHANCES: usize = 3;
 /// How long one that has sent wrong bytes stays failing, whatever it proves. Otherwise one that lies
 /// only now and then would be cleared by its next answer, before anyone has stood in for it.
 const PENALTY: Duration = Duration::from_secs(180);
@@ -60,9 +63,15 @@ struct Challenge {
     stage: ChallengeStage,
 }
 
+impl Challenge {
+    fn is_last_chance(&self) -> bool {
+        matches!(self.stage, ChallengeStage::LastChance(..))
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Challenges {
-    /// At most one for each neighbour, and [`EXTRA_SAMPLES`] beside it.
+    /// At most one for each neighbour, and [`EXTRA_SAMPLES`] beside it. A last chance has several calls.
     open: BTreeMap<CallId, Challenge>,
     /// Each neighbour's excuses since its last proof.
     excuses: BTreeMap<Address, u8>,
@@ -203,7 +212,10 @@ impl Challenges {
             }
             ChallengeStage::LastChance(range, slack) => (read(range), slack),
         };
-        self.open.insert(neighbour.call(cx, request, CHALLENGE_TIMEOUT + slack), challenge);
+        for _ in 0..if challenge.is_last_chance() { LAST_CHANCES } else { 1 } {
+            let call = neighbour.call(cx, request.clone(), CHALLENGE_TIMEOUT + slack);
+            self.open.insert(call, challenge.clone());
+        }
     }
 
     pub fn callee(&self, id: CallId) -> Option<Address> {
@@ -224,8 +236,17 @@ impl Challenges {
             return false;
         };
         let Some(flag) = neighbours.get(&neighbour).map(|n| n.flag) else { return false };
-        let ask = |stage| Challenge { neighbour, chunk, stage };
-        match (stage, said(result)) {
+        let (ask, answer) = (|stage| Challenge { neighbour, chunk, stage }, said(result));
+        if let ChallengeStage::LastChance(..) = stage {
+            let is_twin = |it: &Challenge| it.neighbour == neighbour && it.is_last_chance();
+            // A swamped neighbour takes only two of the calls.
+            let says_nothing = matches!(answer, Err(_) | Ok(Refused(Refusal::Busy)));
+            if says_nothing && self.open.values().any(is_twin) {
+                return false;
+            }
+            self.open.extract_if(.., |_, it| is_twin(it)).for_each(|(id, _)| cx.out.cancel(id));
+        }
+        match (stage, answer) {
             (
                 ChallengeStage::Read(range)
                 | ChallengeStage::LastChance(range, _)
