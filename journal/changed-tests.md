@@ -760,3 +760,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection` | It has three more files, with `%` in their names or beside one ([W26](bug-wget-and-percent-signs.md)), and runs the guide's `wget` with its two new flags. The assertions are the same. | not yet reviewed |
 | `every_holder_of_a_full_section_has_its_chunks_after_a_third_have_gone`, `all_get_below_their_capacity` | They were expected failures. They now run through all their seeds, and so are marked as slow. Nothing else has changed. | not yet reviewed |
 | `a_few_lost_messages_do_not_keep_a_full_node_from_making_room` | It was an expected failure. It now runs through all its 40 seeds, and so is marked as slow. Nothing else has changed. | not yet reviewed |
+| `chunks_of_failed_writes_do_not_keep_saved_ones_short_of_copies` | It was an expected failure. Its steps are the same, in a function that a second test shares. That one has a new publisher for each ten writes, and is the expected failure now. | not yet reviewed |

@@ -62,14 +62,16 @@ pub(crate) struct MemberSums {
     pub wanted: u64,
     /// Those of them whose chunks have fewer than five.
     pub short: u64,
+    /// Members that have no room for chunks that they should hold.
+    pub full: usize,
 }
 
 impl MemberSums {
     fn of_member(answer: Option<&Option<Stats>>) -> Self {
-        let Stats { chunks, bytes, wanted, short, .. } =
+        let Stats { chunks, bytes, wanted, short, lacks_room, .. } =
             answer.copied().flatten().unwrap_or_default();
         let silent = matches!(answer, Some(None)).into();
-        Self { members: 1, silent, copies: chunks, bytes, wanted, short }
+        Self { members: 1, silent, copies: chunks, bytes, wanted, short, full: lacks_room.into() }
     }
 
     /// A member may say any number.
@@ -81,6 +83,7 @@ impl MemberSums {
             bytes: self.bytes.saturating_add(other.bytes),
             wanted: self.wanted.saturating_add(other.wanted),
             short: self.short.saturating_add(other.short),
+            full: self.full + other.full,
         }
     }
 }

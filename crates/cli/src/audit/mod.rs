@@ -152,13 +152,16 @@ fn judge(
             count(missing, "item")
         );
     }
-    if let Some(Copies { short, chunks, .. }) = copies.filter(|copies| !copies.short.is_empty()) {
-        bail!(
-            "{} of {} not on all five holders: repair may take three minutes after a node comes \
-             or goes, so audit again then",
-            short.len(),
-            count(*chunks, "chunk")
-        );
+    if let Some(Copies { short, chunks, full, .. }) = copies.filter(|it| !it.short.is_empty()) {
+        let advice = match full.len() {
+            0 => "repair may take three minutes after a node comes or goes, so audit again then"
+                .into(),
+            full => format!(
+                "there is no room on {}: if that lasts over three minutes, add nodes or raise capacities",
+                count(full, "holder")
+            ),
+        };
+        bail!("{} of {} not on all five holders: {advice}", short.len(), count(*chunks, "chunk"));
     }
     if let Some(name) = copies.and_then(|copies| copies.unwalked.first()) {
         bail!(
@@ -247,6 +250,7 @@ fn copies_json(copies: &Copies) -> Value {
         "missing_spares": copies.missing_spares,
         "surplus": copies.surplus,
         "silent": hex(&copies.silent),
+        "full": hex(&copies.full),
         "unwalked": copies.unwalked,
     })
 }
@@ -264,6 +268,9 @@ fn copies_text(copies: &Copies) -> String {
     lines.push(format!("  spares still to be filled {missing_spares}, copies elsewhere {surplus}"));
     for UnderReplicated { chunk, copies, lacking } in copies.short.iter().take(SHORTFALLS_SHOWN) {
         lines.push(format!("  SHORT {chunk}: copies {copies}, none on holders {lacking:?}"));
+    }
+    if !copies.full.is_empty() {
+        lines.push(format!("  NO ROOM on holders {:?}", copies.full));
     }
     if !copies.silent.is_empty() {
         lines.push(format!("  no answer from {:?}", copies.silent));

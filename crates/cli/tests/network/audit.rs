@@ -30,6 +30,22 @@ fn audit_replays_every_section_and_counts_the_copies_that_are_on_disk() -> Resul
 }
 
 #[test]
+fn audit_says_when_a_holder_has_no_room() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --chunk-kib 16");
+    let (shell, elders) = (Shell::of(&network), network.map()?.elders());
+    let small = network.nodes()?.into_iter().find(|node| !elders.contains(&node.address)).unwrap();
+    shell.run(&format!("node capacity 1MB --dir {}", small.dir.display()))?;
+    shell.write("scan", Vec::from_iter((0..500_000u32).flat_map(u32::to_le_bytes)));
+    shell.run("put scan")?;
+    wait_until("the audit to name the holder", || {
+        let output = shell.command("audit --json").output()?;
+        let report: Value = serde_json::from_slice(&output.stdout)?;
+        Ok(report["copies"]["full"] == json!([small.address.to_string()])
+            && String::from_utf8(output.stderr)?.contains("there is no room on 1 holder"))
+    })
+}
+
+#[test]
 fn audit_fails_while_a_holder_is_without_its_copy() -> Result<()> {
     let network = start("--nodes 5 --elders 1");
     let shell = Shell::of(&network);

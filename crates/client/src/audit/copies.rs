@@ -63,6 +63,8 @@ pub struct Copies {
     pub surplus: usize,
     /// The members that stopped answering, or took far too long. Their copies do not count.
     pub silent: Vec<Address>,
+    /// The holders that lack chunks, and say that they have no room for them.
+    pub full: Vec<Address>,
     /// The names whose versions are too vast, or could not all be read, so that a loss in them may have been missed.
     pub unwalked: Vec<Name>,
 }
@@ -139,8 +141,20 @@ pub(super) async fn count(
     let holdings = pace.finish(checks.collect()).await;
     // Only now, so that a made-up folder cannot have members asked for millions that nobody has listed.
     chunks.extend(published.iter().filter(|chunk| !takedowns.is_purged(chunk)));
+    let found = tally(network.params(), sections, chunks, &holdings);
+    let lacking = BTreeSet::from_iter(found.short.iter().flat_map(|short| &short.lacking));
+    let full = stream::iter(lacking.into_iter().copied().filter(|at| holdings.contains_key(at)))
+        .map(async |at| lacks_room(nodes, members[&at]).await.then_some(at))
+        .buffered(NODES_AT_ONCE);
+    let full = full.collect::<Vec<_>>().await.into_iter().flatten().collect();
     let silent = members.into_keys().filter(|member| !holdings.contains_key(member)).collect();
-    Copies { silent, ..tally(network.params(), sections, chunks, &holdings) }
+    Copies { silent, full, ..found }
+}
+
+/// This is only the member's word, and changes no verdict.
+async fn lacks_room(nodes: &impl Nodes, (section, key): (&Section, PublicKey)) -> bool {
+    let answer = nodes.call(section, key, custody::Request::Stock.into()).await;
+    matches!(answer, Some(Response::Custody(custody::Response::Stock(stats))) if stats.lacks_room)
 }
 
 pub(super) async fn stored(nodes: &impl Nodes, sections: &[Section]) -> Vec<Address> {

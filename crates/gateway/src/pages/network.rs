@@ -44,6 +44,7 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
 
 fn alarms(health: &NetworkHealth) -> Markup {
     let stopped = health.count(SectionCondition::NoQuorum);
+    let full = health.sections.values().filter(|verdict| verdict.tally.full > 0).count();
     html! {
         @for fork in health.map.forks() {
             p role="alert" {
@@ -57,6 +58,13 @@ fn alarms(health: &NetworkHealth) -> Markup {
             p role="alert" {
                 strong { "No quorum. " } "In " (stopped) " of " (health.sections.len()) " sections \
                 too many elders are silent. Reads go on there, but writes wait until they are back."
+            }
+        }
+        @if full > 0 {
+            p role="alert" {
+                strong { "No room for repair. " } "In " (full) " of " (health.sections.len()) " sections \
+                members have no room for chunks that they should hold. If that lasts over three minutes, \
+                add nodes or raise capacities."
             }
         }
     }
@@ -155,5 +163,30 @@ fn row(
             td .n.wide { (number(anchor.generation)) } td .n.wide { (number(tally.wanted)) }
             td .n { @if let Some(room) = room { (room.percent_full()) "%" } }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::Params;
+    use sectionstore_protocol::history::Section;
+    use sectionstore_protocol::map::Map;
+    use sectionstore_protocol::testing::Cast;
+    use sectionstore_protocol::wire::custody::Stats;
+
+    use super::*;
+
+    #[test]
+    fn the_page_says_when_members_have_no_room_for_their_chunks() {
+        let network = &Cast::new(Params::default()).network;
+        let says_so = |lacks_room| {
+            let stats = Stats { wanted: 1, short: 1, lacks_room, ..Stats::default() };
+            let answers =
+                Section::genesis(network).keys().into_iter().map(|key| (key, Some(stats)));
+            let health =
+                NetworkHealth::new(network.params(), Map::new(network), answers.collect(), 0);
+            alarms(&health).into_string().contains("No room for repair")
+        };
+        assert!(says_so(true) && !says_so(false));
     }
 }

@@ -8,7 +8,7 @@ use super::outcome::OpId;
 use super::proof::Confirmed;
 use super::round::{ConfirmCall, Round, RoundContext};
 use crate::io::{CallId, CallResult};
-use crate::{Address, Hash, Time};
+use crate::{Address, Hash, Prefix, Time};
 
 #[derive(Clone, Copy, Debug)]
 struct WaitingOp {
@@ -34,12 +34,19 @@ pub(super) struct Rounds {
     calls: BTreeMap<CallId, Address>,
     timers: BTreeSet<(Time, Address)>,
     done: VecDeque<(OpId, Option<Arc<Confirmed>>)>,
+    /// An address in each section whose last round found no quorum.
+    failed: BTreeSet<Address>,
 }
 
 impl Rounds {
     /// Has the section of `address` confirmed, in a round that begins no earlier than now.
     pub fn request(&mut self, rcx: &mut RoundContext, op: OpId, address: Address, digest: Hash) {
         self.enrol(rcx, vec![WaitingOp { op, address, digest }]);
+    }
+
+    /// Whether the last round in the section `prefix` found no quorum.
+    pub fn has_failed(&self, prefix: Prefix) -> bool {
+        self.failed.range(prefix.range()).next().is_some()
     }
 
     /// The end of each request: none if no quorum was found, or the map lacks the section.
@@ -126,6 +133,9 @@ impl Rounds {
             rcx.out.cancel(id);
         }
         let result = running.round.finish().map(Arc::new);
+        let prefix = rcx.resolver.map().anchor(&address).0;
+        self.failed.retain(|other| !prefix.covers(other));
+        self.failed.extend(result.is_none().then_some(address));
         // The round has followed one address, perhaps through a split. That child's elders say
         // nothing of the other child, whose addresses need a round of their own.
         let is_answered = |waiter: &WaitingOp| {

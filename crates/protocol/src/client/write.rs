@@ -8,6 +8,8 @@
 //!
 //! - **No bytes go out until four holders have room**, or have the chunk. So a write that is refused
 //!   leaves nothing behind. Holders with plenty of room are seldom asked: see [`super::credit`].
+//! - **No write begins in a section that has last been found without a quorum**, until it confirms
+//!   again. Holders keep the chunk of a write that fails, as they cannot tell it from a saved one.
 //! - **A write that has taken [`STALE`] asks the holders once more** after the confirmation, without
 //!   the bytes, as their copies may have been destroyed while it waited.
 //! - **Holders that are out of reach or refuse are tried through a forwarder**, if the write cannot
@@ -109,6 +111,8 @@ pub(super) struct Write {
     appealed_at: Option<Time>,
     /// Whether it would wait for full holders to be replaced, and has not waited long enough yet.
     outwaits_full: bool,
+    /// Whether it has not begun, as its section was last found without a quorum.
+    awaits_quorum: bool,
     tries: u32,
     retry_at: Time,
 }
@@ -131,6 +135,7 @@ impl Write {
             was_answered: false,
             appealed_at: None,
             outwaits_full: options.patient,
+            awaits_quorum: false,
             tries: 0,
             retry_at: Time::default(),
         }
@@ -311,6 +316,21 @@ impl Write {
         let Some(section) = writable(cx.map(), &cx.op.address).cloned() else {
             return self.refresh(cx);
         };
+        let has_no_quorum =
+            self.holders.is_empty() && cx.shared.rounds.has_failed(section.prefix());
+        if std::mem::replace(&mut self.awaits_quorum, has_no_quorum) && !has_no_quorum {
+            // The holders are not to blame for the wait.
+            self.progressed = cx.age();
+        } else if has_no_quorum {
+            if self.confirming.replace(Default::default()).is_none() {
+                cx.confirm(self.receipt.nonce);
+            }
+            // A lookup tells a section without a quorum from a network that is out of reach.
+            if cx.age() >= SLOW {
+                self.refresh(cx);
+            }
+            return;
+        }
         let holders = section.holders(&cx.op.address);
         let keys: Vec<_> = holders.iter().map(|(_, key)| *key).collect();
         keys.iter().for_each(|key| self.ask(cx, *key));
@@ -546,6 +566,7 @@ impl Write {
         let willing = self.count(&keys, Holder::is_willing);
         match self.count(&keys, |holder| holder.signature.is_some()) {
             RECEIPTS.. => WriteError::NoQuorum,
+            _ if self.awaits_quorum => WriteError::NoQuorum,
             // Two liars must not be able to end a write.
             _ if revoked > HOLDERS / 2 => WriteError::Chunk(BadChunk::Revoked),
             _ if full > HOLDERS - RECEIPTS && in_outage => WriteError::FullInOutage,

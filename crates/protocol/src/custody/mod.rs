@@ -515,7 +515,7 @@ impl Custody {
         let (capacity, needed) = (room.capacity, room.load.needed);
         let stock =
             Stats { release: crate::Release::OWN, chunks, bytes, capacity, needed, ..self.totals };
-        Stats { wanted, short, deleted, damaged, set_aside, ..stock }
+        Stats { wanted, short, deleted, damaged, set_aside, lacks_room: lack.lacks_room, ..stock }
     }
 
     /// Lets each part do what is due.

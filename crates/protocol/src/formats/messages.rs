@@ -119,6 +119,7 @@ fn custody_responses(parts: &Parts) -> Vec<custody::Response> {
         deleted: 9,
         damaged: 10,
         set_aside: 11,
+        lacks_room: true,
     };
     vec![
         Response::List { chunks: vec![(ADDRESS, 1000)], more: true },

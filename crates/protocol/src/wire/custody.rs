@@ -198,4 +198,6 @@ pub struct Stats {
     pub damaged: u64,
     /// Those of them that are set aside, and have not been replaced yet.
     pub set_aside: u64,
+    /// Whether it has no room for some chunk that it should have as a holder, or in the place of one.
+    pub lacks_room: bool,
 }

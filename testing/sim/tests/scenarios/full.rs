@@ -232,12 +232,23 @@ fn every_holder_has_its_chunks_with_room_for_little_more_than_five_copies() {
     }
 }
 
-/// The disks that are left have room for ten copies of each saved chunk.
+#[test]
+fn chunks_of_failed_writes_do_not_keep_saved_ones_short_of_copies() {
+    assert_failed_writes_leave_room(|_, client| client);
+}
+
+/// None of these publishers has learnt that there is no quorum.
 #[test]
 #[should_panic(expected = "saved chunks are short")]
-fn chunks_of_failed_writes_do_not_keep_saved_ones_short_of_copies() {
+fn failed_writes_of_many_publishers_do_not_keep_saved_chunks_short_of_copies() {
+    assert_failed_writes_leave_room(|world, _| world.add_client());
+}
+
+/// Twenty times ten writes fail, and `next` gives the publisher of the next ten. The disks that are left
+/// have room for ten copies of each saved chunk.
+fn assert_failed_writes_leave_room(next: fn(&mut World, HostId) -> HostId) {
     let mut world = one_section(41, 4, 12);
-    let (saved, client) = (world.stock(60, LEN), world.add_client());
+    let (saved, mut client) = (world.stock(60, LEN), world.add_client());
     world.nodes().into_iter().for_each(|n| world.set_capacity(n, 100 * footprint(LEN as u32)));
     world.locate(client, saved[0]).unwrap();
     world.drop_messages(|e| matches!(e.kind, Kind::Consensus | Kind::Confirm));
@@ -249,6 +260,7 @@ fn chunks_of_failed_writes_do_not_keep_saved_ones_short_of_copies() {
             world.finish(write);
             assert!(!world.succeeded(write));
         }
+        client = next(&mut world, client);
     }
     for node in world.nodes().into_iter().take(6) {
         world.kill(node);

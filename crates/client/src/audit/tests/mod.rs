@@ -314,6 +314,8 @@ enum Keeps {
     /// It has a copy, and has asked to leave.
     Leaving,
     Nothing,
+    /// Nothing, and its disk is full.
+    NoRoom,
     Silence,
 }
 
@@ -342,9 +344,13 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
         };
         Some(Response::Custody(match request {
             custody::Request::Prove { .. } | custody::Request::Stamp { .. }
-                if keeps == Keeps::Nothing =>
+                if matches!(keeps, Keeps::Nothing | Keeps::NoRoom) =>
             {
                 custody::Response::Missing
+            }
+            custody::Request::Stock => {
+                let lacks_room = keeps == Keeps::NoRoom;
+                custody::Response::Stock(custody::Stats { lacks_room, ..Default::default() })
             }
             custody::Request::Prove { .. }
                 if keeps == Keeps::CopyAfterRestart && tokio::time::Instant::now() < caught_up =>
@@ -409,6 +415,13 @@ async fn a_holder_without_a_true_copy_leaves_the_chunk_short_however_many_others
         assert_eq!(copies.silent.len(), usize::from(fault == Keeps::Silence));
         assert_eq!(count(&kept, false, false).await.0.short.is_empty(), fault == Keeps::Claim);
     }
+}
+
+#[tokio::test]
+async fn holders_that_have_no_room_are_named() {
+    use Keeps::{Copy, NoRoom, Nothing};
+    let (copies, closest) = count(&[Copy, Copy, Copy, Nothing, NoRoom, NoRoom], false, true).await;
+    assert_eq!((copies.short.len(), &copies.full[..]), (1, &closest[4..5]));
 }
 
 /// Until it has met another member, a node lists its chunks but gives a stranger no proof.
