@@ -31,6 +31,7 @@ In the model, suitable radii were found in all of twelve sections with room for 
 Finer steps, and an order that scatters what nobody covers, would narrow the gap. Both change the signed order, and were not tried. No radii can close it: five copies in room for five must fill every disk to the last file.
 
 **Cost.** More entries: mostly a few in the four minutes after a third had gone, and once 65. Where no radii suit, each adult may ask for up to 80 steps before it reaches the floor, and chunks are moved for nothing meanwhile.
+With room for 4.4 and 4.6 copies that took 71 and 79 entries more and under a minute, and every chunk could be read afterwards.
 The radii are then far too small when the room comes back, and each grows at most once a day.
 A forced node ends at up to 98% of its disk and not at 80%, so it refuses publishers until the section has more room. A chunk's new holders may lack it for as long as they take to fetch it. No format has changed.
 
