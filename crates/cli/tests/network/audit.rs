@@ -35,6 +35,7 @@ fn audit_says_when_a_holder_has_no_room() -> Result<()> {
     let (shell, elders) = (Shell::of(&network), network.map()?.elders());
     let small = network.nodes()?.into_iter().find(|node| !elders.contains(&node.address)).unwrap();
     shell.run(&format!("node capacity 1MB --dir {}", small.dir.display()))?;
+    wait_until("the limit to hold", || Ok(small.status()?["capacity"] == 1_000_000))?;
     shell.write("scan", Vec::from_iter((0..500_000u32).flat_map(u32::to_le_bytes)));
     shell.run("put scan")?;
     wait_until("the audit to name the holder", || {
