@@ -118,7 +118,20 @@ It can still contradict a vote that only the silent hold, and be banned.
 That costs one failed round for each copy whose turn it is to propose, in that one slot. A copy that restarts in it waits again, and if no more than f originals vote, so does the section.
 The test, and the three in which a section needs its copies, also passed on six other seeds.
 
-By reading, the transport answers "busy" in the caller's own tip, so a copy could take an overloaded node for one that is at its entry and no copy. It now ignores a refusal that comes before an elder's hold has run out. No test shows that.
+By reading, the transport answers "busy" in the caller's own tip, so a copy could take an overloaded node for one that is at its entry and no copy. It now ignores a refusal that comes before an elder's hold has run out. `a_copy_takes_no_overloaded_node_for_one_that_is_at_its_entry` fails without that.
 
 **Every restart as a restore,** which would end the fork by snapshots, was tried again now that one dead elder no longer stalls the copies. Of the first 40 seeds of a sweep, which all pass otherwise, 13 then never calmed down, most with a dead member that nobody removed. We did not trace them one by one.
 The wait needs more than f elders that have not restarted, and a power cut leaves none.
+
+## The third attack
+
+It broke the echo twice, with no liar. Each test failed before its fix.
+
+**A copy echoed a round that one of its voters had left.** Three originals prevote a value in the first round, and two stay there. The third goes on to a second round, in which the copies precommit another value, and then they are restored.
+If they hear nothing of the third but its confirmation, the two pass its old prevote on, which makes three. The copies decided the first value, and the third and a silent elder the second (`copies_echo_no_round_that_its_voters_have_left`).
+A vote now counts only if its voter has sent it, in this run. An elder sends no prevote of a round that it has left, and a precommit only as a lock that it holds. So a copy needs a working link from more than f originals.
+
+**The copies waited for ever if only some originals had precommitted.** Those confirm nothing more in that slot, and the wait needed more than f that confirm, or more than f with one precommit. Two of each did not do,
+and a false alarm in the middle of a slot was enough (`copies_go_on_although_only_some_of_the_others_have_precommitted`). What keeps a lock is the echo, and not the confirmation. So every elder now counts that is at the copy's entry and is no copy, and the rule about precommits is gone.
+
+`copies_neither_fork_nor_stall_among_lost_votes_moving_partitions_and_restarts` restores f+1 of 7 or 10 elders at random, or gives them false alarms, with one elder cut off and, among 10, one mute. Before these fixes, 2 of 100 seeds stalled and none forked: the fork was found by reading. After them, those and 100 more pass.

@@ -12,14 +12,13 @@
 //!
 //! Those two are safe whatever liars hide. A section that cannot do without the node has two more:
 //!
-//! - **More than f elders have confirmed, and nothing has been decided for a long time.** Every
-//!   quorum has one of them in it, so only liars among them can hide a decision. The fewer they are,
-//!   the fewer liars that takes, and the longer the node waits for the elders that are silent. More
-//!   than f that are no copies and have precommitted one value do as well, as their locks let no
-//!   other be decided. The node then only *echoes* until the slot is filled: it backs a proposal once
-//!   more than f elders that are no copies have. A silent elder may hold precommits that it has forgotten,
-//!   and may yet complete them with one of those who have confirmed. No other value then gets so many.
-//! - **Every elder answers, but no quorum confirms.** They may all be copies. Here too, liars can
+//! - **More than f elders that are no copies are at its entry, and nothing has been decided for a long time.**
+//!   Every quorum has one of them in it, so only liars among them can hide a lock. The fewer they are,
+//!   the fewer liars that takes, and the longer the node waits for the elders that are silent. It then only
+//!   *echoes* until the slot is filled: it backs a proposal once more than f of them have themselves sent it their
+//!   votes for that. A silent elder may hold precommits that it has forgotten, and may yet complete them.
+//!   No other value then gets so many, in that round or a later one, and no earlier round still has so many in it.
+//! - **Every elder answers, but no quorum is such.** They may all be copies. Here too, liars can
 //!   hide a decision that the members have not heard of.
 //!
 //! For either, the members without a seat must be at the same entry, as they are told of each
@@ -47,7 +46,7 @@ const GAPS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_s
 /// Calls that may be open before no more members are asked. Each costs a handshake.
 const MAX_CALLS: usize = 32;
 /// How long a quorum has to decide an entry without the node: enough to pass over f dead proposers.
-/// It doubles for each confirmation that a quorum lacks. So one too few takes 90 s, which leaves time
+/// It doubles for each original that a quorum lacks. So one too few takes 90 s, which leaves time
 /// for promise 5, and six too few among 19 take 48 minutes, which is before a re-founding could begin.
 const PATIENCE: Duration = Duration::from_secs(45);
 
@@ -93,31 +92,30 @@ impl CopyCheck {
             return true;
         }
         let Some(elder) = elder.filter(|_| authority.seats.len() > 1) else { return false };
-        self.backing(cx, elder) < authority.quorum()
+        self.originals(cx).len() < authority.quorum()
             && elder.all_have_answered()
             && cx.now - self.since >= STRAGGLING
             && self.members_agree(cx)
     }
 
     /// The elders whose votes the node is to echo, once its section has long waited for it.
-    pub fn originals_to_echo(
-        &mut self,
-        cx: &Context,
-        elder: &Elder,
-    ) -> Option<BTreeSet<PublicKey>> {
-        let (authority, count) = (&cx.section.authority, self.backing(cx, elder));
+    pub fn originals_to_echo(&mut self, cx: &Context) -> Option<BTreeSet<PublicKey>> {
+        let (authority, originals) = (&cx.section.authority, self.originals(cx));
+        let count = originals.len();
         let lacking = authority.quorum().saturating_sub(count);
         let patience = PATIENCE.saturating_mul(2u32.saturating_pow(lacking as u32));
         let is_in_every_quorum = count + authority.quorum() > authority.seats.len();
         if is_in_every_quorum && cx.now - self.since >= patience && self.members_agree(cx) {
             (self.is_needed, self.current) = (true, Some(cx.section.generation));
         }
-        self.is_needed.then(|| &self.witnesses | &self.busy)
+        self.is_needed.then_some(originals)
     }
 
-    /// How many elders that are no copies have confirmed, or else have precommitted one value.
-    fn backing(&self, cx: &Context, elder: &Elder) -> usize {
-        self.confirmed(cx).max(elder.locked(&(&self.witnesses | &self.busy)))
+    /// The elders that are at the node's entry and are no copies. One that has precommitted confirms
+    /// nothing more in that slot, and must count all the same.
+    fn originals(&self, cx: &Context) -> BTreeSet<PublicKey> {
+        let level = self.witnesses.union(&self.busy);
+        level.filter(|key| cx.section.authority.has(key)).copied().collect()
     }
 
     fn members_agree(&self, cx: &Context) -> bool {

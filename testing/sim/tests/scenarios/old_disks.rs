@@ -1,13 +1,16 @@
 //! Nodes come back with old disks: copies, which they notice, and snapshots, which they cannot.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sectionstore_protocol::history::{SignedVote, VoteKind};
+use sectionstore_protocol::history::{SignedVote, Tip, VoteKind};
 use sectionstore_protocol::node::Stall;
 use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
-use sectionstore_protocol::{Hash, Prefix};
+use sectionstore_protocol::{Hash, Prefix, PublicKey};
 use sectionstore_sim::liar::{Liar, Lies};
-use sectionstore_sim::{Direction, Disk, HostId, Kind, Setup, World, secs};
+use sectionstore_sim::{
+    Direction, Disk, Fate, FilterId, HostId, Kind, Message, Setup, World, millis, secs,
+};
 
 use crate::words::*;
 
@@ -386,6 +389,174 @@ fn copies_fork_nothing_by_precommits_that_only_a_silent_elder_holds() {
         world.heal();
         assert_works(&mut world);
     }
+}
+
+/// Nobody lies. Two elders stay in the first round, with the prevote that a third has cast there. That one goes on
+/// to the second round with the rest, of whom three are restored. All that those hear of it is its confirmation.
+#[test]
+fn copies_echo_no_round_that_its_voters_have_left() {
+    let mut world = one_section(10, 7, 16);
+    let (mut sitting, section) = (elders(&world), root(&world));
+    sitting.rotate_left(section.generation as usize % 7);
+    let (proposer, copies, third, last) = (sitting[0], &sitting[1..4], sitting[5], sitting[6]);
+    let [first, second] = adults(&world)[..2].try_into().unwrap();
+    let (old, behind) = (backups(&world, copies), [proposer, sitting[4], first]);
+    let key = world.key(third);
+    let held = world.drop_messages(move |e| {
+        let is_own = |v: &SignedVote| v.voter == key && v.vote.round == 0;
+        let passes = (e.from, e.to) == (proposer, third) && proposed(e).is_some()
+            || e.to == proposer && !votes(e).is_empty() && votes(e).iter().all(is_own);
+        let crosses = behind.contains(&e.from) != behind.contains(&e.to);
+        crosses && matches!(e.kind, Kind::Consensus | Kind::MemberRequest) && !passes
+            || e.to == third && votes(e).iter().any(|v| v.vote.round > 0)
+    });
+    let is_lock = |v: &SignedVote| v.vote.kind == VoteKind::Precommit && v.vote.value.is_some();
+    let locks = world.record(move |e| e.to == last && votes(e).iter().any(is_lock));
+    [first, second].into_iter().for_each(|node| world.leave(node));
+    world.run_until("three have precommitted", secs(30), |_| locks.count() >= 3);
+    world.run_for(secs(1));
+    world.partition(&[last], Direction::Both);
+    copies.iter().for_each(|node| world.kill(*node));
+    world.run_for(secs(1));
+    world.unfilter(held);
+    let faint = world.drop_messages(move |e| {
+        e.from == third && e.to != last && matches!(e.kind, Kind::Consensus | Kind::OwnVotes)
+    });
+    old.into_iter().for_each(|(node, disk)| restore_as_faulty(&mut world, node, disk));
+    world.run_for(secs(20));
+    assert_eq!(root(&world), section);
+
+    world.heal();
+    world.partition(&[third, last], Direction::Both);
+    world.run_for(secs(600));
+    assert!(root(&world).generation > section.generation);
+    world.unfilter(faint);
+    world.heal();
+    assert_works(&mut world);
+}
+
+/// It notices. But it counts as faulty, or the judge would stop at its first nil vote.
+fn restore_as_faulty(world: &mut World, node: HostId, mut disk: Disk) {
+    disk.journal.is_copy = true;
+    world.restart_from(node, disk);
+}
+
+/// Of the four that are left as they were, two have precommitted, and so only two can confirm.
+#[test]
+fn copies_go_on_although_only_some_of_the_others_have_precommitted() {
+    let mut world = one_section(10, 7, 16);
+    let (mut sitting, generation) = (elders(&world), root(&world).generation);
+    sitting.rotate_left(generation as usize % 7);
+    let unaware = [sitting[5], sitting[6]];
+    let is_lock = |v: &SignedVote| v.vote.kind == VoteKind::Precommit && v.vote.value.is_some();
+    let held = world.drop_messages(move |e| {
+        votes(e).iter().any(is_lock) || unaware.contains(&e.to) && proposed(e).is_some()
+    });
+    world.leave(adults(&world)[0]);
+    world.run_for(secs(10));
+    world.kill(sitting[0]);
+    false_alarm(&mut world, &sitting[1..3]);
+    world.unfilter(held);
+    world.run_for(secs(600));
+    assert!(root(&world).generation > generation, "the copies wait for ever");
+    assert_works(&mut world);
+}
+
+/// Drops some of what elders say about votes: all of one kind on one link, until it is called again.
+fn garble(world: &mut World, last: Option<FilterId>, percent: u8) -> Option<FilterId> {
+    last.into_iter().for_each(|id| world.unfilter(id));
+    let (mut dice, mut fates) = (world.dice.fork(), BTreeMap::new());
+    Some(world.filter(move |e| {
+        let step = votes(e).first().map(|v| (v.vote.round, v.vote.kind));
+        let is_lost = fates.entry((e.from, e.to, e.kind, step)).or_insert(dice.u8(..100) < percent);
+        let is_about_votes = matches!(e.kind, Kind::Consensus | Kind::OwnVotes | Kind::Confirm);
+        if *is_lost && is_about_votes { Fate::Drop } else { Fate::Deliver }
+    }))
+}
+
+/// f + 1 elders are restored in the middle of a slot, or think so, and another is cut off. Then partitions move,
+/// and elders restart. After false alarms the section must go on without that one, and with one that is mute.
+fn restore_in_a_troubled_slot(seed: u32) {
+    let (seats, is_false) = ([7, 10][seed as usize / 2 % 2], seed.is_multiple_of(2));
+    let mut world = one_section(seed, seats, 2 * usize::from(seats) + 2);
+    let (mut sitting, f) = (elders(&world), root(&world).authority.tolerated());
+    world.dice.shuffle(&mut sitting);
+    let (copies, silent, mute) = (&sitting[..=f], sitting[f + 1], sitting[f + 2]);
+    let (old, mut filter) = (backups(&world, copies), None);
+    for leaver in adults(&world).into_iter().take(world.dice.usize(1..4)) {
+        let (percent, wait) = (world.dice.u8(20..50), world.dice.u64(500..4000));
+        filter = garble(&mut world, filter, percent);
+        world.leave(leaver);
+        world.run_for(millis(wait));
+    }
+    world.partition(&[silent], Direction::Both);
+    if is_false {
+        false_alarm(&mut world, copies);
+    } else {
+        old.into_iter().for_each(|(node, disk)| restore_as_faulty(&mut world, node, disk));
+    }
+    if seats > 7 {
+        world.drop_messages(move |e| e.from == mute && e.kind == Kind::Consensus);
+    }
+    for _ in 0..8 {
+        let (percent, node) = (world.dice.u8(..50), world.dice.choice(&sitting).copied().unwrap());
+        filter = garble(&mut world, filter, percent);
+        match world.dice.u8(..4) {
+            0 => world.restart(node),
+            1 => {
+                world.heal();
+                world.partition(&[silent, node], Direction::Both);
+            }
+            _ => {}
+        }
+        let wait = world.dice.choice([2, 15, 100, 200]).unwrap();
+        world.run_for(secs(wait));
+    }
+    garble(&mut world, filter, 0);
+    world.heal();
+    if is_false {
+        world.kill(silent);
+        world.run_until("the dead one is removed", secs(1800), |w| !w.is_member(silent));
+    }
+    world.run_for(secs(60));
+}
+
+/// The last two seeds have stalled.
+#[test]
+fn copies_neither_fork_nor_stall_among_lost_votes_moving_partitions_and_restarts() {
+    [0, 1, 2, 3, 50, 96].into_iter().for_each(restore_in_a_troubled_slot);
+}
+
+/// Answers as a transport does that has no room for a call: in the caller's own tip.
+#[derive(Debug)]
+struct Overloaded(Tip);
+
+impl Liar for Overloaded {
+    fn hear(&mut self, _: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        message.request().map(|_| Reply { tip: self.0, response: Response::Refused(Refusal::Busy) })
+    }
+}
+
+/// All who know of the later entry are overloaded.
+#[test]
+fn a_copy_takes_no_overloaded_node_for_one_that_is_at_its_entry() {
+    let mut world = restore_beside_those_cut_off(7, 0, World::restart_from_copy);
+    let (mut ahead, behind): (Vec<_>, Vec<_>) =
+        world.nodes().into_iter().partition(|node| world.is_up_to_date(*node));
+    let copies = Vec::from_iter(behind.into_iter().filter(|node| !is_trusted(&world, *node)));
+    let old = world.node(copies[0]).unwrap().section().unwrap().clone();
+    let mut members = old.members.keys().map(|address| world.node_at(address));
+    let leaver = members.find(|node| world.node(*node).is_none()).unwrap();
+    world.restart(leaver);
+    ahead.push(leaver);
+    ahead.iter().for_each(|node| world.corrupt(*node, Overloaded(old.tip())));
+    world.drop_messages(move |e| {
+        let is_answer = e.message.response().is_some();
+        ahead.contains(&e.from) && !(is_answer && matches!(e.kind, Kind::Confirm | Kind::OwnVotes))
+    });
+    world.heal();
+    world.run_for(secs(600));
+    assert!(copies.iter().all(|node| stall(&world, *node) == Some(Stall::Copied)));
 }
 
 /// The f that confirm have missed an entry, and those who decided it are copies or cut off.

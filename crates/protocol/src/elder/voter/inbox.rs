@@ -41,6 +41,9 @@ pub struct Inbox {
     /// If we may have forgotten a lock, the elders that have not. The engine sees a proposal only once
     /// more than f of them have voted for it, as one of those is in any quorum that has locked.
     pub originals: Option<BTreeSet<PublicKey>>,
+    /// Who has sent us each vote as its own. One that is passed on may be from a round that its voter has
+    /// long left, for another in which we have precommitted something else.
+    first_hand: BTreeMap<Vote, BTreeSet<PublicKey>>,
     /// Whether we have ignored a proposal for something in it that we know to be revoked.
     pub has_ignored: bool,
     /// Whether an elder waits for this slot to be filled without it.
@@ -55,7 +58,8 @@ impl Inbox {
         let (backlog, work, callers, proposals, polkas) = Default::default();
         let ballots = Ballots::new(section.slot(), section.authority.clone());
         let proposers = proposers(section);
-        let (may_recall, recalled, originals, has_ignored, is_awaited) = Default::default();
+        let (may_recall, recalled, originals, first_hand) = Default::default();
+        let (has_ignored, is_awaited) = Default::default();
         Self {
             ballots,
             proposers,
@@ -65,6 +69,7 @@ impl Inbox {
             may_recall,
             recalled,
             originals,
+            first_hand,
             has_ignored,
             is_awaited,
             proposals,
@@ -90,9 +95,10 @@ impl Inbox {
         let is_due = |input: &Input| match (input, &self.originals) {
             (Input::Proposal { proposal, .. }, Some(originals)) => {
                 let value = Some(proposal.draft.header.hash());
-                let backers =
-                    self.ballots.of_round(proposal.round).filter(|s| s.vote.value == value);
-                voters(backers).intersection(originals).count() > section.authority.tolerated()
+                let votes = self.first_hand.iter();
+                let backing = votes.filter(|(v, _)| (v.round, v.value) == (proposal.round, value));
+                let backers = BTreeSet::from_iter(backing.flat_map(|(_, voters)| voters).copied());
+                backers.intersection(originals).count() > section.authority.tolerated()
             }
             _ => true,
         };
@@ -117,7 +123,7 @@ impl Inbox {
             Message::Heartbeat(_) => drop(self.callers.insert(from)),
             Message::Restored(_) => self.is_awaited = true,
             Message::Proposal(proposal) => self.admit_proposal(cx, proposal, current),
-            Message::Votes(votes) => return self.admit_votes(cx, votes, current),
+            Message::Votes(votes) => return self.admit_votes(cx, from, votes, current),
         }
         Ok(())
     }
@@ -190,6 +196,7 @@ impl Inbox {
     fn admit_votes(
         &mut self,
         cx: &Context,
+        from: PublicKey,
         votes: Vec<SignedVote>,
         current: u32,
     ) -> Result<(), Forgotten> {
@@ -223,6 +230,9 @@ impl Inbox {
         for vote in &votes {
             if self.count(*vote) {
                 self.backlog.push_back(Input::Vote(*vote));
+            }
+            if vote.voter == from && self.ballots.contains(vote) {
+                self.first_hand.entry(vote.vote).or_default().insert(from);
             }
         }
         // Normally the votes above make the engine see the polka. But if a liar has sent us another

@@ -43,7 +43,7 @@ use vote_recovery::VoteRecovery;
 use crate::consensus::{Logged, Message};
 use crate::disk::DiskResult;
 use crate::elder::Stall;
-use crate::history::{Change, Draft, Entry, Equivocation, Tip, VoteKind};
+use crate::history::{Change, Draft, Entry, Equivocation, Tip};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, Party, RequestId, earliest};
 use crate::wire::{Refusal, Reply, Request, Response};
 use crate::{Address, Network, PublicKey, Time};
@@ -183,18 +183,6 @@ impl Voter {
     /// Whether every other elder has said what it holds of this one's votes in this slot.
     pub fn all_have_answered(&self) -> bool {
         self.vote_recovery.as_ref().is_some_and(VoteRecovery::all_have_answered)
-    }
-
-    /// The most of `elders` whose latest votes are one and the same precommit of a value.
-    pub fn locked(&self, elders: &BTreeSet<PublicKey>) -> usize {
-        let latest = elders.iter().filter_map(|elder| Some(self.height.latest_vote(elder)?.vote));
-        let locks =
-            Vec::from_iter(latest.filter(|v| v.kind == VoteKind::Precommit && v.value.is_some()));
-        locks
-            .iter()
-            .map(|lock| locks.iter().filter(|same| *same == lock).count())
-            .max()
-            .unwrap_or(0)
     }
 
     /// The journal is no longer taken for a copy.
