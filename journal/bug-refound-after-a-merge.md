@@ -34,7 +34,12 @@ as it could have replaced that prefix before. So delete such a file. There is on
 
 **A second re-founding of the same side hid the first.** An order took its date from the states that it started from, and those were by then far past the merge. So the merged section took itself for one that had yet to split, and went on.
 A state now keeps the generation of each split, 1 to 9 bytes each, and that is the date. `a_merged_section_stops_although_its_side_has_been_re_founded_twice` failed before.
-If the side has split and only a half is re-founded again, that order means nothing to the merged section. So a node now shows every order in its proof, and not only the latest. That was found by reading, and has no test.
+If the side has split and only a half is re-founded again, that order means nothing to the merged section. So a node now shows every order in its proof, and not only the latest. `a_node_shows_a_wider_section_every_re_founding_that_it_comes_from` fails without that.
 
 The simulator's test fails if the elders do not stop. It had also come to pass any alarm about an ordered re-founding. It is strict again, and no scenario has a false one.
-By reading, a merged section that splits again before its elders hear of the order has one owner for each address, but a node that had raised the alarm keeps it until the parent is re-founded. The tests on real processes were not run again.
+
+**A merged section that split again could hide the conflict.** Its new half yields to the order, though [alarms remain](bug-alarm-after-a-merge-and-a-split.md). But if the other side had been re-founded with a higher number, the half was past the order and ignored it, so two sections owned its addresses, with no alarm.
+Such a half now stops too, as do its own halves: its state shows a later split than the order's date, and lacks the order (`Map::bypassing`). `a_half_of_a_merged_section_stops_if_it_has_outranked_the_re_founding_of_its_prefix` failed before.
+A re-founded node now also shows its orders to a node of its own addresses that is past a later re-founding. No test shows that part.
+
+The simulator cannot run both sides at once, as its judge takes that very state for a fork. The two tests on real processes pass with these changes.

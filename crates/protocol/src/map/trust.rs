@@ -362,13 +362,14 @@ impl Map {
                 accepted,
                 conflicting: certified.clone(),
             }]));
-        } else if self.has_bypassed(header) {
+        } else if let bypassing @ [_, ..] = &self.bypassing(header)[..] {
             verify()?;
-            let (prefix, anchor) = self.anchor(&prefix.first());
-            if self.bypassed_refounding(&prefix.first()).is_none() {
-                let fork = Fork { prefix, accepted: anchor.head, conflicting: certified.clone() };
-                self.forks.insert(prefix, fork);
-                self.from_notices.moved = true;
+            for &prefix in bypassing {
+                if self.bypassed_refounding(&prefix.first()).is_none() {
+                    let (accepted, conflicting) = (self.anchors[&prefix].head, certified.clone());
+                    self.forks.insert(prefix, Fork { prefix, accepted, conflicting });
+                    self.from_notices.moved = true;
+                }
             }
             return Err(Rejected::Fork);
         } else if self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation) {
@@ -390,27 +391,31 @@ impl Map {
         Ok(())
     }
 
-    /// Whether the map has followed a merge that absorbed the prefix of the re-founding `order`, in a
-    /// history without that order.
-    fn has_bypassed(&self, order: &Header) -> bool {
-        let part = order.authority.prefix;
-        let (prefix, anchor) = self.anchor(&part.first());
+    /// The sections that come from a merge which absorbed the prefix of the re-founding `order`, in a
+    /// history without that order, and that cannot yield to it.
+    fn bypassing(&self, order: &Header) -> Vec<Prefix> {
+        let (part, split_at) = (order.authority.prefix, order.authority.since);
         let number = (order.generation / JUMP).try_into().unwrap_or(u32::MAX);
-        // The other side may have been re-founded too, and with a higher number.
-        let lacks_it = anchor.generation < order.generation
-            || anchor.section().is_some_and(|section| !section.has_obeyed(number, part));
-        !part.contains(prefix) && anchor.generation >= order.authority.since && lacks_it
+        let has_bypassed = |(prefix, anchor): &(&Prefix, &Anchor)| {
+            // The other side may have been re-founded too, and with a higher number.
+            let is_past = anchor.generation >= order.generation;
+            let lacking = anchor.section().filter(|section| !section.has_obeyed(number, part));
+            if !part.contains(**prefix) {
+                return anchor.generation >= split_at && (!is_past || lacking.is_some());
+            }
+            // The merged section has split again. Its half yields, unless it is past the order.
+            let splits = lacking.and_then(|section| section.splits.get(..part.depth().into()));
+            is_past && splits.and_then(<[_]>::last).is_some_and(|(_, at)| *at > split_at)
+        };
+        self.overlapping(part).filter(has_bypassed).map(|(prefix, _)| *prefix).collect()
     }
 
-    /// A re-founding of a part of the section of `address`, which has merged without it. Another section
-    /// owns that part, so this one must decide and confirm nothing until it is re-founded as a whole.
+    /// A re-founding of addresses of the section of `address`, which has merged without it. Another section
+    /// owns those, so this one must decide and confirm nothing until it is re-founded as a whole.
     pub fn bypassed_refounding(&self, address: &Address) -> Option<&Arc<Certified>> {
         let (prefix, _) = self.anchor(address);
-        self.forks().map(|fork| &fork.conflicting).find(|order| {
-            order.approval.is_some()
-                && prefix.contains(order.header.authority.prefix)
-                && self.has_bypassed(&order.header)
-        })
+        let mut conflicting = self.forks().map(|fork| &fork.conflicting);
+        conflicting.find(|it| it.approval.is_some() && self.bypassing(&it.header).contains(&prefix))
     }
 
     /// Whether an anchor already stands at this very step. That happens if it came from a

@@ -8,7 +8,7 @@ use super::directory::contacts_of;
 use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
 use crate::history::{
-    Certified, Change, Entry, Generation, Invalid, Refounding, Seat, Section, Slot, Tip,
+    Certified, Change, Entry, Generation, Invalid, JUMP, Refounding, Seat, Section, Slot, Tip,
 };
 use crate::io::{Context, Outbox};
 use crate::lookup::{ProofChain, Resolver, RoutingTable};
@@ -121,10 +121,13 @@ impl Chain {
     }
 
     /// If `peer` is in a section that contains this one, it may have merged without a re-founding that
-    /// this one comes from. Nobody there would ever ask, so it is told.
+    /// this one comes from. So may one that has split again, and is past a later re-founding.
+    /// Nobody there would ever ask, so it is told.
     pub fn show_refounding(&mut self, peer: Peer, theirs: Tip) {
         let own = self.section.prefix();
-        if self.section.was_refounded() && theirs.prefix != own && theirs.prefix.contains(own) {
+        let is_wider = !own.contains(theirs.prefix);
+        let is_past = theirs.generation / JUMP > self.section.generation / JUMP;
+        if self.section.was_refounded() && theirs.prefix.overlaps(own) && (is_wider || is_past) {
             let proof = self.proof_chain.proof(own, self.section.authority.id());
             // The latest may be for a prefix that only this branch has had, and so mean nothing there.
             for order in proof.filter(|step| step.approval.is_some()).take(Refounding::KEPT) {

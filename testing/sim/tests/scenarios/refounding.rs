@@ -3,8 +3,9 @@
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::history::{Entry, JUMP, RefoundingProposal, Section};
 use sectionstore_protocol::node::REFOUND_AFTER;
-use sectionstore_protocol::wire::{ConsentStatus, Note, NoteBody, Request, Response};
-use sectionstore_protocol::{Address, Contact, Prefix};
+use sectionstore_protocol::wire::{ConsentStatus, Note, NoteBody, Reply, Request, Response};
+use sectionstore_protocol::{Address, Contact, Hash, Prefix};
+use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Direction, HostId, Message, Setup, World, secs};
 
 use crate::words::*;
@@ -408,4 +409,51 @@ fn a_merged_section_stops_once_any_member_is_shown_the_re_founding_of_a_side() {
     deliver(&mut world, whole, all[0]);
     assert_works(&mut world);
     read_all(&mut world, client, &chunks);
+}
+
+/// Says that its section is the root, as one would that had merged unseen.
+#[derive(Debug)]
+struct Merged;
+
+impl Liar for Merged {
+    fn reply(&mut self, _: &mut Lies, request: &Request, mut reply: Reply) -> Option<Reply> {
+        if matches!(request, Request::Map { .. } | Request::FindNode(_)) {
+            reply.tip.prefix = Prefix::ROOT;
+        }
+        Some(reply)
+    }
+}
+
+/// Re-founds the section of `side` with its own members, and gives the order.
+fn refound_at_once(world: &mut World, side: Prefix, number: u32) -> Hash {
+    let section = world.history().section(&side.first()).clone();
+    assert_eq!(section.prefix(), side);
+    let members = world.members(&section);
+    members.iter().for_each(|node| world.refound_after(*node, secs(0)));
+    let order = sign(world, proposal(&section), &members, number);
+    let hash = order.0.header().hash();
+    deliver(world, order, members[0]);
+    hash
+}
+
+/// The second is for a prefix that a section which had merged without the first has never had.
+#[test]
+fn a_node_shows_a_wider_section_every_re_founding_that_it_comes_from() {
+    let mut world = sides(Setup::new(13).sections(4, 8, 7), [9, 9]);
+    let first = refound_at_once(&mut world, prefix("1"), 1);
+    ["10", "11"].into_iter().for_each(|bits| fill(&mut world, prefix(bits), 10));
+    world.calm_down();
+    let second = refound_at_once(&mut world, prefix("10"), 2);
+    world.run_for(secs(2));
+
+    let (half, others) = (nodes_under(&world, prefix("10")), nodes_under(&world, prefix("0")));
+    others.iter().for_each(|node| world.corrupt(*node, Merged));
+    let notes = world.record(move |e| half.contains(&e.from) && others.contains(&e.to));
+    world.run_for(secs(60));
+    let shown = Vec::from_iter(notes.take().iter().filter_map(|e| match body(e)? {
+        NoteBody::Refounded(order) => Some(order.header.hash()),
+        _ => None,
+    }));
+    assert!(shown.contains(&second));
+    assert!(shown.contains(&first), "the first order is not shown");
 }

@@ -252,3 +252,51 @@ fn a_merged_section_stops_although_its_side_has_been_re_founded_twice() {
         assert!(map.bypassed_refounding(&ROOT.first()).is_some());
     }
 }
+
+/// The other side's own re-founding has taken the new half past the order, so that it cannot yield.
+#[test]
+fn a_half_of_a_merged_section_stops_if_it_has_outranked_the_re_founding_of_its_prefix() {
+    let (mut past, one) = (Past::new(), prefix("1"));
+    past.split(ROOT);
+    let mut apart = past.clone();
+    let order = apart.refound(one, 1).certified;
+    let stopped = |past: &Past| {
+        let mut map = past.map();
+        offer(past, &mut map, order.clone()).ok();
+        [ROOT.first(), one.first(), one.last()].map(|at| map.bypassed_refounding(&at).is_some())
+    };
+    for history in [&mut past, &mut apart] {
+        history.refound(prefix("0"), 2);
+        history.merge(ROOT);
+        history.split(ROOT);
+    }
+    assert_eq!(stopped(&past), [false, true, true], "two sections own these addresses");
+    assert_eq!(stopped(&apart), [false; 3]);
+    past.split(one);
+    assert_eq!(stopped(&past), [false, true, true]);
+    past.refound(ROOT, 3);
+    past.split(ROOT);
+    assert_eq!(stopped(&past), [false; 3]);
+}
+
+/// Open: journal/bug-alarm-after-a-merge-and-a-split.md. One map has obeyed the order before the merge, and the
+/// other hears of it between the merge and the next split.
+#[test]
+#[should_panic(expected = "alarms outlast the conflict: [true, true]")]
+fn no_alarm_is_left_once_a_merged_section_has_split_again_and_its_half_has_yielded() {
+    let (mut past, one) = (Past::new(), prefix("1"));
+    past.split(ROOT);
+    let mut apart = past.clone();
+    let order = apart.refound(one, 1).certified;
+    past.merge(ROOT);
+    let mut alarmed = past.map();
+    assert_eq!(offer(&past, &mut alarmed, order), Err(Rejected::Fork));
+    past.split(ROOT);
+    let alarms = [apart.map(), alarmed].map(|mut map| {
+        past.show(&mut map, prefix("0")).ok();
+        apart.show(&mut map, one).unwrap();
+        assert_eq!(map.section(&one.first()), Some(&apart.sections[&one]));
+        map.is_forked(&ROOT.first())
+    });
+    assert!(alarms == [false; 2], "alarms outlast the conflict: {alarms:?}");
+}
