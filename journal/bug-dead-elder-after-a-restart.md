@@ -28,3 +28,5 @@ and `a_dead_elder_is_soon_unseated_once_a_lost_quorum_is_back` 23 s. The models 
 ## The attack
 
 The change was read, and 900 new seeds of the simulator's sweeps passed with it. Nothing was found.
+
+With the fix undone, all three tests fail.

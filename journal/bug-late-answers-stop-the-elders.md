@@ -21,3 +21,5 @@ Delaying all messages in the simulator shows two such stalls. That they are the 
 
 Probes do not show a slow disk or a large proposal on a slow uplink, so there each entry still costs its failed rounds. With every proposal 4 s late, a section goes on. That case showed
 [another bug](bug-revoked-grant-writes.md), in what elders propose in late rounds.
+
+With both fixes undone, both tests fail.

@@ -28,6 +28,7 @@ But they did not if the first missing version was older than the entries that no
 
 A node saw only to the names of its own section. So if that had split since, a half without any of the old nodes never got its versions back (`versions_come_back_to_a_half_that_has_none_of_the_old_nodes`, seen to fail).
 A node now follows such a name by a lookup in each round, and sends its versions to the elders there. The argument below was read again, and holds.
+That also held with 20 names, and with 12 versions of one, when the old nodes restarted while cut off from that half, and it changed its elders meanwhile.
 
 ## Why no fix is possible
 

@@ -17,3 +17,5 @@ The rank lasts for 1,000 entries, so an elder that makes that many can still cut
 ## The attack
 
 Only by reading: a request of any kind but a leave needs the reports, and the proposer leaves out one that lacks them, so it holds up no batch. Nothing was found.
+
+With `evidence_for` asking for nothing, both tests fail.

@@ -2,7 +2,7 @@
 
 **P13. Partly fixed.** A zone could have six of 19 seats, so its loss left the section nothing to spare.
 
-Still open: a section that has over three fifths of its adults in two zones takes no writes if one of those is cut off and one more elder dies before the handover, until the zone is back. Expected to fail: `a_section_that_is_mostly_in_two_zones_survives_the_loss_of_one_and_one_more_elder`.
+Still open: a section that has over three fifths of its adults in two zones, or too few outside its largest zones to fill the seats, takes no writes if one of those is cut off and one more elder dies before the handover, until the zone is back. Expected to fail: `a_section_that_is_mostly_in_two_zones_survives_the_loss_of_one_and_one_more_elder`.
 
 **How it showed.** In 2 of 386 sections of a large run, with a node dying every second. An outside review built it in the simulator, with five equal zones.
 
@@ -28,3 +28,9 @@ These are the times a year that some section seats too many of them, if 2% of al
 The first trial always allowed f - 1. That ended the bug wherever a section has four zones, but made a capture seven times as likely where two providers have most homes.
 No rule avoids that. To outlast either zone and one more elder, a section must give at least nine seats to the ten or so adults outside them, and cannot tell the liars among those from the others.
 A capture can fork the history for good, and this bug only makes writes wait. So those sections keep the old rule. With three zones or fewer, no choice of seats outlasts even the zone alone.
+
+## The attack
+
+Nine sections with one to seven zones, 4 to 19 seats and 8 to 24 nodes each lost three elders in turn, and gained three nodes. That took four to six handovers, and there was none in the 200 s after. By reading, the rule does not look at who sits, so it cannot go round in circles.
+
+What is left was put too narrowly. A zone also gets f seats if the others cannot fill the rest: with seven seats and five zones, one had two. By counting, so it is with 19 seats and zones of 9, 9, 9 and 3 adults. No choice of seats avoids that.

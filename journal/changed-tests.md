@@ -736,17 +736,17 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `demand_service` in the simulator | It excuses a write that is refused for full disks, if some disk has a limit. That error is now two, `Full` and `FullInOutage`, which arise in the same cases as the one did. It excuses both. | As strict: `FullInOutage` arises only where `Full` did. |
 | `a_publisher_that_writes_to_single_holders…` and `a_publisher_that_poses_as_a_node…` | Some fifteen of their 600 chunks had room on four holders, so anyone may save them. Those alone leave saved chunks short on one seed in twelve, also after an honest publisher ([the numbers](bug-room-for-repair.md)). Now all 600 are chunks for which two holders have no room. The seeds, faults and assertion are the same. | Less strict. The old workload fails on its seed 45, and lets in a few chunks that an honest publisher would keep back. It is back as an expected failure, `a_publisher_that_sends_any_chunks…`. The two narrower tests stay, and fail without the fix. |
 | `last_copy_on_a_revoked_node`, the set-up of L17's three tests | Its network now has a stable contact. Without one, the expected failure failed under a live grant too, as the node found no section. Seeds, faults and assertions are the same. | not yet reviewed |
-| `s38_a_provider_of_many_ranges…` | It demands exactly as many seats for the provider as a zone may have. That is one fewer [now](bug-zone-and-one-more.md). | not yet reviewed |
-| `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | not yet reviewed |
+| `s38_a_provider_of_many_ranges…` | It demands exactly as many seats for the provider as a zone may have. That is one fewer [now](bug-zone-and-one-more.md). | As strict: it still demands one exact number, and the old one was the bug. |
+| `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | Stricter: the same twelve sections, steps and assertion, and now all must pass. |
 | `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`, `…_a_lost_record_of_an_earlier_version` | Both need nodes that have forgotten the record, so they now delete each [index](bug-far-copies.md#after-a-restart) too. The first one's old steps pass, as `…_that_was_lost_before_a_restart`. | not yet reviewed |
 | `World::delete_file` | It went through the node's own deletion. Now the simulated index keeps the chunk, as the real one does. | not yet reviewed |
 | `one_elder_cannot_undo_a_demotion` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | As strict: the same steps and assertion. |
-| `a_late_proposal_has_all_but_the_joins_and_versions` | It demanded such a proposal after any f+1 failed rounds, which [shut slow sections](bug-revoked-grant-writes.md). Its elder now first ignores a revoked proposal. The assertion is the same. | not yet reviewed |
-| `versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile` | Its body has become a function that a second test shares. Its steps and its assertion are the same. | not yet reviewed |
 | `short_reads_at_every_keeper_do_not_stop_get…`, `gaps_on_many_paths_do_not_make…` | Each shares a part of its set-up with a new test, through a function. The steps and assertions are the same. | **As strict.** A second developer compared both with their old bodies: lines have only moved. |
 | `many_sources_that_each_write_one_chunk_slowly…` | It was an expected failure, whose writer differed in nothing from the flood. That now has a grant, as every real writer does. The node answers pings while it fills, as a second test shares the set-up. The flood and the assertion are the same. | not yet reviewed |
 | The disk in `power_loss.rs` | After a folder's sync is lost, what it names is kept open. Otherwise a folder that was removed and made anew got the same inode, and was taken for unchanged, which no real disk does. | not yet reviewed |
 | `uploads_that_are_not_stored_use_the_hours_trust_up…` | It passes one more argument, for a source without a grant. | not yet reviewed |
+| `a_late_proposal_has_all_but_the_joins_and_versions` | It demanded such a proposal after any f+1 failed rounds, which [shut slow sections](bug-revoked-grant-writes.md). Its elder now first ignores a revoked proposal. The assertion is the same. | As strict about what is left out. The case that it gave up was a bug, and `a_section_whose_proposals_are_always_late…` demands the opposite there. |
+| `versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile` | Its body has become a function that a second test shares. Its steps and its assertion are the same. | As strict: with no side lost, the function kills nobody, and the seed and the steps are the same. |
 | `testing/promises`: a forger's receipts | A holder that lies as `forger` counted as a copy for B1, though its receipts are either true or invalid. It no longer does. The old judge misses the new doctored record. | **Stricter.** A second developer read the forger: it only tampers with its node's own reply, or signs for another network, so none of its false receipts verifies. With the change taken back, the judge misses the doctored record. A clean record of `smoke` passes. |
 | `testing/promises`: leavers that take over 400 s | The recorder ended `node leave` then, and never saw that node go. So it counted as running, and the three minutes began while nodes were still leaving. The command still ends at 400 s and is judged as before (D22), but the node is watched until the run ends, and its departure is recorded. This puts the three minutes off, as every other departure does. The doctor has a record that must fail 181 s after such a departure, and one that must pass at 176 s, which the old judge fails. | **As strict as B7, which the old judge overstated:** a departure is churn. A second developer saw the record at 181 s caught, and the one at 176 s pass, which fails with the change taken back. Only an exit with 0 counts as a departure, and the recorder ends nodes with SIGKILL alone, so no fault can pass for one. The wait for a slow leaver is no excuse, by the next row, and D22 is judged as before. |
 | `testing/promises`: a miss of B7 before a late leaver | Only the time after a calm's last departure was judged. Now each stretch of over 180 s without one is. The old judge misses the new doctored record. | **Stricter.** It only adds checks. A second developer took it back, and the judge then missed the doctored record. |
