@@ -67,5 +67,5 @@ Under about 14 GB the trust covers fewer than six chunks, but so does the publis
 **Handshakes are still rubbish.** In the outside check, an address that ran `status` every 0.7 s was shut out by nodes with 20 GB a month after about 90 s. That was left as it is.
 
 **Anyone could use that trust up for nothing,** as a third developer found: it is drawn when an upload is announced, which takes nine bytes, and publishers were then shut out as before. Those who have shown
-[a pass](bug-stolen-keys-and-many-sources.md#slow-writers) now draw on a second trust of the same size (`uploads_that_are_only_announced_leave_a_publisher_its_trust`). Trust changes who is shut out, and never what is counted:
+[a pass](bug-stolen-keys-and-many-sources.md#slow-writers) now draw on a second trust of the same size (`uploads_that_are_only_announced_leave_a_publisher_its_trust`, which fails if none is shown). Trust changes who is shut out, and never what is counted:
 `a_month_of_uploads_that_abuse_all_trust…` counts every byte, and makes no node step aside. By reading, an upload that is on its way when the hour changes loses its trust.

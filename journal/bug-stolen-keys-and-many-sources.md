@@ -2,7 +2,7 @@
 
 **S20. Partly fixed.** Strangers at many addresses could stop reads and writes, a used invite lets its thief take a volunteer's place, and the thieves of the service's and the steward's keys do harm that a new key does not undo.
 
-Still open: a stolen invite takes a sleeping volunteer's place, a stolen service's key misleads new parties, and a section that the steward's thief has captured needs a re-founding. Expected to fail: `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_false_checkpoint_misleads_no_new_party`, `replacing_the_key_wins_back_a_captured_section`.
+Still open: a stolen invite takes a sleeping volunteer's place, a stolen service's key misleads new parties and loses their writes, and a section that the steward's thief has captured needs a re-founding. Expected to fail: `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_false_checkpoint_misleads_no_new_party`, `a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes`, `replacing_the_key_wins_back_a_captured_section`.
 
 [SECURITY.md](../SECURITY.md) has each in full. Three of them had tests that asserted the bug as if it were right, and those assertions are now the expected failures.
 
@@ -36,7 +36,7 @@ An upload holds its room, and one of 16 wide windows, from its first byte. So 16
 common room. And they go on with a narrow window if no wide one is to be had.
 
 **Tests.** `many_sources_that_each_write_one_chunk_slowly_do_not_keep_a_writer_out` was the expected failure, and its writer now has a grant. `nor_do_those_that_show_a_homemade_or_a_revoked_grant`,
-`publishers_share_the_strangers_room_too` and `a_pass_has_its_committed_bytes_and_is_only_for_its_own_key` guard the edges. `slow_writers_from_many_sources_at_every_node_do_not_stop_put` floods every node of a real network.
+`publishers_share_the_strangers_room_too` and `a_pass_has_its_committed_bytes_and_is_only_for_its_own_key` guard the edges. `slow_writers_from_many_sources_at_every_node_do_not_stop_put` floods every node of a real network. With no pass shown, the first two fail, and the last had not ended after four minutes, where it takes three seconds.
 
 **Cost.** One more round trip before the first upload on each connection, which was not measured. Up to 4 MiB more for a node. Under a flood, four chunks at a time and 64 KiB in flight for each publisher at that node. A ping may now have a payload.
 
@@ -44,7 +44,7 @@ common room. And they go on with a narrow window if no wide one is to be had.
 
 ## Why no fix is possible
 
-This is for the three stolen keys. No code was tried. Each argument holds only under the promise that it names, and says what could still be narrowed.
+This is for the three stolen keys. [The next section](#attempts-that-failed) has the code that was tried. Each argument holds only under the promise that it names, and says what could still be narrowed.
 
 **A used invite.** Take two runs in which a volunteer's node goes silent and is removed, and a node with a new key then brings its invite. In one the volunteer has lost his disk, and in the other a thief has the invite. The invite is all
 that the volunteer still has, so the messages are the same. A wiped node must be admitted again, so the thief is too. A secret that the thief lacks ends that, and the invite that names its node is that.
@@ -63,11 +63,35 @@ and the party would then fall back on a past that retired keys can sign. That tu
 is the same to them as one in which those elders are cut off with a quorum, have not heard of the replacement, and still decide entries and confirm writes. So it takes a statement by the root that ends their term and names who follows, with the
 loss of what they have decided meanwhile. That is a re-founding, which works (`a_section_that_the_thief_has_captured_is_won_back_by_a_re_founding`). `replace-key` could only run it unasked.
 
+## Attempts that failed
+
+None of these was kept.
+
+**A false checkpoint, and a party that reaches an honest node.** That does not help it today: any proof that connects wins, and the write is lost (`a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes`). Two rules were built into
+the resolver. In both, a client whose anchor is from a checkpoint first asks all of its ticket's nodes. They were run in the simulator, with a ticket of one honest node and two that show an invented section:
+
+| rule | the checkpoint is the thief's | the checkpoint is true |
+|---|---|---|
+| today's | misled | gets in |
+| one proof that does not connect is a veto | refused, as it should be | **kept out** |
+| most proofs must connect | **misled** | **kept out** |
+
+The last column is `one_honest_node_lets_a_new_client_in_from_a_true_checkpoint`. With the veto, any one liar in a ticket keeps all new readers out, and needs no key for that.
+
+No better rule can come from the honest node's answer alone. To the client, an honest node that disputes a false checkpoint looks like a liar that disputes a true one. It could add an earlier checkpoint and its proof from that, but a liar with retired
+elders' keys has those too, and checkpoints exist so that such keys stop nobody. Nor do the numbers tell which is recent, as the thief chooses its own.
+
+Two narrowings remain, and neither ends the bug. The majority rule should help where most of a ticket is honest, at the price in the table; that case was not run. And the service could sign that its key is stolen, on which clients would refuse to write. That was not built.
+It would come up to ten minutes late, and the thief could sign the same, and so stop every publisher that has ever started from a checkpoint, which today it cannot.
+
+**A used invite.** A section was made to refuse an address to any other key than its last, while it remembers the departure. The thief then stays out, and `a_used_invite_lets_no_thief_take_a_sleepers_place` no longer fails.
+But so does a volunteer with a new disk: in `s13_elders_with_an_old_disk_and_with_none…` the wiped node was still outside after over an hour, and `s09_an_equivocator…` failed in the same way. And the thief need only wait for 32 entries.
+
 ## The attack
 
 A second developer went through the three arguments, by reading.
 
-- **The used invite.** That the thief is admitted cannot be avoided while a wiped node must be. That it *keeps* the place could be, and no attempt has been made. But a node's journal holds its invite beside its key,
+- **The used invite.** That the thief is admitted cannot be avoided while a wiped node must be. That it *keeps* the place could be, and no attempt had been made. But a node's journal holds its invite beside its key,
   so whoever has the invite from a disk has the earlier key too. "The earlier key wins" would give that thief the place of a volunteer who is running, where today it must wait until he sleeps. It would help only against one who has the invite from a letter.
 - **The false checkpoint** holds for a party that reaches only the thief's nodes. For one that reaches only true nodes, it shows that the obvious fix does harm, and not that there is no other.
 - **The captured section** holds as it stands.

@@ -742,6 +742,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `World::delete_file` | It went through the node's own deletion. Now the simulated index keeps the chunk, as the real one does. | not yet reviewed |
 | `one_elder_cannot_undo_a_demotion` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | As strict: the same steps and assertion. |
 | `short_reads_at_every_keeper_do_not_stop_get…`, `gaps_on_many_paths_do_not_make…` | Each shares a part of its set-up with a new test, through a function. The steps and assertions are the same. | **As strict.** A second developer compared both with their old bodies: lines have only moved. |
+| The 5,000 slow readers at their full speed | A second test beside the first, and one more figure in the measurement. | **Stricter.** A second developer read it: the first test is untouched, and wrong bytes and every other status than 503 count as wrong. The new one would pass if all were refused, but the first would not. |
 | `many_sources_that_each_write_one_chunk_slowly…` | It was an expected failure, whose writer differed in nothing from the flood. That now has a grant, as every real writer does. The node answers pings while it fills, as a second test shares the set-up. The flood and the assertion are the same. | not yet reviewed |
 | The disk in `power_loss.rs` | After a folder's sync is lost, what it names is kept open. Otherwise a folder that was removed and made anew got the same inode, and was taken for unchanged, which no real disk does. | not yet reviewed |
 | `uploads_that_are_not_stored_use_the_hours_trust_up…` | It passes one more argument, for a source without a grant. | not yet reviewed |

@@ -294,6 +294,28 @@ fn a_false_checkpoint_misleads_no_new_party() {
     assert!(status.is_ok(), "a new party does not find the true network");
 }
 
+/// Its ticket names nodes of both networks.
+#[test]
+#[should_panic(expected = "an acknowledged write is not in the true network")]
+fn a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes() {
+    let (twins, publisher) = (Twins::grow().unwrap(), Shell::new());
+    twins.plant_false_checkpoint(&Shell::new()).unwrap();
+    let [mut ticket, false_ticket] = twins.tickets.clone().map(|it| it.parse::<Ticket>().unwrap());
+    ticket.peers.truncate(3);
+    ticket.peers.extend(false_ticket.peers.into_iter().take(3));
+    let holders = || {
+        let holds = |number: &u32| {
+            let chunks = std::fs::read_dir(twins.shell.path(&format!("founder{number}/chunks")));
+            chunks.unwrap().next().is_some()
+        };
+        (1..=5).filter(holds).count()
+    };
+    publisher.write("scan", "a scan");
+    let grant = twins.shell.path("grant");
+    let put = publisher.run(&format!("put scan --ticket {ticket} --grant {}", grant.display()));
+    assert!(put.is_err() || holders() > 0, "an acknowledged write is not in the true network");
+}
+
 #[test]
 fn s48_a_false_checkpoint_misleads_only_those_without_a_map_and_the_root_brings_them_back()
 -> Result<()> {

@@ -262,6 +262,22 @@ fn a_client_never_falls_back_from_its_checkpoint_to_the_genesis() {
     }
 }
 
+/// No message tells this from a false checkpoint that one honest node disputes. So each rule that has kept
+/// a client from that has broken this: see journal/bug-stolen-keys-and-many-sources.md.
+#[test]
+fn one_honest_node_lets_a_new_client_in_from_a_true_checkpoint() {
+    let mut world = forgetful(48);
+    age(&mut world, 6);
+    let (section, nodes) = (invent(&world).1, adults(&world)[..3].to_vec());
+    let proof = Correction { steps: Vec::new(), section: Some(section), contacts: vec![] };
+    nodes[..2].iter().for_each(|liar| world.corrupt(*liar, Impostor(proof.clone())));
+    let peers = nodes.iter().map(|node| world.peer(*node)).collect();
+    let ticket = Ticket { peers, ..world.ticket() };
+    let client = world.add_client_with(&ticket, None);
+    world.run_for(secs(1));
+    assert_eq!(world.locate(client, ANYWHERE).map(|it| it.head()), Ok(root(&world).head()));
+}
+
 #[test]
 fn s48_a_false_checkpoint_moves_no_node_and_no_client_with_a_map_and_the_root_undoes_it() {
     let mut world = forgetful(48);
