@@ -27,3 +27,6 @@ A second developer saw the outage's test fail with that fix taken out, and pass 
 **The fix of [the room for repair](bug-room-for-repair.md) brought this bug back.** A holder remembers that its neighbours had no room until it next hears from them. So ten minutes after all disks had been enlarged,
 holders invited a chunk and then refused it as "full". On a slow uplink that came after a write's 3 s of patience, and ended it, on four seeds of six. A holder's first refusal of the bytes is now not final.
 It makes that holder ask its neighbours again, and one that is full itself says so at the next question. That costs a write to full disks one more round at most. The test is `a_write_is_not_refused_for_disks_that_have_been_enlarged_since`.
+
+That mend excused only a holder's first transfer. If that failed for another reason, as when the node was busy, the false error was back. It now excuses the first refusal of the bytes for lack of room, whenever that comes
+(`a_write_is_not_refused_for_enlarged_disks_whose_nodes_were_busy_at_first`, seen failing).

@@ -65,6 +65,8 @@ pub(super) struct Holder {
     pub was_busy: bool,
     /// Whether it had the chunk, or was being sent it, when the write started over.
     pub was_served: bool,
+    /// Whether it has itself refused the bytes for lack of room.
+    had_no_room_for_bytes: bool,
     /// For the direct way and then the other: the transfers that came to nothing, and until when
     /// the next must wait.
     wasted: [(u32, Time); 2],
@@ -129,8 +131,10 @@ impl Holder {
         // A forwarder could say it of every holder, and so end a write that others would pass on.
         // And a holder that refuses the bytes may go by old news of the others' room, which that refusal
         // makes it renew. If it is full itself, it says so when it is asked again.
-        let is_first_transfer = was_sending && self.wasted[0].0 == 1;
-        self.was_full |= is_full && way == Way::Direct && !is_first_transfer;
+        if is_full && way == Way::Direct {
+            self.was_full |= !was_sending || self.had_no_room_for_bytes;
+            self.had_no_room_for_bytes |= was_sending;
+        }
         match response {
             _ if is_full => self.needs_forwarder = true,
             // These pass by themselves, and going round them would only add to an overload.

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::client::{WriteError, WriteOptions};
-use sectionstore_protocol::wire::{Refusal, Request, Response, custody};
-use sectionstore_protocol::{Address, Hash};
-use sectionstore_sim::{Bandwidth, HostId, Kind, Setup, World, millis, secs};
+use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
+use sectionstore_protocol::{Address, Hash, PublicKey};
+use sectionstore_sim::liar::{Liar, Lies};
+use sectionstore_sim::{Bandwidth, HostId, Kind, Message, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -440,6 +441,29 @@ fn full_disks_are_put_down_to_an_outage_only_for_a_night() {
 /// refusal of the bytes comes when a write has no more patience with full disks.
 #[test]
 fn a_write_is_not_refused_for_disks_that_have_been_enlarged_since() {
+    write_to_enlarged_disks(|_| {});
+}
+
+/// Turns the first chunk away, as an honest node does under load.
+#[derive(Debug, Default)]
+struct BusyOnce(bool);
+
+impl Liar for BusyOnce {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        let Request::Write { chunk: Some(_), .. } = message.request()? else { return None };
+        let response = Response::Refused(Refusal::Busy);
+        (!std::mem::replace(&mut self.0, true)).then(|| Reply { tip: cx.tip(), response })
+    }
+}
+
+#[test]
+fn a_write_is_not_refused_for_enlarged_disks_whose_nodes_were_busy_at_first() {
+    write_to_enlarged_disks(|world| {
+        world.nodes().into_iter().for_each(|node| world.corrupt(node, BusyOnce::default()));
+    });
+}
+
+fn write_to_enlarged_disks(prepare: fn(&mut World)) {
     const LEN: usize = 64 << 10;
     for seed in 1..=6 {
         let mut world = one_section(seed, 4, 8);
@@ -456,6 +480,7 @@ fn a_write_is_not_refused_for_disks_that_have_been_enlarged_since() {
         resize(&mut world, 40);
         world.run_for(secs(600));
         let (client, chunk) = (world.add_client(), world.new_chunk(LEN));
+        prepare(&mut world);
         world.set_bandwidth(client, Bandwidth { up: 60_000, ..Bandwidth::HOME });
         let options = WriteOptions { ask_first: true, patient: true };
         let write = world.begin_write_with(client, chunk, options);
