@@ -43,3 +43,14 @@ One liar broke the repair in two ways, and both are mended.
   (`a_flood_of_made_up_chunks_does_not_make_a_node_forget_one_that_it_has_lost`).
 
 The tests of the fix pass six other seeds.
+
+A second developer attacked the index, on real files, on real processes and in the simulator. The two tests below were seen to fail.
+
+- A node forgot a lost chunk once it left its share, and [an audit could never pass again](bug-audit-passes-rotten-copies.md#the-attack-on-the-index).
+- A deletion was synced before its record, so a power cut or a full disk left a deleted chunk "lost" for ever. The record now comes first, and is tried again once the file has made room
+  (`a_chunk_that_is_being_deleted_is_not_taken_for_lost_after_a_power_cut`).
+- An index that could not be read was never replaced, so the node remembered nothing, and the file grew with each start. A start now makes it anew (`an_index_that_cannot_be_read_is_made_anew`).
+  If the error would have passed, that node forgets what it had lost.
+
+By reading only: a purged chunk is dropped at each start, also from a restored backup, and a read-only disk gives only warnings. A lost chunk that fewer than four claim takes none of the owner's capacity. The index itself is
+not counted in that: it is at most 80 bytes for each chunk, and 160 KiB. It makes no made-up address known, so such a link costs 20 calls as before. A keeper of a chunk that is lost for good searches after each start, and then hourly.

@@ -245,10 +245,13 @@ impl Chunks {
     /// Deletes a chunk, if it is there or has been set aside.
     pub fn delete(&self, address: Address) -> Result<(), DiskError> {
         let (path, aside) = (self.path(address), self.aside(address));
-        self.index.remove(address);
+        let is_struck_off = self.index.remove(address);
         files::remove(&aside).map_err(fail(&aside))?;
         files::remove(&path).and_then(|_| self.syncs.sync_parent(&path)).map_err(fail(&path))?;
-        self.index.sync();
+        // A full disk may have room for that now.
+        if !is_struck_off {
+            self.index.remove(address);
+        }
         Ok(())
     }
 

@@ -43,21 +43,21 @@ impl Index {
         self.or_warn(self.append(&mut self.lock(), &record(address, len)));
     }
 
-    /// Takes a chunk off, before its file is deleted.
-    pub fn remove(&self, address: Address) {
-        self.or_warn(self.append(&mut self.lock(), &record(address, DELETED)));
-    }
-
-    /// Follows a deletion, or a later power cut could make that chunk look lost.
-    pub fn sync(&self) {
-        let file = File::options().write(true).open(&self.path);
-        self.or_warn(file.and_then(|file| file.sync_data()));
+    /// Takes a chunk off durably, and says whether it could. That comes before its file is deleted, or a
+    /// power cut could make it look lost.
+    pub fn remove(&self, address: Address) -> bool {
+        let appended = self.append(&mut self.lock(), &record(address, DELETED));
+        self.or_warn(appended.and_then(|file| file.sync_data())).is_some()
     }
 
     /// Gives the listed chunks that are not among those `found`, and lists all that are.
     pub fn compare(&self, found: impl Iterator<Item = (Address, u32)>) -> Vec<(Address, u32)> {
         let mut listed = self.lock();
-        let mut lost = self.or_warn(self.read()).unwrap_or_default();
+        let mut lost = self.or_warn(self.read()).unwrap_or_else(|| {
+            // It could never be rewritten either, and would grow with every start.
+            self.or_warn(files::replace(&self.temporary, &self.path, &[]));
+            BTreeMap::new()
+        });
         *listed = lost.len() as u64;
         let new = found.filter(|(address, _)| lost.remove(address).is_none());
         let new = Vec::from_iter(new.flat_map(|(address, len)| record(address, len)));
@@ -90,7 +90,7 @@ impl Index {
         Ok(chunks)
     }
 
-    fn append(&self, listed: &mut u64, records: &[u8]) -> io::Result<()> {
+    fn append(&self, listed: &mut u64, records: &[u8]) -> io::Result<File> {
         let count = fs::metadata(&self.path).map_or(0, |file| file.len() / RECORD as u64);
         if count > *listed * 2 + SLACK {
             // If that fails, as on a full disk, the next try comes after another doubling.
@@ -99,7 +99,7 @@ impl Index {
         let mut file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
         // A record that a crash or a full disk has cut short is written over.
         file.seek(SeekFrom::Start(file.metadata()?.len() / RECORD as u64 * RECORD as u64))?;
-        file.write_all(records)
+        file.write_all(records).map(|()| file)
     }
 
     /// Leaves one record for each listed chunk, and says how many those are.

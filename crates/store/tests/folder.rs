@@ -79,6 +79,16 @@ fn a_file_that_vanishes_is_missed_until_the_node_replaces_or_deletes_it() {
 }
 
 #[test]
+fn an_index_that_cannot_be_read_is_made_anew() {
+    let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(10));
+    // A link to itself stands for a bad sector, or a file of another user.
+    std::os::unix::fs::symlink("index", dir.path().join("index")).unwrap();
+    chunks.put(address, &chunk).unwrap();
+    assert_eq!(chunks.list_lost([&[(address, 10)], &[]]), []);
+    assert_eq!(chunks.list_lost([&[], &[]]), [(address, 10)]);
+}
+
+#[test]
 fn a_founder_gets_the_key_that_it_was_given_and_only_once() {
     let dir = tempdir().unwrap();
     let identity = Identity { key: key("node", 0), invite: cast().invite(0, None) };

@@ -207,6 +207,24 @@ fn a_chunk_survives_once_it_is_put_and_stays_away_once_it_is_deleted() {
     }
 }
 
+#[test]
+fn a_chunk_that_is_being_deleted_is_not_taken_for_lost_after_a_power_cut() {
+    let cast = Cast::new(Params::default());
+    let (address, chunk) = record(&cast);
+    // With all later syncs failing, the power may as well have gone then. With one, the disk was full.
+    for (sound, failing) in [(0, 9), (1, 9), (2, 9), (0, 1), (1, 1)] {
+        let (disk, store) = fresh(&cast);
+        store.chunks.put(address, &chunk).unwrap();
+        // As the system does by itself after a while.
+        for name in ["node/index", "node"] {
+            File::open(disk.path().join(name)).unwrap().sync_all().unwrap();
+        }
+        with_failing_syncs(sound, failing, || store.chunks.delete(address));
+        let (_left, Store { chunks, .. }) = cut_power(&disk);
+        assert_eq!(chunks.list_lost([&chunks.list().unwrap(), &[]]), [], "after {sound} syncs");
+    }
+}
+
 fn record(cast: &Cast) -> (Address, Chunk) {
     let address = Address::of_chunk(b"record");
     (address, Chunk { stamp: cast.grant().stamp(&cast.network, address), bytes: "record".into() })
