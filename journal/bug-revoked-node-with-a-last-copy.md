@@ -34,5 +34,8 @@ A second attack ran it. The test of `…no_holder_knows_of` fails without the qu
 - **The expected failure failed for another reason.** All whom the node knew had gone, so it found no section, even under a live grant. The network now has a stable contact, and
   `a_revoked_node_hands_over_a_last_copy_under_a_live_grant_although_no_member_knows_of_it` shows that the revocation is all that is in the way.
 
+A third found that former keepers whose files had vanished did not take the last copy, although [their index](bug-far-copies.md#after-a-restart) lists the chunk. Outside its share a node now misses each copy that it has lost,
+and still none that it has deleted (`a_revoked_node_hands_over_a_last_copy_whose_former_keepers_have_lost_their_files`, seen failing).
+
 [Vouchers](bug-revoked-grant-writes.md#vouchers) were then built, and with them the node hands its copy over. But so does a thief whose grant and invites are all revoked, with chunks that were never stored, and the steward has nothing left to revoke.
 That is worse, so they were taken out.

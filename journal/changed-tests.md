@@ -735,11 +735,11 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_huge_chunk_that_does_not_exist_makes_nobody_full` | The answer to an offer now also has the node's room. The test demands `full: false` as before, and ignores the new field. | As strict: the field is new, and the old one is still demanded. |
 | `demand_service` in the simulator | It excuses a write that is refused for full disks, if some disk has a limit. That error is now two, `Full` and `FullInOutage`, which arise in the same cases as the one did. It excuses both. | As strict: `FullInOutage` arises only where `Full` did. |
 | `a_publisher_that_writes_to_single_holders…` and `a_publisher_that_poses_as_a_node…` | Some fifteen of their 600 chunks had room on four holders, so anyone may save them. Those alone leave saved chunks short on one seed in twelve, also after an honest publisher ([the numbers](bug-room-for-repair.md)). Now all 600 are chunks for which two holders have no room. The seeds, faults and assertion are the same. | Less strict. The old workload fails on its seed 45, and lets in a few chunks that an honest publisher would keep back. It is back as an expected failure, `a_publisher_that_sends_any_chunks…`. The two narrower tests stay, and fail without the fix. |
-| `last_copy_on_a_revoked_node`, the set-up of L17's three tests | Its network now has a stable contact. Without one, the expected failure failed under a live grant too, as the node found no section. Seeds, faults and assertions are the same. | not yet reviewed |
 | `s38_a_provider_of_many_ranges…` | It demands exactly as many seats for the provider as a zone may have. That is one fewer [now](bug-zone-and-one-more.md). | As strict: it still demands one exact number, and the old one was the bug. |
 | `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | Stricter: the same twelve sections, steps and assertion, and now all must pass. |
-| `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`, `…_a_lost_record_of_an_earlier_version` | Both need nodes that have forgotten the record, so they now delete each [index](bug-far-copies.md#after-a-restart) too. The first one's old steps pass, as `…_that_was_lost_before_a_restart`. | not yet reviewed |
-| `World::delete_file` | It went through the node's own deletion. Now the simulated index keeps the chunk, as the real one does. | not yet reviewed |
+| `last_copy_on_a_revoked_node`, the set-up of L17's three tests | Its network now has a stable contact. Without one, the expected failure failed under a live grant too, as the node found no section. Seeds, faults and assertions are the same. | The expected failure did need it. But the two tests that passed had shown a hand-over without a contact, and no longer did. They have their old set-up back, and only the expected failure and its control have the contact. |
+| `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`, `…_a_lost_record_of_an_earlier_version` | Both need nodes that have forgotten the record, so they now delete each [index](bug-far-copies.md#after-a-restart) too. The first one's old steps pass, as `…_that_was_lost_before_a_restart`. | As strict. With the index, the second would pass without any walk of the versions. The first one's old steps are kept, with the same assertion. |
+| `World::delete_file` | It went through the node's own deletion. Now the simulated index keeps the chunk, as the real one does. | As strict, and nearer to a real disk. The judge is told of the loss as before. |
 | `one_elder_cannot_undo_a_demotion` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | As strict: the same steps and assertion. |
 | `short_reads_at_every_keeper_do_not_stop_get…`, `gaps_on_many_paths_do_not_make…` | Each shares a part of its set-up with a new test, through a function. The steps and assertions are the same. | **As strict.** A second developer compared both with their old bodies: lines have only moved. |
 | The 5,000 slow readers at their full speed | A second test beside the first, and one more figure in the measurement. | **Stricter.** A second developer read it: the first test is untouched, and wrong bytes and every other status than 503 count as wrong. The new one would pass if all were refused, but the first would not. |

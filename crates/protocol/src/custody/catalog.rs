@@ -44,6 +44,9 @@ pub struct Catalog {
     missing: BTreeMap<Address, Option<Flag>>,
     /// How many of the missing chunks each has brought.
     brought: BTreeMap<Flag, usize>,
+    /// The copies that have gone bad or vanished, and have not been replaced. They stay here when they
+    /// leave the share, as the next keepers never hear of a chunk that nobody has.
+    lost: BTreeMap<Address, u32>,
     bytes: u64,
     revision: u64,
 }
@@ -60,6 +63,10 @@ impl Catalog {
 
     pub fn holds(&self, address: &Address) -> bool {
         self.copy(address).is_some()
+    }
+
+    pub fn has_lost(&self, address: &Address) -> bool {
+        self.lost.contains_key(address)
     }
 
     /// Changes whenever the chunks do, or their lengths, or who has them.
@@ -108,11 +115,19 @@ impl Catalog {
             self.bytes + footprint(len) - if known.held { footprint(known.len) } else { 0 };
         (known.len, known.held, known.was_held, known.confirmed) = (len, true, true, 0);
         self.free_place(&address);
+        self.lost.remove(&address);
     }
 
-    /// The copy is damaged, or about to be deleted. Gives its length, if it was held.
+    /// The copy is damaged or gone. Gives its length, if it was held.
+    pub fn lose(&mut self, address: Address) -> Option<u32> {
+        self.copy(&address)?;
+        self.release(address).inspect(|len| _ = self.lost.insert(address, *len))
+    }
+
+    /// The copy is about to be deleted, even if it is a damaged one. Gives its length, if it was held.
     pub fn release(&mut self, address: Address) -> Option<u32> {
         self.revision += 1;
+        self.lost.remove(&address);
         let known = self.chunks.get_mut(&address).filter(|known| known.held)?;
         known.held = false;
         self.bytes -= footprint(known.len);
@@ -124,7 +139,7 @@ impl Catalog {
     pub fn miss(&mut self, address: Address, len: u32) {
         if self.get(&address).is_none() {
             self.hold(address, len);
-            self.release(address);
+            self.lose(address);
         }
     }
 
@@ -252,15 +267,13 @@ impl Catalog {
         Response::List { chunks: chunks.collect(), more: held.next().is_some() }
     }
 
-    /// A page of the missing chunks that have been held. What it has only heard of may be made up.
+    /// A page of the copies that it has lost. What it has only heard of may be made up.
     /// A withdrawn one is left out, or nothing could end an audit's complaints about a chunk that is gone for good.
     pub fn list_lost(&self, after: Option<Address>) -> Response {
         let rest =
-            self.missing.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        let mut lost = rest
-            .map(|(address, _)| (*address, &self.chunks[address]))
-            .filter(|(address, known)| known.was_held && self.takedowns.of(address).is_none());
-        let chunks = lost.by_ref().take(PAGE).map(|(address, known)| (address, known.len));
+            self.lost.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let mut lost = rest.filter(|(address, _)| self.takedowns.of(address).is_none());
+        let chunks = lost.by_ref().take(PAGE).map(|(address, len)| (*address, *len));
         Response::List { chunks: chunks.collect(), more: lost.next().is_some() }
     }
 

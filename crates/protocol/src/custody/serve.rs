@@ -377,12 +377,13 @@ fn can_make_room(cx: &Context, storage: &Storage) -> bool {
 /// and whoever brings it may have the last copy.
 pub fn is_missed(storage: &Storage, place: Option<&Neighbours>, chunk: &Address) -> bool {
     // It also knows an extra copy that it has just deleted, and anyone could keep putting that back.
-    if !storage.has_file(chunk) && !place.is_some_and(|place| place.share().covers(chunk)) {
+    let has_had = storage.has_file(chunk) || storage.catalog.has_lost(chunk);
+    if !has_had && !place.is_some_and(|place| place.share().covers(chunk)) {
         return false;
     }
     let usable = || place.map(|place| place.flags(Neighbour::copies_count)).unwrap_or_default();
     let known = storage.catalog.get(chunk);
-    known.map_or(storage.has_file(chunk), |it| !it.held && it.claims.among(&usable()).is_empty())
+    known.map_or(has_had, |it| !it.held && it.claims.among(&usable()).is_empty())
 }
 
 /// Whether this node may take the chunk that it is asked to write.

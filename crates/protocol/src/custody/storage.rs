@@ -388,7 +388,7 @@ impl Storage {
 
     /// A read has failed.
     fn give_up(&mut self, now: Time, address: Address, error: DiskError) {
-        let Some(len) = self.catalog.release(address) else { return };
+        let Some(len) = self.catalog.lose(address) else { return };
         self.damaged += 1;
         if error != DiskError::Missing {
             self.aside.insert(address, len);

@@ -55,7 +55,7 @@ pub enum Request {
     Stock,
     /// Under whose grant was this copy stored? The node first checks all of it, which audits rely on. Gives [`Response::Stamp`] or [`Response::Missing`].
     Stamp { address: Address },
-    /// The chunks of which the node has had a copy, has none now, and still wants one. It remembers them
+    /// The chunks of which the node has lost its copy, even if it keeps them no longer. It remembers them
     /// across restarts, and leaves out those that are withdrawn. Gives [`Response::List`].
     Lost { after: Option<Address> },
     /// Which of these chunks, up to [`PAGE`], does the node know of and lack, with no neighbour to

@@ -508,3 +508,36 @@ fn holders_that_have_lost_a_chunk_and_restarted_get_it_from_far_copies_in_time()
     let have_it = |w: &World| holders.iter().all(|node| w.disk(*node).has(&chunk));
     world.run_until("the holders have it", World::REPAIR_TIME, have_it);
 }
+
+/// How many nodes would tell an audit that they have lost `chunk`. It believes two.
+fn witnesses_of_loss(world: &mut World, chunk: Address) -> usize {
+    let nodes = world.nodes();
+    let lists_it = |node: &HostId| {
+        let answer = world.ask(*node, custody::Request::Lost { after: None }.into()).unwrap();
+        matches!(answer.response, Response::Custody(custody::Response::List { chunks, .. })
+            if chunks.iter().any(|(address, _)| *address == chunk))
+    };
+    nodes.into_iter().filter(lists_it).count()
+}
+
+/// The newcomers never hear of it, so only its old keepers can tell an audit.
+#[test]
+fn a_lost_chunk_is_still_reported_after_newcomers_have_displaced_its_keepers() {
+    for lose in [World::delete_file, World::damage] {
+        let mut world = one_section(44, 4, 20);
+        let chunk = world.stock(1, 1024)[0];
+        world.settle();
+        let keepers = world.keepers(&chunk);
+        keepers.iter().for_each(|node| lose(&mut world, *node, chunk));
+        for node in &keepers {
+            world.ask(*node, Request::Read { address: chunk, range: None }).unwrap();
+        }
+        (0..14).for_each(|_| _ = world.add_node_under(Prefix::of(&chunk, 10)));
+        for _ in 0..2 {
+            world.calm_down();
+            world.run_for(secs(60));
+            assert_eq!(witnesses_of_loss(&mut world, chunk), keepers.len());
+            keepers.iter().for_each(|node| world.restart(*node));
+        }
+    }
+}

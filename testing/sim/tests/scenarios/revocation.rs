@@ -443,15 +443,15 @@ fn a_notice_that_comes_without_its_list_stops_no_write_and_no_admission() {
 
 /// The only sound copy of a chunk is on a node that is off. Its invite and the chunk's grant are
 /// revoked meanwhile. Gives the chunk and that node.
-fn last_copy_on_a_revoked_node(seed: u32) -> (World, Address, HostId) {
-    let mut world = one_section(seed, 4, 14);
-    // Without one, the node could not find a section of which it knows no member.
-    world.name_contact();
+fn last_copy_on_a_revoked_node(
+    mut world: World,
+    lose: fn(&mut World, HostId, Address),
+) -> (World, Address, HostId) {
     let chunk = world.stock(1, 1024)[0];
     let node = *world.holders(&chunk).iter().find(|node| !world.is_elder(**node)).unwrap();
     remove(&mut world, &[node]);
     world.run_for(secs(30));
-    world.keepers(&chunk).into_iter().for_each(|keeper| world.damage(keeper, chunk));
+    world.keepers(&chunk).into_iter().for_each(|keeper| lose(&mut world, keeper, chunk));
     let client = world.add_client();
     assert!(world.read(client, chunk).is_err());
     let items = [world.cast().grant().credential().item, world.address(node).0];
@@ -468,7 +468,8 @@ fn assert_hands_over(world: &mut World, node: HostId, chunk: Address) {
 
 #[test]
 fn a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_its_holders_miss() {
-    let (mut world, chunk, node) = last_copy_on_a_revoked_node(8);
+    let (mut world, chunk, node) =
+        last_copy_on_a_revoked_node(one_section(8, 4, 14), World::damage);
     // The files that they have set aside are all that they know of it then.
     world.holders(&chunk).into_iter().for_each(|holder| world.restart(holder));
     assert_hands_over(&mut world, node, chunk);
@@ -477,7 +478,19 @@ fn a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_its_holders_
 /// To these holders the chunk is like a new one that a thief has stamped. Its former keepers know better.
 #[test]
 fn a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_holder_knows_of() {
-    let (mut world, chunk, node) = last_copy_on_a_revoked_node(9);
+    let (mut world, chunk, node) =
+        last_copy_on_a_revoked_node(one_section(9, 4, 14), World::damage);
+    let around = Prefix::of(&chunk, 12);
+    (0..7).for_each(|_| _ = add_ranked(&mut world, around, false));
+    world.calm_down();
+    assert_hands_over(&mut world, node, chunk);
+}
+
+/// The same, but they have no file of it at all.
+#[test]
+fn a_revoked_node_hands_over_a_last_copy_whose_former_keepers_have_lost_their_files() {
+    let (mut world, chunk, node) =
+        last_copy_on_a_revoked_node(one_section(9, 4, 14), World::delete_file);
     let around = Prefix::of(&chunk, 12);
     (0..7).for_each(|_| _ = add_ranked(&mut world, around, false));
     world.calm_down();
@@ -486,7 +499,10 @@ fn a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_holder_kn
 
 /// The same, but all who have had the chunk have gone for good. Gives the chunk and the node.
 fn last_copy_that_no_member_knows_of() -> (World, Address, HostId) {
-    let (mut world, chunk, node) = last_copy_on_a_revoked_node(10);
+    let mut world = one_section(10, 4, 14);
+    // Without one, the node could not find a section of which it knows no member.
+    world.name_contact();
+    let (mut world, chunk, node) = last_copy_on_a_revoked_node(world, World::damage);
     let old = world.nodes().into_iter().filter(|other| *other != node).collect::<Vec<_>>();
     world.grow(8);
     world.calm_down();
