@@ -48,3 +48,14 @@ A register of all saved chunks outside their keepers would be another design, an
 
 That argument does not cover keepers whose files are deleted while the rest of their disks stay, and which then all restart. Those now remember the chunk by [their index](bug-far-copies.md#after-a-restart)
 (`an_audit_without_a_link_notices_a_nameless_record_that_was_lost_before_a_restart`). The expected failure deletes that too.
+
+## The attack on the index
+
+- **An audit passed although the keepers had neither lost their disks nor left.** A node forgot a missing chunk when that left its share, and the next keepers never hear of one that nobody has. So once newcomers
+  had displaced the keepers, none of seven listed it, whether its file had vanished or was set aside. A node now lists each copy that it has lost until that is replaced
+  (`a_lost_chunk_is_still_reported_after_newcomers_have_displaced_its_keepers`). That takes about 60 bytes of memory for each.
+- **An audit could never pass again.** A file lost its manifests too. Withdrawing its link covered 2 of its 42 chunks, and the others could not be named, as a link has a checksum. The chunks of a failed `put` have no link at all.
+  Before the index, restarts ended that. `steward withdraw --chunks` now takes the addresses that the audit shows, and spares what collections reach
+  (`a_lost_file_whose_manifests_are_lost_too_can_be_withdrawn_by_what_the_audit_shows`; without the flag, its steps were run by hand).
+
+By reading: one liar can only repeat a loss that is real. Two can fail every audit with addresses that they make up, as they could before.

@@ -212,6 +212,36 @@ fn a_lost_record_fails_no_more_audits_once_it_is_withdrawn() -> Result<()> {
     wait_for("an audit that passes", || shell.run("audit")).map(drop)
 }
 
+/// Its link does not lead to the chunks below a lost manifest, and a failed `put` gives no link at all.
+#[test]
+fn a_lost_file_whose_manifests_are_lost_too_can_be_withdrawn_by_what_the_audit_shows() -> Result<()>
+{
+    let network = start("--nodes 5 --elders 1 --chunk-kib 1");
+    let (shell, before) = (Shell::of(&network), network.census()?.chunks());
+    shell.write("scan", random(40_000));
+    let link = shell.run("put scan")?;
+    network.await_repair("every copy", || shell.run("audit"))?;
+    destroy(&network, &(&network.census()?.chunks() - &before))?;
+    std::os::unix::fs::symlink(network.dir().join("steward"), shell.path("steward"))?;
+    shell.run(&format!("steward withdraw {link} --yes"))?;
+    wait_for("an audit that passes", || {
+        let report: Value =
+            serde_json::from_slice(&shell.command("audit --json").output()?.stdout)?;
+        let short = report["copies"]["short"].as_array().into_iter().flatten();
+        let lost = Vec::from_iter(short.filter_map(|it| it["chunk"].as_str()));
+        if !lost.is_empty() {
+            shell.run(&format!("steward withdraw --chunks {} --yes", lost.join(" ")))?;
+        }
+        shell.run("audit")
+    })?;
+    assert!(shell.run("steward withdraw --list")?.contains("chunks by address"));
+
+    shell.script("echo -n kept | sectionstore put - --into sample/kept --no-wait")?;
+    let refusal = shell.run(&format!("steward withdraw --chunks {} --yes", Address::of(b"kept")));
+    assert!(refusal.is_err_and(|error| error.to_string().contains("collections have all")));
+    Ok(())
+}
+
 /// The same if the nodes have restarted since. `script` saves it. Those that `keep_index` remember it.
 fn passes_without_a_forgotten_record(script: &str, keep_index: bool) -> Result<bool> {
     let network = start("--nodes 5 --elders 1 --gateways 0");
