@@ -763,3 +763,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `every_holder_of_a_full_section_has_its_chunks_after_a_third_have_gone`, `all_get_below_their_capacity` | They were expected failures. They now run through all their seeds, and so are marked as slow. Nothing else has changed. | not yet reviewed |
 | `a_few_lost_messages_do_not_keep_a_full_node_from_making_room` | It was an expected failure. It now runs through all its 40 seeds, and so is marked as slow. Nothing else has changed. | not yet reviewed |
 | `chunks_of_failed_writes_do_not_keep_saved_ones_short_of_copies` | It was an expected failure. Its steps are the same, in a function that a second test shares. That one has a new publisher for each ten writes, and is the expected failure now. | not yet reviewed |
+| `a_put_is_refused_if_the_sync_of_another_has_lost_its_name` | Its set-up loses a deletion's sync of the folder. That is now the second sync, as the index comes first. The set-up still demands that the deletion fails, and the assertions are the same. | not yet reviewed |

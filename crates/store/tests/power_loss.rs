@@ -344,7 +344,8 @@ fn a_put_is_refused_if_the_sync_of_another_has_lost_its_name() {
     let ((disk, store), (address, chunk)) = (fresh(&cast), record(&cast));
     let chunks = std::sync::Arc::new(store.chunks);
     let (other, elsewhere) = (chunks.clone(), Address::of_chunk(b"another record"));
-    let delete = move || losing_sync(0, || other.delete(elsewhere)).unwrap().unwrap_err();
+    // Its first sync is that of the index.
+    let delete = move || losing_sync(1, || other.delete(elsewhere)).unwrap().unwrap_err();
     MEANWHILE.set(Some(Box::new(|| _ = std::thread::spawn(delete).join().unwrap())));
     let is_stored = chunks.put(address, &chunk).is_ok();
     let survives = cut_power(&disk).1.chunks.get(address).is_ok();
