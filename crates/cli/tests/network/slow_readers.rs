@@ -1,9 +1,20 @@
 //! Thousands of slow downloads from real processes.
 
+use std::sync::{Mutex, PoisonError};
+
 use sectionstore_lab::figures::SlowReaders;
 use serde_json::{Value, json};
 
 use crate::start;
+
+/// One test at a time, however many threads there are. Readers at their full speed fill the machine,
+/// and the other test's gateway would then rightly refuse some of its own.
+fn measure_alone(slow: &SlowReaders) -> Value {
+    static MACHINE: Mutex<()> = Mutex::new(());
+    let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+    let network = start(&slow.dev);
+    slow.measure(&network).unwrap()
+}
 
 /// They read at a tenth of the speed that `lab slow-readers` measures, which takes the same memory
 /// and leaves a small machine enough time.
@@ -19,7 +30,7 @@ fn five_thousand_slow_readers_get_nobody_refused_and_fit_in_the_buffers() {
         record_mib: 32,
         seconds: 60,
     };
-    let figures = slow.measure(&start(&slow.dev)).unwrap();
+    let figures = measure_alone(&slow);
     println!("{figures}");
     let figure = |at| figures.pointer(at).unwrap().as_f64().unwrap();
     assert_eq!(
@@ -51,7 +62,7 @@ fn five_thousand_readers_at_their_full_speed_get_no_wrong_answer_and_fit_in_memo
         record_mib: 32,
         seconds: 30,
     };
-    let figures = slow.measure(&start(&slow.dev)).unwrap();
+    let figures = measure_alone(&slow);
     println!("{figures}");
     assert!(is_sound(&figures, slow.readers), "{figures}");
     for (figure, doctored) in [("slow_wrong", 1), ("gateway_peak_mib", 1 << 16)] {
