@@ -24,8 +24,10 @@ pub struct Applicant {
     calls: BTreeMap<CallId, PublicKey>,
     /// Whether an elder took the last request.
     noted: bool,
-    /// The requests in a row that no elder has answered, with the last.
+    /// The requests in a row that no quorum has answered, with the last.
     unanswered: u32,
+    /// The answers that the last request lacks for a quorum. Fewer elders may lie, or have slept too.
+    missing: usize,
     pause: Duration,
     next: Time,
     refusal: Option<Refusal>,
@@ -34,8 +36,8 @@ pub struct Applicant {
 impl Applicant {
     pub fn new(now: Time, invite: Invite) -> Self {
         let zone = invite.zone.unwrap_or(Zone::Unknown);
-        let (named, calls, noted, pause, refusal) = Default::default();
-        Self { invite, zone, named, calls, noted, unanswered: 0, pause, next: now, refusal }
+        let (named, calls, noted, unanswered, missing, pause, refusal) = Default::default();
+        Self { invite, zone, named, calls, noted, unanswered, missing, pause, next: now, refusal }
     }
 
     /// The section has moved on without admitting the node. A request that the elders hold stays
@@ -65,6 +67,7 @@ impl Applicant {
             .map(|seat| (cx.call(seat.key, request.clone(), ASK_TIMEOUT), seat.key))
             .collect();
         (self.noted, self.unanswered) = (false, self.unanswered.saturating_add(1));
+        self.missing = section.authority.quorum().min(self.calls.len());
         self.pause = (self.pause + ASK_EVERY).min(ASK_AT_LEAST_EVERY);
         self.next = cx.now + self.pause;
     }
@@ -85,7 +88,10 @@ impl Applicant {
 
     /// Gives a refusal that the node's owner has not been told of yet.
     pub fn handle_response(&mut self, response: Response) -> Option<Refusal> {
-        self.unanswered = 0;
+        self.missing = self.missing.saturating_sub(1);
+        if self.missing == 0 {
+            self.unanswered = 0;
+        }
         match response {
             Response::Noted => self.noted = true,
             // One elder that agrees is enough, so a liar's word on the zone costs one more try.

@@ -303,6 +303,11 @@ impl Chain {
         self.resolver.refresh(now, &mut self.out, address, self.section.generation + 1, peer);
     }
 
+    /// Whether the ticket names anyone but members, and so may lead to news that they lack.
+    pub fn has_outside_ticket(&self) -> bool {
+        self.identity.invite.ticket.peers.iter().any(|peer| !self.section.knows(&peer.key))
+    }
+
     /// Asks a `caller` from another section the way, if the routing table has lost a part of the network.
     pub fn ask_the_way(&mut self, now: Time, routes: &mut RoutingTable, caller: PublicKey) {
         if !self.section.knows(&caller)

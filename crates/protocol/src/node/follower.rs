@@ -21,6 +21,8 @@ const POLL_EVERY: Duration = Duration::from_secs(3);
 /// lookup took. Such a lookup dials dozens of nodes. If they are silent for lack of processor time,
 /// more dials would keep them so.
 const REST: u32 = 4;
+/// From a restart to the first doubt. Each further one takes twice as long.
+const FIRST_DOUBT: Duration = Duration::from_secs(30);
 
 /// Enough for a dial and one entry on a poor link.
 const SPLIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -40,6 +42,8 @@ pub struct Follower {
     looking: Option<(Address, Time)>,
     last_took: Duration,
     not_before: Time,
+    /// After a restart, until the section is seen to go on: the next doubt, and the pause before it.
+    doubt: Option<(Time, Duration)>,
     /// The members who are being asked for a split, and for what of it.
     asks: BTreeMap<CallId, (PublicKey, Asked)>,
 }
@@ -96,6 +100,21 @@ impl Follower {
     /// The node's section has moved on. If that was not far enough, the next tip will show it.
     pub fn advanced(&mut self) {
         (self.due, self.not_before) = (None, Time::default());
+        // What comes before the first doubt may be no more than a fellow sleeper's last entry.
+        self.doubt.take_if(|(_, pause)| *pause > FIRST_DOUBT);
+    }
+
+    /// The node has started from a disk by which it is a member.
+    pub fn restarted(&mut self, now: Time) {
+        self.doubt = Some((now + FIRST_DOUBT, FIRST_DOUBT));
+    }
+
+    /// Whether it is time to ask an outsider for news. All whom the node probes
+    /// may have slept with it, so that nothing seems amiss. This has no timer, as the probes wake the node.
+    pub fn doubts_its_start(&mut self, now: Time) -> bool {
+        let Some((_, pause)) = self.doubt.filter(|(at, _)| *at <= now) else { return false };
+        self.doubt = Some((now + pause * 2, pause * 2));
+        true
     }
 
     /// Whether the node is as far as it can get. Claims that came to nothing do not hold it up.

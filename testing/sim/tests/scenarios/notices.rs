@@ -93,6 +93,40 @@ fn a_fresh_ticket_gets_a_sleeper_in_although_others_that_have_slept_answer_it() 
     world.run_until("it is an adult", secs(60), |w| w.is_adult(sleepers[0]));
 }
 
+/// One of the elders that it asks has slept with it, takes its request, and can never decide it.
+#[test]
+fn a_fresh_ticket_gets_a_sleeper_in_although_an_elder_that_has_slept_answers_it() {
+    let mut world = one_section(118, 4, 30);
+    world.run_for(secs(10));
+    let sleeper = adults(&world)[0];
+    sleep(&mut world, &[sleeper]);
+    let sleepers = [&[sleeper], &elders(&world)[..1], &adults(&world)[..]].concat();
+    sleepers.iter().for_each(|node| world.kill(*node));
+    world.grow(8);
+    world.calm_down();
+    replace_everyone(&mut world);
+    sleepers.iter().for_each(|node| world.restart(*node));
+    world.run_for(secs(20));
+    world.rescue_if_lost(sleeper);
+    world.run_until("it is an adult", secs(60), |w| w.is_adult(sleeper));
+}
+
+/// By all that they know they are still members, and most of those whom they watch answer.
+#[test]
+fn a_fresh_ticket_gets_a_sleeper_in_that_has_not_heard_of_its_removal() {
+    let mut world = one_section(118, 4, 30);
+    world.run_for(secs(10));
+    let sleepers = adults(&world);
+    sleepers.iter().for_each(|node| world.kill(*node));
+    world.grow(8);
+    world.calm_down();
+    replace_everyone(&mut world);
+    sleepers.iter().for_each(|node| world.restart(*node));
+    world.run_for(secs(20));
+    world.rescue_if_lost(sleepers[0]);
+    world.run_until("it is an adult", secs(60), |w| w.is_adult(sleepers[0]));
+}
+
 #[test]
 fn a_node_that_is_cut_off_asks_the_contacts_again_and_a_calm_one_daily() {
     let mut world = one_section(7, 4, 8);
