@@ -7,9 +7,21 @@
 **Cause.** They told each other the last entry that any of them had, by which most had been removed. Those asked elders that had long gone to admit them, and looked their section up every ten seconds. But a lookup asks
 the known members first, and was content with the first fellow sleeper's answer. Only a member that is cut off demanded something newer.
 
-**Fix.** An applicant that no elder has answered five times in a row demands a later generation too, and begins each lookup at one of its ticket's peers.
+**Fix.** An applicant that no quorum of elders has answered five times in a row demands a later generation too, and begins each lookup at one of its ticket's peers.
 
 **Test.** `a_fresh_ticket_gets_a_sleeper_in_although_others_that_have_slept_answer_it`, which fails without the fix. The fix alone mends seed 276001. In the other, the run had given only the first of the lost nodes a ticket,
 and the rest rightly forgot that node. It now helps all that are lost.
 
-**Cost.** While no elder answers, each of an applicant's lookups asks about three nodes that answer, where it asked one. No format has changed.
+**Cost.** While no quorum answers, each of an applicant's lookups asks about three nodes that answer, where it asked one. No format has changed.
+
+## The attack
+
+It was broken twice. Both are mended, and both tests fail without their fixes.
+
+- **One elder's answer was enough** to keep the applicant from its ticket, and from the stable contacts too if it took the request. An elder that had slept with it did so for good, and a liar could.
+  It now takes a quorum's answers (`a_fresh_ticket_gets_a_sleeper_in_although_an_elder_that_has_slept_answers_it`).
+- **A sleeper that had not heard of its removal** was no applicant. If all whom it probed had slept with it, nothing seemed amiss, and it never looked anything up. To ask the ticket only when a member is overdue did not help.
+  Now a member asks its ticket for news 30 s after a restart, and after twice the pause each time until it then sees an entry. It does not if the ticket names only members
+  (`a_fresh_ticket_gets_a_sleeper_in_that_has_not_heard_of_its_removal`).
+
+That costs a lookup of about three nodes after each restart, and in a section that decides nothing, eleven in the first day.

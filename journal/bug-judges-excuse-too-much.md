@@ -13,7 +13,7 @@ The checker's tests here are in `network/checker/made_up.rs`. Their records are 
 |---|---|---|---|
 | X4 | A refused write, if two holders and the section are 80% full, extra copies included. | Extra copies do not count. The 80% stays, against the node's 90%, as a census has no chunk's length. The old record of `full` keeps its 39 rightful refusals. | `extra_copies_do_not_excuse_a_refused_write` |
 | X5 | A loss after four failures that are up to 180 s apart, even if repair ended between them. | A window closes once five holders are seen to have the chunk. For that, a storm looks at the disks before each fault that destroys copies. | `a_repair_closes_the_checkers_window` |
-| X6 | Rot, under promise 5. The checker only counted it, and the sweep had a reader show it to the node. | A damaged file is a missing one, in both. The node must find it by itself. | `the_checker_holds_rot_to_the_three_minutes`. The simulator's rule was strict already, and only the reader has gone. |
+| X6 | Rot, under promise 5. The checker only counted it, and the sweep had a reader show it to the node. | A damaged file is a missing one, in both. The node must find it by itself. | `the_checker_holds_rot_to_the_three_minutes`. In the simulator, `rot_that_a_node_does_not_find_by_itself_fails_a_run`. |
 | X7 | A stranded node, which got a fresh ticket, and in `sim exodus` every node got a stable contact. | Only a node from which no chain of running nodes leads to a member is helped. D11 asks for one live contact. | `a_node_that_has_a_live_contact_and_does_not_use_it_gets_no_fresh_ticket` |
 | X8 | A failed read in `sim exodus`, if the copies are beyond where a reader looks. | Any member's copy binds a read, unless messages are being held back or were in the last 180 s. Each seed has a second run in which none are. | `a_read_that_fails_is_not_excused_by_the_distance_of_the_copies` |
 | X9 | Three tries for a read or a write, no run with the default parameters, and faults that are held back. | One try, also among liars. A lossy network gets its three, and then one with the loss ended. J1 has added `sim defaults`. | `the_sweep_demands_that_a_calm_network_takes_a_write_at_once` |
@@ -56,3 +56,23 @@ Seven of the nine now demand what is right, as a passing test or an expected fai
 - `s48_a_false_checkpoint_misleads…` needs a misled reader as its set-up, in order to show the cure, and says so. That is S20.
 
 **The cost.** None to the system. CI takes about a minute longer, and `sim exodus` twice as long. A record has two new kinds of event, and older ones can still be read.
+
+## The attack
+
+**X12's test could fail CI, and that is mended.** `.ci/run` never gives a stage fewer than two threads. So the readers at full speed, who fill a small machine, ran beside the test that demands
+that nobody is refused. The two now take turns. This was found by reading.
+
+**With the old judges put back,** the sweep passes the doctored run for X6, and the exodus that for X8, so both tests fail. X7's test fails too if its node gets the old stable contact, which lets it in.
+X12's was not run so: the old lab has no figure `slow_wrong`, so it cannot pass.
+
+**Helping all lost nodes at once** came after a seed had failed, so it got a closer look. Before, a node counted as having a way in if it knew one that had just got a ticket. That one was no member, and who got help
+depended on the order of the nodes. Now the same rule is put to the network as the faults have left it, which is what D11 speaks of. No longer demanded is that one owner's ticket brings in the other sleepers, and nothing promises that.
+The sweep still helps one by one, so a rare seed of it may fail in the same way.
+
+**Sound runs that would fail.** By reading, each kind of fault in the lab was held against the rules for removals and for windows, and none was found, other than a starved machine (P17).
+A window closes only on a look at all five holders, and a holder under any fault counts as lacking the chunk.
+
+**What the judges still miss,** also by reading:
+
+- In a quiet section a slot lasts for minutes, and a fault at any time in it excuses a removal. So does a loss of 1% of the node's packets.
+- At full speed only the 5,000 slow readers' bytes are judged. The failures of the reader beside them are counted, whatever they are.

@@ -15,6 +15,7 @@ can join them, and that is what a stable contact is.
 **If it has not moved, a fix is possible, and has not been built.** Members would call on former members from time to time, and a call from a later generation already makes a node catch up. But those who knew the sleeper have
 all gone, so the addresses must be handed down to newcomers and kept on disk. If 2% of the nodes go in an hour, the 90 that a node knows last about nine days. By then its section has lost 260 members, and after a month 860.
 So each node would keep and pass on about a thousand addresses of people who have gone, on the word of an elder that may lie, and dial them for weeks. Behind a router the call arrives only through a relay.
+A second developer has read this, and found no smaller way.
 
 ## Stalls
 

@@ -731,6 +731,12 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `testing/promises`: eleven keepers | The default is now six spares. So `ghosts` moves eleven keepers and not nine, or two would have stayed readable. `drops`, `worst-drops` and `hoods` wait for eleven copies of each chunk before their faults, as they did for nine, and for at most the same 90 s. | Right for `ghosts`, and the waits are as they were. But it was not enough: six neighbours then left five copies, so `worst-drops` repaired nothing (see the row after the next). `hoods` still takes eight neighbours, which leaves three copies where it left one. It still tests repair, and `last-copy` tests the last copy. |
 | `testing/promises`: wget in `mirrored` | Its command follows the readers' guide, which has gained `--no-iri --content-disposition` for W26. It also mirrors two more files, `x%41` and `xA`. The guide's old command still fails. | As strict for the documented command, whose options it has, and two files more. Whoever keeps the old command still loses such a file, as with any web server. |
 | `testing/promises`: seven neighbours in `worst-drops` | With six spares, the loss of six neighbours left five copies of every chunk, so the run passed with nothing to repair. It now takes seven, the same six and the next, which is still under 5% of 150. The links, the limits, the seed and the judge are the same. | not yet reviewed |
+||||||| .merge_file_akyVuU
+| `testing/promises`: the set-up of `undone` and `came-back` | It built its case only if the founder happened to be no elder, and so was among the nine survivors. Otherwise no ticket or gateway named a running node, `steward refound` said that too few answer, and the run broke off. Now the founder always survives. Where it is no elder, nothing has changed, and the judge is the same. | Accepted, by reading. Only the choice of survivors differs, and the old runs broke off before anything was judged. A re-founding that no ticket can reach is not tried. |
+| `testing/promises`: a partition of nobody | If every elder of the chosen section was hit already, the recorder cut off an empty group, `nft` refused that, and the run broke off. That turn is now skipped, as for the other kinds of fault. The same random numbers are drawn before it. | Accepted, by reading. The skipped turn cut off nobody, and used to end the run. |
+| `testing/promises`: the watcher's address in `greedy` | The recorder's `status`, about once a second, came from the address of the readers that are judged. With no greedy reader at all it moved 2.6 MB at some nodes in 90 s, and a `put` from that address then failed. So a failure did not show that one source had stopped another. The watcher now has its own address. The greedy reader, the allowances, the reads and the judge are the same. | Accepted, by reading. The promise is about two sources, and the watcher and the readers were one. With the new address the run still found P27. |
+| `testing/promises`: eleven keepers | The default is now six spares. So `ghosts` moves eleven keepers and not nine, or two would have stayed readable. `drops`, `worst-drops` and `hoods` wait for eleven copies of each chunk before their faults, as they did for nine, and for at most the same 90 s. | Accepted, by reading. But six deaths now leave five copies, so `worst-drops` needs seven to test any repair. |
+| `testing/promises`: wget in `mirrored` | Its command follows the readers' guide, which has gained `--no-iri --content-disposition` for W26. It also mirrors two more files, `x%41` and `xA`. The guide's old command still fails. | Accepted, by reading. It follows the guide, and demands two more files. |
 | `a_members_probes_do_not_pass_an_upload_limit` | It was an expected failure. Now that the limit holds, its 6,000 answers would take over ten minutes, so it stops after 14 s. The assertion is as it was, and without the fix it fails within a second. | As strict, by reading, on a machine that makes 160 round trips a second on loopback. On a slower one it would pass without the fix, and never fail with it. |
 | `a_huge_chunk_that_does_not_exist_makes_nobody_full` | The answer to an offer now also has the node's room. The test demands `full: false` as before, and ignores the new field. | As strict: the field is new, and the old one is still demanded. |
 | `demand_service` in the simulator | It excuses a write that is refused for full disks, if some disk has a limit. That error is now two, `Full` and `FullInOutage`, which arise in the same cases as the one did. It excuses both. | As strict: `FullInOutage` arises only where `Full` did. |
@@ -752,10 +758,11 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `testing/promises`: leavers that take over 400 s | The recorder ended `node leave` then, and never saw that node go. So it counted as running, and the three minutes began while nodes were still leaving. The command still ends at 400 s and is judged as before (D22), but the node is watched until the run ends, and its departure is recorded. This puts the three minutes off, as every other departure does. The doctor has a record that must fail 181 s after such a departure, and one that must pass at 176 s, which the old judge fails. | **As strict as B7, which the old judge overstated:** a departure is churn. A second developer saw the record at 181 s caught, and the one at 176 s pass, which fails with the change taken back. Only an exit with 0 counts as a departure, and the recorder ends nodes with SIGKILL alone, so no fault can pass for one. The wait for a slow leaver is no excuse, by the next row, and D22 is judged as before. |
 | `testing/promises`: a miss of B7 before a late leaver | Only the time after a calm's last departure was judged. Now each stretch of over 180 s without one is. The old judge misses the new doctored record. | **Stricter.** It only adds checks. A second developer took it back, and the judge then missed the doctored record. |
 | `testing/promises`: a gateway's lag behind a name | A lag of under 5 s behind an announced version was only a note, outside `name-lag`. The documents now promise none (D80), so it fails every scenario. The rules for 5 s stay. | **Stricter.** A note became a violation, and both older rules are as they were. A second developer took it back, and the judge then missed the doctored record. With all four changes it catches 117 of 117. |
-| The checker: repair windows, rot, removals and withdrawals | Four exemptions [are gone](bug-judges-excuse-too-much.md). Their four expected failures in `made_up.rs` now pass, and each has gained innocent twins. That of the window has also gained a first look at all five holders, without which nobody can know that it has closed. | not yet reviewed |
-| `lab run`: a look at the disks | It lists the nodes' files before each fault that destroys copies, which puts that fault off by the time that this takes. The plan's draws are as they were. | not yet reviewed |
-| The simulator: rot, and tries | No reader shows a node its damaged files any more. After the faults each read and write has one try, also among liars. A lossy network must first pass the old demand, and then the new one without loss. `the_sweep_demands_that_a_calm_network…` was an expected failure, and now expects the judge to object. | not yet reviewed |
-| `sim exodus` | Far copies bind a read unless messages are held back. The stable contact for all has become a fresh ticket for those who know nobody, given after the dead have restarted. The faults of a seed are as they were. A second run, without held messages, has the contact. | not yet reviewed |
+| The checker: repair windows, rot, removals and withdrawals | Four exemptions [are gone](bug-judges-excuse-too-much.md). Their four expected failures in `made_up.rs` now pass, and each has gained innocent twins. That of the window has also gained a first look at all five holders, without which nobody can know that it has closed. | Accepted, by reading: each rule is stricter than the one before ([the attack](bug-judges-excuse-too-much.md#the-attack)). |
+| `lab run`: a look at the disks | It lists the nodes' files before each fault that destroys copies, which puts that fault off by the time that this takes. The plan's draws are as they were. | Accepted, by reading. The look draws nothing, and bears with files that go meanwhile. |
+| The simulator: rot, and tries | No reader shows a node its damaged files any more. After the faults each read and write has one try, also among liars. A lossy network must first pass the old demand, and then the new one without loss. `the_sweep_demands_that_a_calm_network…` was an expected failure, and now expects the judge to object. | Accepted. The old demand is still made first. A doctored run now shows the rule for rot, and passes the sweep if the reader is put back. |
+| `sim exodus` | Far copies bind a read unless messages are held back. The stable contact for all has become a fresh ticket for those who know nobody, given after the dead have restarted. The faults of a seed are as they were. A second run, without held messages, has the contact. | Accepted. It also helps all who are lost at once, which was changed after seed 276010 had failed. That is [still stricter](bug-judges-excuse-too-much.md#the-attack) than the contact for all. |
+| The two runs of `slow_readers.rs` | They take turns. CI gave them two threads, so the new one filled the machine beside the one that had always run alone. Workloads and assertions are the same. | not yet reviewed |
 | `repair_is_in_time_after_six_neighbours_have_gone_at_once` | It passes with the new default of six spares. Its steps are the same, in a function that it shares with a new expected failure for eight, which also checks that a quorum is left. | not yet reviewed |
 | `sections_too_small_for_all_spares_take_as_many_as_fit`, `a_made_up_chunk_costs_at_most_20_calls…` | Both also cover six spares. With a `--merge-at` of 10, five now fit. | not yet reviewed |
 | `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room` | It passes, so it runs all twelve sections and is marked slow. | not yet reviewed |
