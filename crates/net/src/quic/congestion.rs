@@ -14,6 +14,8 @@
 //! may always send as fast as the uplink has been [found](super::speed) to be, also when it is new.
 //! One that does not leave the house is then held only by a window.
 //!
+//! A path that loses most of its packets is held back by a [`Brake`], whatever these say.
+//!
 //! Every path also reports to the [`UplinkEstimator`].
 
 use std::any::Any;
@@ -23,6 +25,7 @@ use std::time::{Duration, Instant};
 use iroh::endpoint::{Controller, ControllerFactory, ControllerMetrics, RttEstimator};
 use noq_proto::congestion::Bbr3Config;
 
+use super::brake::Brake;
 use super::estimator::{BestTrip, NEAR, QUEUED, UplinkEstimator};
 use super::speed::Train;
 
@@ -63,6 +66,7 @@ impl ControllerFactory for Factory {
             loss: 0.0,
             delay: Duration::ZERO,
             floor: None,
+            brake: Brake::new(now),
         };
         Box::new(Bbr { inner: Arc::new(config).build(now, mtu), path })
     }
@@ -92,6 +96,7 @@ struct PathState {
     delay: Duration,
     /// None while the path is new or congested.
     floor: Option<Floor>,
+    brake: Brake,
 }
 
 /// What a path may send whatever BBR3 thinks.
@@ -105,6 +110,7 @@ struct Floor {
 impl PathState {
     fn end_acks(&mut self, now: Instant) {
         let Some((bytes @ 1.., first, last)) = self.acked.take() else { return };
+        self.brake.acknowledged(now, bytes);
         let trip = now - last;
         let best = self.best.after(now, trip);
         self.delay = trip - best;
@@ -139,6 +145,9 @@ impl Controller for Bbr {
             let most = reach.max(*burst_rate as u64);
             metrics.pacing_rate.min(Some(most)).max(floor.map(|floor| floor.rate))
         };
+        if let Some(most) = self.path.brake.rate() {
+            metrics.pacing_rate = Some(metrics.pacing_rate.map_or(most, |rate| rate.min(most)));
+        }
         metrics
     }
 
@@ -192,6 +201,7 @@ impl Controller for Bbr {
 
     fn on_packet_lost(&mut self, bytes: u16, packet: u64, now: Instant) {
         self.path.loss += f64::from(bytes) / LOSS_MEMORY_BYTES;
+        self.path.brake.lost(bytes.into());
         if self.path.is_far {
             self.path.estimator.lost(bytes.into());
         }
@@ -229,5 +239,51 @@ impl Controller for Bbr {
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(25);
+
+    struct Path(Box<Bbr>, Instant);
+
+    impl Path {
+        fn new() -> Self {
+            let now = Instant::now();
+            let controller = Arc::new(Factory(Arc::default())).build(now, 1452);
+            Self(controller.into_any().downcast().unwrap(), now)
+        }
+
+        /// For so many steps, so many bytes arrive and are lost in each. Gives the pace afterwards.
+        fn run(&mut self, steps: u32, arrived: u64, lost: u16) -> u64 {
+            let Self(bbr, now) = self;
+            for _ in 0..steps {
+                *now += STEP;
+                bbr.on_packet_lost(lost, 0, *now);
+                bbr.path.acked = Some((arrived, *now, *now));
+                bbr.path.end_acks(*now);
+            }
+            bbr.metrics().pacing_rate.unwrap()
+        }
+    }
+
+    /// As recorded at a link of 20 KB/s: a probe gets through, and the window that follows it does not.
+    #[test]
+    fn a_path_that_loses_nearly_all_is_slowed_down_until_that_ends() {
+        let mut path = Path::new();
+        let pace = path.run(20, 60, 5700);
+        assert!(pace < 10_000, "{pace} bytes a second are sent into a full link");
+        assert!(path.run(120, 1400, 0) >= UNPACED_RATE);
+    }
+
+    #[test]
+    fn neither_an_outage_nor_the_loss_of_a_third_slows_a_path_down() {
+        let mut path = Path::new();
+        for step in 0..100 {
+            assert!(path.run(1, 1400, if step == 50 { 60_000 } else { 700 }) >= UNPACED_RATE);
+        }
     }
 }

@@ -8,6 +8,7 @@
 //! [`punch`] opens a home's router in time for the handshake.
 
 pub mod alpn;
+mod brake;
 mod congestion;
 pub mod copies;
 pub mod endpoint;
