@@ -15,8 +15,7 @@ use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::notice::Swap;
 use sectionstore_protocol::wire::{Call, Reply, Request, Response};
 use sectionstore_protocol::{Notices, Peer, PublicKey};
-use tokio::time::{Instant, timeout, timeout_at};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::debug;
 
 use super::outbound;
@@ -26,9 +25,13 @@ use crate::shared::Shared;
 
 /// A lost swap is made up for by the next connection's.
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// A piece that has not come within that may be on a slow link, where to begin again would never end. So the
-/// next peer is asked, and this call is kept for so long in all.
+/// On a slow link, to begin a piece again would never end. So its call is kept for this long ...
 const PIECE_TIMEOUT: Duration = Duration::from_secs(60);
+/// ... if so many bytes come from that peer in each [`TIMEOUT`].
+const LEAST_PROGRESS: u64 = 10_000;
+/// It may be the peer that is slow, so after each of those another has this long to give the piece.
+/// If it is the link, the two would only halve each other's speed.
+const RIVAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause after a peer had no piece grows to the second of these, as a thief may name a list
 /// that nobody has.
 const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
@@ -150,47 +153,74 @@ pub async fn spread(shared: Arc<Shared>) {
 /// Asks one connected peer after another for the pieces that are missing, until the transport ends.
 pub async fn fetch_lists(shared: Arc<Shared>) {
     let (mut changes, mut pause, mut turn) = (shared.relays.changes(), RETRY.0, 0);
-    let (mut source, mut overdue) = (None, Vec::new());
+    let mut source = None;
     loop {
         let ours = changes.borrow_and_update().clone();
-        let ask = pull(&shared, &ours);
-        if ask.lacks.is_empty() {
+        if pull(&shared, &ours).lacks.is_empty() {
             source = None;
-            overdue.clear();
             _ = changes.changed().await;
             continue;
         }
-        let lacked = ask.lacks.clone();
-        // A node's other peers are mostly readers, which have no lists.
-        let mut peers = shared.peers.connected();
-        if peers.iter().any(|key| shared.peers.is_member(key)) {
-            peers.retain(|key| shared.peers.is_member(key));
-        }
-        // All nodes go through their peers in the same order, so each starts at another.
-        let at = (usize::from(shared.key.0[0]) + turn) % peers.len().max(1);
-        if let Some(key) = peers.into_iter().nth(at) {
+        if let Some(peer) = source_at(&shared, turn) {
             // A piece may take long, and a revoked grant goes on writing until it is here. So that
             // time is not spent on a peer that has died, and whose connection has yet to time out.
-            let peer = Peer { key, reach: Arc::default() };
             let greeting = timeout(pause.max(SIGN_OF_LIFE), call(&shared, &peer, ours.swap(None)));
-            if source == Some(key) || matches!(greeting.await, Ok(Some(_))) {
-                let (shared, peer) = (shared.clone(), peer.clone());
-                let pull = async move { call_within(PIECE_TIMEOUT, &shared, &peer, ask).await };
-                let mut pull = AbortOnDropHandle::new(tokio::spawn(pull));
-                source =
-                    matches!(timeout(TIMEOUT, &mut pull).await, Ok(Ok(Some(_)))).then_some(key);
-                overdue.push(pull);
-                overdue.retain(|pull| !pull.is_finished());
+            if source == Some(peer.key) || matches!(greeting.await, Ok(Some(_))) {
+                source = fetch_piece(&shared, &peer, &mut turn).await.then_some(peer.key);
             }
         }
         if timeout(pause, changes.changed()).await.is_ok() {
             pause = RETRY.0;
-            if pull(&shared, &shared.relays.latest()).lacks != lacked {
-                overdue.clear();
-            }
         } else {
             (pause, turn) = ((pause + pause / 4).min(RETRY.1), turn + 1);
         }
+    }
+}
+
+/// The connected peer whose `turn` it is to be asked for a piece.
+fn source_at(shared: &Shared, turn: usize) -> Option<Peer> {
+    // A node's other peers are mostly readers, which have no lists.
+    let mut peers = shared.peers.connected();
+    if peers.iter().any(|key| shared.peers.is_member(key)) {
+        peers.retain(|key| shared.peers.is_member(key));
+    }
+    // All nodes go through their peers in the same order, so each starts at another.
+    let at = (usize::from(shared.key.0[0]) + turn) % peers.len().max(1);
+    peers.into_iter().nth(at).map(|key| Peer { key, reach: Arc::default() })
+}
+
+/// Asks `peer` for a piece, and says whether it has answered. Each rival takes the next `turn`.
+async fn fetch_piece(shared: &Arc<Shared>, peer: &Peer, turn: &mut usize) -> bool {
+    let ask = || pull(shared, &shared.relays.latest());
+    let received = || {
+        let conns = shared.peers.session(peer.key).conns();
+        conns.iter().map(|conn| conn.connection.stats().udp_rx.bytes).sum::<u64>()
+    };
+    let asked = ask().lacks;
+    let is_overtaken = || {
+        let (ours, lacks) = (shared.relays.latest(), ask().lacks);
+        asked.iter().any(|hash| ours.piece(hash).is_some())
+            || !asked.iter().any(|hash| lacks.contains(hash))
+    };
+    let watch = async {
+        loop {
+            let before = received();
+            sleep(TIMEOUT).await;
+            if received() < before + LEAST_PROGRESS || is_overtaken() {
+                break;
+            }
+            *turn += 1;
+            if let Some(rival) = source_at(shared, *turn).filter(|rival| rival.key != peer.key) {
+                call_within(RIVAL_TIMEOUT, shared, &rival, ask()).await;
+            }
+            if is_overtaken() {
+                break;
+            }
+        }
+    };
+    tokio::select! {
+        answer = call_within(PIECE_TIMEOUT, shared, peer, ask()) => answer.is_some(),
+        () = watch => false,
     }
 }
 

@@ -85,6 +85,30 @@ async fn a_list_gets_through_a_link_on_which_a_piece_takes_over_ten_seconds() {
     assert!(timeout(Duration::from_secs(60), whole).await.is_ok(), "the list never comes");
 }
 
+/// A slow call was dropped whenever another list had gone missing meanwhile.
+#[tokio::test]
+async fn later_notices_do_not_make_a_slow_piece_begin_again() {
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (list, pieces) = List::new((0..4000u32).map(|number| Hash::of("item", &number).0));
+    notices.amend_root(&cast.network, cast.root(), |notice| notice.purged = list).unwrap();
+    notices.add_pieces(&pieces);
+    let node = Party::new(Config { download: Some(8_000), ..config(0) }).await;
+    let mut member = party(1, &notices).await;
+    member.begin(&node.peer, Request::Ping);
+    // The piece takes 16 s.
+    for round in 1..=20 {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        if node.transport.notices().borrow().piece(&pieces[0].hash()).is_some() {
+            return;
+        }
+        let (key, (list, _)) = (&cast.steward().secret, List::new([[round; 32]]));
+        notices.amend_steward(&cast.network, key, |notice| notice.withdrawn = list).unwrap();
+        member.transport.learn(&notices);
+        node.transport.learn(&notices.brief());
+    }
+    panic!("the list never comes");
+}
+
 /// Every reader would push the same piece at once, and on a slow link none would get through.
 #[tokio::test]
 async fn a_client_pushes_a_list_only_when_it_is_told_to() {
