@@ -2,7 +2,7 @@
 
 **W10. Partly fixed.** A node served a withdrawn or purged record between two lists, while it lacked a list, and while it was cut off.
 
-Still open: nodes that are cut off together, and a gateway that reaches only such nodes, go on serving a record that was withdrawn meanwhile, and a node that a purge's list cannot reach, or whose slow link is full, keeps its copies until that has come. Expected to fail: `keepers_that_are_cut_off_together_serve_nothing_withdrawn`, `a_purged_copy_goes_within_20_s_although_the_list_does_not_get_through`.
+Still open: nodes that are cut off together, and a gateway that reaches only such nodes, go on serving a record that was withdrawn meanwhile, and a node that a purge's list cannot reach in time, as under a flood, keeps its copies until that has come. Expected to fail: `keepers_that_are_cut_off_together_serve_nothing_withdrawn`, `a_purged_copy_goes_within_20_s_although_the_list_does_not_get_through`.
 
 **How it showed.** In outside reviews, a node that had slept through a purge and a later withdrawal gave the purged record while the purge's list was on its way. After a `steward withdraw` that was killed,
 nodes that joined served all that had been withdrawn before. A keeper that was cut off together with a reader served the record after 21 s.
@@ -49,10 +49,40 @@ for a minute. Test: `a_list_gets_through_a_link_on_which_a_piece_takes_over_ten_
 
 **That has not cured `purged`.** With it, the copy went in time in one of four runs of the scenario's slow half. A count of packets shows why. The readers alone send one to three times what the link carries, and the members up to
 fifty times, in bursts. Without readers it went in time in one of four, so the members' traffic is enough. The link there drops at once and has no delay, so lost packets are sent again within a millisecond.
-Having the kernel pass packets one by one did not cure it either. Holding custody's exchanges back while a purge's list is missing has not been tried, and nor has a slower pace on a near path that loses most of its packets.
-The argument below does not cover this case.
+Having the kernel pass packets one by one did not cure it either.
 
 Both arguments below were checked by a second reader, and hold. The first rests on the promise that a section without a quorum still serves its bytes.
+
+## The third attack: why the link was full
+
+A trace of each packet showed the cause. A member's window of four packets left as one burst, and was dropped. Its probe of 88 bytes got through and was acknowledged, and the burst left again, every 28 ms.
+So the probes of a few members used up the link, and hardly a full packet got in. Three things have changed.
+
+- **A path that loses most of its packets slows down** (`quic/brake.rs`). After two such looks in a row it is paced at twice what gets through, and at least 4 KB/s. Each good look doubles that.
+- **Repair makes way.** While a purge's list is missing, a node begins no reconciliation and no fetch, for at most 20 s.
+- **One call for a piece.** The second attack's fix asked one more peer every 10 s, and the calls shared the link: the same 96 KB came twice. And a later notice with another list made a slow call begin again, for ever if those kept coming. Now a call is kept while its peer
+  sends 1 KB/s. Every 10 s another peer has 2 s to give the piece, in case the first is slow on purpose.
+
+The seconds until the copy was gone, in the slow half of `purged` with its readers, on a machine with a load of over 100. They are counted from a second before the node starts, and the count ends at 23.
+In the trials, "one call" had no rival.
+
+| with | seconds |
+|---|---|
+| none of them | over 23, twice |
+| the brake | 21.4 |
+| the brake, and repair making way | 15.8 |
+| the brake, and one call | 21.1, 15.4, 10.8 |
+| repair making way, and one call | over 23, three times |
+| all three, as a trial | 8.9, 10.1, 16.2, 11.8 |
+| all three, as they are now | 11.0, 19.1, 9.3 |
+
+The margin is thin at times. In the slowest run the first peer lost all of its packets for seconds, backed off, and was given up only after 10 s. More readers than three would still hold the list up.
+
+**Tests.** `a_path_that_loses_nearly_all_is_slowed_down_until_that_ends`, `repair_makes_way_for_a_purges_list_but_not_for_long` and `later_notices_do_not_make_a_slow_piece_begin_again`, one for each change.
+Each was seen to fail without it. No test shows that calls no longer share the link, or that a rival wins. Nor has any in CI the whole case: the simulator has no QUIC and passes lists on at once, and on real processes the 20 s would depend on the machine.
+
+**Cost.** A purge whose list is nowhere puts off every node's repair by 20 s, and again after each restart. A path that was slowed down takes up to about four seconds to be at full speed again.
+A member that trickles a piece can hold it up for a minute, and not for 10 s, at a node whose link needs over 2 s for it. No format has changed.
 
 ## Why no fix is possible
 

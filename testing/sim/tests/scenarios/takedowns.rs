@@ -389,6 +389,34 @@ fn a_thief_of_the_stewards_key_stops_no_read_with_a_list_that_is_nowhere() {
     assert!(is_served_under(&mut world, &notices, chunk));
 }
 
+/// A node that wakes has much to fetch, and that would share a slow link with the list.
+#[test]
+fn repair_makes_way_for_a_purges_list_but_not_for_long() {
+    for is_nowhere in [false, true] {
+        let mut world = one_section(59, 4, 8);
+        let (client, seated) = (world.add_client(), elders(&world));
+        let sleeper = world.nodes().into_iter().find(|node| !seated.contains(node)).unwrap();
+        world.kill(sleeper);
+        let chunks = world.save(client, 10);
+        let ((list, pieces), mut notices) = (List::new([[1; 32]]), Notices::default());
+        notices.amend_root(world.network(), world.cast().root(), |it| it.purged = list).unwrap();
+        world.announce(&notices);
+        world.run_for(secs(30));
+        world.restart(sleeper);
+        let has_some = |world: &World| chunks.iter().any(|chunk| world.disk(sleeper).has(chunk));
+        world.run_for(secs(12));
+        assert!(!has_some(&world), "it fetches chunks before the list");
+        if is_nowhere {
+            world.run_for(secs(8));
+        } else {
+            notices.add_pieces(&pieces);
+            world.announce(&notices);
+        }
+        world.run_for(secs(6));
+        assert!(has_some(&world), "it still fetches nothing");
+    }
+}
+
 /// The node has the purge's notice, but its link is too full for the list. Only that says what to delete.
 #[test]
 #[should_panic(expected = "a purged copy is still there")]

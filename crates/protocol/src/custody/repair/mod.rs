@@ -70,6 +70,9 @@ const REJOIN_GRACE: Duration = Duration::from_secs(20);
 /// spares is wasted. So each adult that goes delays the fetching of spares by the first value, up
 /// to the second in all.
 const SPARE_DELAY: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(20));
+/// A purge's list says what to delete within seconds, and what not to fetch. So while that is missing it has
+/// the link to itself, but only for this long, as it may be nowhere.
+const WAY_FOR_PURGES: Duration = Duration::from_secs(20);
 
 /// This holder will not store this chunk.
 pub struct Refused {
@@ -104,6 +107,8 @@ pub struct Repair {
     /// The section's adults at its last entry, and until when their going puts off the spares.
     adults: usize,
     spare_delay: Option<Time>,
+    /// While a purge's list is missing, until when nothing is compared or fetched.
+    way_for_purges: Option<Time>,
     demoted: bool,
 }
 
@@ -134,6 +139,7 @@ impl Repair {
             rejoin_grace: returned.then_some(cx.now + REJOIN_GRACE),
             adults: 0,
             spare_delay: None,
+            way_for_purges: None,
             demoted: false,
         }
     }
@@ -484,14 +490,19 @@ impl Repair {
             self.search_section(cx);
         }
         self.look_into_suspicions(cx, &storage.catalog);
-        self.reconciliations.start_due(cx, &self.neighbours, &mut self.nonces);
+        self.way_for_purges =
+            cx.notices.lacks_purges().then(|| self.way_for_purges.unwrap_or(now + WAY_FOR_PURGES));
+        let held_until = self.way_for_purges.filter(|until| now < *until);
+        if held_until.is_none() {
+            self.reconciliations.start_due(cx, &self.neighbours, &mut self.nonces);
+        }
         self.probes.send_due(cx, &self.neighbours);
         self.challenges.send_due(cx, &storage.catalog, &mut self.neighbours, &mut self.nonces);
         self.offers.send_due(cx, &storage.catalog, &self.neighbours);
         // A node that has just returned waits a moment before it fetches, as others that returned
         // with it may be admitted next.
         let waits = self.rejoin_grace.and(self.patience).is_some() && !self.neighbours.is_adult();
-        let fetches = fetches && !waits;
+        let fetches = fetches && !waits && held_until.is_none();
         if fetches {
             self.fetcher.pump(cx, storage, &self.neighbours);
         }
@@ -504,7 +515,7 @@ impl Repair {
             self.plan_at(),
             self.refresh_at(),
             self.suspicions.poll_timeout(),
-            self.reconciliations.poll_timeout(),
+            held_until.or(self.reconciliations.poll_timeout()),
             self.search.poll_timeout(),
             self.probes.poll_timeout(),
             self.challenges.poll_timeout(),
