@@ -31,3 +31,10 @@ But a half file stayed if only a later chunk of its file was withdrawn. The run 
 Test: `no_half_file_stays_of_what_is_left_out`, which was seen to fail first.
 
 By reading, a half file in a dropped folder still stays if the second `get` has another target than the first, such as its parent. It cannot be told from that of a `get` which is at work there.
+
+## The third attack
+
+That was real, both ways round: `no_half_file_stays_in_a_dropped_folder_if_the_second_get_has_another_target` failed for a second target above the first, and for one within it. Now `get` looks for the sign in
+each of its link's folders, which it listed anyway, and in the folders above its target. It removes what a run into that folder has left within its own target. That costs a listing of each folder above the target.
+
+A `get` whose own target is a folder that the link does not have is still left alone, as that folder is the user's.

@@ -6,8 +6,10 @@
 //!
 //! That may lie in a folder which this link does not have. So a run keeps an empty half file at the top
 //! while it works further down, and the next that finds one there searches all folders below. A hidden name says where
-//! it lies in its target, which tells it from that of a run into some folder further down.
+//! it lies in its target, which tells it from that of a run into a folder of the user's own further down. The earlier
+//! target may be any of the link's folders, or one above this run's.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -82,9 +84,9 @@ impl Reader {
         }
         walk(vec![job], |job| get.work_or_leave_out(job)).await?;
         let leftovers = std::mem::take(&mut *get.leftovers());
-        // Those at the top go last, as they are the sign that there may be others.
+        // Those further up go last, as they are the sign that there may be others.
         let mut leftovers = Vec::from_iter(leftovers);
-        leftovers.sort_by_key(|path| path.parent() == Some(get.target));
+        leftovers.sort_by_key(|path| Reverse(path.components().count()));
         blocking(move || leftovers.iter().try_for_each(|path| remove_leftover(path))).await?;
         let names = get.names.into_inner().expect("nothing panics under this lock");
         let left_out = get.left_out.into_inner().expect("nothing panics under this lock");
@@ -153,12 +155,30 @@ impl Get<'_> {
 
     /// Notes what interrupted runs have left in the target folder, and below it.
     async fn note_all_leftovers(&self) -> Result<(), Error> {
-        self.note_leftovers(self.target, PARTIAL.0.into()).await?;
-        if !self.leftovers().is_empty() {
-            let target = self.target.to_owned();
-            let found = blocking(move || Ok(half_files_below(&target))).await?;
-            self.leftovers().extend(found);
-        }
+        let target = self.target.to_owned();
+        let found = blocking(move || {
+            let has_sign =
+                |above: &&Path| half_files(above, PARTIAL.0).is_ok_and(|it| !it.is_empty());
+            let earlier_targets = target.ancestors().skip(1).filter(has_sign);
+            Ok(Vec::from_iter(earlier_targets.flat_map(|above| half_files_below(&target, above))))
+        });
+        let found = found.await?;
+        self.leftovers().extend(found);
+        self.note_leftovers_of_runs_into(self.target).await
+    }
+
+    /// Notes the half files in one of the link's folders, and those below it of a run whose target it was.
+    async fn note_leftovers_of_runs_into(&self, folder: &Path) -> Result<(), Error> {
+        let folder = folder.to_owned();
+        let found = blocking(move || {
+            let mut found = half_files(&folder, PARTIAL.0).map_err(Error::at(&folder))?;
+            if !found.is_empty() {
+                found.extend(half_files_below(&folder, &folder));
+            }
+            Ok(found)
+        });
+        let found = found.await?;
+        self.leftovers().extend(found);
         Ok(())
     }
 
@@ -205,7 +225,7 @@ impl Get<'_> {
                 self.has_sign.get_or_try_init(|| self.leave_sign()).await?;
                 let (is_new, path) = blocking(|| Ok((make_folder(&path)?, path))).await?;
                 if !is_new {
-                    self.note_leftovers(&path, PARTIAL.0.into()).await?;
+                    self.note_leftovers_of_runs_into(&path).await?;
                 }
                 Ok(vec![GetJob::Run(path, Run::whole(folder), nesting)])
             }
@@ -345,9 +365,9 @@ fn end_of_hidden_name(target: &Path, folder: &Path) -> String {
     format!("{:.8}{}", Hash::of("partial file's folder", &names), PARTIAL.1)
 }
 
-/// Those of runs into `target`, at any depth. A folder that cannot be listed is none that a run has made.
-fn half_files_below(target: &Path) -> Vec<PathBuf> {
-    let (mut folders, mut found) = (vec![target.to_owned()], Vec::new());
+/// Those of runs into `target`, at any depth below `top`. A folder that cannot be listed is none that a run has made.
+fn half_files_below(top: &Path, target: &Path) -> Vec<PathBuf> {
+    let (mut folders, mut found) = (vec![top.to_owned()], Vec::new());
     while let Some(folder) = folders.pop() {
         let end = end_of_hidden_name(target, &folder);
         let is_own = |path: &PathBuf| path.as_os_str().to_string_lossy().ends_with(&end);

@@ -294,6 +294,30 @@ async fn a_resumed_get_leaves_no_half_file_in_a_folder_that_is_gone() {
     assert_eq!(left(), 0, "a half file stays in a folder that the new version has dropped");
 }
 
+#[tokio::test]
+async fn no_half_file_stays_in_a_dropped_folder_if_the_second_get_has_another_target() {
+    let mut left = Vec::new();
+    for (first, second) in [("bag", ""), ("", "bag")] {
+        let (memory, from, to) = (Memory::new(KIB), tempdir().unwrap(), tempdir().unwrap());
+        let (film, last) = (random(3 * KIB), Address::of_chunk(&random(3 * KIB)[2 * KIB..]));
+        let is_there = move |chunk| (chunk != last).then_some(()).ok_or(Error::Unavailable(chunk));
+        let reader = memory.reader().with_window(KIB).with_filter(is_there);
+        let get = async |part| {
+            let link = memory.publisher().put(&from.path().join(part), |_| {}).await?;
+            reader.get(&link, &to.path().join(part), |_| {}).await
+        };
+        let count = || fs::read_dir(to.path().join("bag/data")).unwrap().count();
+        fs::create_dir_all(from.path().join("bag/data")).unwrap();
+        fs::write(from.path().join("bag/data/film"), film).unwrap();
+        get(first).await.unwrap_err();
+        assert_eq!(count(), 1, "the half file");
+        fs::remove_dir_all(from.path().join("bag/data")).unwrap();
+        get(second).await.unwrap();
+        left.push(count());
+    }
+    assert_eq!(left, [0, 0], "a half file stays");
+}
+
 /// The film shares its first chunks with another, so only its end is withdrawn.
 #[tokio::test]
 async fn no_half_file_stays_of_what_is_left_out() {
