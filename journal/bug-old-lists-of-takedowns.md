@@ -30,3 +30,5 @@ and begins again if they have grown. Test: `nothing_is_published_that_was_withdr
 
 That costs a lookup and eight small calls for each version, and twice that for `rm`. `mv` and `restore` now wait for the lists as long as `put` does. A version that is refused so late has been signed and saved, like one
 whose command was killed, and `bring-back` can still publish it. The gateway's test was seen to fail without its second look.
+
+A second developer read that loop. It goes round again only while the lists grow, and no way was found to announce by old lists. But `restore` [missed a top that was purged](bug-purge-takes-earlier-versions.md#the-fourth-attack).

@@ -1,6 +1,8 @@
 # A purge destroyed earlier versions, and one that came while it waited
 
-**L3. Fixed.** A purge spared only the newest versions, as they stood before it asked for "yes".
+**L3. Partly fixed.** A purge spared only the newest versions, as they stood before it asked for "yes".
+
+Still open: a purge deletes a record that the steward has withdrawn although, after its last look, `restore` has brought back a withdrawn version that has it and whose top folder is spared elsewhere. Expected to fail: `restoring_a_withdrawn_version_whose_top_is_spared_gives_no_chunk_a_new_path`.
 
 **How it showed.** In an outside review, a small file among a stranger's junk had the bytes of the top manifest of `archive@1`, and purging the junk destroyed every citation of that version.
 The guide's own steps for a stolen grant did the same. A `restore` while the command waited left the newest version without its chunks.
@@ -53,3 +55,15 @@ once more after saving, and begins again if they have grown ([the test](bug-old-
 
 The two fixes for `--give-up NAME` were only read, and no way round them was found. `restore NAME@VERSION/path` can still give a withdrawn chunk a path if the top of that part is spared. It passes over what is taken down
 on purpose, and does not say that that is saved.
+
+## The fourth attack
+
+**That was real.** A part comes out from under the withdrawals of the folders above it. With a path, `restore` now refuses what has a withdrawn chunk under it, as `mv` does
+(`restoring_a_spared_part_gives_no_withdrawn_chunk_a_new_path`). So such a folder comes back only in smaller parts, or with its whole version, and while anything is withdrawn its manifests are read once more.
+
+**`restore` said "Published" of a version whose top page had been purged** while it waited for "yes", as it looked only for a top that was withdrawn. Nobody could read the name's newest version then.
+Test: `no_version_is_restored_that_was_purged_while_the_command_waited`. Both tests were seen to fail without their fixes.
+
+**A whole version is still open.** If it is withdrawn, but another version has the same tree in a folder, its top is spared, and no publisher can tell. A record in it is withdrawn only if the steward has also named
+it in that other place, so what is deleted was meant to be. The same refusal would close this, but then one withdrawn record would keep a whole collection from being restored after a theft, which is worse.
+Not tried: a purge could let a version spare although it is withdrawn whole, unless its top is withdrawn too.

@@ -14,7 +14,7 @@ use sectionstore_client::{
     Reference, Root,
 };
 use sectionstore_protocol::names::Head;
-use sectionstore_protocol::notice::{Takedown, Takedowns};
+use sectionstore_protocol::notice::Takedowns;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -259,10 +259,18 @@ impl CollectionChange {
                 .ensure_not_withdrawn(link, now)
                 .await
                 .context("not moved, as it must have nothing in it that is withdrawn (`rm` takes that out)"),
-            // Its paths are those of the earlier version, which spares what it has unless it is withdrawn whole.
-            (Self::Restore { link, .. }, _) => {
-                let top = link.top().iter().find(|top| now.of(top) == Some(Takedown::Withdrawn));
-                top.map_or(Ok(()), |top| Err(Error::TakenDown(*top))).context("not published")
+            (Self::Restore { link, path }, _) => {
+                let top = link.top().iter().find(|top| now.of(top).is_some());
+                top.map_or(Ok(()), |top| Err(Error::TakenDown(*top))).context("not published")?;
+                // A whole version has the earlier one's paths, which spare unless that is withdrawn whole.
+                // A part comes out from under the withdrawals of the folders above it.
+                if path.split('/').all(str::is_empty) {
+                    return Ok(());
+                }
+                client.ensure_not_withdrawn(link, now).await.context(
+                    "not published, as a part must have nothing in it that is withdrawn \
+                     (restore smaller parts, or the whole version)",
+                )
             }
             (Self::Move { .. } | Self::Remove(_), _) => Ok(()),
         }

@@ -254,6 +254,58 @@ fn no_command_gives_a_withdrawn_chunk_a_new_path() -> Result<()> {
     archive.shell.run(&edit("mv letters/box letters/a")).map(drop)
 }
 
+/// Restores `what` of `letters@1`, whose only paths to the scan are withdrawn. Its folders are spared, as
+/// the next version has them all under `old`.
+fn restore_gives_the_scan_no_new_path(what: &str) -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    let edit = |line: &str| archive.shell.run(&format!("{line} --grant letters.grant --yes"));
+    archive.scan("old/box/scan", 3000)?;
+    archive.scan("old/box/other", 3000)?;
+    edit("put old --into letters --no-wait")?;
+    edit("put old --into letters/old --no-wait")?;
+    edit("rm letters/box --no-wait")?;
+    // Without this, the part would make the withdrawn top page of the second version again.
+    edit("put old/box/other --into letters/more --no-wait")?;
+    archive.steward("withdraw letters/old/box/scan letters@1 letters@2")?;
+    assert!(archive.chunks(1, "withdrawn")?.contains(&archive.address("old/box/scan")?));
+    wait_until("the withdrawal", || Ok(archive.shell.run("get letters@1/box/scan -o -").is_err()))?;
+    let said = edit(&format!("restore {what}")).expect_err("the scan has a new path").to_string();
+    assert!(said.contains("taken down"), "{said}");
+    edit("restore letters@1/box/other").map(drop)
+}
+
+#[test]
+fn restoring_a_spared_part_gives_no_withdrawn_chunk_a_new_path() -> Result<()> {
+    restore_gives_the_scan_no_new_path("letters@1/box")
+}
+
+/// No publisher can tell that the version is withdrawn whole, as its top page is not.
+#[test]
+#[should_panic(expected = "the scan has a new path")]
+fn restoring_a_withdrawn_version_whose_top_is_spared_gives_no_chunk_a_new_path() {
+    restore_gives_the_scan_no_new_path("letters@1").unwrap();
+}
+
+#[test]
+fn no_version_is_restored_that_was_purged_while_the_command_waited() -> Result<()> {
+    let archive = Archive::new(&["maps"])?;
+    let Archive { shell, .. } = &archive;
+    archive.scan("north/scan", 3000)?;
+    archive.add("maps", "north")?;
+    shell.script("mkdir south; touch south/{1..200}; mkfifo answer")?;
+    archive.add("maps", "south")?;
+    let line = "script -qec 'sectionstore restore maps@1 --grant maps.grant' /dev/null <>answer";
+    let edit = shell.start(shell.bash(&format!("{line} || true; echo ended")), "log");
+    edit.says("Type yes")?;
+    archive.steward("withdraw maps@1")?;
+    assert_eq!(archive.purge(1, "")?.len(), 1, "the top page");
+    shell.script("echo yes > answer")?;
+    edit.says("ended")?;
+    let said = shell.script("cat log")?;
+    assert!(!said.contains("Published") && said.contains("taken down"), "{said}");
+    archive.has("maps/north/scan", "north/scan")
+}
+
 /// Saving a version's own chunks can wait for ten minutes, which is time for a withdrawal and a purge.
 #[test]
 #[ignore = "slow: .ci/run runs it"]
