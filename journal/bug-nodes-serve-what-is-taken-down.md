@@ -76,7 +76,7 @@ In the trials, "one call" had no rival.
 | all three, as a trial | 8.9, 10.1, 16.2, 11.8 |
 | all three, as they are now | 11.0, 19.1, 9.3 |
 
-The margin is thin at times. In the slowest run the first peer lost all of its packets for seconds, backed off, and was given up only after 10 s. More readers than three would still hold the list up.
+The whole of `purged` then passed at seed 1 in three runs of three. But the margin is thin at times. In the slowest run the first peer lost all of its packets for seconds, backed off, and was given up only after 10 s. More readers than three would still hold the list up.
 
 **Tests.** `a_path_that_loses_nearly_all_is_slowed_down_until_that_ends`, `repair_makes_way_for_a_purges_list_but_not_for_long` and `later_notices_do_not_make_a_slow_piece_begin_again`, one for each change.
 Each was seen to fail without it. No test shows that calls no longer share the link, or that a rival wins. Nor has any in CI the whole case: the simulator has no QUIC and passes lists on at once, and on real processes the 20 s would depend on the machine.
