@@ -730,13 +730,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `testing/promises`: the watcher's address in `greedy` | The recorder's `status`, about once a second, came from the address of the readers that are judged. With no greedy reader at all it moved 2.6 MB at some nodes in 90 s, and a `put` from that address then failed. So a failure did not show that one source had stopped another. The watcher now has its own address. The greedy reader, the allowances, the reads and the judge are the same. | As strict. D65 is about one source stopping another, and the watcher shared the victim's source. Its answers are still judged. With this change the scenario still failed before the fix of P27, and passed after it. |
 | `testing/promises`: eleven keepers | The default is now six spares. So `ghosts` moves eleven keepers and not nine, or two would have stayed readable. `drops`, `worst-drops` and `hoods` wait for eleven copies of each chunk before their faults, as they did for nine, and for at most the same 90 s. | Right for `ghosts`, and the waits are as they were. But it was not enough: six neighbours then left five copies, so `worst-drops` repaired nothing (see the row after the next). `hoods` still takes eight neighbours, which leaves three copies where it left one. It still tests repair, and `last-copy` tests the last copy. |
 | `testing/promises`: wget in `mirrored` | Its command follows the readers' guide, which has gained `--no-iri --content-disposition` for W26. It also mirrors two more files, `x%41` and `xA`. The guide's old command still fails. | As strict for the documented command, whose options it has, and two files more. Whoever keeps the old command still loses such a file, as with any web server. |
-| `testing/promises`: seven neighbours in `worst-drops` | With six spares, the loss of six neighbours left five copies of every chunk, so the run passed with nothing to repair. It now takes seven, the same six and the next, which is still under 5% of 150. The links, the limits, the seed and the judge are the same. | not yet reviewed |
-||||||| .merge_file_akyVuU
-| `testing/promises`: the set-up of `undone` and `came-back` | It built its case only if the founder happened to be no elder, and so was among the nine survivors. Otherwise no ticket or gateway named a running node, `steward refound` said that too few answer, and the run broke off. Now the founder always survives. Where it is no elder, nothing has changed, and the judge is the same. | Accepted, by reading. Only the choice of survivors differs, and the old runs broke off before anything was judged. A re-founding that no ticket can reach is not tried. |
-| `testing/promises`: a partition of nobody | If every elder of the chosen section was hit already, the recorder cut off an empty group, `nft` refused that, and the run broke off. That turn is now skipped, as for the other kinds of fault. The same random numbers are drawn before it. | Accepted, by reading. The skipped turn cut off nobody, and used to end the run. |
-| `testing/promises`: the watcher's address in `greedy` | The recorder's `status`, about once a second, came from the address of the readers that are judged. With no greedy reader at all it moved 2.6 MB at some nodes in 90 s, and a `put` from that address then failed. So a failure did not show that one source had stopped another. The watcher now has its own address. The greedy reader, the allowances, the reads and the judge are the same. | Accepted, by reading. The promise is about two sources, and the watcher and the readers were one. With the new address the run still found P27. |
-| `testing/promises`: eleven keepers | The default is now six spares. So `ghosts` moves eleven keepers and not nine, or two would have stayed readable. `drops`, `worst-drops` and `hoods` wait for eleven copies of each chunk before their faults, as they did for nine, and for at most the same 90 s. | Accepted, by reading. But six deaths now leave five copies, so `worst-drops` needs seven to test any repair. |
-| `testing/promises`: wget in `mirrored` | Its command follows the readers' guide, which has gained `--no-iri --content-disposition` for W26. It also mirrors two more files, `x%41` and `xA`. The guide's old command still fails. | Accepted, by reading. It follows the guide, and demands two more files. |
+| `testing/promises`: seven neighbours in `worst-drops` | With six spares, the loss of six neighbours left five copies of every chunk, so the run passed with nothing to repair. It now takes seven, the same six and the next, which is still under 5% of 150. The links, the limits, the seed and the judge are the same. | Stricter, by reading: one more death, and nothing else has changed. It now fails, by P9. |
 | `a_members_probes_do_not_pass_an_upload_limit` | It was an expected failure. Now that the limit holds, its 6,000 answers would take over ten minutes, so it stops after 14 s. The assertion is as it was, and without the fix it fails within a second. | As strict, by reading, on a machine that makes 160 round trips a second on loopback. On a slower one it would pass without the fix, and never fail with it. |
 | `a_huge_chunk_that_does_not_exist_makes_nobody_full` | The answer to an offer now also has the node's room. The test demands `full: false` as before, and ignores the new field. | As strict: the field is new, and the old one is still demanded. |
 | `demand_service` in the simulator | It excuses a write that is refused for full disks, if some disk has a limit. That error is now two, `Full` and `FullInOutage`, which arise in the same cases as the one did. It excuses both. | As strict: `FullInOutage` arises only where `Full` did. |
