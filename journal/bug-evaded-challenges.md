@@ -32,3 +32,15 @@ So the liar must either claim a chunk, and be challenged for it, or be stood in 
 
 **Cost.** One more walk of the catalog after each reconciliation, and a reconciliation every 20 s with each doubted neighbour. Two liars can bring that about for four neighbours of each node.
 An honest holder that is too slow for the three minutes is stood in for too. So those copies are fetched as late as spares, and never take the link from a holder. No format has changed.
+
+## The attack on doubts
+
+False names broke two things. Both are mended, and each test fails without its mend.
+
+- **They hid a real shirker.** A node doubts only the four that are most often named. Five liars named four honest holders, and so outbid the four who held a chunk with the shirker. Now each reporter has one vote, which is divided among those
+  that it names. It takes four liars for each honest reporter, so up to sixteen for a lone chunk. `members_that_name_honest_holders_do_not_hide_one_that_claims_nothing`.
+- **They took the room for spares.** A doubt widens the share, and the extra copies in it counted as wanted. So two liars kept a node whose disk was full of those from fetching any spare. Such a copy now counts only if the doubted do not claim the chunk.
+  `members_that_name_honest_holders_do_not_take_the_room_for_spares`.
+
+Two liars also named every node's four nearest neighbours during 500 writes to 30 nodes with six spares, before these mends. With room, that cost about 0.4% more fetches. On disks that filled up, in three seeds, 350 writes were refused
+against 341 without the liars, no more was fetched, and nobody was demoted. No chunk was lost. By reading, a doubt cannot cost a copy: deleting still takes five proofs from adults that are ahead in the signed order.

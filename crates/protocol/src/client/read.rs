@@ -41,7 +41,7 @@ const SPARE_HANDICAP: u32 = 3;
 const SUSPICIOUS: usize = 2;
 /// Members asked at once on the walk outward. Most have nothing to send.
 const OUTWARD_WIDTH: usize = 4;
-/// If nobody has failed to answer, it asks a few members beyond the spares, and then so many former
+/// If nobody has failed to answer, it asks one to three members beyond the spares, and then so many former
 /// holders. That keeps a made-up link within 20 calls. A node that is missed even so hands its copy
 /// to new holders within seconds, and old ones know that the chunk was saved.
 const FORMER_HOLDERS: usize = 4;

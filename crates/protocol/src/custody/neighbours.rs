@@ -9,7 +9,7 @@ use super::flags::{Flag, Flags};
 use crate::history::{Generation, Role, State};
 use crate::io::{CallId, Context};
 use crate::network::HOLDERS;
-use crate::share::{Place, Share, overlapping_adults};
+use crate::share::{Share, overlapping_adults};
 use crate::wire::Request;
 use crate::wire::custody::Suspicion;
 use crate::{Address, Peer, Prefix, PublicKey, Radius, Time};
@@ -19,6 +19,9 @@ pub const SUSPICION_LASTS: Duration = Duration::from_secs(90);
 /// The most suspicions in one message: one for each member of the largest section. With fewer,
 /// the dead of a section without a quorum would take them all, and nobody would hear who is full.
 pub const MAX_SUSPICIONS: usize = State::CROWDED_AT;
+/// A leaver that goes soon would only have to hand over what it had fetched in another's place. One that
+/// is still here at the first round after this may wait long, and nobody else may be left to stand in.
+const LEAVER_STANDS_IN_AFTER: Duration = Duration::from_secs(40);
 
 /// An adult whose chunks and health this node tracks.
 #[derive(Clone, Debug)]
@@ -96,6 +99,9 @@ pub struct Neighbours {
     /// larger of `radius` and `aim`. This is wider while it stands in for others.
     share: Share,
     leaving: bool,
+    /// The first refresh at which it was leaving, and whether that is long ago.
+    leaving_since: Option<Time>,
+    lingers: bool,
     /// Whether a neighbour's state has changed since the last refresh.
     dirty: bool,
 }
@@ -116,6 +122,8 @@ impl Neighbours {
             assigned_share: nothing.clone(),
             share: nothing,
             leaving: false,
+            leaving_since: None,
+            lingers: false,
             dirty: true,
         }
     }
@@ -141,6 +149,12 @@ impl Neighbours {
     /// Whether an adult is taken to have all its chunks, without a look at them.
     fn is_relied_on(&self, adult: &Address) -> bool {
         self.get(adult).is_none_or(|n| n.takes_copies() && !n.is_doubted())
+    }
+
+    /// Whether the neighbour's copies are ahead of this node's. Leavers count each other, or each of
+    /// many would fetch the chunks of all.
+    fn counts(&self, n: &Neighbour) -> bool {
+        n.copies_count() || self.leaving && n.answers() && !n.fails_challenges
     }
 
     /// The other holders of `chunk` that lack it, have no room for so many `bytes` from a publisher,
@@ -266,37 +280,54 @@ impl Neighbours {
     }
 
     /// Gives a function that says whether the node wants a chunk as a holder only because it doubts
-    /// some adult, or for a larger radius. That is as little pressing as a spare.
+    /// some adult, for a larger radius, or as a leaver that stands in. That is as little pressing as a spare.
     pub fn can_wait(&self) -> impl Fn(&Address, &Known) -> bool {
         let trusting = self.table.values().any(Neighbour::is_doubted).then(|| self.ranks(true));
         move |chunk, known| {
             let rank = trusting.as_ref().map_or(Some(0), |rank| rank(chunk, known));
+            let rank = if self.lingers { self.assigned_share.rank(chunk) } else { rank };
             self.is_growing_into(chunk) || rank.is_none_or(|rank| rank >= HOLDERS)
         }
+    }
+
+    /// Gives a function that says whether a chunk is in the share, other than by a doubt that its
+    /// claims have settled. Or else false reports would make extra copies take the room of spares.
+    pub fn keeps(&self) -> impl Fn(&Address, &Known) -> bool {
+        let doubted =
+            Vec::from_iter(self.iter().filter(|(_, n)| self.stands_in() && n.is_doubted()));
+        move |chunk, known| {
+            let has = |it: &&(&Address, &Neighbour)| {
+                known.claims.has(it.1.flag) && self.is_behind(chunk, **it)
+            };
+            let ahead = doubted.iter().filter(has).count();
+            self.share.rank(chunk).is_some_and(|rank| rank + ahead < self.copies)
+        }
+    }
+
+    fn is_behind(&self, chunk: &Address, (address, other): (&Address, &Neighbour)) -> bool {
+        other.radius.order(address, chunk) < self.radius.max(self.aim).order(&self.own, chunk)
     }
 
     /// The share leaves out the full and the doubted. This counts them for the chunks that they have,
     /// and the doubted for all if it `trusts` them.
     fn ranks(&self, trusts: bool) -> impl Fn(&Address, &Known) -> Option<usize> {
         let counts =
-            |n: &Neighbour| self.stands_in() && (n.copies_count() && n.full || n.is_doubted());
+            |n: &Neighbour| self.stands_in() && (self.counts(n) && n.full || n.is_doubted());
         let full: Vec<_> = self.iter().filter(|(_, neighbour)| counts(neighbour)).collect();
-        let own = (self.own, self.radius.max(self.aim));
         move |chunk, known| {
-            let order = |(at, radius): Place| radius.order(&at, chunk);
             let usable = |(address, full): &&(&Address, &Neighbour)| {
                 (!full.heard || known.claims.has(full.flag) || trusts && full.is_doubted())
-                    && order((**address, full.radius)) < order(own)
+                    && self.is_behind(chunk, (address, full))
             };
             let rank = self.share.rank(chunk)? + full.iter().filter(usable).count();
             (rank < self.copies).then_some(rank)
         }
     }
 
-    /// Whether this node fetches chunks in the place of unusable adults. A newcomer or a leaving
-    /// node does not: it goes by the signed state alone.
+    /// Whether this node fetches chunks in the place of unusable adults. A newcomer, or a node
+    /// that has just begun to leave, does not: it goes by the signed state alone.
     pub fn stands_in(&self) -> bool {
-        self.is_adult() && !self.leaving
+        self.is_adult() && (!self.leaving || self.lingers)
     }
 
     /// Whether [`Self::refresh`] is due, apart from changes of the section.
@@ -336,11 +367,16 @@ impl Neighbours {
             self.aim = own.map_or(Radius::UNLIMITED, |member| member.radius);
         }
         self.radius = own.map_or(self.aim, |member| member.radius);
+        if self.leaving {
+            let since = *self.leaving_since.get_or_insert(cx.now);
+            self.lingers = cx.now - since >= LEAVER_STANDS_IN_AFTER;
+        }
         let (prefix, places) = (cx.section.prefix(), || cx.section.places());
         let members =
             cx.section.members.iter().filter(|(_, m)| with_newcomers || m.role == Role::Adult);
         let others = members.map(|(address, member)| (*address, member.radius));
-        let usable = others.filter(|(other, _)| !self.stands_in() || self.is_relied_on(other));
+        let has_all = |n: &Neighbour| self.counts(n) && !n.full && !n.is_doubted();
+        let usable = others.filter(|(at, _)| !self.stands_in() || self.get(at).is_none_or(has_all));
         let share = Share::new((self.own, self.radius.max(self.aim)), prefix, usable, self.copies);
         self.assigned_share = Share::new((self.own, self.radius), prefix, places(), self.copies);
         let before = std::mem::replace(&mut self.share, share);

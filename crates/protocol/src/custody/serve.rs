@@ -414,7 +414,8 @@ fn is_next_in_line(cx: &Context, place: &Neighbours, chunk: &Address) -> bool {
     let order = cx.section.closest(chunk, usize::MAX).into_iter().map(|(adult, _)| adult);
     // The sender is one more, as this node may not have heard that it is leaving.
     let mut first = order.filter(|adult| place.is_usable(adult)).take(HOLDERS + LIARS + 1);
-    place.stands_in() && cx.section.prefix().covers(chunk) && first.any(|adult| adult == cx.address)
+    let stays = place.is_adult() && !place.is_leaving();
+    stays && cx.section.prefix().covers(chunk) && first.any(|adult| adult == cx.address)
 }
 
 /// Who hands a chunk over.

@@ -734,3 +734,41 @@ fn many_leavers_on_slow_links_get_their_proofs() {
     let reader = world.add_client();
     read_all(&mut world, reader, &chunks);
 }
+
+/// Only three honest adults stay, so the two leavers wait for good. Nobody else can take the liars' places.
+#[test]
+fn waiting_leavers_stand_in_for_lying_holders() {
+    for seed in 0..4 {
+        let mut setup = Setup::new(seed).one_section(4);
+        setup.params.spares = 0;
+        let mut world = World::grown(setup, 7);
+        world.stock(100, 1024);
+        let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+        let order = nearest(&world, &chunk.0, 7);
+        order[..2].iter().for_each(|node| world.corrupt(*node, Pretender));
+        order[5..].iter().for_each(|node| world.leave(*node));
+        world.write(client, chunk).unwrap();
+        world.await_repair();
+        assert!(order[5..].iter().all(|node| world.is_member(*node)));
+    }
+}
+
+/// Those behind it have the chunk as spares. The leaver fetches none of those, nor what other leavers hold.
+#[test]
+fn a_waiting_leaver_that_is_next_in_line_stands_in_for_liars_and_not_for_leavers() {
+    for (seed, lies) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut world = one_section(seed, 7, 30);
+        world.stock(100, 1024);
+        let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+        let (address, order) = (chunk.0, nearest(&world, &chunk.0, 6));
+        world.drop_messages(is_proof);
+        world.leave(order[5]);
+        for &holder in &order[..2] {
+            if lies { world.corrupt(holder, Pretender) } else { world.leave(holder) }
+        }
+        world.write(client, chunk).unwrap();
+        world.run_for(World::REPAIR_TIME);
+        assert!(world.is_member(order[5]));
+        assert_eq!((world.missing_copy(), world.disk(order[5]).has(&address)), (None, lies));
+    }
+}

@@ -620,6 +620,85 @@ fn members_that_name_honest_holders_make_nobody_fetch() {
     assert_eq!(fetches.count(), 0);
 }
 
+/// A request with which a member has begun a reconciliation.
+fn some_compare(world: &mut World) -> custody::Request {
+    let compares =
+        world.record(|e| matches!(e.message.custody(), Some(custody::Request::Compare { .. })));
+    world.run_for(secs(20));
+    compares.take()[0].message.custody().unwrap().clone()
+}
+
+/// Has each of the `liars` tell `victim`, with a `compare`, that the `named` do not produce their chunks.
+fn name_falsely(
+    world: &mut World,
+    (liars, compare): (&[HostId], &custody::Request),
+    victim: HostId,
+    named: &[HostId],
+) {
+    let (mut compare, chunk) = (compare.clone(), Some(world.address(victim)));
+    let custody::Request::Compare { suspicions, .. } = &mut compare else { unreachable!() };
+    let name = |node: &HostId| custody::Suspicion { member: world.address(*node), chunk };
+    *suspicions = named.iter().map(name).collect();
+    liars.iter().for_each(|liar| world.inject_call(*liar, victim, compare.clone().into()));
+}
+
+/// A node doubts only four on others' word. More name each of these than hold a chunk with the shirker.
+#[test]
+fn members_that_name_honest_holders_do_not_hide_one_that_claims_nothing() {
+    for seed in 0..4 {
+        let mut setup = Setup::new(seed).one_section(7);
+        setup.params.spares = 0;
+        let mut world = World::grown(setup, 20);
+        let chunk = world.stock(1, 1024)[0];
+        let (order, compare) = (nearest(&world, &chunk, 20), some_compare(&mut world));
+        world.corrupt(order[0], ClaimsNothing);
+        order.iter().for_each(|node| world.restart(*node));
+        let start = world.now();
+        while !world.is_repaired_since(start) {
+            name_falsely(&mut world, (&order[15..], &compare), order[5], &order[1..5]);
+            world.run_for(secs(5));
+        }
+    }
+}
+
+/// Its disk is full of extra copies, which it would keep if the named were gone. They must still give way.
+#[test]
+fn members_that_name_honest_holders_do_not_take_the_room_for_spares() {
+    for seed in 0..4 {
+        let mut world = one_section(seed, 7, 20);
+        let chunks = world.stock(200, 1024);
+        let victim = adults(&world)[0];
+        let address = world.address(victim);
+        let named = Vec::from_iter((0..4).map(|_| world.add_node_under(Prefix::of(&address, 8))));
+        world.settle();
+        let used = world.disk(victim).used_bytes();
+        world.set_capacity(victim, used * 100 / 93);
+        let is_kept = |w: &World, chunk: &Address| nearest(w, chunk, 7).contains(&victim);
+        let needed = chunks.iter().filter(|chunk| is_kept(&world, chunk)).count() as u64;
+        if needed * footprint(1024) > used * 8 / 10 {
+            // These addresses leave it too few extra copies.
+            continue;
+        }
+        let liars = nearest(&world, &address, 24).split_off(22);
+        let compare = some_compare(&mut world);
+        let lie_for = |world: &mut World, rounds| {
+            for _ in 0..rounds {
+                name_falsely(world, (&liars, &compare), victim, &named);
+                world.run_for(secs(10));
+            }
+        };
+        lie_for(&mut world, 6);
+        let (client, mut chunk) = (world.add_client(), world.new_chunk(1024));
+        while !nearest(&world, &chunk.0, 7)[5..].contains(&victim) {
+            chunk = world.new_chunk(1024);
+        }
+        let spare = chunk.0;
+        world.write(client, chunk).unwrap();
+        lie_for(&mut world, 12);
+        assert!(world.disk(victim).has(&spare), "two liars keep the spare from its copy");
+    }
+}
+
 /// A [`Pretender`] that owns to its chunks only when it is asked about a wide range of addresses.
 #[derive(Debug)]
 struct Disowner;

@@ -138,12 +138,12 @@ impl Resizer {
         if let Some((_, load)) = self.measured.as_ref().filter(|(last, _)| *last == inputs) {
             return *load;
         }
-        let mut load = Load::default();
+        let (mut load, keeps) = (Load::default(), neighbours.keeps());
         for (chunk, known) in catalog.under(share.prefix(), None).filter(|it| is_real(it.1)) {
             let is_covered = neighbours.radius().covers(&cx.address, chunk);
             let count = if is_covered { planned } else { HOLDERS };
             let is_needed = assigned_share.rank(chunk).is_some_and(|rank| rank < count);
-            let is_wanted = known.held && (is_needed || share.covers(chunk));
+            let is_wanted = known.held && (is_needed || keeps(chunk, known));
             load.needed += u64::from(is_needed) * footprint(known.len);
             load.wanted += u64::from(is_wanted) * footprint(known.len);
         }

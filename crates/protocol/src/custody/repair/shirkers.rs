@@ -81,8 +81,9 @@ impl Shirkers {
         }
     }
 
-    /// Sets who is doubted on others' word. That is for no more than all holders but one, the most
-    /// often named first, or two liars could make a node look at the whole section.
+    /// Sets who is doubted on others' word. That is for no more than all holders but one, or two liars
+    /// could make a node look at the whole section. Each reporter's one vote is divided among those that
+    /// it names, so it takes four liars to outweigh each member that names a real shirker.
     pub fn update(&mut self, now: Time, neighbours: &mut Neighbours) {
         self.lacks.retain(|holder, _| neighbours.get(holder).is_some());
         self.reports.retain(|_, reporters| {
@@ -92,7 +93,13 @@ impl Shirkers {
         let named = self.reports.iter().filter(|(member, reporters)| {
             reporters.len() >= REPORTERS && neighbours.get(member).is_some_and(|n| n.takes_copies())
         });
-        let mut named = Vec::from_iter(named.map(|(member, by)| (by.len(), *member)));
+        let mut names = BTreeMap::<_, u32>::new();
+        for reporter in named.clone().flat_map(|(_, by)| by.keys()) {
+            *names.entry(reporter).or_default() += 1;
+        }
+        let vote = |reporter| u64::from(u32::MAX / names[reporter]);
+        let mut named =
+            Vec::from_iter(named.map(|(member, by)| (by.keys().map(vote).sum::<u64>(), *member)));
         named.sort_unstable();
         let named = Vec::from_iter(named.iter().rev().take(RECEIPTS).map(|(_, member)| *member));
         for address in Vec::from_iter(neighbours.iter().map(|(address, _)| *address)) {
