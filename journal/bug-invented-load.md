@@ -21,3 +21,6 @@ and shrink an adult whose disk is over 80% full until it next grows, within a da
 ## The attack
 
 Before the fix, the expected failure passed on one of three other seeds. So the test tries twelve sections, and looks at every moment.
+
+A second developer ran the fix beside the four liars on disks for 12 to 250 chunks, in fifteen runs, four of them with a restart of the newcomer. It was always promoted within 30 s, with at least two thirds of its disk used.
+A disk for 12 chunks did not widen, as it had no room for one more, and grew once the liars had stopped. One for 30 lacked a holder's copy for half a second after its promotion, as it did without liars. Liars that answer "busy" to its fetches were not tried.

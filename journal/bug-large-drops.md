@@ -41,3 +41,11 @@ Whatever the number of spares, a drop can take more of one neighbourhood. The ch
 
 The new default gave other addresses to `a_network_splits_merges_and_shrinks_to_five_nodes_with_its_chunks`, and a read failed. All 45 members that the client knew of the chunk's section had left, and it asked only four of the
 other section, where five were alive. A lookup now goes on asking other sections' members in turn with its own. That makes it likelier to find one within its 20 s, and not certain.
+
+## The attack
+
+By reading only. A search for what assumed fewer copies found the volunteers' guide (17 GB, which was seven copies), custody.md, scale.md, the depth of a read in promises.md, and the count of copies that `lab`'s figures on loopback wait for. They are corrected.
+No limit in the protocol depends on nine. The scrub reads 17 GB a day as before, so it takes a day and a half for a full-sized share. `sim cramped` and the sweep draw at most four spares.
+
+The lookup's change has a price. Where there is one other section and all of its members are silent, the target's own section gets about 21 of a lookup's 40 questions, where it had 36. If only five of its 45 are alive,
+one lookup in 30 then misses them, by arithmetic. The case that was mended, with the five in the other section, failed more than half of the time.

@@ -757,9 +757,9 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The simulator: rot, and tries | No reader shows a node its damaged files any more. After the faults each read and write has one try, also among liars. A lossy network must first pass the old demand, and then the new one without loss. `the_sweep_demands_that_a_calm_network…` was an expected failure, and now expects the judge to object. | Accepted. The old demand is still made first. A doctored run now shows the rule for rot, and passes the sweep if the reader is put back. |
 | `sim exodus` | Far copies bind a read unless messages are held back. The stable contact for all has become a fresh ticket for those who know nobody, given after the dead have restarted. The faults of a seed are as they were. A second run, without held messages, has the contact. | Accepted. It also helps all who are lost at once, which was changed after seed 276010 had failed. That is [still stricter](bug-judges-excuse-too-much.md#the-attack) than the contact for all. |
 | The two runs of `slow_readers.rs` | They take turns. CI gave them two threads, so the new one filled the machine beside the one that had always run alone. Workloads and assertions are the same. | not yet reviewed |
-| `repair_is_in_time_after_six_neighbours_have_gone_at_once` | It passes with the new default of six spares. Its steps are the same, in a function that it shares with a new expected failure for eight, which also checks that a quorum is left. | not yet reviewed |
-| `sections_too_small_for_all_spares_take_as_many_as_fit`, `a_made_up_chunk_costs_at_most_20_calls…` | Both also cover six spares. With a `--merge-at` of 10, five now fit. | not yet reviewed |
-| `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room` | It passes, so it runs all twelve sections and is marked slow. | not yet reviewed |
+| `repair_is_in_time_after_six_neighbours_have_gone_at_once` | It passes with the new default of six spares. Its steps are the same, in a function that it shares with a new expected failure for eight, which also checks that a quorum is left. | The steps and the limit are the same. But six of eleven keepers leave five copies, so it now shows the spares and asks little of the links. Seven of 48 passed when run once by hand. |
+| `sections_too_small_for_all_spares_take_as_many_as_fit`, `a_made_up_chunk_costs_at_most_20_calls…` | Both also cover six spares. With a `--merge-at` of 10, five now fit. | As strict. The one changed value is the intended change, and the limit of 20 calls stands. |
+| `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room` | It passes, so it runs all twelve sections and is marked slow. | As strict. Only the marker has changed, and CI runs the slow tests. |
 | `every_holder_of_a_full_section_has_its_chunks_after_a_third_have_gone`, `all_get_below_their_capacity` | They were expected failures. They now run through all their seeds, and so are marked as slow. Nothing else has changed. | not yet reviewed |
 | `a_few_lost_messages_do_not_keep_a_full_node_from_making_room` | It was an expected failure. It now runs through all its 40 seeds, and so is marked as slow. Nothing else has changed. | not yet reviewed |
 | `chunks_of_failed_writes_do_not_keep_saved_ones_short_of_copies` | It was an expected failure. Its steps are the same, in a function that a second test shares. That one has a new publisher for each ten writes, and is the expected failure now. | not yet reviewed |

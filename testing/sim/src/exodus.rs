@@ -17,7 +17,7 @@ use crate::{Detail, Envelope, FilterId, HostId, Kind, Setup, Tally, World, secs}
 const STEPS: usize = 60;
 /// Few, so that most nodes have nothing to hand over, and so that all can be read at each step.
 const CHUNKS: usize = 4;
-/// A reader asks at least so many members beyond the holders and spares.
+/// A reader asks at least so many members beyond the holders and spares, with the few spares of these runs.
 const OUTWARD: usize = 3;
 /// A step draws one of so many faults. Those from `HOLDING_BACK` on hold messages back, or end that.
 const FAULTS: u8 = 18;

@@ -14,7 +14,7 @@ use crate::map::HOLDERS;
 use crate::{Content, Gateway, Network, Process, Record};
 
 /// With the default spares.
-const COPIES: usize = HOLDERS + 4;
+const COPIES: usize = HOLDERS + 6;
 /// For a store whose copies we cannot count, to finish what it does after acknowledging.
 const REST: Duration = Duration::from_secs(3);
 
