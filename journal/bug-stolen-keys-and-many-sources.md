@@ -102,3 +102,11 @@ A third developer attacked the pieces.
   (`a_reader_whose_room_is_taken_for_others_pieces_goes_on_in_pieces`, which fails without that). It begins again at the first byte. An honest crowd of over 28 addresses met the same.
 - **Wrong bytes,** by reading: pieces are put together below the client, which checks the whole as it does any reply.
 - **The disk,** by reading: a call for a piece past the end has a whole chunk read, for an empty answer. So has a plain read that is cancelled, or refused for want of room, so a stranger gains nothing new.
+
+A fourth developer attacked the pass, and did not break it.
+
+- **A pass is no chunk's stamp, nor the reverse.** Its subject is a keyed hash, and a chunk's address is a plain one (`a_pass_is_no_chunks_stamp_even_if_the_chunk_is_what_was_hashed_for_it`). By reading, the three places that check a stamp
+  without hashing the chunk store nothing new: the disk has hashed it, an audit goes on to ask for a byte, and `stamped_by` asks only about addresses that it is given.
+- **Honest uploads,** by running: four at once through one narrow window under the flood, one that waits behind a pass whose answer never comes and whose call is cancelled, and one to a node that has restarted.
+- **By reading:** a pass that is refused or revoked leaves the upload with the common room, as before. A gateway's endpoints each stamp their own key. Relays and forwarders were not run.
+  A connection keeps its first grant, so a client that changes grants has no room of its own until it connects again.

@@ -743,9 +743,10 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `one_elder_cannot_undo_a_demotion` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | As strict: the same steps and assertion. |
 | `short_reads_at_every_keeper_do_not_stop_get…`, `gaps_on_many_paths_do_not_make…` | Each shares a part of its set-up with a new test, through a function. The steps and assertions are the same. | **As strict.** A second developer compared both with their old bodies: lines have only moved. |
 | The 5,000 slow readers at their full speed | A second test beside the first, and one more figure in the measurement. | **Stricter.** A second developer read it: the first test is untouched, and wrong bytes and every other status than 503 count as wrong. The new one would pass if all were refused, but the first would not. |
-| `many_sources_that_each_write_one_chunk_slowly…` | It was an expected failure, whose writer differed in nothing from the flood. That now has a grant, as every real writer does. The node answers pings while it fills, as a second test shares the set-up. The flood and the assertion are the same. | not yet reviewed |
-| The disk in `power_loss.rs` | After a folder's sync is lost, what it names is kept open. Otherwise a folder that was removed and made anew got the same inode, and was taken for unchanged, which no real disk does. | not yet reviewed |
-| `uploads_that_are_not_stored_use_the_hours_trust_up…` | It passes one more argument, for a source without a grant. | not yet reviewed |
+| `many_sources_that_each_write_one_chunk_slowly…` | It was an expected failure, whose writer differed in nothing from the flood. That now has a grant, as every real writer does. The node answers pings while it fills, as a second test shares the set-up. The flood and the assertion are the same. | As strict, by a second developer. No real client uploads without a grant, and the flood, the 12 refusals and the time limit are the same. It no longer covers a writer that has none, which is another section's repair, and the journal says so. Four more uploads at once were added. |
+| The disk in `power_loss.rs` | After a folder's sync is lost, what it names is kept open. Otherwise a folder that was removed and made anew got the same inode, and was taken for unchanged, which no real disk does. | As strict, by a second developer's reading. A name that is left alone after the lost sync keeps its inode, and is still lost. Only one that is made anew now counts as changed. |
+| `uploads_that_are_not_stored_use_the_hours_trust_up…` | It passes one more argument, for a source without a grant. | As strict, by a second developer's reading: the numbers and the assertions are the same. |
+| `a_pass_has_its_committed_bytes…` | Its fixture was signed for the default network, which then got six spares, so it failed. It now has parameters of its own, like the protocol's fixtures, and was written afresh. Only the two signatures differ. | not yet reviewed |
 | `a_late_proposal_has_all_but_the_joins_and_versions` | It demanded such a proposal after any f+1 failed rounds, which [shut slow sections](bug-revoked-grant-writes.md). Its elder now first ignores a revoked proposal. The assertion is the same. | As strict about what is left out. The case that it gave up was a bug, and `a_section_whose_proposals_are_always_late…` demands the opposite there. |
 | `versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile` | Its body has become a function that a second test shares. Its steps and its assertion are the same. | As strict: with no side lost, the function kills nobody, and the seed and the steps are the same. |
 | `testing/promises`: a forger's receipts | A holder that lies as `forger` counted as a copy for B1, though its receipts are either true or invalid. It no longer does. The old judge misses the new doctored record. | **Stricter.** A second developer read the forger: it only tampers with its node's own reply, or signs for another network, so none of its false receipts verifies. With the change taken back, the judge misses the doctored record. A clean record of `smoke` passes. |

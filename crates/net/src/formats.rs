@@ -1,10 +1,11 @@
 //! How messages lie on their streams, against the bytes in `testing/fixtures`.
 
 use sectionstore_fixtures::{Fixtures, variants};
+use sectionstore_protocol::chunk::{BadChunk, Chunk};
 use sectionstore_protocol::release::FIRST_PROTOCOL;
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::{Call, Priority, Reply, Request, Response};
-use sectionstore_protocol::{Address, Params, Stamp};
+use sectionstore_protocol::{Address, Hash, Params, Stamp, codec};
 
 use crate::frame::{self, Frame, FrameHeader};
 use crate::parity::{Decoder, Encoder};
@@ -53,7 +54,9 @@ fn a_call_for_a_piece_has_its_committed_bytes() {
 
 #[test]
 fn a_pass_has_its_committed_bytes_and_is_only_for_its_own_key() {
-    let (cast, publishing) = (Cast::new(Params::default()), Publishing::default());
+    // The signatures depend on these, and the defaults may change.
+    let params = Params { elders: 4, split_at: 8, merge_at: 7, spares: 2, chunk_kib: 64 };
+    let (cast, publishing) = (Cast::new(params), Publishing::default());
     let [own, other] = [0, 1].map(|number| key("client", number).public());
     publishing.set(cast.grant());
     let pass = publishing.pass(&cast.network, own).unwrap();
@@ -67,6 +70,21 @@ fn a_pass_has_its_committed_bytes_and_is_only_for_its_own_key() {
     Fixtures::default().check("pass", &[pass], write, read);
     let checked = [own, other].map(|key| pass::check(&cast.network, &pass, key));
     assert_eq!(checked, [Some(cast.grant().credential()), None]);
+}
+
+/// Every node that a publisher uploads to gets a pass, and anyone can have a file stamped by a gateway.
+#[test]
+fn a_pass_is_no_chunks_stamp_even_if_the_chunk_is_what_was_hashed_for_it() {
+    let (cast, publishing) = (Cast::new(Params::default()), Publishing::default());
+    let key = key("client", 0).public();
+    publishing.set(cast.grant());
+    let stamp = publishing.pass(&cast.network, key).unwrap();
+    let chunk = Chunk { stamp, bytes: codec::encode(&("pass", key)).into() };
+    let (subject, address) = (Address(Hash::of("pass", &key).0), Address::of_chunk(&chunk.bytes));
+    assert_eq!(chunk.verify(&cast.network, subject), Err(BadChunk::WrongBytes));
+    assert_eq!(chunk.verify(&cast.network, address), Err(BadChunk::Unstamped));
+    let stamp = cast.grant().stamp(&cast.network, address);
+    assert_eq!(pass::check(&cast.network, &stamp, key), None);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use sectionstore_net::{Config, Incoming};
+use sectionstore_protocol::io::NetOp;
 use sectionstore_protocol::notice::{List, StewardNotice};
 use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::testing::{Cast, impostor, key, steward_notice};
@@ -163,6 +164,12 @@ async fn write_beside_slow_writers(mut node: Party, grant: Option<Grant>) {
     let mut writer = Party::publisher(config(1), Cast::new(Params::default()).grant()).await;
     let written = node.serve_during(writer.call(&peer, write(MIB))).await;
     assert!(written.is_ok_and(|reply| reply.response == PONG), "the writer is refused");
+    // These share one narrow window.
+    (0..4).for_each(|_| _ = writer.begin(&peer, write(MIB)));
+    for _ in 0..4 {
+        let (_, written) = node.serve_during(writer.result()).await;
+        assert!(written.is_ok_and(|reply| reply.response == PONG), "its next are refused");
+    }
 }
 
 #[tokio::test]
@@ -184,6 +191,33 @@ async fn nor_do_those_that_show_a_homemade_or_a_revoked_grant() {
     notices.add_pieces(&pieces);
     write_beside_slow_writers(Party::new(Config { notices, ..config(0) }).await, Some(stolen))
         .await;
+}
+
+#[tokio::test]
+async fn an_upload_takes_over_from_one_that_gave_up_waiting_for_the_answer_to_the_pass() {
+    let mut node = Party::node(0).await;
+    let mut writer = Party::publisher(config(1), Cast::new(Params::default()).grant()).await;
+    let first = writer.begin_within(&node.peer, write(MIB), 100 * PATIENCE);
+    assert_eq!(node.request().await.1, Request::Ping);
+    let second = writer.begin(&node.peer, write(MIB));
+    sleep(Duration::from_millis(100)).await;
+    writer.transport.execute(NetOp::Cancel(first));
+    let (id, written) = node.serve_during(writer.result()).await;
+    assert_eq!((id, written.unwrap().response), (second, PONG));
+}
+
+#[tokio::test]
+async fn a_publisher_shows_its_pass_again_to_a_node_that_has_restarted() {
+    let mut writer = Party::publisher(config(1), Cast::new(Params::default()).grant()).await;
+    for _ in 0..2 {
+        let mut node = Party::node(0).await;
+        writer.begin(&node.peer, write(MIB));
+        let (id, request) = node.request().await;
+        assert_eq!(request, Request::Ping);
+        node.answer(id, &request);
+        assert_eq!(node.serve_during(writer.result()).await.1.unwrap().response, PONG);
+        node.transport.close().await;
+    }
 }
 
 /// Their own room is small, and they must not take it from each other while there is other room.
