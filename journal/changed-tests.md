@@ -746,7 +746,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `many_sources_that_each_write_one_chunk_slowly…` | It was an expected failure, whose writer differed in nothing from the flood. That now has a grant, as every real writer does. The node answers pings while it fills, as a second test shares the set-up. The flood and the assertion are the same. | As strict, by a second developer. No real client uploads without a grant, and the flood, the 12 refusals and the time limit are the same. It no longer covers a writer that has none, which is another section's repair, and the journal says so. Four more uploads at once were added. |
 | The disk in `power_loss.rs` | After a folder's sync is lost, what it names is kept open. Otherwise a folder that was removed and made anew got the same inode, and was taken for unchanged, which no real disk does. | As strict, by a second developer's reading. A name that is left alone after the lost sync keeps its inode, and is still lost. Only one that is made anew now counts as changed. |
 | `uploads_that_are_not_stored_use_the_hours_trust_up…` | It passes one more argument, for a source without a grant. | As strict, by a second developer's reading: the numbers and the assertions are the same. |
-| `a_pass_has_its_committed_bytes…` | Its fixture was signed for the default network, which then got six spares, so it failed. It now has parameters of its own, like the protocol's fixtures, and was written afresh. Only the two signatures differ. | not yet reviewed |
+| `a_pass_has_its_committed_bytes…` | Its fixture was signed for the default network, which then got six spares, so it failed. It now has parameters of its own, like the protocol's fixtures, and was written afresh. Only the two signatures differ. | As strict, by reading: only the parameters are fixed, and the bytes are still compared. |
 | `a_late_proposal_has_all_but_the_joins_and_versions` | It demanded such a proposal after any f+1 failed rounds, which [shut slow sections](bug-revoked-grant-writes.md). Its elder now first ignores a revoked proposal. The assertion is the same. | As strict about what is left out. The case that it gave up was a bug, and `a_section_whose_proposals_are_always_late…` demands the opposite there. |
 | `versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile` | Its body has become a function that a second test shares. Its steps and its assertion are the same. | As strict: with no side lost, the function kills nobody, and the seed and the steps are the same. |
 | `testing/promises`: a forger's receipts | A holder that lies as `forger` counted as a copy for B1, though its receipts are either true or invalid. It no longer does. The old judge misses the new doctored record. | **Stricter.** A second developer read the forger: it only tampers with its node's own reply, or signs for another network, so none of its false receipts verifies. With the change taken back, the judge misses the doctored record. A clean record of `smoke` passes. |
@@ -764,5 +764,5 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `every_holder_of_a_full_section_has_its_chunks_after_a_third_have_gone`, `all_get_below_their_capacity` | They were expected failures. They now run through all their seeds, and so are marked as slow. Nothing else has changed. | not yet reviewed |
 | `a_few_lost_messages_do_not_keep_a_full_node_from_making_room` | It was an expected failure. It now runs through all its 40 seeds, and so is marked as slow. Nothing else has changed. | not yet reviewed |
 | `chunks_of_failed_writes_do_not_keep_saved_ones_short_of_copies` | It was an expected failure. Its steps are the same, in a function that a second test shares. That one has a new publisher for each ten writes, and is the expected failure now. | not yet reviewed |
-| `a_put_is_refused_if_the_sync_of_another_has_lost_its_name` | Its set-up loses a deletion's sync of the folder. That is now the second sync, as the index comes first. The set-up still demands that the deletion fails, and the assertions are the same. | not yet reviewed |
+| `a_put_is_refused_if_the_sync_of_another_has_lost_its_name` | Its set-up loses a deletion's sync of the folder. That is now the second sync, as the index comes first. The set-up still demands that the deletion fails, and the assertions are the same. | As strict, by reading. It loses the same sync, and breaks off if the deletion does not fail. |
 | `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection` | It has three more files, with `%` in their names or beside one ([W26](bug-wget-and-percent-signs.md)), and runs the guide's `wget` with its two new flags. The assertions are the same. | Stricter, by a second developer's reading. No file is gone, each copy is still compared whole by `diff -r`, and the flags come from the guide's own line. |
