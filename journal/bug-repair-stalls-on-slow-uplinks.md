@@ -21,12 +21,15 @@ When the limits were lifted, all were on five holders within 35 s. So this is no
 - The fifth holder of 102 of the late chunks was itself a source and an elder. It fetched 33 chunks in 250 s.
 - A source's count of short chunks jumped between 8 and 110 within seconds, so its neighbours probably looked silent now and then.
 
+A side run had one section of 75 nodes, whose limits were set a minute before the drop. Of 507 short chunks, 149 were still short after 182 s, though the eight sources' links carry 880 in that time.
+Each source had 60 to 90 requests a second. Keepers of spares made up to 30 calls a second, mostly of the class `Spare`, and got no chunk at all. There `Reader` took only 1 to 3 KB/s.
+
 **Likely causes,** by reading only:
 
 - A fetch that hears `Busy` asks again after half a second, or an eighth of the usual transfer. That never grows, not even for a spare (`custody/repair/fetch.rs`).
 - `Compare` has the class `Reader`, and `Urgent` gets a quarter of a link that this class would fill. A neighbour that looks silent causes a refresh, which may reconcile with every neighbour, and so makes the links slower still.
 
 **How far it carries over.** The scenario scales chunks and links down, but not the small messages. On a home link with chunks of 1 MiB they weigh far less, and the simulator's test of six neighbours passes.
-It has not been tried there with real processes. Also, `node limit` restarts each node, a few seconds before the first drop, so all were still reconciling.
+It has not been tried there with real processes. Also, `node limit` restarts each node, a few seconds before the first drop, so all were still reconciling. The side run shows that this is not the only cause.
 
 **Tried.** No fix yet.
