@@ -55,7 +55,7 @@ pub enum Error {
     TooVast,
     #[error("not published: another publisher has made {name}@{number} meanwhile")]
     Overtaken { name: Name, number: u64 },
-    #[error("the version is not published, as {0}")]
+    #[error("the version is {standing}, as {0}", standing = standing(*.0))]
     NotPublished(PublishError),
     #[error("the two differ in over {0} files and pages of folders")]
     TooDifferent(u64),
@@ -134,6 +134,13 @@ pub enum Flaw {
     Order,
 }
 
+fn standing(cause: PublishError) -> &'static str {
+    match cause {
+        PublishError::Refused(_) => "not published",
+        PublishError::Undecided(_) => "not known to be published",
+    }
+}
+
 impl Error {
     /// For `map_err`: an I/O error at `path`.
     pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Self {
@@ -149,5 +156,22 @@ pub(crate) async fn blocking<T: Send + 'static>(
         Ok(result) => result,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         Err(_) => Err(Error::Closed),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::client::WriteError;
+    use sectionstore_protocol::history::Invalid;
+
+    use super::*;
+
+    /// Scripts and people take those two words as final.
+    #[test]
+    fn a_version_that_may_still_be_decided_is_not_called_not_published() {
+        let said = |cause| Error::NotPublished(cause).to_string();
+        assert!(said(PublishError::Refused(Invalid::Forged)).contains("not published"));
+        let undecided = said(PublishError::Undecided(WriteError::NoQuorum));
+        assert!(!undecided.contains("not published"), "{undecided}");
     }
 }
