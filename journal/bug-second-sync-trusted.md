@@ -30,3 +30,7 @@ The rest was read. Two puts of one chunk could undo each other's name, but the n
 
 A third developer closed **the very first start**. A lost sync took the name of the node's folder or of its journal, a second try skipped the folder's sync, and new folders above it were never synced. Each is now synced when it is made,
 and taken away again if that fails (`a_node_whose_first_start_has_lost_a_sync_keeps_its_folder_and_its_journal`, which fails without that). A folder that was there before, such as one that its owner has just made, is only synced again.
+
+A fourth developer found that **this kept a node from ever starting** in a folder whose parent it may not read, such as one with the mode 0711. The sync of that parent is refused every time, and a second try no longer skipped it.
+If the folder was there before, and its parent cannot be synced at all, the node now logs that and goes on (`a_node_starts_in_a_folder_whose_parent_it_may_not_read`, which fails without that). A parent on a file system without
+syncs is treated alike, which was not run. That folder's name is then as durable as its maker has left it. By reading, a start that is killed between making several folders and syncing them leaves the upper ones to the system's own write-back.

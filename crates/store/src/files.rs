@@ -67,6 +67,19 @@ pub fn create_folder(dir: &Path) -> io::Result<()> {
         .inspect_err(|_| new.iter().for_each(|folder| _ = fs::remove_dir(folder)))
 }
 
+/// For a folder that another has made. The one above it may be closed to us, or be on a read-only file
+/// system that has no sync. No second try would change that, unlike a sync that has failed.
+pub fn sync_name_if_possible(dir: &Path) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied};
+    match sync_parent(dir) {
+        Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput) => {
+            tracing::warn!("the name of {} cannot be synced: {error}", dir.display());
+            Ok(())
+        }
+        synced => synced,
+    }
+}
+
 /// Writes a new file that only its owner can read, and that survives a loss of power.
 pub fn create_secret(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = sectionstore_os::create_private_file(path)?;

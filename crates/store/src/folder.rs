@@ -246,7 +246,7 @@ impl Folder {
             fs::read_dir(&tmp)?.try_for_each(|entry| files::remove(&entry?.path()).map(drop))?;
             if self.format != Some(own) {
                 // Its owner may have made the folder. This comes first, or a second try would skip it.
-                files::sync_parent(&self.dir)?;
+                files::sync_name_if_possible(&self.dir)?;
                 own.write(&self.dir)?;
             }
             // A node that was killed may have named a chunk and not yet synced the name.

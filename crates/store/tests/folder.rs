@@ -36,6 +36,27 @@ fn file_of(dir: &Path, address: Address) -> PathBuf {
     dir.join("chunks").join(address.to_string())
 }
 
+/// As where an administrator has made the folder, under one with the mode 0711.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_node_starts_in_a_folder_whose_parent_it_may_not_read() {
+    #[allow(unsafe_code)]
+    unsafe extern "C" {
+        safe fn setfsuid(user: u32) -> i32;
+    }
+    let mode = |path: &Path, mode| fs::set_permissions(path, PermissionsExt::from_mode(mode));
+    // Root may read anything. This changes only this thread, and nothing for other users.
+    let user = setfsuid(65534);
+    let parent = tempfile::tempdir_in("/tmp").unwrap();
+    let dir = parent.path().join("node");
+    fs::create_dir(&dir).unwrap();
+    mode(parent.path(), 0o111).unwrap();
+    let tries = [(); 2].map(|()| Store::open(&dir, Some(&cast().invite(1, None))).map(drop));
+    mode(parent.path(), 0o700).unwrap();
+    setfsuid(user as u32);
+    assert!(tries.iter().all(Result::is_ok), "{tries:?}");
+}
+
 #[test]
 fn a_node_keeps_its_key_and_port_and_takes_a_newer_ticket() {
     let (dir, mut store) = fresh();
