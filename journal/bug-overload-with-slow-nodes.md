@@ -1,6 +1,8 @@
 # A gateway whose nodes were slow refused nobody at once
 
-**P26. Fixed.** Past its capacity a gateway is to refuse at once, but it did not notice an overload in which each fetch took over two seconds.
+**P26. Partly fixed.** Past its capacity a gateway is to refuse at once, but it did not notice an overload in which each fetch took over two seconds.
+
+Still open: while chunks arrive late and 32 requests wait, one reader's large downloads get others refused, who would have been served. Expected to fail: `nor_do_they_where_many_others_are_waiting`.
 
 **How it showed.** In the scenario `crowded` of the [outside check](../testing/promises/RESULTS.md), twelve nodes sent 100 KB/s each, which is five records of 256 KiB a second, and readers asked for fifty.
 Of 700 requests 624 got 503, none sooner than after 4.6 s, and 227 after 20 s. The gateway served again once the overload was over, and gave no wrong answer.
@@ -30,3 +32,8 @@ So a backlog now gets a request refused only while 32 or more wait for their hea
 The test is `one_browsers_downloads_from_slow_nodes_get_nobody_refused`, which fails without that. The made-up links were only reasoned about, and `crowded` was not run again.
 
 Three sources with 15 made-up links each are still taken for a crowd while chunks arrive late, by reading.
+
+A third developer found that **the threshold only moves that case.** Where chunks take 8 s, five small requests a second keep forty waiting. Alone, none of 150 is refused. Beside two downloads none is, beside three 21 are, and beside six 30
+(`nor_do_they_where_many_others_are_waiting`, an expected failure). They get 503 at once, and no wrong answer.
+
+To stop reading ahead during an overload was tried, and changed nothing: 30 were still refused. It was not kept. Left to try is a backlog that is counted by source, so that each adds only its share.

@@ -151,6 +151,31 @@ async fn one_browsers_downloads_from_slow_nodes_get_nobody_refused() {
     assert!(statuses.iter().all(|status| *status == 200), "{statuses:?}");
 }
 
+/// Open: journal/bug-overload-with-slow-nodes.md. Forty of the others wait at a time.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "refused beside 6 downloads")]
+async fn nor_do_they_where_many_others_are_waiting() {
+    for downloads in [0, 6] {
+        let site = Site::with(Config { cache_mib: 0, ..Config::default() }, Memory::new(MIB)).await;
+        let (mut large, mut small) = (Vec::new(), Vec::new());
+        for number in 0..downloads {
+            large.push(site.save(&random(16 * MIB + number)).await);
+        }
+        for number in 0..150u32 {
+            small.push(site.save(&number.to_le_bytes()).await);
+        }
+        site.memory.state().delay = Duration::from_secs(8);
+        let download = async |path: &String| body(site.get(path, &[]).await).await;
+        let others = join_all(small.iter().zip(0..).map(async |(path, number)| {
+            tokio::time::sleep(Duration::from_millis(202) * number).await;
+            site.get(path, &[]).await.status()
+        }));
+        let statuses = tokio::join!(join_all(large.iter().map(download)), others).1;
+        let refused = statuses.iter().filter(|status| **status != 200).count();
+        assert_eq!(refused, 0, "refused beside {downloads} downloads");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn chunks_that_never_come_do_not_keep_their_turns() {
     let site = Site::new(0, 1024).await;
