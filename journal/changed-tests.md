@@ -725,7 +725,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The simulator's transport, and `one_elder_cannot_stop_a_section_on_slow_links_with_a_large_entry` | The simulator now gives a note up when the transport would ([H17](bug-large-notes-never-arrived.md)), and counts answers and stored uploads against an allowance as the transport does ([S17](bug-rubbish-uses-up-an-allowance.md)). The test's body has become a function of the uplink's speed, and is otherwise as it was. | As strict, by reading: the test keeps its speed and its assertions, and the simulator now drops more notes, by the transport's own function. It shuts sources out by the transport's rules, but counts an upload only once all of it has come. |
 | `what_the_machine_has_is_not_evicted_and_what_is_evicted_does_not_reach_it` | Its one source gave seven eighths of the quota to the machine, which is [no longer allowed](bug-places-that-one-source-could-hold.md). A third source now has one of those eighths. The assertions are as they were. | As strict, by reading: seven eighths are still with the machine, one claim is still evicted, and it still cannot settle. |
 | `a_copy_contradicts_no_vote_that_only_a_liar_holds` | It was an expected failure, with four seats and 30 s. That case is kept, and seven seats for 600 s are added. The honest elders' votes are now held for the first 10 s, so that the slot is open when the copy is back, and after that an entry without the copy ends the test. Four seats for 600 s still fail, as `a_copy_that_its_section_cannot_do_without…`. | Sound. It covers less than the old name promised, but the rest is kept as an expected failure. |
-| `testing/promises`: the set-up of `undone` and `came-back` | It built its case only if the founder happened to be no elder, and so was among the nine survivors. Otherwise no ticket or gateway named a running node, `steward refound` said that too few answer, and the run broke off. Now the founder always survives. Where it is no elder, nothing has changed, and the judge is the same. | As strict. The nine still sleep through both versions, and the judge is the same. Where the founder is an elder, one old elder now survives, and six of seven are still lost. No scenario now tries a re-founding for which no ticket or gateway names a running node. |
+| `testing/promises`: the set-up of `undone` and `came-back` | It built its case only if the founder happened to be no elder, and so was among the nine survivors. Otherwise no ticket or gateway named a running node, `steward refound` said that too few answer, and the run broke off. Now the founder always survives. Where it is no elder, nothing has changed, and the judge is the same. | As strict. The nine still sleep through both versions, and the judge is the same. Where the founder is an elder, one old elder now survives, and six of seven are still lost. That case has since run twice, and passed. No scenario now tries a re-founding for which no ticket or gateway names a running node. |
 | `testing/promises`: a partition of nobody | If every elder of the chosen section was hit already, the recorder cut off an empty group, `nft` refused that, and the run broke off. That turn is now skipped, as for the other kinds of fault. The same random numbers are drawn before it. | As strict, by reading. Only a cut of nobody is skipped, after the same draws, and such a run had no verdict before. |
 | `testing/promises`: the watcher's address in `greedy` | The recorder's `status`, about once a second, came from the address of the readers that are judged. With no greedy reader at all it moved 2.6 MB at some nodes in 90 s, and a `put` from that address then failed. So a failure did not show that one source had stopped another. The watcher now has its own address. The greedy reader, the allowances, the reads and the judge are the same. | As strict. D65 is about one source stopping another, and the watcher shared the victim's source. Its answers are still judged. With this change the scenario still failed before the fix of P27, and passed after it. |
 | `testing/promises`: eleven keepers | The default is now six spares. So `ghosts` moves eleven keepers and not nine, or two would have stayed readable. `drops`, `worst-drops` and `hoods` wait for eleven copies of each chunk before their faults, as they did for nine, and for at most the same 90 s. | Right for `ghosts`, and the waits are as they were. But it was not enough: six neighbours then left five copies, so `worst-drops` repaired nothing (see the row after the next). `hoods` still takes eight neighbours, which leaves three copies where it left one. It still tests repair, and `last-copy` tests the last copy. |
