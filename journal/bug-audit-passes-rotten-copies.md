@@ -59,3 +59,18 @@ That argument does not cover keepers whose files are deleted while the rest of t
   (`a_lost_file_whose_manifests_are_lost_too_can_be_withdrawn_by_what_the_audit_shows`; without the flag, its steps were run by hand).
 
 By reading: one liar can only repeat a loss that is real. Two can fail every audit with addresses that they make up, as they could before.
+
+## The attack on `withdraw --chunks`
+
+A second developer broke the flag twice on real processes. Both tests were seen to fail.
+
+- **It hid sound records.** It took any address that no newest version reaches, and showed only a count. But `short` also lists chunks that lack one copy, and two liars can add one that is saved only after the audit.
+  It now leaves out what a node still gives, and says how many (`a_sound_chunk_is_not_withdrawn_as_a_lost_one`). That costs a read of each address.
+- **A purge then deleted just those that were not lost,** as it takes only what it can read: a record that had come back from a backup went for good. `purge` now refuses such a withdrawal
+  (`a_chunk_that_was_withdrawn_as_lost_and_has_come_back_is_not_purged`).
+
+By reading: liars cannot make a chunk that honest holders show count as having no copies. They can get an address withdrawn that is not saved yet, whose `put` is then refused until `--undo`.
+A version's record is never withdrawn, so one that is lost for good fails every audit. A liar with the only copy can keep it from being withdrawn by address, by serving it to the steward.
+
+`Catalog::lost` held. In the simulator, a former keeper takes a stranger's copy only if it has room, and the holders get it in time
+(`a_lost_chunk_that_a_stranger_gives_a_former_keeper_reaches_its_holders`). By reading, that works once for each lost copy, as storing or deleting it ends the entry.

@@ -242,6 +242,51 @@ fn a_lost_file_whose_manifests_are_lost_too_can_be_withdrawn_by_what_the_audit_s
     Ok(())
 }
 
+/// `short` also lists chunks that lack one copy, and two liars can add any that is saved only after the audit.
+#[test]
+fn a_sound_chunk_is_not_withdrawn_as_a_lost_one() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    let link = shell.script("echo -n sound | sectionstore put -")?;
+    let (sound, lost) = (Address::of(b"sound"), Address::of(b"lost"));
+    std::os::unix::fs::symlink(network.dir().join("steward"), shell.path("steward"))?;
+    let output = shell
+        .command(&format!("steward withdraw --chunks {sound} {lost} --yes --json"))
+        .output()?;
+    let report: Value = serde_json::from_slice(&output.stdout)?;
+    assert_eq!(report["withdrawals"][0]["withdrawn"], json!([lost.to_string()]));
+    assert!(String::from_utf8(output.stderr)?.contains("leaves out 1 chunk"));
+    let refusal = shell.run(&format!("steward withdraw --chunks {sound} --yes"));
+    assert!(refusal.is_err_and(|error| error.to_string().contains("none of these is lost")));
+    assert_eq!(shell.run(&format!("get {} -o -", link.trim()))?, "sound");
+    Ok(())
+}
+
+/// A purge takes only what can be read, so here it could take nothing but what has turned out not to be lost.
+#[test]
+fn a_chunk_that_was_withdrawn_as_lost_and_has_come_back_is_not_purged() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, nodes) = (Shell::of(&network), network.nodes()?);
+    let (link, chunk) = (shell.script("echo -n back | sectionstore put -")?, Address::of(b"back"));
+    network.await_repair("every copy", || shell.run("audit"))?;
+    std::os::unix::fs::symlink(network.dir().join("steward"), shell.path("steward"))?;
+    let all = network.dir().display();
+    shell.script(&format!("find {all}/ -name {chunk} | tar cPf backup -T -"))?;
+    destroy(&network, &[chunk].into())?;
+    shell.run(&format!("steward withdraw --chunks {chunk} --yes"))?;
+    nodes.iter().try_for_each(|node| network.kill(node))?;
+    shell.script("tar xPf backup")?;
+    network.restart(&nodes)?;
+    network.await_repair("every copy", || shell.run(&format!("audit {}", link.trim())))?;
+
+    let purge = shell.run("steward purge 1 --yes");
+    assert!(purge.as_ref().is_err_and(|it| it.to_string().contains("as lost")), "{purge:?}");
+    shell.run("steward withdraw --undo 1 --yes")?;
+    let record = wait_for("the record", || shell.run(&format!("get {} -o -", link.trim())))?;
+    assert_eq!(record, "back");
+    Ok(())
+}
+
 /// The same if the nodes have restarted since. `script` saves it. Those that `keep_index` remember it.
 fn passes_without_a_forgotten_record(script: &str, keep_index: bool) -> Result<bool> {
     let network = start("--nodes 5 --elders 1 --gateways 0");

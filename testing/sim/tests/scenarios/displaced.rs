@@ -541,3 +541,36 @@ fn a_lost_chunk_is_still_reported_after_newcomers_have_displaced_its_keepers() {
         }
     }
 }
+
+/// A former keeper takes it from anyone. That must bring it to its holders, and be no way to fill a disk.
+#[test]
+fn a_lost_chunk_that_a_stranger_gives_a_former_keeper_reaches_its_holders() {
+    let mut world = one_section(44, 4, 20);
+    let (client, (address, chunk)) = (world.add_client(), world.new_chunk(1024));
+    world.write(client, (address, chunk.clone())).unwrap();
+    world.run_for(World::REPAIR_TIME);
+    let keepers = world.keepers(&address);
+    keepers.iter().for_each(|node| world.delete_file(*node, address));
+    keepers.iter().for_each(|node| world.restart(*node));
+    (0..14).for_each(|_| _ = world.add_node_under(Prefix::of(&address, 10)));
+    world.calm_down();
+    world.run_for(secs(60));
+    let (former, never) = {
+        let now = world.keepers(&address);
+        let others = world.nodes().into_iter().filter(|node| !now.contains(node));
+        others.partition::<Vec<_>, _>(|node| keepers.contains(node))
+    };
+    let takes = |world: &mut World, node| {
+        let store = custody::Request::Store { address, chunk: chunk.clone().into(), join: None };
+        world.ask(node, store.into()).unwrap();
+        world.disk(node).has(&address)
+    };
+    world.set_capacity(former[0], 0);
+    world.run_for(secs(5));
+    assert!(!takes(&mut world, former[0]), "it has no room");
+    assert!(!takes(&mut world, never[0]), "it has never had it");
+    assert!(takes(&mut world, former[1]));
+    let holders = world.holders(&address);
+    let have_it = |w: &World| holders.iter().all(|node| w.disk(*node).has(&address));
+    world.run_until("the holders have it", World::REPAIR_TIME, have_it);
+}
