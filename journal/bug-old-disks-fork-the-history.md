@@ -129,9 +129,39 @@ It broke the echo twice, with no liar. Each test failed before its fix.
 
 **A copy echoed a round that one of its voters had left.** Three originals prevote a value in the first round, and two stay there. The third goes on to a second round, in which the copies precommit another value, and then they are restored.
 If they hear nothing of the third but its confirmation, the two pass its old prevote on, which makes three. The copies decided the first value, and the third and a silent elder the second (`copies_echo_no_round_that_its_voters_have_left`).
-A vote now counts only if its voter has sent it, in this run. An elder sends no prevote of a round that it has left, and a precommit only as a lock that it holds. So a copy needs a working link from more than f originals.
+A vote now counts only if its voter has sent it, in this run. An elder sends no prevote of a round that it has left, and a precommit only as a lock that it holds. So a copy needs a working link from more than f originals. (That was not enough: see [the fourth attack](#the-fourth-attack).)
 
 **The copies waited for ever if only some originals had precommitted.** Those confirm nothing more in that slot, and the wait needed more than f that confirm, or more than f with one precommit. Two of each did not do,
 and a false alarm in the middle of a slot was enough (`copies_go_on_although_only_some_of_the_others_have_precommitted`). What keeps a lock is the echo, and not the confirmation. So every elder now counts that is at the copy's entry and is no copy, and the rule about precommits is gone.
 
 `copies_neither_fork_nor_stall_among_lost_votes_moving_partitions_and_restarts` restores f+1 of 7 or 10 elders at random, or gives them false alarms, with one elder cut off and, among 10, one mute. Before these fixes, 2 of 100 seeds stalled and none forked: the fork was found by reading. After them, those and 100 more pass.
+
+## The fourth attack
+
+A second developer tried to prove the echo safe, and three steps failed. None needs a liar. Each test failed before its fix.
+
+- **A backup that holds a proposal forked the history.** The echo only kept proposals from the engine, and one in the backup's log was there already. The copies finished the first round with two elders that had stayed in it,
+  though they had precommitted another value in the second (`copies_finish_no_round_that_their_backups_had_begun`, which ended with two certified entries). A copy now has a *floor*: it signs nil in place of a value in every round that it may have voted in before.
+  That also covers the old prevote that an original sends in a polka when it proposes again, which the third attack had overlooked.
+- **An elder that had confirmed counted as an original for good,** also after it was restored itself (`copies_echo_no_elder_that_has_since_become_a_copy`). A copy now keeps asking, and echoes an elder for 35 s after a question. A restored elder waits 45 s before it votes.
+- **A copy was trusted one slot too soon.** If the originals have only answered "busy", the slot may have been filled before the restore, and the copy may have prevoted in the next.
+  It now stays a copy there, unless more than f have confirmed (`copies_stay_copies_for_another_slot_unless_more_than_f_have_confirmed`).
+
+The last two tests show the broken step, and no fork. **The cost:** a slot that needs its copies takes two more rounds, and in the third case the section waits a second time. A copy's nil votes contradict any forgotten vote for a value in those rounds,
+so one that only a silent elder holds now gets it banned more surely. The log of votes has a new record, `Input::Floor`.
+
+## Why the echo is safe
+
+This is an argument by hand, for any number of copies and no liar. Any f + 1 originals have a member in every quorum.
+
+1. **No elder votes for values out of order.** A round begins only once a quorum has precommitted in the one before. The copy has heard f + 1 originals, since its restore, say which round they are in. So its forgotten votes
+   are at most one round beyond the furthest of them, and its floor is the round after that. All its votes for values, old and new, are therefore in order, with one for each round and step. Nil votes make no polka and no certificate.
+2. **So a round has at most one polka,** and a precommit for a value still rests on one. All that a copy can have lost is its lock.
+3. **The lock holds without it.** Let a quorum precommit v in some round, and take the first later round with a polka for another value. The originals in that quorum are locked, and do not prevote it. At most f others are left,
+   which is too few for a copy to echo. So the polka has at most the f elders outside the quorum, and a copy that is the round's proposer and proposes an old value again. That is no quorum.
+4. **The next slot is clean.** If more than f have confirmed since the restore, this slot was open then, and the copy has forgotten nothing of the next. Otherwise it is a copy there too.
+
+A restart in the slot replays the floor from the log, and the copy then waits and finds its floor anew. While liars and restored elders are at most f together, Tendermint's own proof holds whatever a copy does, with any number dead.
+A liar gains nothing by "busy" that it would not by confirming. With more than f, liars can break steps 1 and 3, which is the open case above.
+
+The argument takes an elder's word that it is an original. So it does not cover one that was restored and then trusted in the same slot, as its owner vouched or as every elder answered. It also needs 35 s on one clock to be less than 45 s on another.

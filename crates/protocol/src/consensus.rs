@@ -101,6 +101,8 @@ pub enum Input {
     /// Our own prevote of round 0, which a backup had lost and another elder has shown us. It is
     /// cast in the place of any other.
     Recalled(SignedVote),
+    /// In rounds before this one, vote for no value: the journal is a copy, and may lack votes of those.
+    Floor(u32),
 }
 
 /// One record of the write-ahead log.

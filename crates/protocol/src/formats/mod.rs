@@ -157,6 +157,7 @@ fn check_stored(fixtures: &mut Fixtures, parts: &Parts) {
         Input::Timeout(RoundStep::Prevote),
         Input::Timeout(RoundStep::Precommit),
         Input::Recalled(*vote),
+        Input::Floor(2),
     ];
     let logged = [&inputs.map(Logged::Input)[..], &[Logged::Cast(*vote), Logged::Abstained]];
     check(fixtures, "logged-votes", &logged.concat());

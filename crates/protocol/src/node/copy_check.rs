@@ -17,7 +17,8 @@
 //!   the fewer liars that takes, and the longer the node waits for the elders that are silent. It then only
 //!   *echoes* until the slot is filled: it backs a proposal once more than f of them have themselves sent it their
 //!   votes for that. A silent elder may hold precommits that it has forgotten, and may yet complete them.
-//!   No other value then gets so many, in that round or a later one, and no earlier round still has so many in it.
+//!   No other value then gets so many in a later round. In the rounds that it may have voted in before, it backs nothing.
+//!   It is clear after that slot only if more than f have confirmed.
 //! - **Every elder answers, but no quorum is such.** They may all be copies. Here too, liars can
 //!   hide a decision that the members have not heard of.
 //!
@@ -49,6 +50,8 @@ const MAX_CALLS: usize = 32;
 /// It doubles for each original that a quorum lacks. So one too few takes 90 s, which leaves time
 /// for promise 5, and six too few among 19 take 48 minutes, which is before a re-founding could begin.
 const PATIENCE: Duration = Duration::from_secs(45);
+/// How long an elder is echoed after it was asked. It may have been restored since, and would vote after [`PATIENCE`].
+const FRESH: Duration = Duration::from_secs(35);
 
 /// The asking. It exists for as long as the journal is not to be trusted.
 #[derive(Debug, Default)]
@@ -61,6 +64,8 @@ pub struct CopyCheck {
     witnesses: BTreeSet<PublicKey>,
     /// The elders that are no copies, and could not confirm when they were last asked.
     busy: BTreeSet<PublicKey>,
+    /// When each original was last asked, and showed itself to be one.
+    asked: BTreeMap<PublicKey, Time>,
     /// When an elder last answered or confirmed for the first time. The wait begins anew with each,
     /// or the first few to be reached after a long partition would do.
     since: Time,
@@ -100,14 +105,19 @@ impl CopyCheck {
 
     /// The elders whose votes the node is to echo, once its section has long waited for it.
     pub fn originals_to_echo(&mut self, cx: &Context) -> Option<BTreeSet<PublicKey>> {
-        let (authority, originals) = (&cx.section.authority, self.originals(cx));
+        let (authority, mut originals) = (&cx.section.authority, self.originals(cx));
         let count = originals.len();
         let lacking = authority.quorum().saturating_sub(count);
         let patience = PATIENCE.saturating_mul(2u32.saturating_pow(lacking as u32));
         let is_in_every_quorum = count + authority.quorum() > authority.seats.len();
         if is_in_every_quorum && cx.now - self.since >= patience && self.members_agree(cx) {
-            (self.is_needed, self.current) = (true, Some(cx.section.generation));
+            self.is_needed = true;
         }
+        // Those that have precommitted may have filled the slot long ago, and the node may have voted in the next.
+        if self.is_needed && self.confirmed(cx) > authority.tolerated() {
+            self.current = Some(cx.section.generation);
+        }
+        originals.retain(|key| self.asked.get(key).is_some_and(|at| cx.now - *at < FRESH));
         self.is_needed.then_some(originals)
     }
 
@@ -144,10 +154,15 @@ impl CopyCheck {
             }
             self.busy.remove(&from);
             match (authority.has(&from), response) {
-                (true, Response::Refused(Refusal::Busy)) => drop(self.busy.insert(from)),
+                (true, Response::Refused(Refusal::Busy)) => {
+                    self.busy.insert(from);
+                    self.asked.insert(from, asked);
+                }
                 (true, Response::Confirmed(_)) => {
-                    self.witnesses.insert(from);
-                    self.since = cx.now;
+                    if self.witnesses.insert(from) {
+                        self.since = cx.now;
+                    }
+                    self.asked.insert(from, asked);
                 }
                 (false, Response::Refused(Refusal::NotResponsible)) => {
                     self.witnesses.insert(from);
@@ -173,7 +188,7 @@ impl CopyCheck {
         let (section, own) = (cx.section, cx.key.public());
         if !section.knows(&own) {
             return;
-        } else if self.current.is_some() {
+        } else if self.current.is_some() || self.is_needed {
             cx.notify_elders(&NoteBody::Consensus(Message::Restored(section.slot())));
         }
         if self.current.is_none() || self.is_needed {
@@ -200,7 +215,9 @@ impl CopyCheck {
     }
 
     fn ask(&mut self, cx: &mut Context, key: PublicKey, request: Request) {
-        if !self.witnesses.contains(&key) && !self.calls.values().any(|(callee, _)| *callee == key)
+        let is_echoed = self.is_needed && cx.section.authority.has(&key);
+        if (is_echoed || !self.witnesses.contains(&key))
+            && !self.calls.values().any(|(callee, _)| *callee == key)
         {
             self.calls.insert(cx.call(key, request, TIMEOUT), (key, cx.now));
         }

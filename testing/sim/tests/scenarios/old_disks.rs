@@ -435,6 +435,75 @@ fn copies_echo_no_round_that_its_voters_have_left() {
     assert_works(&mut world);
 }
 
+/// Nobody lies. The backups hold the first round's proposal, so the copies need no echo to see it. Two elders
+/// stay in that round. The rest go on to the second, where three precommit another value and are restored.
+#[test]
+fn copies_finish_no_round_that_their_backups_had_begun() {
+    let mut world = one_section(10, 7, 16);
+    let (mut sitting, section) = (elders(&world), root(&world));
+    sitting.rotate_left(section.generation as usize % 7);
+    let (proposer, third, last) = (sitting[0], sitting[5], sitting[6]);
+    let copies = [sitting[1], sitting[2], sitting[3]];
+    let [first, second] = adults(&world)[..2].try_into().unwrap();
+    let behind = [proposer, sitting[4], first];
+    let held = world.drop_messages(move |e| {
+        let passes = e.from == proposer && copies.contains(&e.to) && proposed(e).is_some();
+        let crosses = behind.contains(&e.from) != behind.contains(&e.to);
+        crosses && matches!(e.kind, Kind::Consensus | Kind::MemberRequest) && !passes
+            || e.to == third && votes(e).iter().any(|v| v.vote.round > 0)
+    });
+    let cast =
+        world.record(move |e| copies.contains(&e.from) && e.to == last && !votes(e).is_empty());
+    let is_lock = |v: &SignedVote| v.vote.kind == VoteKind::Precommit && v.vote.value.is_some();
+    let locks = world.record(move |e| e.to == last && votes(e).iter().any(is_lock));
+    [first, second].into_iter().for_each(|node| world.leave(node));
+    world.step_until("three have prevoted", secs(30), |_| cast.count() >= 3);
+    let old = copies.map(|node| (node, world.disk(node).clone()));
+    world.run_until("three have precommitted", secs(30), |_| locks.count() >= 3);
+    world.run_for(secs(1));
+    world.partition(&[last], Direction::Both);
+    copies.iter().for_each(|node| world.kill(*node));
+    world.run_for(secs(1));
+    world.unfilter(held);
+    let faint = world.drop_messages(move |e| {
+        e.from == third && e.to != last && matches!(e.kind, Kind::Consensus | Kind::OwnVotes)
+    });
+    old.into_iter().for_each(|(node, disk)| restore_as_faulty(&mut world, node, disk));
+    world.run_for(secs(20));
+    assert_eq!(root(&world), section);
+
+    world.heal();
+    world.partition(&[third, last], Direction::Both);
+    world.run_for(secs(600));
+    assert!(root(&world).generation > section.generation);
+    world.unfilter(faint);
+    world.heal();
+    assert_works(&mut world);
+}
+
+/// It has confirmed, and is then restored too. The copies reach only two other elders, and it reaches three.
+#[test]
+fn copies_echo_no_elder_that_has_since_become_a_copy() {
+    let mut world = one_section(10, 7, 16);
+    let (sitting, generation) = (elders(&world), root(&world).generation);
+    let (copies, late, far) = ([sitting[0], sitting[1], sitting[2]], sitting[3], sitting[4]);
+    let cut = world.drop_messages(move |e| {
+        e.from == far && copies.contains(&e.to)
+            || (e.from, e.to, e.kind) == (copies[0], late, Kind::OwnVotes)
+    });
+    let held = world.drop_messages(|e| e.kind == Kind::Consensus);
+    false_alarm(&mut world, &copies);
+    world.run_for(secs(20));
+    false_alarm(&mut world, &[late]);
+    world.unfilter(held);
+    world.leave(adults(&world)[0]);
+    world.run_for(secs(600));
+    assert_eq!(root(&world).generation, generation, "the copies have echoed a copy");
+    world.unfilter(cut);
+    world.run_until("an entry", secs(600), |w| root(w).generation > generation);
+    assert_works(&mut world);
+}
+
 /// It notices. But it counts as faulty, or the judge would stop at its first nil vote.
 fn restore_as_faulty(world: &mut World, node: HostId, mut disk: Disk) {
     disk.journal.is_copy = true;
@@ -460,6 +529,27 @@ fn copies_go_on_although_only_some_of_the_others_have_precommitted() {
     world.run_for(secs(600));
     assert!(root(&world).generation > generation, "the copies wait for ever");
     assert_works(&mut world);
+}
+
+/// Only two confirm. So the slot may have been filled before the restore, and the copies may have voted in the next.
+#[test]
+fn copies_stay_copies_for_another_slot_unless_more_than_f_have_confirmed() {
+    let mut world = one_section(10, 7, 16);
+    let (mut sitting, generation) = (elders(&world), root(&world).generation);
+    sitting.rotate_left(generation as usize % 7);
+    let unaware = [sitting[5], sitting[6]];
+    let is_lock = |v: &SignedVote| v.vote.kind == VoteKind::Precommit && v.vote.value.is_some();
+    let held = world.drop_messages(move |e| {
+        votes(e).iter().any(is_lock) || unaware.contains(&e.to) && proposed(e).is_some()
+    });
+    world.leave(adults(&world)[0]);
+    world.run_for(secs(10));
+    world.kill(sitting[0]);
+    false_alarm(&mut world, &sitting[1..3]);
+    world.unfilter(held);
+    let trusted = |w: &World| sitting[1..3].iter().any(|node| is_trusted(w, *node));
+    world.step_until("one is trusted", secs(600), trusted);
+    assert!(root(&world).generation > generation + 1, "it may contradict itself in this slot");
 }
 
 /// Drops some of what elders say about votes: all of one kind on one link, until it is called again.

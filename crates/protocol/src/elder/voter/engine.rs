@@ -54,6 +54,7 @@ struct Host {
     deadlines: BTreeMap<RoundStep, Time>,
     wants_value: bool,
     recalled: Option<SignedVote>,
+    floor: u32,
     outputs: Vec<Output>,
 }
 
@@ -70,8 +71,16 @@ impl Engine {
         // No room in the queue for later heights, which would hold unverified messages.
         let state = consensus::State::new(Bft, Only, proposers.clone(), params, 0, 0);
         let (drafts, deadlines, recalled, outputs) = Default::default();
-        let host =
-            Host { slot, round: 0, drafts, deadlines, wants_value: false, recalled, outputs };
+        let host = Host {
+            slot,
+            round: 0,
+            drafts,
+            deadlines,
+            wants_value: false,
+            recalled,
+            floor: 0,
+            outputs,
+        };
         let mut engine = Self { state, host };
         let no_extensions = bft::VoteExtensionPolicy::Disabled;
         engine
@@ -82,6 +91,11 @@ impl Engine {
     /// The current round.
     pub fn round(&self) -> u32 {
         self.host.round
+    }
+
+    /// The last [`Input::Floor`].
+    pub fn floor(&self) -> u32 {
+        self.host.floor
     }
 
     /// The drafts that have been proposed.
@@ -119,6 +133,10 @@ impl Engine {
             }
             Input::Recalled(vote) => {
                 self.host.recalled = Some(*vote);
+                return Ok(Vec::new());
+            }
+            Input::Floor(round) => {
+                self.host.floor = *round;
                 return Ok(Vec::new());
             }
             Input::Timeout(step) => {
@@ -174,15 +192,16 @@ impl Host {
     fn perform(&mut self, cx: &Context, effect: Effect<Bft>) -> Resume<Bft> {
         match effect {
             Effect::SignVote(vote, _) => {
-                let new = vote.in_slot(self.slot);
+                let mut new = vote.in_slot(self.slot);
+                new.value.take_if(|_| new.round < self.floor);
                 let is_same =
                     |old: &SignedVote| (old.vote.round, old.vote.kind) == (new.round, new.kind);
-                let signed = match self.recalled.filter(is_same) {
-                    Some(old) => to_bft(&old),
-                    None => SignedMessage::new(vote, cx.network.sign(cx.key, &new)),
-                };
-                self.outputs.push(Output::Cast(from_bft(self.slot, &signed)));
-                return Resume::SignedVote(signed);
+                let signed = self.recalled.filter(is_same).unwrap_or_else(|| {
+                    let signature = cx.network.sign(cx.key, &new);
+                    SignedVote { vote: new, voter: cx.key.public(), signature }
+                });
+                self.outputs.push(Output::Cast(signed));
+                return Resume::SignedVote(to_bft(&signed));
             }
             Effect::SignProposal(proposal, _) => {
                 let signature = cx.network.sign(cx.key, &proposal.statement);

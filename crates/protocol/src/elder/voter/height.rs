@@ -243,6 +243,10 @@ impl Height {
                 return;
             }
         }
+        let floor = self.inbox.floor(cx.section);
+        if matches!(&self.phase, HeightPhase::Running(running) if running.engine.floor() != floor) {
+            self.apply(cx, log, Input::Floor(floor));
+        }
         while let Some(input) = self.inbox.next(cx.section).or_else(|| self.overdue(cx, absent)) {
             self.apply(cx, log, input);
         }

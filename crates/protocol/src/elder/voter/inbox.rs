@@ -41,9 +41,13 @@ pub struct Inbox {
     /// If we may have forgotten a lock, the elders that have not. The engine sees a proposal only once
     /// more than f of them have voted for it, as one of those is in any quorum that has locked.
     pub originals: Option<BTreeSet<PublicKey>>,
-    /// Who has sent us each vote as its own. One that is passed on may be from a round that its voter has
-    /// long left, for another in which we have precommitted something else.
+    /// Who has sent us each vote as its own.
     first_hand: BTreeMap<Vote, BTreeSet<PublicKey>>,
+    /// The latest round that each elder has itself shown us to be in. A vote that is passed on may be from one
+    /// that its voter has long left.
+    reached: BTreeMap<PublicKey, u32>,
+    /// The first round in which we are known to have forgotten no vote.
+    floor: u32,
     /// Whether we have ignored a proposal for something in it that we know to be revoked.
     pub has_ignored: bool,
     /// Whether an elder waits for this slot to be filled without it.
@@ -70,6 +74,8 @@ impl Inbox {
             recalled,
             originals,
             first_hand,
+            reached: BTreeMap::new(),
+            floor: u32::MAX,
             has_ignored,
             is_awaited,
             proposals,
@@ -88,6 +94,18 @@ impl Inbox {
     pub fn calls_for_height(&self, section: &Section) -> bool {
         let proposed = self.proposals.get(&0).is_some_and(|first| !first.is_empty());
         proposed && self.work.is_some() || self.callers.len() > section.authority.tolerated()
+    }
+
+    /// The first round in which we may vote for a value. A round begins only after a quorum has precommitted in
+    /// the one before. So our forgotten votes are at most one round beyond the furthest of any f + 1 originals.
+    pub fn floor(&mut self, section: &Section) -> u32 {
+        let Some(originals) = &self.originals else { return 0 };
+        let mut rounds = Vec::from_iter(originals.iter().filter_map(|key| self.reached.get(key)));
+        rounds.sort();
+        if let Some(round) = rounds.get(section.authority.tolerated()) {
+            self.floor = self.floor.min(round.saturating_add(2));
+        }
+        self.floor
     }
 
     /// The next input that the engine may see.
@@ -139,7 +157,7 @@ impl Inbox {
             }
             Input::Value(draft) => self.adopt(draft),
             Input::Vote(vote) | Input::Recalled(vote) => drop(self.count(*vote)),
-            Input::Polka(_) | Input::Skip(_) | Input::Timeout(_) => {}
+            Input::Polka(_) | Input::Skip(_) | Input::Timeout(_) | Input::Floor(_) => {}
         }
     }
 
@@ -219,6 +237,14 @@ impl Inbox {
             self.recalled = Some(*signed);
         }
         let (round, authority) = (first.vote.round, &cx.section.authority);
+        // An elder sends votes of a round that it has left only as the precommits that ended it, or as a bare polka.
+        let is_prevote = |signed: &SignedVote| signed.vote.kind == VoteKind::Prevote;
+        if votes.iter().any(|signed| signed.voter == from && is_prevote(signed))
+            && !(votes.iter().all(is_prevote) && polka(&votes, authority.quorum()).is_some())
+        {
+            let reached = self.reached.entry(from).or_default();
+            *reached = round.max(*reached);
+        }
         if is_far(round, current) {
             if voters(&votes).len() <= authority.tolerated() {
                 return Ok(());
