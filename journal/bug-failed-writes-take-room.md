@@ -24,3 +24,8 @@ and promise 1 makes them keep the chunk in the second. So they keep it in the fi
 It could be made less. The client could have four holders store the proof of a write before it says "saved", and chunks without a proof could yield their room. That was not tried. It costs every write another round trip and another sync,
 and to drop a chunk its holders would have to agree that no proof will ever come, while they change and three of them may fail. A mistake there loses saved data, where the bug only leaves it short of copies.
 A failed write passes the same check for room as any other, so the section is no fuller than if it had succeeded.
+
+## The attack
+
+A second developer tried to stop a client for good, on six seeds of the simulator. After a failed round its section split, merged, did both while the client was idle, or was re-founded. The first write to each quarter of the addresses then succeeded within 2 s.
+With one elder of four turned into a liar of a random kind, 48 times, every write succeeded, the slowest in 3.5 s. By reading, a waiting write asks for a round itself, and a round that succeeds clears all marks under the section's present prefix. Nothing broke.

@@ -2,7 +2,7 @@
 
 **P3. Partly fixed.** After a nearly full section had lost a third of its adults, large disks stayed holders of more than they could store, and nobody might shrink.
 
-Still open: in a section with room for five copies of each chunk but not for six, some copies can stay on other adults than the holders, and a node can stay above a lowered capacity. Expected to fail: `every_holder_has_its_chunks_with_room_for_little_more_than_five_copies`.
+Still open: in a section with room for five copies of each chunk but not for six, or for seven after a night without room, some copies can stay on other adults than the holders, and a node can stay above a lowered capacity. Expected to fail: `every_holder_has_its_chunks_with_room_for_little_more_than_five_copies`, `a_section_that_has_room_for_seven_copies_again_repairs_in_time`.
 
 **How it showed.** An outside review filled 60 unequal disks and removed 20. There was room for 6.2 copies, and after 180 s, 13 to 164 of about 585 chunks were not on all of their holders. Each had five copies
 in the section. With room for six copies and capacities that change, nodes were above theirs after half an hour.
@@ -43,3 +43,20 @@ No rule for entries has changed: elders have always granted a forced radius on t
 - **Four liars that invent chunks** still move only an adult whose own copies take 80% of its disk. They can now bring its addresses down to 3% of the disk with chunks outside its radius, where it was half. With chunks inside they could always go further.
 - **A crash** loses only the radius that the node aims at, which it works out again. A request names the member's last change, so it cannot be replayed.
 - **No copy is at risk,** as the rule for deleting is the same. If all five holders are forced at once, the copies may be far down the order until the new ones have fetched them. Those know of the chunk, and tell readers to look further.
+
+## The attack
+
+A second developer ran these in the simulator, with six spares, 30 or 50 adults, and six reads a second. No read failed and no chunk was lost. Chunks had under five copies only at night, when there was no room for five.
+
+- The 5, 11, 20 and 30 adults nearest to a chunk were all forced at once, to room for three files. Every holder had its chunks after 180 s.
+- Five neighbours left while all were being forced, with room left for about 4.8, 5.7 and 6.7 copies. All five got away. In the first case four of them took over three minutes.
+- Three nights with a third of the adults off, in a section with room for nine copies: every holder had its chunks each night and each morning.
+- `sim cramped` from 881000 and `sim exodus` from 882000 passed 24 seeds each, before the mend below.
+
+**Broken, and mended: the floor outlasted the lack of room.** After a spell with room for four copies all radii were at the floor. With room for twelve again, three deaths left up to 64 of 200 chunks off a holder, on 10 of 12 seeds.
+A holder that was too small could not shrink, and the others had had their growth for the day. A like case passed with the rule from before the fix. Now the floor holds only while four neighbours say that they are full.
+All twelve seeds then passed (`a_section_that_has_ample_room_again_repairs_in_time`). Four liars can keep the floor up, and four that invent chunks can now push an 80%-full adult past it.
+
+**Broken, and open: tight sections do not recover in the morning.** With room for seven copies by day and for under five at night, about 150 of 300 chunks were off a holder on each of three mornings. Each had five copies.
+With the rule from before the fix it was 38, 43 and 85, so here the fix has made things worse. Many nodes are full at the floor, and few are below half of their disks, so few grow.
+What is left to try: let all radii grow in step when room comes back, as only their ratios count.

@@ -22,4 +22,10 @@ A second read costs 2 KB more. A liar that ignores half of all reads at random p
 
 Only by reading. A late attempt stays open, so the node still proves that copy to nobody, and its generation is checked when it ends. A liar that is one of just five known claimants, and lets each proof time out,
 slows deleting to 16 copies in 10 s, but does not stop it.
-The second fix has not been attacked yet.
+
+**The second fix was attacked by running,** without spares. Holders that answer no read, answer "busy", mix those with "not here", or take 15 s were all stood in for within a minute. But two now passed that had not before.
+One that ignores half of all reads had been stood in for after 81 to 189 s on six seeds, and now on only one of them within 500 s. One that answers every third copy of a read had been within 62 s, and now never was.
+
+Demanding two answers of three brought both back, but was too strict for a lossy link: the test above failed on one seed. **The second read is now sent four times, and two must bring the bytes.** With 5% of messages lost, one in 300 fails falsely.
+On twelve seeds the first liar is stood in for after 104 to 433 s, which is still later than before, and the second within 82 s (`a_holder_that_ignores_two_reads_in_three_is_stood_in_for`). A second read costs 3 KB more than at first.
+A liar that knows a challenge when it sees one passes under all of these rules ([P30](bug-holder-answers-only-challenges.md)).

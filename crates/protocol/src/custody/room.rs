@@ -9,8 +9,8 @@ use crate::wire::Refusal;
 /// Levels of the disk, in percent of its capacity.
 #[derive(Clone, Copy, Debug)]
 pub enum Watermark {
-    /// A radius is not forced further once a holder's copies within it take less. Nearly all of
-    /// what the node holds then falls to it from outside.
+    /// A radius is not forced further once a holder's copies within it take less, unless few
+    /// neighbours are full. Nearly all of what the node holds then falls to it from outside.
     ForcedTo = 3,
     /// The radius grows if the needed copies take less. A night on which a third of the adults are
     /// off adds half to them, and must not make it shrink again.

@@ -233,6 +233,70 @@ fn every_holder_has_its_chunks_with_room_for_little_more_than_five_copies() {
     }
 }
 
+/// Gives unequal disks room for so many tenths of a copy of each chunk in all, and waits for repair.
+fn resize(world: &mut World, chunks: &[Address], tenths: u64) {
+    let nodes = world.nodes();
+    let mean = chunks.len() as u64 * tenths * footprint(LEN as u32) / 10 / nodes.len() as u64;
+    for (at, node) in nodes.into_iter().enumerate() {
+        world.set_capacity(node, mean * [60, 85, 105, 150][at % 4] / 100);
+    }
+    world.run_for(World::REPAIR_TIME);
+}
+
+/// Twenty adults with the default spares, and their chunks.
+fn stocked(seed: u32) -> (World, Vec<Address>) {
+    let mut setup = Setup::new(seed).one_section(7);
+    setup.params.spares = 6;
+    let mut world = World::grown(setup, 20);
+    let chunks = world.stock(200, LEN);
+    (world, chunks)
+}
+
+/// How many of the chunks some holder lacks. All must have five copies.
+fn off_holders(world: &World, chunks: &[Address]) -> usize {
+    assert!(chunks.iter().all(|chunk| world.keepers(chunk).len() >= 5));
+    let is_held = |chunk| world.holders(chunk).iter().all(|node| world.disk(*node).has(chunk));
+    chunks.iter().filter(|chunk| !is_held(chunk)).count()
+}
+
+/// The radii are still tiny, so what the dead held falls to the few that are largest.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_section_that_has_ample_room_again_repairs_in_time() {
+    for seed in 0..6 {
+        let (mut world, chunks) = stocked(seed);
+        resize(&mut world, &chunks, 40);
+        resize(&mut world, &chunks, 120);
+        let mut largest = adults(&world);
+        largest.sort_by_key(|node| std::cmp::Reverse(world.capacity(*node)));
+        remove(&mut world, &largest[..3]);
+        world.run_for(World::REPAIR_TIME);
+        assert_eq!(off_holders(&world, &chunks), 0, "chunks are not on all of their holders");
+    }
+}
+
+/// Each night leaves too little room, and forces the radii down. Few have so much by day that they grow.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+#[should_panic(expected = "are off their holders in the morning")]
+fn a_tight_section_recovers_from_each_night() {
+    for seed in 0..16 {
+        let (mut world, chunks) = stocked(seed);
+        resize(&mut world, &chunks, 64);
+        let nights = if off_holders(&world, &chunks) == 0 { 4 } else { 0 };
+        for night in 0..nights {
+            let mut sleepers = adults(&world);
+            world.dice.shuffle(&mut sleepers);
+            fail_in_turn(&mut world, &sleepers[..7], 10);
+            world.nodes().into_iter().for_each(|node| world.jump_clock(node, secs(24 * 3600)));
+            sleepers[..7].iter().for_each(|node| world.restart(*node));
+            world.run_for(World::REPAIR_TIME);
+            let off = off_holders(&world, &chunks);
+            assert_eq!(off, 0, "chunks are off their holders in the morning after night {night}");
+        }
+    }
+}
+
 #[test]
 fn chunks_of_failed_writes_do_not_keep_saved_ones_short_of_copies() {
     assert_failed_writes_leave_room(|_, client| client);

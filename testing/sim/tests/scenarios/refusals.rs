@@ -562,6 +562,76 @@ fn a_holder_that_answers_all_but_challenges_is_stood_in_for() {
     assert_is_stood_in_for(None);
 }
 
+/// Has its chunks and lists them, but ignores most reads.
+#[derive(Debug)]
+enum Withholder {
+    /// It counts them.
+    AnswersEveryThird(u32),
+    /// It answers only for the chunks that it has been asked to list one by one.
+    AnswersOnceAsked(BTreeSet<Prefix>),
+}
+
+impl Liar for Withholder {
+    fn reply(&mut self, _: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        let answers = match (self, request) {
+            (Self::AnswersEveryThird(reads), Request::Read { .. }) => {
+                *reads += 1;
+                *reads % 3 == 0
+            }
+            (Self::AnswersOnceAsked(asked), Request::Read { address, .. }) => {
+                asked.contains(&Prefix::of(address, Prefix::MAX_DEPTH))
+            }
+            (
+                Self::AnswersOnceAsked(asked),
+                Request::Custody(custody::Request::ListShare { prefix, .. }),
+            ) => {
+                asked.insert(*prefix);
+                true
+            }
+            _ => true,
+        };
+        answers.then_some(reply)
+    }
+
+    fn keeps_chunks(&self) -> bool {
+        false
+    }
+}
+
+/// Whether the chunks have five other copies within `seconds`, in which they are being read.
+fn is_withholder_stood_in_for(seed: u32, liar: Withholder, seconds: usize) -> bool {
+    let mut setup = Setup::new(seed).one_section(4);
+    setup.params.spares = 0;
+    let mut world = World::grown(setup, 12);
+    let (chunks, client) = (world.stock(20, 64 << 10), world.add_client());
+    let holder = world.holders(&chunks[0])[0];
+    world.corrupt(holder, liar);
+    let copies = |w: &World, chunk| w.keepers(chunk).iter().filter(|n| **n != holder).count();
+    chunks.iter().cycle().take(seconds).any(|chunk| {
+        world.begin_read(client, *chunk, None);
+        world.run_for(secs(1));
+        chunks.iter().all(|chunk| copies(&world, chunk) >= 5)
+    })
+}
+
+/// The second read of a challenge is sent four times, and one answer must not be enough.
+#[test]
+fn a_holder_that_ignores_two_reads_in_three_is_stood_in_for() {
+    for seed in 0..8 {
+        assert!(is_withholder_stood_in_for(seed, Withholder::AnswersEveryThird(0), 180), "{seed}");
+    }
+}
+
+/// The second read of a challenge follows a listing of that one chunk, which no reader asks for.
+#[test]
+#[should_panic(expected = "nobody stands in for it")]
+fn a_holder_that_answers_only_challenges_is_stood_in_for() {
+    for seed in 0..8 {
+        let liar = Withholder::AnswersOnceAsked(BTreeSet::new());
+        assert!(is_withholder_stood_in_for(seed, liar, 180), "nobody stands in for it");
+    }
+}
+
 /// A [`Pretender`] that lists nothing, so that there is no claim to challenge.
 #[derive(Debug)]
 struct ClaimsNothing;

@@ -27,9 +27,10 @@ const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The second read gets extra time: this many times what the listing took. A neighbour that is
 /// merely overloaded is slow for both.
 const SLACK: u32 = 8;
-/// The second read is sent so many times at once, and the first answer decides. Each member that hears
+/// The second read is sent so many times at once, and two must bring the bytes. Each member that hears
 /// of a failure challenges too, so if one lost message were enough, each false failure would cause another.
-const LAST_CHANCES: usize = 3;
+/// And if one answer were enough, a holder could ignore half of its readers and hardly ever fail.
+const LAST_CHANCES: usize = 4;
 /// How long one that has sent wrong bytes stays failing, whatever it proves. Otherwise one that lies
 /// only now and then would be cleared by its next answer, before anyone has stood in for it.
 const PENALTY: Duration = Duration::from_secs(180);
@@ -51,7 +52,8 @@ enum ChallengeStage {
     List(Time),
     /// It has left the chunk out when asked about that alone. Does it list it among others?
     ListAround,
-    LastChance(Range<u32>, Duration),
+    /// With its extra time, and whether one of its calls has brought the bytes.
+    LastChance(Range<u32>, Duration, bool),
     /// Only wrong bytes count here, or a lossy link would make many more look failing.
     Extra(Range<u32>),
 }
@@ -210,7 +212,7 @@ impl Challenges {
                 let share = Share::new((address, Radius::UNLIMITED), prefix, [], 1);
                 (Request::ListShare { share, prefix, after: None }.into(), Duration::ZERO)
             }
-            ChallengeStage::LastChance(range, slack) => (read(range), slack),
+            ChallengeStage::LastChance(range, slack, _) => (read(range), slack),
         };
         for _ in 0..if challenge.is_last_chance() { LAST_CHANCES } else { 1 } {
             let call = neighbour.call(cx, request.clone(), CHALLENGE_TIMEOUT + slack);
@@ -237,11 +239,17 @@ impl Challenges {
         };
         let Some(flag) = neighbours.get(&neighbour).map(|n| n.flag) else { return false };
         let (ask, answer) = (|stage| Challenge { neighbour, chunk, stage }, said(result));
-        if let ChallengeStage::LastChance(..) = stage {
+        if let ChallengeStage::LastChance(range, slack, had_served) = &stage {
             let is_twin = |it: &Challenge| it.neighbour == neighbour && it.is_last_chance();
+            let serves = matches!(&answer, Ok(Slice(it)) if it.verify(chunk, range).is_ok());
             // A swamped neighbour takes only two of the calls.
             let says_nothing = matches!(answer, Err(_) | Ok(Refused(Refusal::Busy)));
-            if says_nothing && self.open.values().any(is_twin) {
+            let served = usize::from(*had_served) + usize::from(serves);
+            let twins = Vec::from_iter(self.open.values_mut().filter(|it| is_twin(it)));
+            if (serves || says_nothing) && served < 2 && served + twins.len() >= 2 {
+                for twin in twins {
+                    twin.stage = ChallengeStage::LastChance(range.clone(), *slack, served > 0);
+                }
                 return false;
             }
             self.open.extract_if(.., |_, it| is_twin(it)).for_each(|(id, _)| cx.out.cancel(id));
@@ -249,7 +257,7 @@ impl Challenges {
         match (stage, answer) {
             (
                 ChallengeStage::Read(range)
-                | ChallengeStage::LastChance(range, _)
+                | ChallengeStage::LastChance(range, ..)
                 | ChallengeStage::Extra(range),
                 Ok(Slice(slice)),
             ) if slice.verify(chunk, &range).is_err() => {
@@ -285,7 +293,7 @@ impl Challenges {
                     return had_claimed;
                 };
                 let range = sample(nonces, catalog.copy(&chunk).map_or(claimed, |known| known.len));
-                let stage = ChallengeStage::LastChance(range, (cx.now - since) * SLACK);
+                let stage = ChallengeStage::LastChance(range, (cx.now - since) * SLACK, false);
                 self.ask(cx, neighbours, ask(stage));
             }
             (ChallengeStage::ListAround, Ok(Custody(Response::List { chunks, .. })))

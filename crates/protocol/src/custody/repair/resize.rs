@@ -83,7 +83,11 @@ impl Resizer {
             let trimmed = trim(cx, (storage, counts), neighbours, aim);
             // What it is forced to give up takes the room of others' spares. Without those it would
             // only force them in turn, entry after entry.
-            aim = if params.spares > 0 { force(cx, (storage, counts), trimmed) } else { trimmed };
+            aim = if params.spares > 0 {
+                force(cx, (storage, counts), neighbours, trimmed)
+            } else {
+                trimmed
+            };
             self.is_forced = aim < trimmed;
             aim = if has_room { aim.max(signed) } else { aim };
         } else if neighbours.is_adult()
@@ -202,7 +206,12 @@ fn size<'a>(chunks: impl IntoIterator<Item = &'a (&'a Address, &'a Known)>) -> u
 /// If each gives up no more than it must, they therefore stop at the largest radii that suit all disks.
 /// It asks for nobody's word, as the next holders may be waiting for room too. Its copies stay until
 /// five ahead of it have proved theirs, and a keeper that lacks a chunk sends readers further.
-fn force(cx: &Context, (storage, real): (&Storage, IsReal), radius: Radius) -> Radius {
+fn force(
+    cx: &Context,
+    (storage, real): (&Storage, IsReal),
+    neighbours: &Neighbours,
+    radius: Radius,
+) -> Radius {
     let (own, room) = (cx.address, storage.room());
     let load = |radius| size(&share_with(cx, (storage, real), radius, HOLDERS));
     let chunks = share_with(cx, (storage, real), radius, HOLDERS);
@@ -213,8 +222,11 @@ fn force(cx: &Context, (storage, real): (&Storage, IsReal), radius: Radius) -> R
     let mut radii =
         Vec::from_iter(smaller.take_while(|it| *it >= Radius::least(cx.section.prefix())));
     // Where no radii suit all disks, the nodes only pass the chunks round. That has to end.
+    // But radii that were left that small must not keep a few full nodes from using the others' room.
+    let is_crowded = neighbours.iter().filter(|(_, n)| n.answers() && n.full).count() >= RECEIPTS;
+    let floor = if is_crowded { room.at(Watermark::ForcedTo) } else { 0 };
     let within = |radius: &Radius| size(chunks.iter().filter(|it| radius.covers(&own, it.0)));
-    radii.truncate(1 + radii.partition_point(|it| within(it) >= room.at(Watermark::ForcedTo)));
+    radii.truncate(1 + radii.partition_point(|it| within(it) >= floor));
     let Some(&least) = radii.last() else { return radius };
     let target = load(least).max(room.at(Watermark::HoldersOnly));
     radii[radii.partition_point(|radius| load(*radius) > target)]
