@@ -161,16 +161,18 @@ pub async fn fetch_lists(shared: Arc<Shared>) {
             _ = changes.changed().await;
             continue;
         }
+        let mut has_failed = false;
         if let Some(peer) = source_at(&shared, turn) {
             // A piece may take long, and a revoked grant goes on writing until it is here. So that
             // time is not spent on a peer that has died, and whose connection has yet to time out.
             let greeting = timeout(pause.max(SIGN_OF_LIFE), call(&shared, &peer, ours.swap(None)));
             if source == Some(peer.key) || matches!(greeting.await, Ok(Some(_))) {
-                source = fetch_piece(&shared, &peer, &mut turn).await.then_some(peer.key);
+                source = fetch_piece(&shared, &peer, turn).await.then_some(peer.key);
+                has_failed = source.is_none();
             }
         }
         if timeout(pause, changes.changed()).await.is_ok() {
-            pause = RETRY.0;
+            (pause, turn) = (RETRY.0, turn + usize::from(has_failed));
         } else {
             (pause, turn) = ((pause + pause / 4).min(RETRY.1), turn + 1);
         }
@@ -189,8 +191,8 @@ fn source_at(shared: &Shared, turn: usize) -> Option<Peer> {
     peers.into_iter().nth(at).map(|key| Peer { key, reach: Arc::default() })
 }
 
-/// Asks `peer` for a piece, and says whether it has answered. Each rival takes the next `turn`.
-async fn fetch_piece(shared: &Arc<Shared>, peer: &Peer, turn: &mut usize) -> bool {
+/// Asks `peer` for a piece, and says whether it has answered. Its rivals are those after its `turn`.
+async fn fetch_piece(shared: &Arc<Shared>, peer: &Peer, mut turn: usize) -> bool {
     let ask = || pull(shared, &shared.relays.latest());
     let received = || {
         let conns = shared.peers.session(peer.key).conns();
@@ -209,8 +211,8 @@ async fn fetch_piece(shared: &Arc<Shared>, peer: &Peer, turn: &mut usize) -> boo
             if received() < before + LEAST_PROGRESS || is_overtaken() {
                 break;
             }
-            *turn += 1;
-            if let Some(rival) = source_at(shared, *turn).filter(|rival| rival.key != peer.key) {
+            turn += 1;
+            if let Some(rival) = source_at(shared, turn).filter(|rival| rival.key != peer.key) {
                 call_within(RIVAL_TIMEOUT, shared, &rival, ask()).await;
             }
             if is_overtaken() {

@@ -109,6 +109,29 @@ async fn later_notices_do_not_make_a_slow_piece_begin_again() {
     panic!("the list never comes");
 }
 
+/// Its rivals used up turns, so that among two, three or six peers the next was its own again.
+#[tokio::test]
+#[ignore = "slow: .ci/run runs it"]
+async fn a_peer_that_trickles_a_piece_loses_its_turn() {
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (list, pieces) = List::new((0..4000u32).map(|number| Hash::of("item", &number).0));
+    notices.amend_root(&cast.network, cast.root(), |notice| notice.purged = list).unwrap();
+    notices.add_pieces(&pieces);
+    let case = async |slow, honest| {
+        let node = Party::new(Config { download: Some(20_000), ..config(0) }).await;
+        let slow = Config { notices: notices.clone(), upload: Some(1500), ..config(slow) };
+        let (mut slow, mut honest) = (Party::new(slow).await, party(honest, &notices).await);
+        slow.begin(&node.peer, Request::Ping);
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        honest.begin(&node.peer, Request::Ping);
+        let mut changes = node.transport.notices();
+        let whole = changes.wait_for(|its| *its == notices);
+        assert!(timeout(Duration::from_secs(110), whole).await.is_ok(), "the list never comes");
+    };
+    // Either may be the first in the node's order.
+    tokio::join!(case(1, 2), case(2, 1));
+}
+
 /// Every reader would push the same piece at once, and on a slow link none would get through.
 #[tokio::test]
 async fn a_client_pushes_a_list_only_when_it_is_told_to() {
