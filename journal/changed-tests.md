@@ -761,14 +761,9 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `repair_is_in_time_after_six_neighbours_have_gone_at_once` | It passes with the new default of six spares. Its steps are the same, in a function that it shares with a new expected failure for eight, which also checks that a quorum is left. | The steps and the limit are the same. But six of eleven keepers leave five copies, so it now shows the spares and asks little of the links. Seven of 48 passed when run once by hand. |
 | `sections_too_small_for_all_spares_take_as_many_as_fit`, `a_made_up_chunk_costs_at_most_20_calls…` | Both also cover six spares. With a `--merge-at` of 10, five now fit. | As strict. The one changed value is the intended change, and the limit of 20 calls stands. |
 | `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room` | It passes, so it runs all twelve sections and is marked slow. | As strict. Only the marker has changed, and CI runs the slow tests. |
-| `every_holder_of_a_full_section_has_its_chunks_after_a_third_have_gone`, `all_get_below_their_capacity` | They were expected failures. They now run through all their seeds, and so are marked as slow. Nothing else has changed. | not yet reviewed |
-| `a_few_lost_messages_do_not_keep_a_full_node_from_making_room` | It was an expected failure. It now runs through all its 40 seeds, and so is marked as slow. Nothing else has changed. | not yet reviewed |
-| `chunks_of_failed_writes_do_not_keep_saved_ones_short_of_copies` | It was an expected failure. Its steps are the same, in a function that a second test shares. That one has a new publisher for each ten writes, and is the expected failure now. | not yet reviewed |
-| `a_put_is_refused_if_the_sync_of_another_has_lost_its_name` | Its set-up loses a deletion's sync of the folder. That is now the second sync, as the index comes first. The set-up still demands that the deletion fails, and the assertions are the same. | As strict, by reading. It loses the same sync, and breaks off if the deletion does not fail. |
 | `every_holder_of_a_full_section_has_its_chunks_after_a_third_have_gone`, `all_get_below_their_capacity` | They were expected failures. They now run through all their seeds, and so are marked as slow. Nothing else has changed. | As strict: the diff changes only the marker, and CI runs the slow tests. |
 | `a_few_lost_messages_do_not_keep_a_full_node_from_making_room` | It was an expected failure. It now runs through all its 40 seeds, and so is marked as slow. Nothing else has changed. | As strict: the diff changes only the marker, and CI runs the slow tests. |
 | `chunks_of_failed_writes_do_not_keep_saved_ones_short_of_copies` | It was an expected failure. Its steps are the same, in a function that a second test shares. That one has a new publisher for each ten writes, and is the expected failure now. | As strict: the first test keeps its one publisher, its seed and its assertion. |
 | `audit_says_when_a_holder_has_no_room` | It waits until the node has taken up its lowered capacity, as the `put` could get in first, and then nothing was short. | As strict, by reading: the set-up was wrong, and the assertion is the same. |
-| `a_put_is_refused_if_the_sync_of_another_has_lost_its_name` | Its set-up loses a deletion's sync of the folder. That is now the second sync, as the index comes first. The set-up still demands that the deletion fails, and the assertions are the same. | not yet reviewed |
 | `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection` | It has three more files, with `%` in their names or beside one ([W26](bug-wget-and-percent-signs.md)), and runs the guide's `wget` with its two new flags. The assertions are the same. | Stricter, by a second developer's reading. No file is gone, each copy is still compared whole by `diff -r`, and the flags come from the guide's own line. |
 | `a_put_is_refused_if_the_sync_of_another_has_lost_its_name` | Its set-up loses a deletion's sync of the folder. That is now the second sync, as the index comes first. The set-up still demands that the deletion fails, and the assertions are the same. | As strict, by reading. A lost sync of the index only warns, so the demanded failure can only be the folder's. |
