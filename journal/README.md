@@ -109,13 +109,13 @@ Reasoning that was never measured says so. Older files use [words that the code 
 ## The bugs of the last round
 
 An outside review of 9196d54 listed 86 bugs. L is lost data, W a wrong answer, S a security hole, H a crash or hang, P another broken promise, and J a fault in a judge.
-W19 was found since. Numbers with K or X are that review's for what this journal had already admitted, and for what the judges excused.
+Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K or X are that review's for what this journal had already admitted, and for what the judges excused.
 
 | | bug | |
 |---|---|---|
 | L1 | [Two waves of leavers took the last copies](bug-leavers-in-a-cycle.md) | fixed |
 | L2 | [A purge deleted what another name had at the same path](bug-purge-takes-another-name.md) | fixed |
-| L3 | [A purge destroyed earlier versions, and one that came while it waited](bug-purge-takes-earlier-versions.md) | fixed |
+| L3 | [A purge destroyed earlier versions, and one that came while it waited](bug-purge-takes-earlier-versions.md) | partly fixed |
 | L4 | [Any withdrawal widened the earlier ones unseen](bug-withdrawal-grows-unseen.md) | fixed |
 | L5 | [`--written-by` took an honest record on one holder's word](bug-written-by-one-answer.md) | fixed |
 | L6 | ["Saved" was said of chunks that had no sound copy](bug-saved-without-receipts.md) | fixed |
@@ -125,13 +125,14 @@ W19 was found since. Numbers with K or X are that review's for what this journal
 | L10 | [Elders with old disks forked the history](bug-old-disks-fork-the-history.md) | partly fixed |
 | L11 | [A slow `put --into` undid what another had published meanwhile](bug-overlapping-puts.md) | fixed |
 | L12 | [A re-founding dropped acknowledged versions](bug-refounding-drops-versions.md) | partly fixed |
-| L13 | [A publisher cut a name off from its past with a version whose record was taken down](bug-version-whose-record-is-taken-down.md) | partly fixed |
+| L13 | [A publisher cut a name off from its past with a version whose record was taken down](bug-version-whose-record-is-taken-down.md) | fixed |
 | L14 | [A last copy with sound bytes was never served again](bug-sound-copy-never-served.md) | fixed |
 | L15 | [A paused node went on with a deleted journal](bug-paused-node-keeps-a-deleted-journal.md) | fixed |
 | L16 | [A quick write was acknowledged after its copies had gone](bug-acknowledged-without-copies.md) | partly fixed |
 | L17 | [A revoked node could not hand over a last copy under a revoked grant](bug-revoked-node-with-a-last-copy.md) | partly fixed |
 | L18 | [A thief of the steward's key destroys a record by surrounding it](bug-surrounded-record.md) | open |
-| W1 | [Two sections owned the same addresses after a re-founding](bug-refound-after-a-merge.md) | partly fixed |
+| L23 | [The store trusted a second sync after a failed one](bug-second-sync-trusted.md) | fixed |
+| W1 | [Two sections owned the same addresses after a re-founding](bug-refound-after-a-merge.md) | fixed |
 | W2 | [One child's elders confirmed an address of the other](bug-confirmation-across-a-split.md) | fixed |
 | W3 | [A node with an old disk answered before it had caught up](bug-old-disk-answers.md) | fixed |
 | W4 | [A restored node signed two contacts with one version](bug-two-contacts-with-one-version.md) | fixed |
@@ -144,18 +145,23 @@ W19 was found since. Numbers with K or X are that review's for what this journal
 | W10 | [Nodes served withdrawn and purged records](bug-nodes-serve-what-is-taken-down.md) | partly fixed |
 | W11 | [`withdraw` reported a notice that the network had discarded](bug-withdrawal-reported-but-lost.md) | fixed |
 | W12 | [A revoked grant went on writing](bug-revoked-grant-writes.md) | partly fixed |
-| W13 | [A denied folder's files were served by their own links](bug-denied-files.md) | partly fixed |
+| W13 | [A denied folder's files were served by their own links](bug-denied-files.md) | fixed |
 | W14 | [A resumed download was half of each version, and five smaller wrong answers](bug-small-wrong-answers.md) | fixed |
-| W15 | [A resumed `get` left half files in a folder that it called verified](bug-half-files.md) | partly fixed |
+| W15 | [A resumed `get` left half files in a folder that it called verified](bug-half-files.md) | fixed |
 | W16 | [An entry ended up on no running node](bug-entry-on-no-node.md) | fixed |
-| W17 | [`put` said that the disks were full when they were not](bug-disks-are-full.md) | partly fixed |
-| W18 | [A distant fork raises no alarm, and a captured section takes over its sibling](bug-unnoticed-fork-and-false-absorb.md) | open |
+| W17 | [`put` said that the disks were full when they were not](bug-disks-are-full.md) | fixed |
+| W18 | [A distant fork raises no alarm, and a captured section takes over its sibling](bug-unnoticed-fork-and-false-absorb.md) | fixed |
 | W19 | [Four dead adults made a command say that no node answers](bug-four-dead-adults-stop-a-command.md) | fixed |
+| W20 | [`put` said "Saved" of a record that had been taken down](bug-old-lists-of-takedowns.md) | fixed |
+| W25 | [rclone left out every file with a colon in its name](bug-dot-in-a-path.md) | fixed |
+| W26 | [wget saved one file over another](bug-wget-and-percent-signs.md) | fixed |
+| W27 | [Alarms outlast a merged section that has split again](bug-alarm-after-a-merge-and-a-split.md) | open |
+| W28 | [A version that was still undecided was called "not published"](bug-undecided-version-called-not-published.md) | fixed |
 | S1 | [One elder stopped its section with a padded entry](bug-padded-entry.md) | fixed |
 | S2 | [One elder stranded half of a splitting section](bug-stranded-child.md) | fixed |
 | S3 | [A stranger's 21 MB made a node take 1.6 GB](bug-decoding-memory.md) | fixed |
-| S4 | [An old copy of the steward's folder undid what the newest had signed](bug-old-copy-of-the-stewards-folder.md) | partly fixed |
-| S5 | [One member stopped all repair at its neighbours](bug-invented-chunks.md) | partly fixed |
+| S4 | [An old copy of the steward's folder undid what the newest had signed](bug-old-copy-of-the-stewards-folder.md) | fixed |
+| S5 | [One member stopped all repair at its neighbours](bug-invented-chunks.md) | fixed |
 | S6 | [A few requests for a very deep folder stopped a gateway](bug-deep-path.md) | fixed |
 | S7 | [One address filled a relay for good](bug-silent-connections-fill-a-relay.md) | fixed |
 | S8 | [One stranger held all of a node's handshakes](bug-held-handshakes.md) | fixed |
@@ -164,51 +170,66 @@ W19 was found since. Numbers with K or X are that review's for what this journal
 | S11 | [A publisher made takedowns run for ever, or take a gigabyte](bug-crafted-folders-stop-takedowns.md) | fixed |
 | S12 | [One elder removed a healthy member by adding up old reports](bug-stale-reports.md) | fixed |
 | S13 | [A re-founding seated revoked nodes](bug-refounding-seats-revoked-nodes.md) | fixed |
-| S14 | [Two lying holders block a write for ever](bug-two-refusers.md) | open |
-| S14 | [One lying elder undoes a demotion](bug-undone-demotion.md) | open |
-| S15 | [A publisher takes the room that is kept for repair](bug-room-for-repair.md) | open |
-| S16 | [The founder's retired key stops a client's writes](bug-retired-founder.md) | open |
-| S17 | [Eight addresses use up a node's allowance](bug-rubbish-uses-up-an-allowance.md) | open |
-| S18 | [Secrets lay where others could read them](bug-secrets-lie-open.md) | partly fixed |
-| S19 | [A replaced steward's key changes the terms of what the root has kept](bug-terms-of-kept-invites.md) | open |
-| S20 | [What stolen keys and many sources can still do](bug-stolen-keys-and-many-sources.md) | open |
+| S14 | [Two lying holders block a write for ever](bug-two-refusers.md) | fixed |
+| S14 | [One lying elder undid a demotion](bug-undone-demotion.md) | fixed |
+| S15 | [A publisher takes the room that is kept for repair](bug-room-for-repair.md) | partly fixed |
+| S16 | [The founder's retired key stops a client's writes](bug-retired-founder.md) | partly fixed |
+| S17 | [Eight addresses used up a node's allowance](bug-rubbish-uses-up-an-allowance.md) | fixed |
+| S18 | [Secrets lay where others could read them](bug-secrets-lie-open.md) | fixed |
+| S19 | [A replaced steward's key changed the terms of what the root had kept](bug-terms-of-kept-invites.md) | fixed |
+| S20 | [What stolen keys and many sources can still do](bug-stolen-keys-and-many-sources.md) | partly fixed |
+| S24 | [Many sources that each held a little kept a reader out](bug-many-sources-that-each-hold-a-little.md) | fixed |
+| S25 | [Any stranger could abort any node](bug-acknowledgments-overflow-a-packet.md) | fixed |
+| S26 | [One source could hold all places in five tables](bug-places-that-one-source-could-hold.md) | fixed |
+| S27 | [A publisher can have a holder on a slow link demoted](bug-publisher-demotes-a-slow-holder.md) | open |
 | H1 | [A takedown covered the chunk that all empty folders are](bug-empty-folder-taken-down.md) | fixed |
 | H2 | [Elders left before the handover was on any disk](bug-leavers-and-a-power-cut.md) | fixed |
 | H3 | [A party that was off during a merge could not catch up](bug-short-sleep-through-a-merge.md) | fixed |
-| H4 | [A section grew until no lookup's answer fitted a message](bug-crowded-section.md) | partly fixed |
+| H4 | [A section grew until no lookup's answer fitted a message](bug-crowded-section.md) | fixed |
 | H5 | [A node lost its socket for good](bug-socket-lost-for-good.md) | fixed |
 | H6 | [A few liars kept a leaver for ever](bug-liars-keep-a-leaver.md) | partly fixed |
 | H7 | [A full disk hid the node](bug-full-disk-hides-the-node.md) | fixed |
-| H8 | [Two times at which the checkpoint is not to be had](bug-checkpoint-gaps.md) | open |
+| H8 | [Two times at which the checkpoint was not to be had](bug-checkpoint-gaps.md) | fixed |
 | H9 | [Crafted folders made commands spin, and a crafted version made one abort](bug-crafted-folders.md) | fixed |
 | H10 | [`put` waited ten minutes for a network of which no node answered](bug-put-waits-for-a-dead-network.md) | fixed |
 | H11 | [A newcomer with the least radius was never promoted after a merge](bug-least-radius-after-a-merge.md) | fixed |
-| H12 | [Stalls on starved machines, stranded nodes, and an abort inside noq](bug-stalls-and-stranded-nodes.md) | open |
+| H12 | [Stalls on starved machines, stranded nodes, and an abort inside noq](bug-stalls-and-stranded-nodes.md) | partly fixed |
 | H13 | [A node with a small allowance was never admitted](bug-joiner-shuts-out-its-section.md) | fixed |
+| H17 | [A large draft never arrived over slow links](bug-large-notes-never-arrived.md) | fixed |
+| H20 | [Elders that had just restarted kept a dead one in its seat](bug-dead-elder-after-a-restart.md) | fixed |
+| H21 | [Many leavers on slow links starved their own proofs](bug-leavers-starve-their-proofs.md) | fixed |
+| H22 | [Late answers stopped the elders](bug-late-answers-stop-the-elders.md) | fixed |
+| H23 | [A node that had slept never asked its fresh ticket](bug-fresh-ticket-is-never-asked.md) | fixed |
 | P1 | [News of full neighbours was up to 20 minutes old](bug-old-news-of-full-disks.md) | fixed |
 | P2 | [Dead adults kept full disks from deleting](bug-dead-provers.md) | fixed |
-| P3 | [A full section deadlocks although it has room](bug-full-section-deadlock.md) | open |
-| P4 | [A holder that gave nothing to anyone was never found out](bug-evaded-challenges.md) | partly fixed |
-| P5 | [Copies far down the order were neither read nor repaired](bug-far-copies.md) | partly fixed |
+| P3 | [A full section deadlocks although it has room](bug-full-section-deadlock.md) | partly fixed |
+| P4 | [A holder that gave nothing to anyone was never found out](bug-evaded-challenges.md) | fixed |
+| P5 | [Copies far down the order were neither read nor repaired](bug-far-copies.md) | fixed |
 | P6 | [A node kept only 112 neighbours in view](bug-many-neighbours.md) | fixed |
-| P7 | [A few lost messages keep a full node from making room](bug-lost-proofs.md) | partly fixed |
+| P7 | [A few lost messages keep a full node from making room](bug-lost-proofs.md) | fixed |
 | P8 | [One lost request kept a holder waiting for minutes](bug-lost-fetch.md) | fixed |
-| P9 | [Repair misses its three minutes after some drops of 5%](bug-large-drops.md) | open |
-| P10 | [The chunks of failed writes take the room of saved ones](bug-failed-writes-take-room.md) | open |
+| P9 | [Repair misses its three minutes after some drops of 5%](bug-large-drops.md) | partly fixed |
+| P10 | [The chunks of failed writes take the room of saved ones](bug-failed-writes-take-room.md) | partly fixed |
 | P11 | [A healthy node was removed just after its admission](bug-removed-after-admission.md) | fixed |
 | P12 | [Dead members stayed if their watchers kept quiet](bug-quiet-watchers.md) | fixed |
-| P13 | [A zone may hold all of a section's spare seats](bug-zone-and-one-more.md) | open |
-| P14 | [A start without the disk makes a second node](bug-start-without-the-disk.md) | open |
-| P15 | [Four lying neighbours shrink a newcomer that has room](bug-invented-load.md) | open |
+| P13 | [A zone could hold all of a section's spare seats](bug-zone-and-one-more.md) | partly fixed |
+| P14 | [A start without the disk made a second node](bug-start-without-the-disk.md) | fixed |
+| P15 | [Four lying neighbours shrank a newcomer that had room](bug-invented-load.md) | fixed |
 | P16 | [An elder that voted twice escaped if the witness was heard late](bug-late-witness.md) | partly fixed |
 | P17 | [A node forgot its files if their folder was away for a moment](bug-folder-away-for-a-moment.md) | fixed |
-| P17 | [Healthy nodes are removed on starved machines, and members pass an owner's limit](bug-starved-machines-and-owners-limits.md) | open |
+| P17 | [Healthy nodes are removed on starved machines, and members pass an owner's limit](bug-starved-machines-and-owners-limits.md) | partly fixed |
+| P25 | [`get` named only the first path that it had left out](bug-get-names-one-path.md) | fixed |
+| P26 | [A gateway whose nodes were slow refused nobody at once](bug-overload-with-slow-nodes.md) | partly fixed |
+| P27 | [A new allowance had nothing left for its first hour](bug-new-allowance-had-no-hour-left.md) | fixed |
+| P28 | [A leaver that had to wait stood in for nobody](bug-waiting-leaver-stands-in-for-nobody.md) | fixed |
+| P29 | [Repair all but stalls when a few slow nodes have the only copies](bug-repair-stalls-on-slow-uplinks.md) | open |
+| P30 | [A holder that answers only challenges is not stood in for](bug-holder-answers-only-challenges.md) | open |
 | J1 | [The sweep passed even if leavers handed nothing over](bug-blind-sweep.md) | fixed |
 | J2 | [The simulator carried messages of any size](bug-simulator-carried-any-size.md) | fixed |
 | J3 | [The checker excused disks that were at their capacity](bug-checker-excused-crammed-disks.md) | fixed |
 | J4 | [The checker failed two runs for the wrong reasons](bug-checker-failed-sound-runs.md) | fixed |
 | J4 | [The simulator judged a removal too late](bug-removal-judged-late.md) | fixed |
-| J5 | [The judges excuse what the promises do not](bug-judges-excuse-too-much.md) | partly fixed |
+| J5 | [The judges excuse what the promises do not](bug-judges-excuse-too-much.md) | fixed |
 
 ## Old words
 
