@@ -31,6 +31,10 @@ impl Status {
         serde_json::from_slice(&fs::read(dir.join("status.json")).ok()?).ok()
     }
 
+    pub fn address(&self) -> Result<Address> {
+        self.address.parse().ok().context("a status has a malformed address")
+    }
+
     pub fn key(&self) -> Result<PublicKey> {
         self.key.parse().ok().context("a status has a malformed key")
     }
@@ -74,9 +78,8 @@ pub fn census(round: u32, dirs: impl IntoIterator<Item = PathBuf>) -> Result<Cen
                 Err(error) => return Err(error).with_context(|| format!("cannot read {path:?}")),
             };
         }
-        let address = status.address.parse().ok().context("a status has a malformed address")?;
         disks.insert(
-            address,
+            status.address()?,
             Disk { key: status.key()?, capacity: status.capacity, used, sound, damaged },
         );
     }

@@ -3,20 +3,19 @@
 //! Each command appends to the record in its `--out`, which must survive a power cut. The machines'
 //! clocks must agree to within the judge's `--skew-ms`.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
-use sectionstore_checker::record::{Event, Kind, now};
+use sectionstore_checker::record::{Event, Kind, Millis, now};
 use sectionstore_client::Client;
 use tokio::runtime::Runtime;
 
-use crate::disks;
+use crate::disks::{self, Status};
 use crate::fleet::{Fleet, Site};
 use crate::gateway::GatewayProcess;
 use crate::kit::Kit;
@@ -86,12 +85,12 @@ impl Host {
     pub fn run(self) -> Result<()> {
         let Self { paths: Paths { binary, kit, out }, place, first, count } = self;
         let recorder = Recorder::open(&out)?;
-        let is_back = out.join("logs").exists();
+        let cut = last_logged(&out)?;
         let site = place.site(binary, out, place.port);
         let mut fleet = Fleet::new(site, Arc::new(Kit::open(&kit)?), recorder.clone())?;
         (first..first + count).try_for_each(|index| fleet.add(index))?;
-        if is_back {
-            note(&recorder);
+        if let Some(cut) = cut {
+            recorder.passed(Kind::Outside, fleet.nodes.values().map(|n| n.address).collect(), cut);
         }
         while fleet.running().count() > 0 {
             sleep(TICK);
@@ -155,18 +154,27 @@ impl Clients {
     }
 }
 
-/// Records that a fault from outside has just ended.
-pub fn fault_ended(out: &Path) -> Result<()> {
-    Recorder::open(out).map(|recorder| note(&recorder))
+/// When a node last wrote to its log in `out`, which is the earliest that its power can have failed.
+fn last_logged(out: &Path) -> Result<Option<Millis>> {
+    let logs = fs::read_dir(out.join("logs")).into_iter().flatten();
+    let times = logs.map(|log| Ok(log?.metadata()?.modified()?.duration_since(UNIX_EPOCH)?));
+    Ok(times.collect::<Result<Vec<_>>>()?.iter().max().map(|time| time.as_millis() as Millis))
 }
 
-fn note(recorder: &Recorder) {
-    recorder.passed(Kind::Outside, BTreeSet::new(), now());
+/// Records that the nodes in `data` have been cut off for the last `seconds`.
+pub fn fault_ended(out: &Path, data: &Path, seconds: u64) -> Result<()> {
+    let statuses = folders(data)?.into_iter().filter_map(|folder| Status::read(&folder));
+    let nodes = statuses.map(|status| status.address()).collect::<Result<_>>()?;
+    let start = now().saturating_sub(seconds * 1000);
+    Recorder::open(out).map(|recorder| recorder.passed(Kind::Outside, nodes, start))
 }
 
 /// Records what is on the disks in `data`.
 pub fn census(out: &Path, data: &Path, round: u32) -> Result<()> {
-    let disks = fs::read_dir(data)?.map(|disk| Ok(disk?.path().join("node")));
-    let census = disks::census(round, disks.collect::<Result<Vec<_>>>()?)?;
+    let census = disks::census(round, folders(data)?)?;
     Recorder::open(out).map(|recorder| recorder.add(Event::Census(census)))
+}
+
+fn folders(data: &Path) -> Result<Vec<PathBuf>> {
+    fs::read_dir(data)?.map(|disk| Ok(disk?.path().join("node"))).collect()
 }

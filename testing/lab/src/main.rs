@@ -74,11 +74,17 @@ enum Command {
     Host(machine::Host),
     /// On several machines: run the load, on one that no power cut hits
     Clients(machine::Clients),
-    /// On several machines: record that a partition or another fault has just ended
+    /// On several machines: record that this one was cut off until now
     Healed {
         /// The folder of the record
         #[arg(long)]
         out: PathBuf,
+        /// The folder of the nodes' disks
+        #[arg(long)]
+        data: PathBuf,
+        /// For how long
+        #[arg(long)]
+        seconds: u64,
     },
     /// On several machines: record this one's disks, within 180 s of the last fault
     Census {
@@ -168,7 +174,7 @@ fn main() -> Result<()> {
         }
         Command::Host(host) => host.run(),
         Command::Clients(clients) => clients.run(),
-        Command::Healed { out } => machine::fault_ended(&out),
+        Command::Healed { out, data, seconds } => machine::fault_ended(&out, &data, seconds),
         Command::Census { out, data, round } => machine::census(&out, &data, round),
         Command::Figure(figure) => figure.measure(&binary).map(|json| println!("{json:#}")),
     }

@@ -194,6 +194,9 @@ fn the_checker_objects_to_the_removal_of_a_healthy_node() {
         Some((Kind::Partition, false, 2, 195, false)),
         Some((Kind::Loss, true, 0, 195, true)),
         Some((Kind::Loss, false, 2, 195, false)),
+        Some((Kind::Outside, true, 0, 195, true)),
+        Some((Kind::Outside, true, 0, 150, false)),
+        Some((Kind::Outside, false, 2, 195, false)),
     ];
     for fault in stories {
         let mut story = Story::new();
