@@ -1,8 +1,6 @@
 # A purge destroyed earlier versions, and one that came while it waited
 
-**L3. Partly fixed.** A purge spared only the newest versions, as they stood before it asked for "yes".
-
-Still open: a purge deletes a record that the steward has withdrawn although, after its last look, `restore` has brought back a withdrawn version that has it and whose top folder is spared elsewhere. Expected to fail: `restoring_a_withdrawn_version_whose_top_is_spared_gives_no_chunk_a_new_path`.
+**L3. Fixed.** A purge spared only the newest versions, as they stood before it asked for "yes".
 
 **How it showed.** In an outside review, a small file among a stranger's junk had the bytes of the top manifest of `archive@1`, and purging the junk destroyed every citation of that version.
 The guide's own steps for a stolen grant did the same. A `restore` while the command waited left the newest version without its chunks.
@@ -64,6 +62,27 @@ on purpose, and does not say that that is saved.
 **`restore` said "Published" of a version whose top page had been purged** while it waited for "yes", as it looked only for a top that was withdrawn. Nobody could read the name's newest version then.
 Test: `no_version_is_restored_that_was_purged_while_the_command_waited`. Both tests were seen to fail without their fixes.
 
-**A whole version is still open.** If it is withdrawn, but another version has the same tree in a folder, its top is spared, and no publisher can tell. A record in it is withdrawn only if the steward has also named
-it in that other place, so what is deleted was meant to be. The same refusal would close this, but then one withdrawn record would keep a whole collection from being restored after a theft, which is worse.
-Not tried: a purge could let a version spare although it is withdrawn whole, unless its top is withdrawn too.
+**That left a whole version.** If it is withdrawn, but another version has the same tree in a folder, its top is spared, and no publisher can tell. The same refusal would close this, but then one withdrawn record
+would keep a whole collection from being restored after a theft, which is worse.
+
+## Withdrawals that a publisher cannot see
+
+**Cause.** A withdrawal is tied to a link or to a version's number, and publishers know only the withdrawn chunks. If the folder that it is tied to keeps its top page, their commands can still open it.
+`restore` then makes another number, and an edit inside it another link, and all that was under the withdrawal has a path which that does not cover. So `restore` was one way of four. `rm` or `put --into` did the same beside a record that was withdrawn:
+
+- with its whole version, whose top is spared;
+- with its folder, whose top is spared;
+- as `LINK/path`, where a version has that link. That needs no second collection, and a reported URL has this form.
+
+**Fix.** In a purge, a withdrawal covers paths in names only if no command can undo that: it names a file, by its link or as `NAME/path`, or the folder that it is tied to has its top page taken down (`TakedownLine::outlasts_edits`).
+Otherwise the versions spare what they have there, and the purge says so. In a collection without a name, which nobody can edit, it covers what it did.
+
+That rests on no command opening a withdrawn page. One that had read it earlier, and then waited for "yes", published the rest of that folder after it was purged. A command now looks its edit's pages up in the newest lists.
+
+**Tests.** `a_withdrawn_version_that_can_still_be_restored_spares` takes the place of the expected failure. `a_purge_spares_what_an_edit_beside_it_would_uncover` has the other three ways, and
+`no_edit_is_published_of_a_version_that_was_purged_while_the_command_waited` the command that waited. Each was seen to fail without its fix. `a_part_of_a_collection_without_a_name_is_purged_by_its_path` guards the edge.
+
+**Cost.** In those cases the steward must withdraw the records once more, by name and path or by their own links. A publisher can force that by listing a folder's top page as a file, as he could by listing the folder. He cannot bar it.
+
+**What remains** is no command's doing: a publisher's own program can name a withdrawn chunk at any time, as it can a purged one. And a command's request to the elders can be on its way for the whole of a withdrawal and a purge,
+so that its version names chunks that were purged before it was decided. Nobody else has attacked this fix yet.

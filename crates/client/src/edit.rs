@@ -101,6 +101,12 @@ impl Edit {
         Ok(())
     }
 
+    /// The saved pages that it has read. What else they list is in the pages that it has made.
+    pub fn opened(&self) -> Vec<Address> {
+        let pages = lock(&self.pages);
+        pages.iter().filter(|(_, page)| page.is_saved).map(|(address, _)| *address).collect()
+    }
+
     /// The pages that it has made.
     pub(crate) fn unsaved(&self) -> Vec<Bytes> {
         let pages = lock(&self.pages);

@@ -158,6 +158,10 @@ impl Publishing {
                 shown = Some(self.confirm(&edit, &old, change).await?);
             }
             let now = client.await_takedowns(&publisher).await.context("not published")?;
+            // A folder that has been withdrawn since it was read would give all else in it new paths.
+            if let Some(page) = edit.opened().into_iter().find(|page| now.of(page).is_some()) {
+                return Err(Error::TakenDown(page)).context("not published");
+            }
             change.ensure_safe_from_purges(client, (&publisher, &now), &found).await?;
             // The pages that the edit has made can be withdrawn too, as those of an earlier version.
             publisher = publisher.refusing(now);
@@ -262,7 +266,7 @@ impl CollectionChange {
             (Self::Restore { link, path }, _) => {
                 let top = link.top().iter().find(|top| now.of(top).is_some());
                 top.map_or(Ok(()), |top| Err(Error::TakenDown(*top))).context("not published")?;
-                // A whole version has the earlier one's paths, which spare unless that is withdrawn whole.
+                // A whole version has the earlier one's paths, which spare unless its top is withdrawn.
                 // A part comes out from under the withdrawals of the folders above it.
                 if path.split('/').all(str::is_empty) {
                     return Ok(());

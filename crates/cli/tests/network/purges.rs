@@ -254,36 +254,116 @@ fn no_command_gives_a_withdrawn_chunk_a_new_path() -> Result<()> {
     archive.shell.run(&edit("mv letters/box letters/a")).map(drop)
 }
 
-/// Restores `what` of `letters@1`, whose only paths to the scan are withdrawn. Its folders are spared, as
-/// the next version has them all under `old`.
-fn restore_gives_the_scan_no_new_path(what: &str) -> Result<()> {
-    let archive = Archive::new(&["letters"])?;
-    let edit = |line: &str| archive.shell.run(&format!("{line} --grant letters.grant --yes"));
-    archive.scan("old/box/scan", 3000)?;
-    archive.scan("old/box/other", 3000)?;
-    edit("put old --into letters --no-wait")?;
-    edit("put old --into letters/old --no-wait")?;
-    edit("rm letters/box --no-wait")?;
-    // Without this, the part would make the withdrawn top page of the second version again.
-    edit("put old/box/other --into letters/more --no-wait")?;
-    archive.steward("withdraw letters/old/box/scan letters@1 letters@2")?;
-    assert!(archive.chunks(1, "withdrawn")?.contains(&archive.address("old/box/scan")?));
-    wait_until("the withdrawal", || Ok(archive.shell.run("get letters@1/box/scan -o -").is_err()))?;
-    let said = edit(&format!("restore {what}")).expect_err("the scan has a new path").to_string();
-    assert!(said.contains("taken down"), "{said}");
-    edit("restore letters@1/box/other").map(drop)
+impl Archive {
+    fn edit(&self, line: &str) -> Result<String> {
+        self.shell.run(&format!("{line} --grant letters.grant --yes --no-wait"))
+    }
+
+    /// All paths to the scan are withdrawn, as 1 to 3. The folders of `letters@1` are spared, as the newest
+    /// version has them all under `old`.
+    fn with_a_withdrawn_version_whose_top_is_spared() -> Result<Self> {
+        let archive = Self::new(&["letters"])?;
+        archive.scan("old/box/scan", 3000)?;
+        archive.scan("old/box/other", 3000)?;
+        archive.edit("put old --into letters")?;
+        archive.edit("put old --into letters/old")?;
+        archive.edit("rm letters/box")?;
+        // Without this, restoring a part would make the withdrawn top page of the second version again.
+        archive.edit("put old/box/other --into letters/more")?;
+        archive.steward("withdraw letters/old/box/scan letters@1 letters@2")?;
+        assert!(archive.chunks(1, "withdrawn")?.contains(&archive.address("old/box/scan")?));
+        let is_refused = || archive.shell.run("get letters@1/box/scan -o -").is_err();
+        wait_until("the withdrawal", || Ok(is_refused()))?;
+        Ok(archive)
+    }
+
+    /// What a purge of the withdrawals 1 to `last` says, unless it has taken the scan.
+    fn purge_sparing(&self, last: u64, scan: &str) -> Result<String> {
+        let numbers = String::from_iter((1..=last).map(|number| format!(" {number}")));
+        let said = self.steward(&format!("purge{numbers}"))?;
+        for number in 1..=last {
+            let is_purged = self.chunks(number, "purged")?.contains(&self.address(scan)?);
+            assert!(!is_purged, "the scan is purged, although a command can give it a new path");
+        }
+        Ok(said)
+    }
 }
 
 #[test]
 fn restoring_a_spared_part_gives_no_withdrawn_chunk_a_new_path() -> Result<()> {
-    restore_gives_the_scan_no_new_path("letters@1/box")
+    let archive = Archive::with_a_withdrawn_version_whose_top_is_spared()?;
+    let said = archive.edit("restore letters@1/box").expect_err("the scan has a new path");
+    assert!(said.to_string().contains("taken down"), "{said}");
+    archive.edit("restore letters@1/box/other").map(drop)
 }
 
-/// No publisher can tell that the version is withdrawn whole, as its top page is not.
+/// No publisher can tell that the version is withdrawn whole, as its top page is not. A `restore` that
+/// comes after the purge is one that comes after its last look.
 #[test]
-#[should_panic(expected = "the scan has a new path")]
-fn restoring_a_withdrawn_version_whose_top_is_spared_gives_no_chunk_a_new_path() {
-    restore_gives_the_scan_no_new_path("letters@1").unwrap();
+fn a_withdrawn_version_that_can_still_be_restored_spares() -> Result<()> {
+    let archive = Archive::with_a_withdrawn_version_whose_top_is_spared()?;
+    let said = archive.purge_sparing(3, "old/box/scan")?;
+    assert!(said.contains("(letters@1) purges nothing that a version has"), "{said}");
+    archive.edit("restore letters@1")?;
+    archive.steward("withdraw --undo 1")?;
+    archive.has("letters/box/scan", "old/box/scan")
+}
+
+/// The newest version is withdrawn whole, or a folder in it, while another name has that folder too. Or the
+/// scan is named by way of a folder's link. An edit beside the scan takes it out from under each.
+#[test]
+fn a_purge_spares_what_an_edit_beside_it_would_uncover() -> Result<()> {
+    for what in ["letters maps/all/box/scan", "letters/box maps/all/box/scan", "LINK/box/scan"] {
+        let archive = Archive::new(&["letters", "maps"])?;
+        archive.scan("all/box/scan", 3000)?;
+        archive.scan("all/box/other", 3000)?;
+        let link = archive.edit("put all --into letters")?;
+        archive.add("maps", "all")?;
+        archive.steward(&format!("withdraw {}", what.replace("LINK", &link)))?;
+        let last = what.split(' ').count() as u64;
+        archive.purge_sparing(last, "all/box/scan")?;
+        archive.edit("rm letters/box/other")?;
+
+        // The steward has a way out, which no publisher can bar.
+        archive.steward("withdraw letters/box/scan maps/all/box/scan")?;
+        let all = archive.shell.json("steward withdraw --list")?["withdrawals"].clone();
+        let numbers = all.as_array().context("no list")?.iter().map(|it| it["number"].to_string());
+        archive.steward(&format!("purge {}", Vec::from_iter(numbers).join(" ")))?;
+        assert!(archive.chunks(1, "purged")?.contains(&archive.address("all/box/scan")?), "{what}");
+    }
+    Ok(())
+}
+
+/// Nobody can edit a collection that has no name.
+#[test]
+fn a_part_of_a_collection_without_a_name_is_purged_by_its_path() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    archive.scan("box/scan", 3000)?;
+    archive.scan("box/other", 3000)?;
+    let link = archive.shell.run("put box")?;
+    archive.steward(&format!("withdraw {link}/scan --spare {link}"))?;
+    assert_eq!(archive.purge(1, "")?, [archive.address("box/scan")?].into());
+    Ok(())
+}
+
+/// The command has read the version's top page before that was withdrawn.
+#[test]
+fn no_edit_is_published_of_a_version_that_was_purged_while_the_command_waited() -> Result<()> {
+    let archive = Archive::new(&["maps"])?;
+    let Archive { shell, .. } = &archive;
+    archive.scan("all/north/scan", 3000)?;
+    shell.script("mkdir all/south; touch all/south/{1..200}; mkfifo answer")?;
+    shell.run("put all --into maps --grant maps.grant")?;
+    let line = "script -qec 'sectionstore rm maps/south --grant maps.grant' /dev/null <>answer";
+    let edit = shell.start(shell.bash(&format!("{line} || true; echo ended")), "log");
+    edit.says("Type yes")?;
+    archive.steward("withdraw maps@1")?;
+    assert!(archive.purge(1, "")?.contains(&archive.address("all/north/scan")?));
+    shell.script("echo yes > answer")?;
+    edit.says("ended")?;
+    let said = shell.script("cat log")?;
+    assert!(!said.contains("Published") && said.contains("taken down"), "{said}");
+    Ok(())
 }
 
 #[test]
