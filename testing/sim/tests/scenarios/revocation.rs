@@ -1,11 +1,13 @@
 //! Revoked invites and grants, and what the thief of the steward's key can and cannot do.
 
 use sectionstore_protocol::chunk::{BadChunk, Chunk, footprint};
-use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::client::{OpOutcome, PublishError, WriteError};
+use sectionstore_protocol::consensus;
+use sectionstore_protocol::history::{Invalid, VoteKind};
 use sectionstore_protocol::notice::{Item, List, RoleKey, StewardKey, StewardNotice};
 use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::testing::{key, steward_notice};
-use sectionstore_protocol::wire::{Refusal, Request, Response, custody};
+use sectionstore_protocol::wire::{NoteBody, Refusal, Request, Response, custody};
 use sectionstore_protocol::{Address, Grant, Hash, Invite, Notices, Prefix};
 use sectionstore_sim::liar::Silent;
 use sectionstore_sim::{HostId, World, secs};
@@ -124,6 +126,34 @@ fn a_grant_that_was_revoked_while_there_was_no_quorum_publishes_no_version() {
     let has_adopted = |w: &World| w.sections()[0].notices == w.notices().brief();
     world.run_until("the revocation is adopted", secs(300), has_adopted);
     assert!(world.sections()[0].names.is_empty(), "the revoked grant has published a version");
+}
+
+/// The elders are locked on the version when the revocation comes, and so go on to decide it.
+#[test]
+fn a_version_that_is_being_decided_as_its_grant_is_revoked_is_not_called_refused() {
+    let mut world = one_section(6, 4, 8);
+    let (client, stamped) = (world.add_client(), world.cast().version("maps", None, "link"));
+    let precommits = world.drop_messages(|envelope| {
+        matches!(envelope.message.note().map(|note| &note.body),
+            Some(NoteBody::Consensus(consensus::Message::Votes(votes)))
+                if votes.iter().any(|signed| signed.vote.kind == VoteKind::Precommit))
+    });
+    let op = world.begin_publish(client, stamped.clone());
+    world.run_for(secs(2));
+    announce_revocation(&mut world, [stamped.credential().item]);
+    world.run_for(secs(15));
+    assert!(root(&world).names.is_empty());
+    world.unfilter(precommits);
+    await_adoption(&mut world);
+    let head = stamped.version.head();
+    assert_eq!(root(&world).names.get(&stamped.version.name), Some(&head));
+    let told = world.finish(op);
+    assert!(matches!(told, OpOutcome::Published(Ok(it)) if it == head), "{told:?}");
+
+    let next = world.cast().version("maps", Some(&stamped.version), "another");
+    let op = world.begin_publish(client, next);
+    let (told, refused) = (world.finish(op), PublishError::Refused(Invalid::Revoked));
+    assert!(matches!(told, OpOutcome::Published(Err(it)) if it == refused), "{told:?}");
 }
 
 #[test]
