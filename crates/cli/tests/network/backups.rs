@@ -204,6 +204,30 @@ fn withdrawal_reported_but_lost() -> Result<()> {
     Ok(())
 }
 
+/// One copy is held up after its last look at the network, as it stores its notice. The other runs meanwhile.
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "both have ended well, and one withdrawal is lost")]
+fn of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost() {
+    let run = || -> Result<bool> {
+        let (_network, shell) = backed_up()?;
+        let (ours, theirs) = (save(&shell, "ada")?, save(&shell, "ada")?);
+        // With the same number, either notice could win.
+        offline(&shell, "steward revoke ben --dir backup --yes")?;
+        let stop = "-P $PWD/backup/notice -e trace=/^rename -e inject=/^rename:signal=STOP:when=1";
+        let withdraw = format!("sectionstore steward withdraw {theirs} --dir $PWD/backup --yes");
+        let line = format!("(echo $BASHPID > pid; exec strace -D -f {stop} {withdraw})");
+        let job =
+            shell.start(shell.bash(&format!("{line} && echo ended well || echo ended ill")), "log");
+        job.says("stopped by SIGSTOP")?;
+        let ours = shell.run(&format!("steward withdraw {ours} --yes"));
+        shell.script("kill -CONT $(cat pid)")?;
+        let have_ended_well = job.says("ended ")?.contains("ended well") && ours.is_ok();
+        Ok(have_ended_well && says(&shell, "steward withdraw --list", "nodes still serve"))
+    };
+    assert!(!run().unwrap(), "both have ended well, and one withdrawal is lost");
+}
+
 /// Nodes take the notice with the higher number from any ticket, and nothing compares those.
 #[test]
 fn the_ticket_of_a_backup_that_has_signed_offline_lifts_no_revocation() {
