@@ -2,7 +2,7 @@
 
 **W5. Partly fixed.** `audit` and the fixity report called files sound of which every copy was damaged.
 
-Still open: `audit` without a link passes although a record that is in no version of any name is gone, if all nodes that had it have since lost their disks or left, so audit such a record by its link. Expected to fail: `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`.
+Still open: `audit` without a link passes although a record that is in no version of any name is gone, if all nodes that had it, or all but one, have since lost their disks or left, so audit such a record by its link. Expected to fail: `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`.
 
 **How it showed.** One byte was flipped in all copies of three files of 1 MiB. `get` failed for each, and the report said `sound` or `short`. It also passed a withdrawn record whose copies were all rotten.
 
@@ -74,3 +74,15 @@ A version's record is never withdrawn, so one that is lost for good fails every 
 
 `Catalog::lost` held. In the simulator, a former keeper takes a stranger's copy only if it has room, and the holders get it in time
 (`a_lost_chunk_that_a_stranger_gives_a_former_keeper_reaches_its_holders`). By reading, that works once for each lost copy, as storing or deleting it ends the entry.
+
+## A third reader's attack on both
+
+By reading only, and neither was broken.
+
+- **`withdraw --chunks`.** No purge reaches its chunks by another way: one that a second withdrawal has too stays while this one stands, and another copy of the folder takes them over as unrecorded, which is not purged either.
+  A lost manifest that is withdrawn so still counts as unread in a purge. It does take a chunk whose keepers are all off or busy, as the guide warns, and `--undo` gives that back.
+- **`Catalog::lost`.** Only a failed read of a held copy adds an entry, or the index at a start, so no peer can. An entry for a chunk that is sound elsewhere fails no audit, and one for a purged chunk is not listed.
+  A thief can put a revoked stamp on a former keeper's new copy although the holders have the chunk. They keep theirs, and `--written-by` asks only today's keepers.
+
+**The argument for what is open has a gap.** It holds if no keeper is left. But the audit believes only two, so it also passes if exactly one remembers the loss, and then the runs differ.
+That one cannot be told from a liar by its word. It could show the chunk's stamp, on which the audit believes a single copy today. Not tried: the index would have to keep stamps, which changes its format and `Request::Lost`.

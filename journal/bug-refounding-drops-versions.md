@@ -41,3 +41,6 @@ This is about a name that gets a new version before the old nodes are back. Say 
    And it would put the older content in front of the newer, so that the newest version lost the files of the other 2. Which of them should win is for the publisher to say.
 
 So it takes a publisher, or names whose history may branch. The second would keep the version within a purge's sight, but `NAME@2` would still have been acknowledged for two contents.
+
+A third reader checked this argument, and it holds. It does not cover two lesser losses that are named above, and that have no expected failure: a version whose grant has since been revoked, and those behind a record that is on no node.
+The first cannot be told from a version that a thief has had the cut-off elders decide after the revocation. The second has nothing to bring back, and a chain cannot skip it.

@@ -39,3 +39,6 @@ and still none that it has deleted (`a_revoked_node_hands_over_a_last_copy_whose
 
 [Vouchers](bug-revoked-grant-writes.md#vouchers) were then built, and with them the node hands its copy over. But so does a thief whose grant and invites are all revoked, with chunks that were never stored, and the steward has nothing left to revoke.
 That is worse, so they were taken out.
+
+A fourth reader found no fault in [the memory of lost copies](bug-audit-passes-rotten-copies.md#a-third-readers-attack-on-both). The two attempts were real, and no small fix is left. A version's manifests are no better evidence than vouchers,
+as a thief can name chunks there before the revocation and store them after it. [The large one](bug-revoked-grant-writes.md#vouchers), a proof by the elders with every copy, is neither built nor shown to be impossible.

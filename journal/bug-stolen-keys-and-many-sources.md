@@ -110,3 +110,10 @@ A fourth developer attacked the pass, and did not break it.
 - **Honest uploads,** by running: four at once through one narrow window under the flood, one that waits behind a pass whose answer never comes and whose call is cancelled, and one to a node that has restarted.
 - **By reading:** a pass that is refused or revoked leaves the upload with the common room, as before. A gateway's endpoints each stamp their own key. Relays and forwarders were not run.
   A connection keeps its first grant, so a client that changes grants has no room of its own until it connects again.
+
+A fifth developer read the false checkpoint's argument and attempts again. The argument holds for a party that reaches only the thief's nodes. For a publisher who also reaches honest ones, the attempts were real, but these fixes are untried:
+
+- **A majority for writes alone.** Readers would get in as today, and a publisher would write only if most nodes bear the checkpoint out. Asking the ticket's nodes would make the expected failure pass and be no fix: a thief can falsify
+  one section in which the ticket has no node. It would have to be most paths of each section's first lookup, in the resolver, and would still leave a thief who has most of those.
+- **An anchor in the ticket or the grant,** so that a new publisher starts as a client with a map, which one honest member protects. That changes their formats, and helps for the month in which nodes keep proofs.
+- **A second signature on checkpoints,** which would end what the service's key can do alone, and needs a second machine that is online.
