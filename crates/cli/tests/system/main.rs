@@ -11,7 +11,6 @@ mod crafted;
 mod guide;
 mod internet;
 mod joining;
-mod known_bugs;
 mod mirrors;
 mod nat;
 mod own_page;
