@@ -28,7 +28,7 @@ a switch's shared buffer), and 1,024 in any case. So one liar gets half, and thr
 ## The attack
 
 By reading, the count of places holds against claims that are taken back, flags that are used again, and a liar that leaves and returns. The tests pass six other seeds.
-A flood could still make a node forget a chunk that it had lost: see [far copies](bug-far-copies.md#the-attack).
+A flood also made a node forget a chunk that it had lost, which is mended: see [far copies](bug-far-copies.md#the-attack).
 
 *Two* liars that each delivered a chunk twice a minute, and withheld others, still kept a node's spares waiting. A holder's copies were not held up. With invented chunks the spare
 got its copy. With chunks on which they pass challenges it had none after ten minutes, on each of 41 seeds. No time is promised for spares, but the three minutes after a large loss depend on them.
