@@ -241,7 +241,7 @@ impl Challenges {
         let (ask, answer) = (|stage| Challenge { neighbour, chunk, stage }, said(result));
         if let ChallengeStage::LastChance(range, slack, had_served) = &stage {
             let is_twin = |it: &Challenge| it.neighbour == neighbour && it.is_last_chance();
-            let serves = matches!(&answer, Ok(Slice(it)) if it.verify(chunk, range).is_ok());
+            let serves = matches!(&answer, Ok(Slice(slice)) if slice.verify(chunk, range).is_ok());
             // A swamped neighbour takes only two of the calls.
             let says_nothing = matches!(answer, Err(_) | Ok(Refused(Refusal::Busy)));
             let served = usize::from(*had_served) + usize::from(serves);
