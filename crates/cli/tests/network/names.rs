@@ -166,9 +166,11 @@ fn s49_two_publishers_move_one_name_while_its_section_splits() -> Result<()> {
         }
         Ok((announced, told))
     };
+    let is_announced = AtomicBool::new(false);
     let watch = || {
-        let (url, mut seen) = (&network.dev()?.gateways[0].url, Vec::new());
-        while !is_over.load(Relaxed) {
+        let (url, mut seen, mut is_last) = (&network.dev()?.gateways[0].url, Vec::new(), false);
+        while !is_last {
+            is_last = is_announced.load(Relaxed);
             let headers = shell.script(&format!("curl -sI {url}/c/sample/"))?;
             let number =
                 headers.split("/c/sample@").nth(1).and_then(|rest| rest.split(['/', '\r']).next());
@@ -187,9 +189,11 @@ fn s49_two_publishers_move_one_name_while_its_section_splits() -> Result<()> {
         };
         let grown = grow();
         is_over.store(true, Relaxed);
-        grown.and_then(|()| {
-            Ok((left.join().unwrap()?, right.join().unwrap()?, seen.join().unwrap()?))
-        })
+        let (left, right) = (left.join(), right.join());
+        // The wait that `--no-wait` has skipped. A gateway may lag that long, and a split can be quicker.
+        std::thread::sleep(sectionstore_client::GATEWAY_LAG);
+        is_announced.store(true, Relaxed);
+        grown.and_then(|()| Ok((left.unwrap()?, right.unwrap()?, seen.join().unwrap()?)))
     })?;
     assert!(left.1 + right.1 > 0, "there was no race");
     assert!(seen.is_sorted() && seen.first() < seen.last(), "the gateway gave {seen:?}");
@@ -197,6 +201,7 @@ fn s49_two_publishers_move_one_name_while_its_section_splits() -> Result<()> {
     let log = shell.json("log sample")?;
     let (log, own) = (log["versions"].as_array().unwrap(), shell.run("ls sample/own")?);
     assert_eq!(log.len(), 1 + left.0.len() + right.0.len());
+    assert_eq!(seen.last(), Some(&(log.len() as u64)), "the gateway lags");
     assert!(left.0.keys().all(|number| !right.0.contains_key(number)));
     for (number, (link, path)) in left.0.iter().chain(&right.0) {
         assert_eq!(&log[log.len() - *number as usize]["link"], link);
