@@ -49,6 +49,8 @@ pub(super) struct Holder {
     pub appeals: BTreeMap<PublicKey, HolderStage>,
     /// Whether a forwarder has said that it got nowhere with it.
     pub has_refused_forwarder: bool,
+    /// Whether the last forwarder that failed did so by silence.
+    pub was_forwarder_silent: bool,
     /// How often one has said so of the bytes.
     pub refused_transfers: usize,
     /// Its verified receipt.

@@ -11,9 +11,9 @@
 //! are then for the same generation, even if entries come faster than round trips.
 //!
 //! A client may be unable to reach a quorum of elders that can reach each other. So those who are
-//! late are also asked through one who has signed.
+//! late are also asked through members that have brought a signature, or else through any adults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::proof::Confirmed;
@@ -30,6 +30,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// From this pause on, the elders may be gone for good, and the section is looked up again.
 /// Or they may be out of reach, so they are asked through others too.
 const LOOKUP_PAUSE: Duration = Duration::from_millis(400);
+/// How many adults that have brought no signature are tried at a time. Each may cost a handshake.
+const UNTRIED: usize = 3;
 
 /// What a round borrows from the client.
 pub(super) struct RoundContext<'a> {
@@ -53,12 +55,11 @@ impl Signatures {
         Self { section, statement, signatures: BTreeMap::new() }
     }
 
-    fn add(&mut self, network: &Network, key: &PublicKey, signature: Signature) {
-        if let Some(index) = self.section.authority.index_of(key)
-            && network.verify(key, &self.statement, &signature)
-        {
-            self.signatures.insert(index, signature);
-        }
+    fn add(&mut self, network: &Network, key: &PublicKey, signature: Signature) -> bool {
+        let index = self.section.authority.index_of(key);
+        let index = index.filter(|_| network.verify(key, &self.statement, &signature));
+        self.signatures.extend(index.map(|index| (index, signature)));
+        index.is_some()
     }
 
     fn has_quorum(&self) -> bool {
@@ -66,7 +67,7 @@ impl Signatures {
     }
 }
 
-/// Whose signature to ask for, and through which other elder.
+/// Whose signature to ask for, and through which other member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ConfirmCall {
     elder: PublicKey,
@@ -84,7 +85,9 @@ pub(super) struct Round {
     /// Answers from beyond the latest generation, which cannot be checked yet.
     ahead: BTreeMap<(PublicKey, Generation), (Tip, Option<Signature>)>,
     calls: BTreeMap<CallId, ConfirmCall>,
-    /// How often it has asked through other elders.
+    /// Who has brought a signature: its own, or one that it was asked to fetch.
+    bringers: BTreeSet<PublicKey>,
+    /// How often it has asked through other members.
     forwarded: usize,
     pause: Duration,
     due: Time,
@@ -101,6 +104,7 @@ impl Round {
             earlier: Vec::new(),
             ahead: BTreeMap::new(),
             calls: BTreeMap::new(),
+            bringers: BTreeSet::new(),
             forwarded: 0,
             pause: FIRST_PAUSE,
             due: now + FIRST_PAUSE,
@@ -129,14 +133,16 @@ impl Round {
     }
 
     pub fn handle_reply(&mut self, rcx: &mut RoundContext, id: CallId, result: CallResult) {
-        let ConfirmCall { elder, .. } =
+        let ConfirmCall { elder, via } =
             self.calls.remove(&id).expect("a call belongs to its round");
         let Ok(Reply { tip, response }) = result else { return };
         let signature = match response {
             Response::Confirmed(signature) => Some(signature),
             _ => None,
         };
-        self.file(rcx.network, elder, tip, signature);
+        if self.file(rcx.network, elder, tip, signature) {
+            self.bringers.insert(via.unwrap_or(elder));
+        }
         // Only if more than f elders are ahead is one of them sure to be honest. So liars alone
         // cause no lookup here.
         if self.elders_ahead().len() > self.latest.section.authority.tolerated() {
@@ -154,22 +160,31 @@ impl Round {
         self.due = (rcx.now + self.pause).min(self.deadline);
         let mut asks = self.elders();
         if is_late {
-            asks.extend(self.through_signers());
+            asks.extend(self.through_others());
         }
         asks.retain(|ask| !self.calls.values().any(|asked| asked == ask));
         asks
     }
 
-    /// Asks for each missing signature through an elder that has signed. They take turns, so that
-    /// a liar among them cannot swallow every attempt.
-    fn through_signers(&mut self) -> Vec<ConfirmCall> {
-        let Signatures { section, signatures, .. } = &self.latest;
-        let signed =
-            section.authority.indexed().filter(|(index, _)| signatures.contains_key(index));
-        let signers: Vec<_> = signed.map(|(_, seat)| seat.key).collect();
+    /// Asks for each missing signature through a member that has brought one. They take turns, so
+    /// that a liar among them cannot swallow every attempt. While they are so few that all may be
+    /// liars, it also tries plain adults, which the nonce draws anew for each round.
+    fn through_others(&mut self) -> Vec<ConfirmCall> {
+        let Signatures { section, statement, .. } = &self.latest;
+        let mut untried = Vec::new();
+        if self.bringers.len() <= section.authority.tolerated() {
+            let drawn = section.closest(&Address(statement.nonce.0), section.adults().count());
+            let plain = drawn.iter().map(|(_, key)| *key).filter(|key| !section.authority.has(key));
+            untried.extend(plain.cycle().skip(self.forwarded * UNTRIED).take(UNTRIED));
+        }
         self.forwarded += 1;
-        let asks = self.elders().into_iter().zip(signers.into_iter().cycle().skip(self.forwarded));
-        asks.map(|(ask, via)| ConfirmCall { via: Some(via), ..ask }).collect()
+        let in_turn = |vias: Vec<PublicKey>| {
+            let asks = self.elders().into_iter().zip(vias.into_iter().cycle().skip(self.forwarded));
+            asks.filter(|(ask, via)| ask.elder != *via)
+                .map(|(ask, via)| ConfirmCall { via: Some(via), ..ask })
+        };
+        untried.retain(|key| !self.bringers.contains(key));
+        in_turn(self.bringers.iter().copied().collect()).chain(in_turn(untried)).collect()
     }
 
     /// Moves on to the map's section if that is later, and says whether it was.
@@ -213,15 +228,21 @@ impl Round {
         })
     }
 
-    fn file(&mut self, network: &Network, elder: PublicKey, tip: Tip, said: Option<Signature>) {
+    /// Keeps an elder's answer, and says whether it is a signature that is known to be good.
+    fn file(
+        &mut self,
+        network: &Network,
+        elder: PublicKey,
+        tip: Tip,
+        said: Option<Signature>,
+    ) -> bool {
         if tip.is_ahead_of(self.latest.section.tip()) {
             self.ahead.insert((elder, tip.generation), (tip, said));
-            return;
+            return false;
         }
         let mut tallies = self.earlier.iter_mut().chain([&mut self.latest]);
-        if let Some((tally, signature)) = tallies.find(|t| t.section.tip() == tip).zip(said) {
-            tally.add(network, &elder, signature);
-        }
+        let tally = tallies.find(|t| t.section.tip() == tip).zip(said);
+        tally.is_some_and(|(tally, signature)| tally.add(network, &elder, signature))
     }
 
     fn elders_ahead(&self) -> Vec<PublicKey> {

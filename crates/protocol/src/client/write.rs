@@ -293,6 +293,9 @@ impl Write {
                 room
             }
             _ => {
+                if let Way::Via(_) = way {
+                    holder.was_forwarder_silent = response.is_none();
+                }
                 holder.failed(now, way, response.as_ref(), cx.shared.rng.f32());
                 0
             }
@@ -337,7 +340,7 @@ impl Write {
         let shut_out = self.shut_out(cx, &keys);
         for key in &shut_out {
             if self.holders[key].forwarded == HolderStage::Idle
-                && let Some(via) = self.forwarder(cx, &section, &keys, &shut_out)
+                && let Some(via) = self.forwarder(cx, &section, key, &keys, &shut_out)
             {
                 self.call(cx, *key, Way::Via(via), HolderStage::Asked);
             }
@@ -455,15 +458,32 @@ impl Write {
 
     /// Picks a forwarder at random: a holder that has answered, or an elder. A holder is known to
     /// be in reach. An elder is for holders that refuse everyone else: they cannot refuse elders
-    /// too without being demoted.
+    /// too without being demoted. Once a forwarder for `to` has been silent, all of those may be
+    /// out of reach, so it tries plain adults, and keeps to the first that answers.
     fn forwarder(
         &self,
         cx: &mut Cx,
         section: &Section,
+        to: &PublicKey,
         holders: &[PublicKey],
         shut_out: &[PublicKey],
     ) -> Option<PublicKey> {
         let in_reach = |key: &PublicKey| cx.shared.credits.is_in_reach(cx.shared.now, key);
+        if self.holders[to].was_forwarder_silent {
+            let answers = |key: &PublicKey| {
+                in_reach(key) && !cx.shared.speeds.is_suspected(cx.shared.now, key)
+            };
+            let mut plain = Vec::from_iter(section.adults().map(|(_, adult)| adult.key));
+            plain.retain(|key| !shut_out.contains(key) && !section.authority.has(key));
+            // A few that answer might all be liars.
+            if plain.iter().filter(|key| answers(key)).count() >= HOLDERS {
+                plain.retain(answers);
+            }
+            let last = self.holders[to].forwarder.filter(answers);
+            if let Some(via) = last.or_else(|| cx.shared.rng.choice(plain)) {
+                return Some(via);
+            }
+        }
         let elders = section.authority.seats.iter().map(|seat| seat.key);
         let mut elders: Vec<_> = elders.filter(|key| !shut_out.contains(key)).collect();
         // Keeps to the elders in reach only if they are more than f, so that one of them is honest.

@@ -131,6 +131,26 @@ fn a_publisher_that_cannot_reach_some_nodes_saves_everything() {
     }
 }
 
+/// With no elder in reach there is no signer to ask through. Nor is there if the only one lies.
+#[test]
+fn a_publisher_that_cannot_reach_the_elders_saves_through_other_members() {
+    for (seed, in_reach) in [(15, 0), (16, 0), (17, 1), (18, 2)] {
+        let mut world = one_section(seed, 7, 30);
+        let (client, start) = (world.add_client(), world.now());
+        world.locate(client, Address([0; 32])).unwrap();
+        let (elders, plain) = (elders(&world), world.plain_adults(&root(&world)));
+        let mut hidden = world.dice.choose_multiple(plain, 6);
+        hidden.extend(&elders[in_reach..]);
+        world.drop_messages(move |e| {
+            let is_forward = matches!(e.message.request(), Some(Request::Forward { .. }));
+            e.from == client && (hidden.contains(&e.to) || is_forward && elders.contains(&e.to))
+        });
+        let chunks = world.save(client, 50);
+        assert!(chunks.iter().all(|chunk| copies(&world, chunk) >= 4));
+        assert!(world.history().since(start).is_empty(), "nobody is at fault");
+    }
+}
+
 /// Behaves towards members, and gives everyone else's writes this answer, or none.
 #[derive(Clone, Debug)]
 struct Snob {

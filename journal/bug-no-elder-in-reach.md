@@ -1,0 +1,18 @@
+# A publisher that reached no elder saved nothing
+
+**P31. Fixed.** A write is to go round elders that its publisher cannot reach, but it failed if that was all of them.
+
+**How it showed.** In the outside check's `detours`, at seed 901, a publisher reached all five holders and none of the seven elders. `put` ended after 60 s with "too few of the section's elders answer".
+
+**Cause.** A round asked for missing signatures only through elders that had signed. With none it asked nobody, and a single one could be a liar. An elder whose signature had come through another also counted as a way to the rest, although it was out of reach.
+
+**Fix.** A round asks through the members that have brought it a good signature. While those are f or fewer, each attempt also tries three plain adults, which the round's nonce draws.
+
+The write itself had the same fault. Half of its forwarders are elders, and each that is out of reach costs 16 s of its minute. Once a forwarder has been silent, it now tries plain adults, and keeps to one that answers.
+Drawing from all adults, or afresh for the second look, was not enough for the test.
+
+**Test.** `a_publisher_that_cannot_reach_the_elders_saves_through_other_members`.
+
+**Cost.** Up to nine more handshakes in a round in which f elders or fewer have answered after 0.7 s. No message has changed.
+
+**Limits.** A holder that has answered within the last minute counts as in reach. So writes that are under way when 13 of 30 nodes are cut off can still use up their minute, and end with an error.
