@@ -770,3 +770,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The record of power cuts (`lab host`, `lab healed`) | A fault from outside named no node and had no length. So the newer check of removals took nodes without power for healthy: 17 times in a trial of 80 s (seed 1, at 8f69dae). It now names the host's nodes, from their last log line or from the start of the cut. The judge is unchanged. `the_checker_objects_to_the_removal_of_a_healthy_node` has three more records: such a fault excuses no other node, and no later removal. | not yet reviewed |
 | `restoring_a_withdrawn_version_whose_top_is_spared_gives_no_chunk_a_new_path` | This expected failure demanded that `restore` refuse. [The fix](bug-purge-takes-earlier-versions.md#withdrawals-that-a-publisher-cannot-see) is in the purge, so `a_withdrawn_version_that_can_still_be_restored_spares` has the same set-up, purges, restores, and demands the record's bytes. The test of a part shares that set-up and keeps its assertions. | not yet reviewed |
 | `s49_two_publishers…` (real processes) | It demanded that the gateway had moved on by the time of the split. Once that came under 2 s after the gateway's start, and a gateway may lag by 5 s. It is now watched until 5 s after the last version, and must then give exactly that one. | not yet reviewed |
+| The checker's Placement, for a full holder without a quorum | It asked the impossible in `nights` (seed 179511, at 8f69dae). A disk of 4 MB stood in for dead elders, was a holder of all its 260 files, had 105 kB free and lacked 518 kB. Only a quorum can grant a smaller radius, and the seven chunks had ten copies or more. Promise 5 then means "the first five that can serve". Such a node is now passed over, if it has no spare or extra copy, what it lacks does not fit, and the next five do have the chunk. So unlike the excuse of [J3](bug-checker-excused-crammed-disks.md) it cannot hide a chunk with four copies. `the_checker_passes_over_a_full_holder_only_if…` has five doctored records. The record of `full` of that day keeps 1,337 of its 1,374 violations. J3's own record is in an older format, and was not judged again. | not yet reviewed |

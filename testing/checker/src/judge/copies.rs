@@ -2,7 +2,8 @@
 //!
 //! A chunk must be on the first five *usable* adults in its order. An adult is not usable if it withholds its
 //! chunks, if it lacks this one and is a liar or its disk stays full, or if it is gone and its section
-//! has no quorum to remove it. A file that the checker damaged behind a node's back is no copy,
+//! has no quorum to remove it. Without a quorum it cannot shrink either, so one that a holder's copies
+//! have filled is passed over, but only for a chunk that five usable adults have. A file that the checker damaged behind a node's back is no copy,
 //! and gets no more time than a missing one. What a holder on a lost host has is not known,
 //! and is counted as that. Nobody takes its place, and the other holders are checked as ever.
 
@@ -47,6 +48,7 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
     let sections = chains.at(time);
     let scene = Scene { facts, census, lasting, unseen };
     let copies = copies(facts, census);
+    let (mut misplaced, mut owed) = (Vec::new(), BTreeMap::new());
     for &(write, chunk) in facts.saved.values().filter(|(w, _)| w.span.end + facts.skew < time) {
         let copies = copies.get(&chunk).copied().unwrap_or(0);
         let name = format!("{name}: {chunk}, saved at {},", facts.clock(write.span.end));
@@ -69,12 +71,27 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
                 verdict.violate(Check::Placement, format!("{name} has no section"));
                 continue;
             };
-            let lacking = Vec::from_iter(scene.lacking(section, &chunk));
+            let lacking = scene.lacking(section, &chunk);
             verdict.count("copies: chunks checked", usize::from(time < facts.trials));
+            for node in lacking.iter().filter(|node| !scene.has_rotten(node, &chunk)) {
+                owed.entry(*node).or_insert((*section, 0)).1 += content::length(write.seed) as u64;
+            }
             if !lacking.is_empty() {
                 let what = format!("{name} has {copies} copies, none on {lacking:?}");
-                verdict.violate(Check::Placement, format!("{what} of /{}", section.prefix));
+                misplaced.push((*section, chunk, format!("{what} of /{}", section.prefix)));
             }
+        }
+    }
+    owed.retain(|node, (section, bytes)| scene.cannot_make_room(section, node, *bytes));
+    for (section, chunk, what) in misplaced {
+        let has = |node: &Address| scene.has(node, &chunk);
+        let is_asked =
+            |it: &Address| has(it) || scene.has_rotten(it, &chunk) || !owed.contains_key(it);
+        let others = scene.usable(section, &chunk).filter(is_asked);
+        if others.take(HOLDERS).filter(has).count() == HOLDERS {
+            verdict.count(format!("round {round}: chunks beyond a holder that cannot shrink"), 1);
+        } else {
+            verdict.violate(Check::Placement, what);
         }
     }
     for (node, Disk { used, capacity, .. }) in &census.disks {
@@ -134,25 +151,54 @@ pub fn lacks_room(facts: &Facts, chains: &Chains, write: &Written) -> bool {
 
 impl Scene<'_> {
     /// Those who should have `chunk`, and do not.
-    fn lacking(&self, section: &Section, chunk: &Address) -> impl Iterator<Item = Address> {
-        let has =
-            |node: &Address| self.census.disks.get(node).is_some_and(|d| d.sound.contains(chunk));
+    fn lacking(&self, section: &Section, chunk: &Address) -> Vec<Address> {
+        let holders = self.usable(section, chunk).take(HOLDERS);
+        holders.filter(|node| !self.has(node, chunk) && !self.unseen.contains(node)).collect()
+    }
+
+    fn has(&self, node: &Address, chunk: &Address) -> bool {
+        self.census.disks.get(node).is_some_and(|disk| disk.sound.contains(chunk))
+    }
+
+    /// Mending that takes no room.
+    fn has_rotten(&self, node: &Address, chunk: &Address) -> bool {
+        self.census.disks.get(node).is_some_and(|disk| disk.damaged.contains(chunk))
+    }
+
+    /// Whether the lasting faults keep `section` from deciding anything.
+    fn is_stuck(&self, section: &Section) -> bool {
         let able = section.seats.iter().filter(|(node, key)| {
             let runs = self.census.disks.get(node).is_some_and(|disk| disk.key == *key);
             runs && !self.is_full(node) && !self.facts.liars.contains(node)
         });
-        let is_stuck = able.count() < section.quorum() || section.is_sealed;
-        let is_excused = !self.lasting.is_empty() && is_stuck;
-        let usable = section.order(chunk).into_iter().filter(move |node| {
+        !self.lasting.is_empty() && (able.count() < section.quorum() || section.is_sealed)
+    }
+
+    /// The usable adults, in the order of `chunk`.
+    fn usable(&self, section: &Section, chunk: &Address) -> impl Iterator<Item = Address> {
+        let is_stuck = self.is_stuck(section);
+        section.order(chunk).into_iter().filter(move |node| {
             let key = section.members[node].key;
             let is_gone = self.census.disks.get(node).is_none_or(|disk| disk.key != key);
             let may_lack = self.facts.liars.contains(node) || self.is_full(node);
             let fails =
                 self.facts.withholders.contains(node) || self.facts.unreliable.contains(node);
-            let cannot = fails || may_lack && !has(node);
-            !(cannot || is_gone && is_excused)
-        });
-        usable.take(HOLDERS).filter(move |node| !has(node) && !self.unseen.contains(node))
+            let cannot = fails || may_lack && !self.has(node, chunk);
+            !(cannot || is_gone && is_stuck)
+        })
+    }
+
+    /// Whether `bytes` do not fit `node`, which is a holder of all that it has and can get no smaller radius.
+    fn cannot_make_room(&self, section: &Section, node: &Address, bytes: u64) -> bool {
+        let holds = |chunk: &Address| {
+            let mut holders = self.usable(section, chunk).take(HOLDERS);
+            section.prefix.covers(chunk) && holders.any(|holder| holder == *node)
+        };
+        self.census.disks.get(node).is_some_and(|disk| {
+            disk.capacity.is_some_and(|capacity| disk.used + bytes > capacity)
+                && self.is_stuck(section)
+                && disk.sound.iter().chain(&disk.damaged).all(holds)
+        })
     }
 
     fn unseen_holders(&self, section: &Section, chunk: &Address) -> usize {

@@ -135,6 +135,42 @@ fn extra_copies_do_not_excuse_a_refused_write() {
 }
 
 #[test]
+fn the_checker_passes_over_a_full_holder_only_if_it_can_do_nothing_and_the_next_has_the_chunk() {
+    for flaw in
+        ["", "it has room", "it has an extra copy", "there is a quorum", "four copies", "rot"]
+    {
+        let (mut story, chunk) = (Story::new(), content::address(0));
+        let elders = Vec::from_iter(story.section.authority.seats.iter().map(|s| s.address));
+        let dead = &elders[..if flaw == "there is a quorum" { 0 } else { 2 }];
+        during(&mut story.events, Kind::LostQuorum, dead, between(15, 200));
+        let order = |chunk: &Address| {
+            let adults = story.section.closest(chunk, 12).into_iter().map(|(adult, _)| adult);
+            Vec::from_iter(adults.filter(|adult| !dead.contains(adult)))
+        };
+        let orders = Vec::from_iter((0..CHUNKS).map(content::address).map(|it| (it, order(&it))));
+        let (full, next) = (orders[0].1[4], orders[0].1[5]);
+        story.census(100, |node, disk| {
+            let own = orders.iter().filter(|(_, order)| order[..5].contains(node));
+            disk.sound = own.map(|(chunk, _)| *chunk).collect();
+            if *node == full {
+                disk.sound.remove(&chunk);
+                disk.damaged.extend((flaw == "rot").then_some(chunk));
+                disk.sound.extend((flaw == "it has an extra copy").then(|| {
+                    orders.iter().find(|(_, order)| !order[..5].contains(node)).unwrap().0
+                }));
+                let room = content::length(0) as u64 - u64::from(flaw != "it has room");
+                disk.capacity = Some(disk.used + room);
+            } else if *node == next && flaw != "four copies" {
+                disk.sound.insert(chunk);
+            }
+        });
+        let Some(Event::Census(census)) = story.events.last_mut() else { unreachable!() };
+        census.disks.retain(|node, _| !dead.contains(node));
+        assert_eq!(story.breaks(Check::Placement), !flaw.is_empty(), "{flaw}");
+    }
+}
+
+#[test]
 fn a_repair_closes_the_checkers_window() {
     for kind in [Kind::EmptyDisk, Kind::Corruption] {
         // The first holder gets the chunk back only in the first story, and the others in both.
