@@ -8,9 +8,10 @@ use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use sectionstore_lab::{Address, wait_for, wait_until};
 use sectionstore_protocol::chunk::Chunk;
-use sectionstore_protocol::notice::{List, StewardKey, StewardNotice};
+use sectionstore_protocol::notice::{List, StewardKey, StewardNotice, Swap};
 use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::testing::steward_notice;
+use sectionstore_protocol::wire::{Call, Request};
 use sectionstore_protocol::{Grant, Network, Notices, Prefix, Ticket, codec};
 use serde_json::Value;
 
@@ -338,6 +339,31 @@ fn reads_go_on_while_an_adopted_list_of_withdrawals_is_nowhere() -> Result<()> {
     })?;
     network.settle()?;
     wait_until("a read", || Ok(Shell::of(&network).run(&format!("get {scan} -o -"))? == "scan"))
+}
+
+/// The steward's command hands its lists to eight nodes, however many sections there are.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_withdrawal_that_one_node_is_given_reaches_every_section() -> Result<()> {
+    let network = start("--nodes 32 --elders 4 --split-at 7 --gateways 0");
+    let (shell, ticket) = (Shell::of(&network), network.dev()?.ticket.parse::<Ticket>()?);
+    shell.script(&format!("ln -s {}/steward steward", network.dir().display()))?;
+    let key: StewardKey = codec::from_word("stewardkey", &shell.script("cat steward/key")?)?;
+    let ((list, pieces), mut notices) = (List::new([[7; 32]]), ticket.notices.clone());
+    let id = Network::new(ticket.genesis.clone())?;
+    notices.amend_steward(&id, &key.secret, |notice| notice.withdrawn = list)?;
+    notices.add_pieces(&pieces);
+    let runtime = tokio::runtime::Runtime::new()?;
+    let client = runtime.block_on(sectionstore_client::Client::connect(&ticket, None))?;
+    ensure!(runtime.block_on(client.sections())?.len() > 1, "there is only one section");
+    let gift = Swap { gives: notices.clone(), ..Swap::default() };
+    let call = Call { known: Default::default(), request: Request::Notices(gift.into()) };
+    runtime.block_on(client.call_peer(ticket.peers[0].clone(), call, Duration::from_secs(30)))?;
+    // A section adopts a list only once an elder has it.
+    wait_until("the adoption by every section", || {
+        let sections = runtime.block_on(client.sections())?;
+        Ok(sections.iter().all(|it| it.notices.versions().steward == notices.versions().steward))
+    })
 }
 
 /// The second withdrawal is signed but not handed over, as when the command is killed. Its notice gets

@@ -2,14 +2,16 @@
 //!
 //! A client, or a node that has any, compares versions with each node that it dials, and with all that it is
 //! connected to when it learns a later one. So one use of a new ticket brings its notices to the whole
-//! network. Lists are pulled afterwards, one piece at a time and from one peer at a time. Only a
+//! network. Lists are pulled afterwards, one piece at a time, from members and from other sections' nodes. Only a
 //! client that announces them pushes them, as the steward's is gone before anyone could ask it. If each reader
 //! did, they would all send a node the same piece at once, and on a slow link none would get through.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::notice::Swap;
@@ -21,6 +23,7 @@ use tracing::debug;
 use super::outbound;
 use crate::config::PartyRole;
 use crate::contacts;
+use crate::peers::conn::Conn;
 use crate::shared::Shared;
 
 /// A lost swap is made up for by the next connection's.
@@ -38,6 +41,8 @@ const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_
 
 /// A peer that takes longer than this, and than that pause, to compare versions is passed over.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
+/// So many are asked at once whether they have a piece. That is about 2 KB.
+const GREETED_AT_ONCE: usize = 8;
 
 /// A party without a map waits no longer than this for a checkpoint.
 const FIRST_WAIT: Duration = Duration::from_secs(5);
@@ -150,49 +155,62 @@ pub async fn spread(shared: Arc<Shared>) {
     }
 }
 
-/// Asks one connected peer after another for the pieces that are missing, until the transport ends.
+/// Fetches the pieces that are missing, until the transport ends.
+///
+/// The peers that have them take turns, also while all goes well. So one that is slow, or only says that
+/// it has them, holds up no more than its share.
 pub async fn fetch_lists(shared: Arc<Shared>) {
-    let (mut changes, mut pause, mut turn) = (shared.relays.changes(), RETRY.0, 0);
-    let mut source = None;
+    // All nodes go through their peers in the same order, so each starts at another.
+    let (mut changes, mut pause, mut turn) = (shared.relays.changes(), RETRY.0, shared.key);
+    let mut last_giver = None;
     loop {
         let ours = changes.borrow_and_update().clone();
-        if pull(&shared, &ours).lacks.is_empty() {
-            source = None;
+        let lacks = pull(&shared, &ours).lacks;
+        if lacks.is_empty() {
+            last_giver = None;
             _ = changes.changed().await;
             continue;
         }
-        let mut has_failed = false;
-        if let Some(peer) = source_at(&shared, turn) {
-            // A piece may take long, and a revoked grant goes on writing until it is here. So that
-            // time is not spent on a peer that has died, and whose connection has yet to time out.
-            let greeting = timeout(pause.max(SIGN_OF_LIFE), call(&shared, &peer, ours.swap(None)));
-            if source == Some(peer.key) || matches!(greeting.await, Ok(Some(_))) {
-                source = fetch_piece(&shared, &peer, turn).await.then_some(peer.key);
-                has_failed = source.is_none();
+        // A piece may take long, and a revoked grant goes on writing until it is here. So that
+        // time is not spent on a peer that has died, and whose connection has yet to time out.
+        let patience = pause.clamp(SIGN_OF_LIFE, TIMEOUT);
+        let greet = async |peer| {
+            let theirs = call_within(patience, &shared, &peer, ours.swap(None)).await;
+            (peer, theirs.is_some_and(|it| lacks.iter().any(|hash| !it.lacks.contains(hash))))
+        };
+        let greeted = join_all(sources(&shared, turn).take(GREETED_AT_ONCE).map(greet)).await;
+        // On a slow link no greeting may be in time.
+        let fallback = last_giver.take().map(|peer| (peer, true));
+        for (peer, may_have) in greeted.into_iter().chain(fallback) {
+            turn = peer.key;
+            if may_have && fetch_piece(&shared, &peer).await {
+                last_giver = Some(peer);
+                break;
             }
         }
-        if timeout(pause, changes.changed()).await.is_ok() {
-            (pause, turn) = (RETRY.0, turn + usize::from(has_failed));
-        } else {
-            (pause, turn) = ((pause + pause / 4).min(RETRY.1), turn + 1);
-        }
+        pause = match timeout(pause, changes.changed()).await {
+            Ok(_) => RETRY.0,
+            Err(_) => (pause + pause / 4).min(RETRY.1),
+        };
     }
 }
 
-/// The connected peer whose `turn` it is to be asked for a piece.
-fn source_at(shared: &Shared, turn: usize) -> Option<Peer> {
-    // A node's other peers are mostly readers, which have no lists.
-    let mut peers = shared.peers.connected();
-    if peers.iter().any(|key| shared.peers.is_member(key)) {
-        peers.retain(|key| shared.peers.is_member(key));
+/// The connected peers that may be asked for a piece, beginning with the next `after` that key.
+///
+/// Those are the members, and the nodes that we have dialled, as lists have no other way from one section
+/// to the next. Others are mostly readers, which have no lists, and anyone could be many of those.
+fn sources(shared: &Shared, after: PublicKey) -> impl Iterator<Item = Peer> + use<> {
+    let mut conns = shared.peers.conns();
+    let is_member = |conn: &Arc<Conn>| shared.peers.is_member(&conn.origin.key);
+    if conns.iter().any(is_member) {
+        conns.retain(|conn| is_member(conn) || conn.connection.side().is_client());
     }
-    // All nodes go through their peers in the same order, so each starts at another.
-    let at = (usize::from(shared.key.0[0]) + turn) % peers.len().max(1);
-    peers.into_iter().nth(at).map(|key| Peer { key, reach: Arc::default() })
+    let keys = conns.iter().map(|conn| (conn.origin.key <= after, conn.origin.key));
+    BTreeSet::from_iter(keys).into_iter().map(|(_, key)| Peer { key, reach: Arc::default() })
 }
 
-/// Asks `peer` for a piece, and says whether it has answered. Its rivals are those after its `turn`.
-async fn fetch_piece(shared: &Arc<Shared>, peer: &Peer, mut turn: usize) -> bool {
+/// Asks `peer` for a piece, and says whether one that was missing then is so no more.
+async fn fetch_piece(shared: &Arc<Shared>, peer: &Peer) -> bool {
     let ask = || pull(shared, &shared.relays.latest());
     let received = || {
         let conns = shared.peers.session(peer.key).conns();
@@ -205,14 +223,15 @@ async fn fetch_piece(shared: &Arc<Shared>, peer: &Peer, mut turn: usize) -> bool
             || !asked.iter().any(|hash| lacks.contains(hash))
     };
     let watch = async {
+        let mut turn = peer.key;
         loop {
             let before = received();
             sleep(TIMEOUT).await;
             if received() < before + LEAST_PROGRESS || is_overtaken() {
                 break;
             }
-            turn += 1;
-            if let Some(rival) = source_at(shared, turn).filter(|rival| rival.key != peer.key) {
+            if let Some(rival) = sources(shared, turn).find(|rival| rival.key != peer.key) {
+                turn = rival.key;
                 call_within(RIVAL_TIMEOUT, shared, &rival, ask()).await;
             }
             if is_overtaken() {
@@ -221,9 +240,10 @@ async fn fetch_piece(shared: &Arc<Shared>, peer: &Peer, mut turn: usize) -> bool
         }
     };
     tokio::select! {
-        answer = call_within(PIECE_TIMEOUT, shared, peer, ask()) => answer.is_some(),
-        () = watch => false,
+        _ = call_within(PIECE_TIMEOUT, shared, peer, ask()) => {}
+        () = watch => {}
     }
+    is_overtaken()
 }
 
 /// Asks for later notices than `ours`, or else for a piece that this party needs.

@@ -132,6 +132,71 @@ async fn a_peer_that_trickles_a_piece_loses_its_turn() {
     tokio::join!(case(1, 2), case(2, 1));
 }
 
+/// Notices that name a list of purges, with so many pieces.
+fn purging(pieces: u32) -> Notices {
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (list, pieces) = List::new((0..4000 * pieces).map(|number| Hash::of("item", &number).0));
+    notices.amend_root(&cast.network, cast.root(), |notice| notice.purged = list).unwrap();
+    notices.add_pieces(&pieces);
+    notices
+}
+
+/// A node that had a member to ask never asked anyone else.
+#[tokio::test]
+async fn a_list_is_fetched_from_a_node_of_another_section() {
+    let (notices, mut node, member) = (purging(1), Party::node(0).await, Party::node(1).await);
+    node.transport.set_members([member.peer.key].into());
+    node.begin(&member.peer, Request::Ping);
+    until(|| node.transport.stats().connections > 0).await;
+    let outsider = party(2, &notices).await;
+    node.begin(&outsider.peer, Request::Ping);
+    until(|| *member.transport.notices().borrow() == notices).await;
+}
+
+/// Each new notice left the turn where it was, also with a peer that had no list.
+#[tokio::test]
+async fn a_stream_of_the_services_notices_holds_up_no_list() {
+    let (cast, notices) = (Cast::new(Params::default()), purging(1));
+    let case = async |idle, source| {
+        let node = Party::node(0).await;
+        let idle = Party::new(Config { fetches_lists: false, ..config(idle) }).await;
+        let source = Config { fetches_lists: false, ..config(source) };
+        let mut peers = [idle, Party::new(source).await];
+        peers.iter_mut().for_each(|peer| _ = peer.begin(&node.peer, Request::Ping));
+        until(|| node.transport.stats().connections == 2).await;
+        let mut stream = notices.brief();
+        peers[1].transport.learn(&notices);
+        until(|| {
+            stream.amend_service(&cast.network, cast.service(), |_| {}).unwrap();
+            node.transport.learn(&stream);
+            node.transport.notices().borrow().has_takedown_lists()
+        })
+        .await;
+    };
+    // Either may be the first in the node's order.
+    tokio::join!(case(1, 2), case(2, 1));
+}
+
+/// Whoever gave a piece was asked for the next, however long it had taken.
+#[tokio::test]
+#[ignore = "slow: .ci/run runs it"]
+async fn a_peer_that_gives_each_piece_late_holds_up_only_its_share() {
+    let notices = purging(8);
+    let node = Party::node(0).await;
+    // Each piece takes it 8 s, which is too little for a rival to be asked.
+    let slow = Config { notices: notices.clone(), upload: Some(16_000), ..config(1) };
+    let mut peers = vec![Party::new(slow).await];
+    peers[0].begin(&node.peer, Request::Ping);
+    until(|| node.transport.notices().borrow().versions() == notices.versions()).await;
+    for number in 2..=8 {
+        peers.push(party(number, &notices).await);
+        peers.last_mut().unwrap().begin(&node.peer, Request::Ping);
+    }
+    let mut changes = node.transport.notices();
+    let whole = changes.wait_for(|its| *its == notices);
+    assert!(timeout(Duration::from_secs(45), whole).await.is_ok(), "one peer holds the list up");
+}
+
 /// Every reader would push the same piece at once, and on a slow link none would get through.
 #[tokio::test]
 async fn a_client_pushes_a_list_only_when_it_is_told_to() {
@@ -165,8 +230,8 @@ async fn a_list_is_not_held_up_by_peers_that_have_fallen_silent() {
     notices.add_pieces(&pieces);
     // The one that has the list comes last in the node's order.
     let (node, mut numbers) = (Party::node(0).await, Vec::from_iter(1..=6));
-    numbers.sort_by_key(|number| key("node", *number).public());
-    numbers.rotate_left(usize::from(node.peer.key.0[0]) % 6);
+    let place = |key| (key <= node.peer.key, key);
+    numbers.sort_by_key(|number| place(key("node", *number).public()));
     let mut silent = Vec::new();
     for number in &numbers[..5] {
         let rogue = rogue_with(config(*number)).await;
