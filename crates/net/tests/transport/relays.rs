@@ -144,7 +144,8 @@ fn purging(pieces: u32) -> Notices {
 /// A node that had a member to ask never asked anyone else.
 #[tokio::test]
 async fn a_list_is_fetched_from_a_node_of_another_section() {
-    let (notices, mut node, member) = (purging(1), Party::node(0).await, Party::node(1).await);
+    let notices = purging(1);
+    let (mut node, member) = (party(0, &notices.brief()).await, Party::node(1).await);
     node.transport.set_members([member.peer.key].into());
     node.begin(&member.peer, Request::Ping);
     until(|| node.transport.stats().connections > 0).await;

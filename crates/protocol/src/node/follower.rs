@@ -42,7 +42,8 @@ pub struct Follower {
     looking: Option<(Address, Time)>,
     last_took: Duration,
     not_before: Time,
-    /// After a restart, until the section is seen to go on: the next doubt, and the pause before it.
+    /// After a restart: the next doubt, and the pause before it. No entry ends that, as it may be no more
+    /// than the last that a fellow sleeper has had.
     doubt: Option<(Time, Duration)>,
     /// The members who are being asked for a split, and for what of it.
     asks: BTreeMap<CallId, (PublicKey, Asked)>,
@@ -100,8 +101,6 @@ impl Follower {
     /// The node's section has moved on. If that was not far enough, the next tip will show it.
     pub fn advanced(&mut self) {
         (self.due, self.not_before) = (None, Time::default());
-        // What comes before the first doubt may be no more than a fellow sleeper's last entry.
-        self.doubt.take_if(|(_, pause)| *pause > FIRST_DOUBT);
     }
 
     /// The node has started from a disk by which it is a member.

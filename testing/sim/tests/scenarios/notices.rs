@@ -1,7 +1,7 @@
 //! Stable contacts: getting in when everyone that was ever known has gone.
 
 use sectionstore_protocol::Invite;
-use sectionstore_sim::{HostId, World, secs};
+use sectionstore_sim::{Direction, HostId, World, secs};
 
 use crate::words::*;
 
@@ -125,6 +125,34 @@ fn a_fresh_ticket_gets_a_sleeper_in_that_has_not_heard_of_its_removal() {
     world.run_for(secs(20));
     world.rescue_if_lost(sleepers[0]);
     world.run_until("it is an adult", secs(60), |w| w.is_adult(sleepers[0]));
+}
+
+/// Its first question to the ticket is lost. The entry that then comes is as old as the rest.
+#[test]
+fn a_sleeper_goes_on_asking_its_ticket_although_a_later_sleeper_brings_an_entry() {
+    let mut world = one_section(118, 4, 30);
+    world.run_for(secs(10));
+    let all = adults(&world);
+    let (&late, sleepers) = all.split_last().unwrap();
+    sleepers.iter().for_each(|node| world.kill(*node));
+    let before = world.section_of(late).generation;
+    world.add_node();
+    world.run_until("an entry", secs(5), |w| w.section_of(late).generation > before);
+    world.run_for(secs(1));
+    world.kill(late);
+    world.grow(8);
+    world.calm_down();
+    replace_everyone(&mut world);
+    sleepers.iter().for_each(|node| world.restart(*node));
+    world.run_for(secs(20));
+    world.rescue_if_lost(sleepers[0]);
+    world.partition(&all, Direction::Both);
+    world.run_for(secs(45));
+    world.restart(late);
+    let has_entry = |w: &World| w.section_of(sleepers[0]).generation > before;
+    world.run_until("the old entry", secs(30), has_entry);
+    world.heal();
+    world.run_until("it is an adult", secs(300), |w| w.is_adult(sleepers[0]));
 }
 
 #[test]
