@@ -182,18 +182,19 @@ async fn a_stream_of_the_services_notices_holds_up_no_list() {
 #[tokio::test]
 #[ignore = "slow: .ci/run runs it"]
 async fn a_peer_that_gives_each_piece_late_holds_up_only_its_share() {
-    let notices = purging(8);
-    let node = Party::node(0).await;
+    let (notices, node, mut others) = (purging(8), Party::node(0).await, Vec::new());
+    for number in 2..=8 {
+        let mut other = Party::new(Config { fetches_lists: false, ..config(number) }).await;
+        other.begin(&node.peer, Request::Ping);
+        others.push(other);
+    }
     // Each piece takes it 8 s, which is too little for a rival to be asked.
     let slow = Config { notices: notices.clone(), upload: Some(16_000), ..config(1) };
-    let mut peers = vec![Party::new(slow).await];
-    peers[0].begin(&node.peer, Request::Ping);
-    until(|| node.transport.notices().borrow().versions() == notices.versions()).await;
-    for number in 2..=8 {
-        peers.push(party(number, &notices).await);
-        peers.last_mut().unwrap().begin(&node.peer, Request::Ping);
-    }
-    let mut changes = node.transport.notices();
+    let (mut slow, mut changes) = (Party::new(slow).await, node.transport.notices());
+    slow.begin(&node.peer, Request::Ping);
+    let begun = changes.wait_for(|its| its.items(&notices.root().purged).next().is_some());
+    assert!(timeout(Duration::from_secs(90), begun).await.is_ok(), "no piece comes");
+    others.iter().for_each(|other| other.transport.learn(&notices));
     let whole = changes.wait_for(|its| *its == notices);
     assert!(timeout(Duration::from_secs(45), whole).await.is_ok(), "one peer holds the list up");
 }
