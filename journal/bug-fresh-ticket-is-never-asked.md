@@ -21,7 +21,10 @@ It was broken twice. Both are mended, and both tests fail without their fixes.
 - **One elder's answer was enough** to keep the applicant from its ticket, and from the stable contacts too if it took the request. An elder that had slept with it did so for good, and a liar could.
   It now takes a quorum's answers (`a_fresh_ticket_gets_a_sleeper_in_although_an_elder_that_has_slept_answers_it`).
 - **A sleeper that had not heard of its removal** was no applicant. If all whom it probed had slept with it, nothing seemed amiss, and it never looked anything up. To ask the ticket only when a member is overdue did not help.
-  Now a member asks its ticket for news 30 s after a restart, and after twice the pause each time until it then sees an entry. It does not if the ticket names only members
+  Now a member asks its ticket for news 30 s after a restart, and after twice the pause each time. It does not if the ticket names only members
   (`a_fresh_ticket_gets_a_sleeper_in_that_has_not_heard_of_its_removal`).
 
-That costs a lookup of about three nodes after each restart, and in a section that decides nothing, eleven in the first day.
+A second attack broke the second of those. The questions ended at the first entry after the first question. If that question was lost, and the entry was only the last that a later sleeper had,
+the node stayed outside for good (`a_sleeper_goes_on_asking_its_ticket_although_a_later_sleeper_brings_an_entry`, which failed). Now no entry ends them. The count of a quorum's answers held, by reading.
+
+That costs eleven lookups of about three nodes in the day after each restart, and twenty in the first year.

@@ -84,6 +84,24 @@ Each was seen to fail without it. No test shows that calls no longer share the l
 **Cost.** A purge whose list is nowhere puts off every node's repair by 20 s, and again after each restart. A path that was slowed down takes up to about four seconds to be at full speed again.
 A member that trickles a piece can hold it up for a minute, and not for 10 s, at a node whose link needs over 2 s for it. No format has changed.
 
+## The fourth attack
+
+It went for the three changes above, and for a later one that was to take the turn from a peer that trickles. **The fetching was broken four times**, and each test here failed before it was rewritten.
+
+- Lists did not get from one section to the next, which is [W29](bug-lists-do-not-cross-sections.md).
+- A trickler got a second minute if another peer had connected meanwhile, as the turn was a place in a row that had grown. So `a_peer_that_trickles_a_piece_loses_its_turn` failed *with* its fix. The turn is now the last key asked.
+- Each new notice left the turn where it was, also with a peer that had no list. So a thief of the service's key could hold a list up (`a_stream_of_the_services_notices_holds_up_no_list`).
+- Whoever gave a piece was asked for the next. One member could so take nearly 10 s for each of 128 (`a_peer_that_gives_each_piece_late_holds_up_only_its_share`). Now the turn moves on after every piece.
+
+By reading, one member can still hold a piece up for 12 s when it is its turn, or for a minute on a slow link. And a peer gives later notices before any piece, so a thief whose notices come more often than once
+in a round trip, and reach all of a node's peers first, holds its lists up until the root has replaced that key.
+
+**Repair's making way held,** by reading. Only the root's notice or a restart begins the 20 s, and no later notice prolongs them. A newcomer or a growing adult cannot call itself ready meanwhile, as it has not heard
+its neighbours. The pause is under half of the time after which a holder counts as shirking.
+
+**The brake held,** by reading. It is one path's, so a peer that withholds acknowledgments slows only itself. Probes of the MTU do not count as losses, and the least rate carries a piece within its minute. Two costs were not recorded:
+a path that goes quiet stays slow until it is next used, and then needs its four seconds. And a flood of half a second can slow the busy paths to its victim for those four.
+
 ## Why no fix is possible
 
 **Nodes that are cut off together.** Let G be some members of a section, too few for a quorum, with a reader beside them. In run A all other nodes die at time t, and nothing is ever withdrawn. In run B all other nodes

@@ -34,3 +34,5 @@ and taken away again if that fails (`a_node_whose_first_start_has_lost_a_sync_ke
 A fourth developer found that **this kept a node from ever starting** in a folder whose parent it may not read, such as one with the mode 0711. The sync of that parent is refused every time, and a second try no longer skipped it.
 If the folder was there before, and its parent cannot be synced at all, the node now logs that and goes on (`a_node_starts_in_a_folder_whose_parent_it_may_not_read`, which fails without that). A parent on a file system without
 syncs is treated alike, which was not run. That folder's name is then as durable as its maker has left it. By reading, a start that is killed between making several folders and syncing them leaves the upper ones to the system's own write-back.
+
+A fifth developer read that, and did not break it. Only the two errors that no second try would change are passed over, and only for the one folder that is not the node's own. Every other sync of a node is of a folder inside it.

@@ -757,7 +757,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `lab run`: a look at the disks | It lists the nodes' files before each fault that destroys copies, which puts that fault off by the time that this takes. The plan's draws are as they were. | Accepted, by reading. The look draws nothing, and bears with files that go meanwhile. |
 | The simulator: rot, and tries | No reader shows a node its damaged files any more. After the faults each read and write has one try, also among liars. A lossy network must first pass the old demand, and then the new one without loss. `the_sweep_demands_that_a_calm_network…` was an expected failure, and now expects the judge to object. | Accepted. The old demand is still made first. A doctored run now shows the rule for rot, and passes the sweep if the reader is put back. |
 | `sim exodus` | Far copies bind a read unless messages are held back. The stable contact for all has become a fresh ticket for those who know nobody, given after the dead have restarted. The faults of a seed are as they were. A second run, without held messages, has the contact. | Accepted. It also helps all who are lost at once, which was changed after seed 276010 had failed. That is [still stricter](bug-judges-excuse-too-much.md#the-attack) than the contact for all. |
-| The two runs of `slow_readers.rs` | They take turns. CI gave them two threads, so the new one filled the machine beside the one that had always run alone. Workloads and assertions are the same. | not yet reviewed |
+| The two runs of `slow_readers.rs` | They take turns. CI gave them two threads, so the new one filled the machine beside the one that had always run alone. Workloads and assertions are the same. | As strict, by reading: the lock only orders them, and each network is stopped before the lock is let go. |
 | `repair_is_in_time_after_six_neighbours_have_gone_at_once` | It passes with the new default of six spares. Its steps are the same, in a function that it shares with a new expected failure for eight, which also checks that a quorum is left. | The steps and the limit are the same. But six of eleven keepers leave five copies, so it now shows the spares and asks little of the links. Seven of 48 passed when run once by hand. |
 | `sections_too_small_for_all_spares_take_as_many_as_fit`, `a_made_up_chunk_costs_at_most_20_calls…` | Both also cover six spares. With a `--merge-at` of 10, five now fit. | As strict. The one changed value is the intended change, and the limit of 20 calls stands. |
 | `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room` | It passes, so it runs all twelve sections and is marked slow. | As strict. Only the marker has changed, and CI runs the slow tests. |
@@ -771,3 +771,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `restoring_a_withdrawn_version_whose_top_is_spared_gives_no_chunk_a_new_path` | This expected failure demanded that `restore` refuse. [The fix](bug-purge-takes-earlier-versions.md#withdrawals-that-a-publisher-cannot-see) is in the purge, so `a_withdrawn_version_that_can_still_be_restored_spares` has the same set-up, purges, restores, and demands the record's bytes. The test of a part shares that set-up and keeps its assertions. | not yet reviewed |
 | `s49_two_publishers…` (real processes) | It demanded that the gateway had moved on by the time of the split. Once that came under 2 s after the gateway's start, and a gateway may lag by 5 s. It is now watched until 5 s after the last version, and must then give exactly that one. | not yet reviewed |
 | The checker's Placement, for a full holder without a quorum | It asked the impossible in `nights` (seed 179511, at 8f69dae). A disk of 4 MB stood in for dead elders, was a holder of all its 260 files, had 105 kB free and lacked 518 kB. Only a quorum can grant a smaller radius, and the seven chunks had ten copies or more. Promise 5 then means "the first five that can serve". Such a node is now passed over, if it has no spare or extra copy, what it lacks does not fit, and the next five do have the chunk. So unlike the excuse of [J3](bug-checker-excused-crammed-disks.md) it cannot hide a chunk with four copies. `the_checker_passes_over_a_full_holder_only_if…` has five doctored records. The record of `full` of that day keeps 1,337 of its 1,374 violations. J3's own record is in an older format, and was not judged again. | not yet reviewed |
+| `a_list_is_not_held_up_by_peers_that_have_fallen_silent` | A node now goes through its peers from its own key on, so the set-up sorts them that way. The one with the list still comes last, and the limit is the same. | not yet reviewed |
