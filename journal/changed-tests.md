@@ -772,3 +772,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `s49_two_publishers…` (real processes) | It demanded that the gateway had moved on by the time of the split. Once that came under 2 s after the gateway's start, and a gateway may lag by 5 s. It is now watched until 5 s after the last version, and must then give exactly that one. | not yet reviewed |
 | The checker's Placement, for a full holder without a quorum | It asked the impossible in `nights` (seed 179511, at 8f69dae). A disk of 4 MB stood in for dead elders, was a holder of all its 260 files, had 105 kB free and lacked 518 kB. Only a quorum can grant a smaller radius, and the seven chunks had ten copies or more. Promise 5 then means "the first five that can serve". Such a node is now passed over, if it has no spare or extra copy, what it lacks does not fit, and the next five do have the chunk. So unlike the excuse of [J3](bug-checker-excused-crammed-disks.md) it cannot hide a chunk with four copies. `the_checker_passes_over_a_full_holder_only_if…` has five doctored records. The record of `full` of that day keeps 1,337 of its 1,374 violations. J3's own record is in an older format, and was not judged again. | not yet reviewed |
 | `a_list_is_not_held_up_by_peers_that_have_fallen_silent` | A node now goes through its peers from its own key on, so the set-up sorts them that way. The one with the list still comes last, and the limit is the same. | not yet reviewed |
+| `quorum`, in `testing/promises` | At seed 901 a handover unseated one of its seven victims 0.4 s before the kill, so the quorum stayed, and the gateway rightly showed no lost one. The set-up now looks again, and kills elders until seven of those who sit are dead. The judge is the same. | not yet reviewed |

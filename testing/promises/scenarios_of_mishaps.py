@@ -342,3 +342,52 @@ def scattered(net):
     ask(chosen)
     net.settle('the cut')
     net.finish()
+
+
+@scenario
+def provinces(net):
+    """A dozen sections, with names in most: a thief's key is replaced, checkpoints are signed, and one section is re-founded."""
+    net.flags = lambda i: ['--refound-after', '10']
+    net.found(130, '--elders 4 --split-at 7 --merge-at 6 --spares 2', refounds=True, strict_names=True)
+    records = net.fill(300, 900)
+    at_once(*[lambda k=k: net.add_name(f'name{k}') for k in range(6)])
+    shutil.copytree(net.work + '/steward', net.work + '/thief', ignore=shutil.ignore_patterns('root-key'))
+    net.serve('service', 'checkpoint', '--ticket', 'ticket', '--key', 'steward/service-key', '--every', 10, '--map-dir', 'service')
+    hidden = list({owner(net.sections, w['chunks'][0])['prefix']: w for w in records}.values())
+    files = [w['file'] for w in hidden]
+
+    def puts(grant, **how):
+        at_once(*[lambda k=k: net.put(f'writer{k}', small(net, ''), grant=grant, **how) for k in range(20)])
+
+    def newly_read(due):
+        for written in hidden:
+            shutil.rmtree(net.user('new reader').dir, ignore_errors=True)
+            net.get('new reader', written['link'], '--ticket', net.first_ticket, files={'': written['file']}, due=due)
+
+    with unrest(net, audits=False):
+        net.phase('a thief withdraws a record of each section, and writes')
+        surely(lambda: net.steward('withdraw', 'withdraw', *[w['link'] for w in hidden], '--dir', 'thief', files=files, who='thief'))
+        net.grants['thief'] = net.must('steward', 'grant', '--dir', 'thief')
+        puts('thief', patience=5)
+        time.sleep(10)
+        net.phase('the root replaces the key')
+        act = surely(lambda: net.steward('undo', 'replace-key', 'steward', '--lift', files=files))
+        net.note('steward', **{**act, 'kind': 'revoke', 'grant': 'thief', 'files': [], 'chunks': []})
+        time.sleep(21)
+        newly_read('D52')
+        puts('thief', patience=5)
+        puts('main', due='D52')
+        net.add(12)
+    net.settle('the theft', at_least=10)
+
+    net.phase('a section loses its quorum for good')
+    section = max((s for s in net.sections if net.nodes[0].address not in s['adults']), key=lambda s: len(s['adults']))
+    net.destroy(*net.elders(section)[:2])
+    refound = lambda: net.command('steward', 'steward', 'refound', '--all', '--yes')[0]
+    if not net.wait(lambda: not refound()['code'] or time.sleep(4), 150):
+        raise SetupFailed(refound()['said'])
+    net.note('fault', kind='re-founding', who='')
+    net.settle('the re-founding', at_least=21)
+    newly_read('D59')
+    puts('thief', patience=5)
+    net.finish()
