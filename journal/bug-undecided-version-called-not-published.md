@@ -20,7 +20,7 @@ The words are right for each kind of error. But two refusals that were not final
 
 - **A revocation that the section had not adopted yet.** Elders called the version invalid as soon as their newest notices revoked its grant. One that a quorum has backed [is decided all the same](bug-revoked-grant-writes.md#the-attack).
   In the simulator the publisher was told "refused", and the name then had its version (`a_version_that_is_being_decided_as_its_grant_is_revoked_is_not_called_refused`, seen to fail). Until the adoption an elder now answers "busy", and still takes nothing.
-  So that refusal comes one entry later. No format has changed.
+  So that refusal comes one entry later. No format has changed. A first form of the test, which held up the precommits, passed without the fix: an elder that has precommitted confirms nothing. It now holds up the prevotes.
 - **An elder with a thousand versions waiting** called the next invalid, although another elder might have it. It now passes over it, as over a competitor (`a_version_is_not_called_invalid_because_too_many_others_wait`, seen to fail).
 
 By reading, every other "not published" comes before the request to the elders, or after a certified state has another version at that number. An error in reading that state's records claims nothing.

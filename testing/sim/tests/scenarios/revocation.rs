@@ -3,7 +3,7 @@
 use sectionstore_protocol::chunk::{BadChunk, Chunk, footprint};
 use sectionstore_protocol::client::{OpOutcome, PublishError, WriteError};
 use sectionstore_protocol::consensus;
-use sectionstore_protocol::history::{Invalid, VoteKind};
+use sectionstore_protocol::history::Invalid;
 use sectionstore_protocol::notice::{Item, List, RoleKey, StewardKey, StewardNotice};
 use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::testing::{key, steward_notice};
@@ -128,22 +128,22 @@ fn a_grant_that_was_revoked_while_there_was_no_quorum_publishes_no_version() {
     assert!(world.sections()[0].names.is_empty(), "the revoked grant has published a version");
 }
 
-/// The elders are locked on the version when the revocation comes, and so go on to decide it.
+/// The elders have prevoted for it when the revocation comes, and decide it once those votes get through.
+/// None has precommitted, so they still confirm the generation at which they are asked.
 #[test]
 fn a_version_that_is_being_decided_as_its_grant_is_revoked_is_not_called_refused() {
     let mut world = one_section(6, 4, 8);
     let (client, stamped) = (world.add_client(), world.cast().version("maps", None, "link"));
-    let precommits = world.drop_messages(|envelope| {
-        matches!(envelope.message.note().map(|note| &note.body),
-            Some(NoteBody::Consensus(consensus::Message::Votes(votes)))
-                if votes.iter().any(|signed| signed.vote.kind == VoteKind::Precommit))
+    let votes = world.drop_messages(|envelope| {
+        let body = envelope.message.note().map(|note| &note.body);
+        matches!(body, Some(NoteBody::Consensus(consensus::Message::Votes(_))))
     });
     let op = world.begin_publish(client, stamped.clone());
     world.run_for(secs(2));
     announce_revocation(&mut world, [stamped.credential().item]);
     world.run_for(secs(15));
     assert!(root(&world).names.is_empty());
-    world.unfilter(precommits);
+    world.unfilter(votes);
     await_adoption(&mut world);
     let head = stamped.version.head();
     assert_eq!(root(&world).names.get(&stamped.version.name), Some(&head));
