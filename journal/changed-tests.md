@@ -774,3 +774,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_list_is_not_held_up_by_peers_that_have_fallen_silent` | A node now goes through its peers from its own key on, so the set-up sorts them that way. The one with the list still comes last, and the limit is the same. | not yet reviewed |
 | `quorum`, in `testing/promises` | At seed 901 a handover unseated one of its seven victims 0.4 s before the kill, so the quorum stayed, and the gateway rightly showed no lost one. The set-up now looks again, and kills elders until seven of those who sit are dead. The judge is the same. | not yet reviewed |
 | `a_version_that_is_being_decided_as_its_grant_is_revoked_is_not_called_refused` | It drops all votes, and not only precommits. As first written it passed without its fix, and now it fails. The assertions are the same. | not yet reviewed |
+| `lab run --notices`, in a calm without a quorum | It waited for the steward's last order before it gave the quorum back. But a withdrawal and a purge now need every section's quorum, so `notices` (seed 179513, at 8f69dae) hung in round 3. After 45 s it now goes on, and waits for that order once the quorum is back. Faults, censuses and the judge are the same. Only the one chunk whose order is under way has no read that must succeed or fail in that calm, and the later rounds have those. An order that never ends still fails the run, after 720 s and not 360. | not yet reviewed |

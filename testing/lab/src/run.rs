@@ -25,6 +25,7 @@ use sectionstore_protocol::Ticket;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::release::PROTOCOL;
 use tokio::runtime::{Handle, Runtime};
+use tokio::time::timeout;
 
 use crate::faults::wire::{self, Ports, Wire};
 use crate::faults::{Faults, needs_isolation, victims};
@@ -54,6 +55,8 @@ const TRIALS: [Kind; 2] = [Kind::StalledDisk, Kind::LostQuorum];
 const TRIAL: Duration = Duration::from_secs(20);
 /// Longer than `steward refound` takes, so that none is under way when the old elders return.
 const REFOUND_MS: Millis = 45_000;
+/// Time for an order that needs no quorum to be given, and to spread.
+const LAST_ORDER: Duration = Duration::from_secs(45);
 const LEEWAY_MS: Millis = 2000;
 const BETWEEN_CENSUSES: Duration = Duration::from_secs(2);
 
@@ -302,7 +305,7 @@ impl<'a> Run<'a> {
                 let until = now() + options.storm * 1000;
                 runtime.spawn(names.run(options.name_rate, until, self.rng.fork()))
             });
-            let ordering = self.notices.clone().map(|notices| {
+            let mut ordering = self.notices.clone().map(|notices| {
                 runtime.spawn(notices.run(now() + options.storm * 1000, self.rng.fork()))
             });
             self.storm(round)?;
@@ -317,10 +320,15 @@ impl<'a> Run<'a> {
             runtime.block_on(self.load.drain());
             filing.map(|filing| runtime.block_on(filing)).transpose()?;
             naming.map(|naming| runtime.block_on(naming)).transpose()?;
-            if let Some((ordering, notices)) = ordering.zip(self.notices.as_ref()) {
-                runtime.block_on(ordering)??;
-                runtime.block_on(notices.sweep());
+            // A withdrawal or a purge needs the quorum of every section, so it may outlast this calm.
+            let patience = if lasts { LAST_ORDER } else { Duration::MAX };
+            if let Some(orders) = &mut ordering
+                && let Ok(result) = runtime.block_on(timeout(patience, orders))
+            {
+                result??;
+                ordering = None;
             }
+            self.notices.iter().for_each(|notices| runtime.block_on(notices.sweep()));
             if let Some(names) = self.names.as_ref().filter(|_| is_last) {
                 runtime.block_on(names.sweep(&mut self.rng));
             }
@@ -330,6 +338,7 @@ impl<'a> Run<'a> {
                 runtime.block_on(self.load.probe());
             }
             self.faults.undo(Millis::MAX)?;
+            ordering.map(|orders| runtime.block_on(orders)?).transpose()?;
             if options.upgrade_to.is_some() {
                 self.check_upgrade(round)?;
             }

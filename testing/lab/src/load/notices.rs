@@ -48,6 +48,7 @@ impl Notices {
             if !load.write(Some(load.client()), seed, false, false).await {
                 continue;
             }
+            *lock(&load.undecided) = Some(seed);
             let link = load.gateway().link(&content::bytes(seed)).await?;
             let said = self.order(seed, Order::Withdraw, &format!("withdraw {link} --json"))?;
             let said: Value = serde_json::from_str(&said)?;
@@ -73,12 +74,14 @@ impl Notices {
                 }
                 _ => {
                     let (grant, seed) = (self.kit.steward("grant")?, load.new_seed(&mut rng));
+                    let said = self.order(seed, Order::Revoke, &format!("revoke {grant}"))?;
                     lock(&self.revoked).push((grant.trim().parse()?, seed));
-                    self.order(seed, Order::Revoke, &format!("revoke {grant}"))?
+                    said
                 }
             };
         }
         sleep(SPREAD).await;
+        *lock(&load.undecided) = None;
         Ok(())
     }
 
@@ -103,7 +106,8 @@ impl Notices {
         let start = now();
         let attempt =
             || self.kit.steward(&format!("{line} --yes --ticket {}", self.observer.ticket()));
-        let said = block_in_place(|| wait_for(line, attempt))?;
+        // One wait can go by in a storm and a calm that has no quorum.
+        let said = block_in_place(|| wait_for(line, attempt).or_else(|_| wait_for(line, attempt)))?;
         self.recorder.add(Event::Notice(Notice { seed, order, span: Span::since(start) }));
         Ok(said)
     }

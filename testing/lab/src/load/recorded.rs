@@ -48,6 +48,8 @@ pub struct RecordedLoad {
     chunks: Mutex<Chunks>,
     running: AtomicBool,
     under_way: Semaphore,
+    /// The seed for which an order of the steward is under way. No read of it is due meanwhile.
+    pub undecided: Mutex<Option<u64>>,
 }
 
 struct Chunks {
@@ -69,8 +71,8 @@ impl RecordedLoad {
         let rng = fastrand::Rng::with_seed(seed);
         let chunks = Mutex::new(Chunks { rng, tried: Vec::new(), saved: Vec::new(), swept: 0 });
         let (running, under_way) = (AtomicBool::new(false), Semaphore::new(UNDER_WAY as usize));
-        let gateway = Mutex::new(gateway.into());
-        Arc::new(Self { clients, gateway, grant, recorder, chunks, running, under_way })
+        let (gateway, undecided) = (Mutex::new(gateway.into()), Mutex::default());
+        Arc::new(Self { clients, gateway, grant, recorder, chunks, running, under_way, undecided })
     }
 
     /// A busy client.
@@ -232,6 +234,7 @@ impl RecordedLoad {
         range: Option<Range<u32>>,
         due: bool,
     ) -> bool {
+        let due = due && *lock(&self.undecided) != Some(seed);
         let (bytes, start) = (content::bytes(seed), now());
         let len = range.as_ref().map_or(bytes.len(), Range::len) as u32;
         let answer = match client {
