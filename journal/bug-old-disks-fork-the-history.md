@@ -2,7 +2,7 @@
 
 **L10. Partly fixed.** Elders that were restored from backups voted before they had caught up, so two publishers were each acknowledged for one version.
 
-Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`.
+Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it, as can two thirds of them restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`.
 
 ## How it showed
 
@@ -62,7 +62,7 @@ The first left three cases that it need not have, and one of them was its own do
 
 ## What is left
 
-The three cases of the next section, and two more. **A copy that has forgotten a vote beyond the first prevote** abstains for that slot, as it may have lost a lock. If its section needs it, that waits for the dead or for a re-founding.
+The four cases of the next section, and two more. **A copy that has forgotten a vote beyond the first prevote** abstains for that slot, as it may have lost a lock. If its section needs it, that waits for the dead or for a re-founding.
 It takes a section that loses its quorum in the middle of a decision, and then has an elder restored. To recall such a vote, the elder would have to enter Malachite in that round with its old lock, and its peers keep only its latest vote. That was not tried.
 
 **A copy does not take over another elder's lock.** By reading, if liars and copies are more than f, a few honest elders may have precommitted a value for which only liars hold the certificate. Those elders answer and do not confirm,
@@ -79,6 +79,9 @@ Each case is a pair of runs that look the same to the restored elders. The promi
 members have died. Five honest elders reach each other, so they must go on. In the second, the three went on, decided an entry with the last two, and were rolled back, and those who know of the entry are cut off. The five have the same disks in both, bit for bit, and get the same messages. Their clocks are the same too.
 To treat every restart as a restore would stop the second run, and the first with it: a section would not come back from a power cut in which one elder had died ([we tried it](#the-second-attack)). Such an elder still asks a quorum for its votes, catches up with any member that is further on, and counts among the f.
 The same goes for a node whose owner vouches for a backup, and for a section of which every node is restored.
+
+**A quorum of copies.** In the first run, five elders have false alarms, and one member without a seat has died. Every elder answers, so they must go on. In the second, the five had decided an entry by themselves, and told only that member, which is now cut off.
+They are restored, and all disks and messages are the same. Nobody lies.
 
 **A vote that only liars hold, where the section needs the copy.** In the first run, an elder has a false alarm, and two liars answer questions but cast no votes. It is one of only five honest elders, so it must vote. In the second it is a backup, which has forgotten a vote that reached only those two.
 Its disk and its messages are the same. It may then vote otherwise, and be banned. A vote that only silent elders hold is the same case. While copies, liars and silent elders are at most f together, the others decide without it, and this does not arise.
@@ -150,11 +153,34 @@ A second developer tried to prove the echo safe, and three steps failed. None ne
 The last two tests show the broken step, and no fork. **The cost:** a slot that needs its copies takes two more rounds, and in the third case the section waits a second time. A copy's nil votes contradict any forgotten vote for a value in those rounds,
 so one that only a silent elder holds now gets it banned more surely. The log of votes has a new record, `Input::Floor`.
 
+## The fifth attack
+
+A third developer checked the argument below against the code and Malachite's rules. Its four steps held. The fourth attack's three tests each fail when their own rule is taken out.
+
+**The other way out forked the history, with no liar.** Three elders of seven precommit with two more. Only one of the three gets all the precommits, and it tells one member, which is then cut off. The three are restored, and *every elder answers*.
+The two hold only the copies' first prevotes, which a copy casts again. So the copies were trusted after 5 s, with no lock, and decided another entry with the last two elders
+(`copies_that_every_elder_answers_keep_the_lock_of_those_that_have_precommitted` ended with two certified entries).
+
+An answer now says whether it comes from a copy. If more than f do not, each of those elders must also have confirmed, which shows that no quorum had precommitted. Otherwise the copy echoes. With no more than f originals it is trusted as before: that is the
+[quorum of copies](#why-no-fix-is-possible), which had no test.
+
+**The floor believed messages from before the restore.** A note can be 5 s on its way, and name a round that its sender has since left. Now only those count that arrive after the wait. `a_copy_backs_no_value_until_two_rounds_after…` fails without that.
+It also fails with a floor that is one round lower, or that believes a polka, which no test did. It shows the broken step, and no fork.
+
+**The cost.** If false alarms strike more than f elders while an original has precommitted, the section waits 45 s and two rounds, where it waited 5 s. In 100 seeds of `false_alarms_in_the_middle_of_a_slot…`, with 4 to 19 elders, the entry came after at most 74 s, and none stalled.
+If no more than f of those originals then vote, as the others lie or die, the section waits for them or for an owner's word. A copy's answer to `OwnVotes` ends in a `Message::Restored`.
+
+**Random runs.** `copies_that_echo_certify_no_second_value…` restores up to four of seven voters, again and again, from any earlier moment, and hides their forgotten votes from them. It counts every precommit that was ever signed.
+With the echo taken out, 6 of its first 150 seeds fork, and with it none.
+
+**By reading, not covered.** A copy that the old elders of a re-founded section clear, before it hears of the re-founding, is trusted in the new section too, where it may have voted. It then counts among the f.
+And a copy whose process was paused handles one message with its old list of originals.
+
 ## Why the echo is safe
 
 This is an argument by hand, for any number of copies and no liar. Any f + 1 originals have a member in every quorum.
 
-1. **No elder votes for values out of order.** A round begins only once a quorum has precommitted in the one before. The copy has heard f + 1 originals, since its restore, say which round they are in. So its forgotten votes
+1. **No elder votes for values out of order.** A round begins only once a quorum has precommitted in the one before. The copy has heard f + 1 originals, since its restore, say which round they are in, in messages that arrived after its wait. So its forgotten votes
    are at most one round beyond the furthest of them, and its floor is the round after that. All its votes for values, old and new, are therefore in order, with one for each round and step. Nil votes make no polka and no certificate.
 2. **So a round has at most one polka,** and a precommit for a value still rests on one. All that a copy can have lost is its lock.
 3. **The lock holds without it.** Let a quorum precommit v in some round, and take the first later round with a polka for another value. The originals in that quorum are locked, and do not prevote it. At most f others are left,

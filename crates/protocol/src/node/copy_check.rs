@@ -19,7 +19,9 @@
 //!   votes for that. A silent elder may hold precommits that it has forgotten, and may yet complete them.
 //!   No other value then gets so many in a later round. In the rounds that it may have voted in before, it backs nothing.
 //!   It is clear after that slot only if more than f have confirmed.
-//! - **Every elder answers, but no quorum is such.** They may all be copies. Here too, liars can
+//! - **Every elder answers, but no quorum is such.** If more than f are, each must have confirmed. One that has not
+//!   may have precommitted with the node and hold no sign of that, so the node echoes. If no more than f are, a
+//!   quorum are copies, and nothing shows what those have decided among themselves. Here too, liars can
 //!   hide a decision that the members have not heard of.
 //!
 //! For either, the members without a seat must be at the same entry, as they are told of each
@@ -47,7 +49,7 @@ const GAPS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_s
 /// Calls that may be open before no more members are asked. Each costs a handshake.
 const MAX_CALLS: usize = 32;
 /// How long a quorum has to decide an entry without the node: enough to pass over f dead proposers.
-/// It doubles for each original that a quorum lacks. So one too few takes 90 s, which leaves time
+/// While an elder is silent, it doubles for each original that a quorum lacks. So one too few takes 90 s, which leaves time
 /// for promise 5, and six too few among 19 take 48 minutes, which is before a re-founding could begin.
 const PATIENCE: Duration = Duration::from_secs(45);
 /// How long an elder is echoed after it was asked. It may have been restored since, and would vote after [`PATIENCE`].
@@ -96,18 +98,24 @@ impl CopyCheck {
         if self.current.is_some_and(|current| cx.section.generation > current || !cx.is_seated()) {
             return true;
         }
-        let Some(elder) = elder.filter(|_| authority.seats.len() > 1) else { return false };
-        self.originals(cx).len() < authority.quorum()
-            && elder.all_have_answered()
+        let Some(all) = elder.and_then(Elder::all_originals) else { return false };
+        authority.seats.len() > 1
+            && self.originals(cx).len() < authority.quorum()
+            && (all.len() <= authority.tolerated() || all.is_subset(&self.witnesses))
             && cx.now - self.since >= STRAGGLING
             && self.members_agree(cx)
     }
 
     /// The elders whose votes the node is to echo, once its section has long waited for it.
-    pub fn originals_to_echo(&mut self, cx: &Context) -> Option<BTreeSet<PublicKey>> {
+    pub fn originals_to_echo(
+        &mut self,
+        cx: &Context,
+        elder: &Elder,
+    ) -> Option<BTreeSet<PublicKey>> {
         let (authority, mut originals) = (&cx.section.authority, self.originals(cx));
         let count = originals.len();
-        let lacking = authority.quorum().saturating_sub(count);
+        let is_any_silent = elder.all_originals().is_none();
+        let lacking = if is_any_silent { authority.quorum().saturating_sub(count) } else { 0 };
         let patience = PATIENCE.saturating_mul(2u32.saturating_pow(lacking as u32));
         let is_in_every_quorum = count + authority.quorum() > authority.seats.len();
         if is_in_every_quorum && cx.now - self.since >= patience && self.members_agree(cx) {

@@ -504,6 +504,65 @@ fn copies_echo_no_elder_that_has_since_become_a_copy() {
     assert_works(&mut world);
 }
 
+/// Nobody lies, and every elder answers. Two elders have precommitted with three others, who are restored. Only one of
+/// those got all the precommits, and it told only one member. The two hold no more of the three than their prevotes.
+#[test]
+fn copies_that_every_elder_answers_keep_the_lock_of_those_that_have_precommitted() {
+    let mut world = one_section(10, 7, 16);
+    let (mut sitting, section) = (elders(&world), root(&world));
+    sitting.rotate_left(section.generation as usize % 7);
+    let (copies, unaware) = ([sitting[1], sitting[2], sitting[3]], [sitting[5], sitting[6]]);
+    let [first, second] = adults(&world)[..2].try_into().unwrap();
+    // A member hears of an entry from the elder that is closest to it.
+    let pairs = adults(&world).into_iter().skip(2).map(|adult| {
+        let distance = |elder: &&HostId| world.address(**elder).distance(&world.address(adult));
+        (adult, *sitting.iter().min_by_key(distance).unwrap())
+    });
+    let (told, decider) = pairs.into_iter().find(|(_, elder)| copies.contains(elder)).unwrap();
+    let (old, proposer) = (backups(&world, &copies), sitting[0]);
+    let is_lock = |v: &SignedVote| v.vote.kind == VoteKind::Precommit && v.vote.value.is_some();
+    let deaf = world.drop_messages(move |e| {
+        e.from == proposer && unaware.contains(&e.to) && proposed(e).is_some()
+    });
+    let held = world.drop_messages(move |e| {
+        let is_news = e.kind != Kind::Consensus && [decider, told].contains(&e.from);
+        is_news && e.to != told || e.to != decider && votes(e).iter().any(is_lock)
+    });
+    world.leave(first);
+    let knows =
+        |w: &World| w.node(told).unwrap().section().unwrap().generation > section.generation;
+    world.step_until("one member knows of the entry", secs(10), knows);
+    world.partition(&[told], Direction::Both);
+    copies.iter().for_each(|node| world.kill(*node));
+    world.run_for(secs(1));
+    world.unfilter(held);
+    old.into_iter().for_each(|(node, disk)| restore_as_faulty(&mut world, node, disk));
+    world.leave(second);
+    world.run_for(secs(300));
+    assert!(root(&world).generation > section.generation + 1, "the copies wait for ever");
+    world.unfilter(deaf);
+    world.heal();
+    assert_works(&mut world);
+}
+
+/// Nobody lies. The five see just what they would after false alarms, if the one member had died.
+#[test]
+#[should_panic(expected = "fork: ")]
+fn a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided() {
+    let mut world = one_section(10, 7, 16);
+    let (copies, witness) = (&elders(&world)[..5], adults(&world)[0]);
+    let (old, generation) = (backups(&world, copies), root(&world).generation);
+    world.partition(&[copies, &[witness]].concat(), Direction::Both);
+    let knows = |w: &World| w.node(witness).unwrap().section().unwrap().generation > generation;
+    world.step_until("the member knows of an entry", secs(60), knows);
+    copies.iter().for_each(|node| world.kill(*node));
+    world.run_for(secs(1));
+    world.heal();
+    world.partition(&[witness], Direction::Both);
+    old.into_iter().for_each(|(node, disk)| restore_as_faulty(&mut world, node, disk));
+    world.run_for(secs(120));
+}
+
 /// It notices. But it counts as faulty, or the judge would stop at its first nil vote.
 fn restore_as_faulty(world: &mut World, node: HostId, mut disk: Disk) {
     disk.journal.is_copy = true;
@@ -615,6 +674,36 @@ fn restore_in_a_troubled_slot(seed: u32) {
 #[test]
 fn copies_neither_fork_nor_stall_among_lost_votes_moving_partitions_and_restarts() {
     [0, 1, 2, 3, 50, 96].into_iter().for_each(restore_in_a_troubled_slot);
+}
+
+/// More than f elders have false alarms in the middle of a slot, one after another. Every elder is up.
+fn false_alarms_in_a_troubled_slot(seed: u32) {
+    let seats = [4, 7, 10, 19][seed as usize % 4];
+    let mut world = one_section(seed, seats, usize::from(seats) + 6);
+    let (mut sitting, f) = (elders(&world), root(&world).authority.tolerated());
+    world.dice.shuffle(&mut sitting);
+    sitting.truncate(world.dice.usize(f + 1..=sitting.len()));
+    let is_lock = |v: &SignedVote| v.vote.kind == VoteKind::Precommit && v.vote.value.is_some();
+    let held = world.drop_messages(move |e| votes(e).iter().any(is_lock));
+    let (percent, wait) = (world.dice.u8(..30), world.dice.u64(500..6000));
+    let filter = garble(&mut world, None, percent);
+    world.leave(adults(&world)[0]);
+    world.run_for(millis(wait));
+    let gap = world.dice.choice([0, 500, 8000]).unwrap();
+    for node in &sitting {
+        false_alarm(&mut world, &[*node]);
+        world.run_for(millis(gap));
+    }
+    garble(&mut world, filter, 0);
+    world.unfilter(held);
+    let generation = root(&world).generation;
+    world.run_until("an entry", secs(600), |w| root(w).generation > generation);
+    world.run_until("all are trusted", secs(600), |w| sitting.iter().all(|n| is_trusted(w, *n)));
+}
+
+#[test]
+fn false_alarms_in_the_middle_of_a_slot_stall_nothing_while_every_elder_answers() {
+    (0..7).for_each(false_alarms_in_a_troubled_slot);
 }
 
 /// Answers as a transport does that has no room for a call: in the caller's own tip.

@@ -239,7 +239,9 @@ impl Inbox {
         let (round, authority) = (first.vote.round, &cx.section.authority);
         // An elder sends votes of a round that it has left only as the precommits that ended it, or as a bare polka.
         let is_prevote = |signed: &SignedVote| signed.vote.kind == VoteKind::Prevote;
-        if votes.iter().any(|signed| signed.voter == from && is_prevote(signed))
+        // Until the echo begins, a message may also have been on its way since before the restore.
+        if self.originals.is_some()
+            && votes.iter().any(|signed| signed.voter == from && is_prevote(signed))
             && !(votes.iter().all(is_prevote) && polka(&votes, authority.quorum()).is_some())
         {
             let reached = self.reached.entry(from).or_default();

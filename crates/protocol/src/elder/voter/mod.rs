@@ -166,7 +166,9 @@ impl Voter {
     ) {
         match request {
             Request::OwnVotes => {
-                cx.out.reply(id, Response::OwnVotes(self.latest_votes_of(cx.network, from.key)));
+                let mut messages = self.latest_votes_of(cx.network, from.key);
+                messages.extend(self.is_copy.then(|| Message::Restored(self.height.slot())));
+                cx.out.reply(id, Response::OwnVotes(messages));
             }
             // Another copy must not take this one for an elder that remembers its locks.
             Request::Confirm { .. } if self.is_copy => {
@@ -180,9 +182,9 @@ impl Voter {
         self.advance(cx);
     }
 
-    /// Whether every other elder has said what it holds of this one's votes in this slot.
-    pub fn all_have_answered(&self) -> bool {
-        self.vote_recovery.as_ref().is_some_and(VoteRecovery::all_have_answered)
+    /// The other elders that are no copies, once every one has said what it holds of this one's votes in this slot.
+    pub fn all_originals(&self) -> Option<&BTreeSet<PublicKey>> {
+        self.vote_recovery.as_ref()?.all_originals()
     }
 
     /// The journal is no longer taken for a copy.
@@ -293,8 +295,9 @@ impl Voter {
                 vote_recovery.is_ahead(elder);
                 self.events.push_back(VoterEvent::Behind(elder, tip));
             }
-            Ok(Reply { response: Response::OwnVotes(messages), .. }) => {
-                vote_recovery.answered(&elder);
+            Ok(Reply { response: Response::OwnVotes(mut messages), .. }) => {
+                let mark = messages.pop_if(|last| matches!(last, Message::Restored(_)));
+                vote_recovery.answered(elder, mark.is_some());
                 for message in messages.into_iter().take(1 + EARLY_PER_ELDER) {
                     self.route(cx, elder, message);
                 }

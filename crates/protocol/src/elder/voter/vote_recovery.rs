@@ -26,6 +26,8 @@ const SLOWEST_RETRY: Duration = Duration::from_secs(4);
 /// The asking, for one slot.
 pub struct VoteRecovery {
     unanswered: BTreeSet<PublicKey>,
+    /// Those who have answered from journals that are no copies.
+    originals: BTreeSet<PublicKey>,
     /// Those of the unanswered who say that the slot is filled.
     ahead: BTreeSet<PublicKey>,
     /// With when each is taken to have failed.
@@ -44,6 +46,7 @@ impl VoteRecovery {
         let seated = cx.section.authority.seats.iter().map(|seat| seat.key);
         let mut vote_recovery = Self {
             unanswered: seated.filter(|key| *key != cx.key.public()).collect(),
+            originals: BTreeSet::new(),
             ahead: BTreeSet::new(),
             calls: BTreeMap::new(),
             wait_for_all_until: Some(cx.now + PATIENCE),
@@ -77,9 +80,9 @@ impl VoteRecovery {
         self.satisfied
     }
 
-    /// Whether every other elder has said what it holds.
-    pub fn all_have_answered(&self) -> bool {
-        self.unanswered.is_empty()
+    /// The other elders that are no copies, once every one has said what it holds.
+    pub fn all_originals(&self) -> Option<&BTreeSet<PublicKey>> {
+        self.unanswered.is_empty().then_some(&self.originals)
     }
 
     /// Whether `id` is one of its calls.
@@ -97,8 +100,9 @@ impl VoteRecovery {
     }
 
     /// An elder has said what it holds.
-    pub fn answered(&mut self, elder: &PublicKey) {
-        self.unanswered.remove(elder);
+    pub fn answered(&mut self, elder: PublicKey, is_copy: bool) {
+        self.unanswered.remove(&elder);
+        self.originals.extend((!is_copy).then_some(elder));
     }
 
     /// An elder is in a later generation, so it holds nothing for this slot any more.

@@ -2,6 +2,7 @@
 //! both ways, or a timer does not move on.
 
 mod council;
+mod echo;
 mod refusals;
 mod solo;
 

@@ -536,6 +536,26 @@ fn a_vote_recovery_waits_for_each_elder_that_is_not_absent() {
     }
 }
 
+/// The first prevotes may have been sent before the restore, and a polka is sent again in later rounds.
+#[test]
+fn a_copy_backs_no_value_until_two_rounds_after_the_one_that_the_originals_are_now_in() {
+    let mut solo = Solo::new();
+    solo.start_as_copy();
+    let prevote = |solo: &mut Solo, round, draft: Option<&Draft>| {
+        (0..3).for_each(|i| solo.hear(i, Message::Votes(solo.votes([i], round, Prevote, draft))));
+    };
+    let draft = solo.draft(0);
+    prevote(&mut solo, 0, Some(&draft));
+    let originals = (0..3).map(|i| solo.key(i).public()).collect();
+    solo.act(|voter, cx| voter.echo(cx, originals));
+    (0..3).for_each(|i| solo.hear(i, Message::Votes(solo.votes(0..5, 0, Prevote, Some(&draft)))));
+    for (round, value) in [(2, None), (3, None), (4, Some(draft.header.hash()))] {
+        solo.hear_proposal(round, None, &draft);
+        prevote(&mut solo, round, Some(&draft));
+        assert_eq!(solo.voted(round, Prevote), Some(value), "in round {round}");
+    }
+}
+
 #[test]
 fn a_forgotten_vote_at_the_end_of_the_longest_honest_answer_is_not_overlooked() {
     let mut solo = recovered(5);

@@ -26,6 +26,7 @@ pub struct Solo {
     /// The newest that it has heard of.
     pub notices: Notices,
     pub voter: Option<Voter>,
+    own: usize,
     /// What is on its disk for this slot.
     pub log: Vec<Logged>,
     /// What it has sent to other elders.
@@ -43,6 +44,11 @@ pub struct Solo {
 
 impl Solo {
     pub fn new() -> Self {
+        Self::numbered(OWN)
+    }
+
+    /// Another elder than [`OWN`], for a test that plays the network between several.
+    pub fn numbered(own: usize) -> Self {
         let Council { cast, elders, .. } = Council::new(7, 0, 0);
         let keys = elders.iter().map(|elder| cast.secret(&elder.key).clone());
         let keys = keys.chain([key("stranger", 0)]).collect();
@@ -53,6 +59,7 @@ impl Solo {
             section,
             notices: Notices::default(),
             voter,
+            own,
             log,
             sent,
             answers,
@@ -72,6 +79,16 @@ impl Solo {
         (self.appends, self.calls) = Default::default();
         let log = self.log.clone();
         self.lend(|voter, cx| *voter = Some(Voter::new(cx, log, restarted)));
+    }
+
+    /// The same from a disk that it knows to be a copy. Every other elder says that it holds no vote of its.
+    pub fn start_as_copy(&mut self) {
+        (self.appends, self.calls) = Default::default();
+        let (log, own) = (self.log.clone(), self.own);
+        self.lend(|voter, cx| *voter = Some(Voter::from_copy(cx, log)));
+        for elder in (0..7).filter(|elder| *elder != own) {
+            self.answer(elder, self.section.tip(), Response::OwnVotes(Vec::new()));
+        }
     }
 
     pub fn key(&self, elder: usize) -> &SecretKey {
@@ -193,7 +210,7 @@ impl Solo {
 
     /// The value of the own vote that it has sent for this step, if it has sent one.
     pub fn voted(&self, round: u32, kind: VoteKind) -> Option<Option<Hash>> {
-        let step = (self.key(OWN).public(), self.section.slot(), round, kind);
+        let step = (self.key(self.own).public(), self.section.slot(), round, kind);
         let votes = self.sent.iter().flat_map(|message| match message {
             Message::Votes(votes) => &votes[..],
             _ => &[],
@@ -224,7 +241,7 @@ impl Solo {
     /// Lends out the voter and a context, and gathers what comes of that.
     pub fn lend<T>(&mut self, work: impl FnOnce(&mut Option<Voter>, &mut Context) -> T) -> T {
         let Self { section, out, voter, .. } = self;
-        let (network, key, book) = (&self.cast.network, &self.keys[OWN], &Book::default());
+        let (network, key, book) = (&self.cast.network, &self.keys[self.own], &Book::default());
         let address = *section.member_with(&key.public()).unwrap().0;
         let result = work(
             voter,
