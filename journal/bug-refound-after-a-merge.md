@@ -43,3 +43,19 @@ Such a half now stops too, as do its own halves: its state shows a later split t
 A re-founded node now also shows its orders to a node of its own addresses that is past a later re-founding. No test shows that part.
 
 The simulator cannot run both sides at once, as its judge takes that very state for a fork. The two tests on real processes pass with these changes.
+
+## The second attack
+
+Both were found by reading `Map::bypassing`, and shown in tests of the map.
+
+**Only the first of several stopped halves got an alarm.** So a client went on writing to the others, and a re-founding of the first let the others go on.
+Each now has its own (`each_section_that_has_outranked_a_re_founding_of_its_addresses_gets_an_alarm`).
+
+**A re-founded 0-side could absorb a seal a second time.** Its old elders had absorbed it, and the merged section had split again. Its 0-half yielded to the order, and its 1-half went on. But the new elders still have the first split, and so may take the old seal.
+Two sections then owned the 1-half's addresses, with no alarm. A map that obeys an order for a 0-side now raises the alarm for each section beside it that comes from a later split, unless the root has since re-founded that too. Those stop (`Map::absorbable`,
+`a_half_of_a_merged_section_stops_if_a_re_founded_sibling_can_absorb_its_old_seal`).
+
+**The cost:** such a half stops even if its seal is never absorbed. The two could not have merged again anyway ([W27](bug-alarm-after-a-merge-and-a-split.md)), and the way out is to re-found the parent.
+An order takes its date from the sibling if that can be found, so this does not befall one that was made with the sibling's word.
+
+By reading, an order dates only its own prefix. If the merge went up two levels, the nearest sibling stops and raises the alarm, but the farther one does not.

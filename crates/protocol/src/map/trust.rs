@@ -364,13 +364,7 @@ impl Map {
             }]));
         } else if let bypassing @ [_, ..] = &self.bypassing(header)[..] {
             verify()?;
-            for &prefix in bypassing {
-                if self.bypassed_refounding(&prefix.first()).is_none() {
-                    let (accepted, conflicting) = (self.anchors[&prefix].head, certified.clone());
-                    self.forks.insert(prefix, Fork { prefix, accepted, conflicting });
-                    self.from_notices.moved = true;
-                }
-            }
+            self.stop(bypassing, certified);
             return Err(Rejected::Fork);
         } else if self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation) {
             return Ok(());
@@ -388,7 +382,35 @@ impl Map {
         earlier.for_each(|(_, earlier)| *earlier = end.clone());
         self.ended.insert(number, end);
         self.forks.retain(|part, _| !prefix.contains(*part));
+        self.stop(&self.absorbable(header), certified);
         Ok(())
+    }
+
+    /// Raises an alarm for each of `sections`, which have merged without the re-founding `order`.
+    fn stop(&mut self, sections: &[Prefix], order: &Arc<Certified>) {
+        for &prefix in sections {
+            // An alarm for one of them stops them all, but keeps writers only from that one.
+            let is_stopped = self.bypassed_refounding(&prefix.first()).is_some();
+            if !is_stopped || !self.forks.contains_key(&prefix) {
+                let (accepted, conflicting) = (self.anchors[&prefix].head, order.clone());
+                self.forks.insert(prefix, Fork { prefix, accepted, conflicting });
+                self.from_notices.moved = true;
+            }
+        }
+    }
+
+    /// The sections beside a re-founded 0-side that have merged with its old elders, and split again. They had sealed
+    /// for that merge, and the new elders can absorb the same seal. Both would then own their addresses.
+    fn absorbable(&self, order: &Header) -> Vec<Prefix> {
+        let part = order.authority.prefix;
+        let Some(parent) = part.parent().filter(|_| !part.is_one_child()) else { return vec![] };
+        let number = (order.generation / JUMP).try_into().unwrap_or(u32::MAX);
+        let has_sealed = |(prefix, anchor): &(&Prefix, &Anchor)| {
+            let lacking = anchor.section().filter(|section| !section.has_obeyed(number, parent));
+            let split = lacking.and_then(|section| section.splits.get(usize::from(parent.depth())));
+            !part.overlaps(**prefix) && split.is_some_and(|(_, at)| *at > order.authority.since)
+        };
+        self.overlapping(parent).filter(has_sealed).map(|(prefix, _)| *prefix).collect()
     }
 
     /// The sections that come from a merge which absorbed the prefix of the re-founding `order`, in a
@@ -410,12 +432,13 @@ impl Map {
         self.overlapping(part).filter(has_bypassed).map(|(prefix, _)| *prefix).collect()
     }
 
-    /// A re-founding of addresses of the section of `address`, which has merged without it. Another section
-    /// owns those, so this one must decide and confirm nothing until it is re-founded as a whole.
+    /// A re-founding of addresses in or beside the section of `address`, which has merged without it. Another section
+    /// owns those, or can absorb them, so this one must decide and confirm nothing until it is re-founded as a whole.
     pub fn bypassed_refounding(&self, address: &Address) -> Option<&Arc<Certified>> {
         let (prefix, _) = self.anchor(address);
         let mut conflicting = self.forks().map(|fork| &fork.conflicting);
-        conflicting.find(|it| it.approval.is_some() && self.bypassing(&it.header).contains(&prefix))
+        let stopped = |order| [self.bypassing(order), self.absorbable(order)].concat();
+        conflicting.find(|it| it.approval.is_some() && stopped(&it.header).contains(&prefix))
     }
 
     /// Whether an anchor already stands at this very step. That happens if it came from a

@@ -279,6 +279,93 @@ fn a_half_of_a_merged_section_stops_if_it_has_outranked_the_re_founding_of_its_p
     assert_eq!(stopped(&past), [false; 3]);
 }
 
+#[test]
+fn each_section_that_has_outranked_a_re_founding_of_its_addresses_gets_an_alarm() {
+    let (mut past, one) = (Past::new(), prefix("1"));
+    past.split(ROOT);
+    let order = past.clone().refound(one, 1).certified;
+    past.refound(prefix("0"), 2);
+    past.merge(ROOT);
+    past.split(ROOT);
+    past.split(one);
+    let mut map = past.map();
+    assert_eq!(offer(&past, &mut map, order), Err(Rejected::Fork));
+    let addresses = [ROOT.first(), one.first(), one.last()];
+    assert_eq!(addresses.map(|at| map.is_forked(&at)), [false, true, true]);
+
+    // A new start for one of the two is none for the other.
+    past.refound(prefix("10"), 3);
+    past.show(&mut map, prefix("10")).unwrap();
+    assert_eq!(addresses.map(|at| map.bypassed_refounding(&at).is_some()), [false, false, true]);
+}
+
+/// The re-founded 0-side knows the seal that its old elders have absorbed, and absorbs it again.
+#[test]
+fn a_half_of_a_merged_section_stops_if_a_re_founded_sibling_can_absorb_its_old_seal() {
+    let (mut past, zero, one) = (Past::new(), prefix("0"), prefix("1"));
+    past.split(ROOT);
+    past.prepare_merge(zero);
+    past.seal(one);
+    let sealed = past.sections[&one].clone();
+    let absorb = |past: &mut Past| {
+        past.sections.remove(&one);
+        past.decide(zero, |cast, section| Change::CommitMerge {
+            reports: cast.reports(section, &[Observation::SiblingSealed(sealed.head())]),
+            sealed: sealed.clone(),
+        });
+    };
+    let mut apart = past.clone();
+    let order = apart.refound(zero, 1).certified;
+    let stops = |past: &Past, mut map: Map| {
+        offer(past, &mut map, order.clone()).unwrap();
+        assert!(map.tip(&zero.first()).generation >= JUMP && !map.is_forked(&zero.first()));
+        assert_eq!(map.is_forked(&one.last()), map.bypassed_refounding(&one.last()).is_some());
+        map.is_forked(&one.last())
+    };
+    assert!(!stops(&past, past.map()));
+    [&mut past, &mut apart].into_iter().for_each(absorb);
+    past.split(ROOT);
+    let mut map = past.map();
+    apart.show(&mut map, ROOT).ok();
+    assert!(map.bypassed_refounding(&one.last()).is_some(), "two sections own these addresses");
+    past.split(one);
+    assert!(stops(&past, past.map()));
+
+    // Neither a half that comes from the order is stopped, nor one that the root has started since.
+    apart.split(ROOT);
+    assert!(!stops(&apart, apart.map()) && !stops(&apart, apart.checkpointed()));
+    past.refound(one, 2);
+    assert!(!stops(&past, past.map()));
+}
+
+/// A map keeps only the first alarm for each prefix. So one that outlasts its cause may stand for a real fork.
+#[test]
+fn a_fork_is_not_forgotten_because_a_merge_past_a_re_founding_raised_the_alarm_first() {
+    let (mut past, zero, one) = (Past::new(), prefix("0"), prefix("1"));
+    past.split(ROOT);
+    let (mut apart, mut early) = (past.clone(), past.clone());
+    let order = apart.refound(one, 1).certified;
+    let mut obeyed = apart.map();
+    early.idle(zero);
+    past.grow(zero);
+    past.show(&mut obeyed, zero).unwrap();
+    past.merge(ROOT);
+    assert_eq!(past.show(&mut obeyed, ROOT), Err(Rejected::Fork));
+    assert_eq!(early.show(&mut obeyed, zero), Err(Rejected::Fork));
+
+    let (mut merged, mut late) = (past.map(), past.clone());
+    assert_eq!(offer(&past, &mut merged, order), Err(Rejected::Fork));
+    late.idle(ROOT);
+    past.split(ROOT);
+    past.show(&mut merged, zero).unwrap();
+    assert_eq!(late.show(&mut merged, ROOT), Err(Rejected::Fork));
+    for mut map in [obeyed, merged] {
+        past.show(&mut map, zero).ok();
+        apart.show(&mut map, one).unwrap();
+        assert!(map.is_forked(&zero.first()));
+    }
+}
+
 /// Open: journal/bug-alarm-after-a-merge-and-a-split.md. One map has obeyed the order before the merge, and the
 /// other hears of it between the merge and the next split.
 #[test]
