@@ -171,7 +171,10 @@ It also fails with a floor that is one round lower, or that believes a polka, wh
 If no more than f of those originals then vote, as the others lie or die, the section waits for them or for an owner's word. A copy's answer to `OwnVotes` ends in a `Message::Restored`.
 
 **Random runs.** `copies_that_echo_certify_no_second_value…` restores up to four of seven voters, again and again, from any earlier moment, and hides their forgotten votes from them. It counts every precommit that was ever signed.
-With the echo taken out, 6 of its first 150 seeds fork, and with it none.
+None of 8,000 seeds forked, and CI runs 50. With the echo taken out, 6 of 150 fork. With the floor taken out, none of 3,000 does, so only the directed tests and the argument stand behind that.
+
+In the simulator, 60 new seeds of `copies_neither_fork_nor_stall…` passed. Another 204 runs restored up to 2f elders several times, in slots that lost most precommits, with delays, pauses, power cuts and partitions.
+None forked, but nor did 38 without the echo and the floor, so that test was not kept. In 147 of the 204 the section ended with copies that abstain, which is [the open stall](#what-is-left).
 
 **By reading, not covered.** A copy that the old elders of a re-founded section clear, before it hears of the re-founding, is trusted in the new section too, where it may have voted. It then counts among the f.
 And a copy whose process was paused handles one message with its old list of originals.
