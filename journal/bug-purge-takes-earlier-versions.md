@@ -85,4 +85,7 @@ That rests on no command opening a withdrawn page. One that had read it earlier,
 **Cost.** In those cases the steward must withdraw the records once more, by name and path or by their own links. A publisher can force that by listing a folder's top page as a file, as he could by listing the folder. He cannot bar it.
 
 **What remains** is no command's doing: a publisher's own program can name a withdrawn chunk at any time, as it can a purged one. And a command's request to the elders can be on its way for the whole of a withdrawal and a purge,
-so that its version names chunks that were purged before it was decided. Nobody else has attacked this fix yet.
+so that its version names chunks that were purged before it was decided.
+
+**A second developer's attack** was by reading only, and broke nothing. It set each kind of withdrawal (a file or folder, by link, by `LINK/path` or by `NAME/path`, and a whole version) against `put --into`, `cp`, `mv`, `rm` and `restore`.
+A line that still holds in versions either names a file, which only the commands that look into what they add can give a new path, or rests on a withdrawn page. An edit reads that page by `Edit::get` or `Edit::set`, which both record it.

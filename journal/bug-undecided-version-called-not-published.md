@@ -24,3 +24,6 @@ The words are right for each kind of error. But two refusals that were not final
 - **An elder with a thousand versions waiting** called the next invalid, although another elder might have it. It now passes over it, as over a competitor (`a_version_is_not_called_invalid_because_too_many_others_wait`, seen to fail).
 
 By reading, every other "not published" comes before the request to the elders, or after a certified state has another version at that number. An error in reading that state's records claims nothing.
+
+A third developer read both mends, and broke neither. A publisher counts only `Invalid`, from more than f elders at a confirmed generation. Such a refusal now rests on that generation's state, by which the next entry is judged,
+and each elder then drops the version from those that wait. If the section never adopts the revocation, the version is called undecided.
