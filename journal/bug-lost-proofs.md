@@ -29,3 +29,6 @@ One that ignores half of all reads had been stood in for after 81 to 189 s on si
 Demanding two answers of three brought both back, but was too strict for a lossy link: the test above failed on one seed. **The second read is now sent four times, and two must bring the bytes.** With 5% of messages lost, one in 300 fails falsely.
 On twelve seeds the first liar is stood in for after 104 to 433 s, which is still later than before, and the second within 82 s (`a_holder_that_ignores_two_reads_in_three_is_stood_in_for`). A second read costs 3 KB more than at first.
 A liar that knows a challenge when it sees one passes under all of these rules ([P30](bug-holder-answers-only-challenges.md)).
+
+**The four reads were attacked by a third developer.** On a slow uplink an honest holder failed them, as they waited behind the eight samples that each neighbour takes of one that has been named. One liar's word was enough to start that.
+It is mended with [P29](bug-repair-stalls-on-slow-uplinks.md) (`a_slow_holder_that_is_named_does_not_fail_its_challenges`). By reading, a liar that answers exactly every other read always passes, which is P30 again.

@@ -314,7 +314,7 @@ fn a_full_member_that_keeps_naming_itself_does_not_pile_up_samples() {
         world.inject_call(liar, victim, compare.clone().into());
         world.run_for(secs(1) / 10);
     }
-    assert!((8..=16).contains(&samples.count()), "{} samples are open", samples.count());
+    assert!((1..=5).contains(&samples.count()), "{} samples are open", samples.count());
 }
 
 /// Sweep seed 1710160790 by hand. The joiner has waited so long that it asks only every 10 s. The one

@@ -10,7 +10,7 @@ use sectionstore_protocol::wire::custody::Need;
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Hash, Prefix, PublicKey, Radius, Time};
 use sectionstore_sim::liar::{Corrupter, Liar, Lies, Pretender, Refuser, Trickler};
-use sectionstore_sim::{Envelope, HostId, Kind, Message, Setup, World, millis, secs};
+use sectionstore_sim::{Bandwidth, Envelope, HostId, Kind, Message, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -710,6 +710,33 @@ fn name_falsely(
     let name = |node: &HostId| custody::Suspicion { member: world.address(*node), chunk };
     *suspicions = named.iter().map(name).collect();
     liars.iter().for_each(|liar| world.inject_call(*liar, victim, compare.clone().into()));
+}
+
+/// Each neighbour that hears the name takes samples, and all of them go over one slow uplink.
+#[test]
+fn a_slow_holder_that_is_named_does_not_fail_its_challenges() {
+    for seed in 0..4 {
+        let mut world =
+            World::grown(Setup { chunk_weight: 2, ..Setup::new(seed).one_section(4) }, 12);
+        let chunks = world.stock(50, 1024);
+        let (slow, liar) = (adults(&world)[0], adults(&world)[1]);
+        let chunk = chunks.into_iter().find(|chunk| world.disk(slow).has(chunk));
+        let (mut compare, member) = (some_compare(&mut world), world.address(slow));
+        let custody::Request::Compare { suspicions, .. } = &mut compare else { unreachable!() };
+        *suspicions = vec![custody::Suspicion { member, chunk }];
+        world.set_bandwidth(slow, Bandwidth { up: 14_000, ..Bandwidth::HOME });
+        let failures = world.record(move |e| match e.message.custody() {
+            Some(custody::Request::Compare { suspicions, .. }) => {
+                e.from != liar && !suspicions.is_empty()
+            }
+            _ => false,
+        });
+        for node in world.nodes().into_iter().filter(|node| ![slow, liar].contains(node)) {
+            world.inject_call(liar, node, compare.clone().into());
+        }
+        world.run_for(secs(120));
+        assert_eq!(failures.count(), 0, "an honest holder has failed its challenges");
+    }
 }
 
 /// A node doubts only four on others' word. More name each of these than hold a chunk with the shirker.

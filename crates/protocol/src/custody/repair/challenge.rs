@@ -9,6 +9,7 @@
 //! takes that one claim back. It is then challenged again shortly, and cannot keep that up.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -37,6 +38,10 @@ const PENALTY: Duration = Duration::from_secs(180);
 /// Each adult that would stand in must catch a liar for itself, and gets only a few looks in the time to
 /// repair. With these, one that lies in every other answer passes a look once in 500 times.
 const EXTRA_SAMPLES: usize = 8;
+/// Whoever has been named gets those from each of its neighbours, and at a reader's priority. On a slow
+/// uplink they would make its challenges late, and then it would be named again. So they are asked for
+/// one after another, and no more often than this.
+const EXTRA_SAMPLES_EVERY: Duration = Duration::from_secs(60);
 /// So many excuses, with no proof between them, are a failure. If an honest neighbour is that
 /// swamped, it does no harm to stand in for it.
 const EXCUSES: u8 = 3;
@@ -54,8 +59,8 @@ enum ChallengeStage {
     ListAround,
     /// With its extra time, and whether one of its calls has brought the bytes.
     LastChance(Range<u32>, Duration, bool),
-    /// Only wrong bytes count here, or a lossy link would make many more look failing.
-    Extra(Range<u32>),
+    /// Only wrong bytes count here, or a lossy link would make many more look failing. With how many follow.
+    Extra(Range<u32>, usize),
 }
 
 #[derive(Clone, Debug)]
@@ -66,6 +71,10 @@ struct Challenge {
 }
 
 impl Challenge {
+    fn is_extra(&self) -> bool {
+        matches!(self.stage, ChallengeStage::Extra(..))
+    }
+
     fn is_last_chance(&self) -> bool {
         matches!(self.stage, ChallengeStage::LastChance(..))
     }
@@ -73,12 +82,14 @@ impl Challenge {
 
 #[derive(Clone, Debug, Default)]
 pub struct Challenges {
-    /// At most one for each neighbour, and [`EXTRA_SAMPLES`] beside it. A last chance has several calls.
+    /// At most one for each neighbour, and its extra samples beside it. A last chance has several calls.
     open: BTreeMap<CallId, Challenge>,
     /// Each neighbour's excuses since its last proof.
     excuses: BTreeMap<Address, u8>,
     /// When to challenge whom again, and the chunk that it has not proved.
     again: BTreeMap<Address, (Time, Address)>,
+    /// When the last extra samples of each began, if that was lately.
+    sampled: BTreeMap<Address, Time>,
 }
 
 impl Challenges {
@@ -180,19 +191,17 @@ impl Challenges {
         nonces: &mut Nonces,
         (neighbour, chunk): (Address, Address),
     ) {
-        let len = catalog.copy(&chunk).map_or(0, |known| known.len);
-        // Looks at one that is full take no turns, so it could have samples pile up unanswered.
-        let open = self.open.values().filter(|it| it.neighbour == neighbour).count();
-        for _ in open..EXTRA_SAMPLES {
-            let stage = ChallengeStage::Extra(sample(nonces, len));
+        self.sampled.retain(|_, at| cx.now - *at < EXTRA_SAMPLES_EVERY);
+        if let Entry::Vacant(sampled) = self.sampled.entry(neighbour) {
+            sampled.insert(cx.now);
+            let stage = extra_sample(catalog, nonces, &chunk, EXTRA_SAMPLES);
             self.ask(cx, neighbours, Challenge { neighbour, chunk, stage });
         }
         self.suspect(cx, neighbours, neighbour, chunk);
     }
 
     fn ask(&mut self, cx: &mut Context, neighbours: &Neighbours, challenge: Challenge) {
-        let mut open =
-            self.open.values().filter(|it| !matches!(it.stage, ChallengeStage::Extra(_)));
+        let mut open = self.open.values().filter(|it| it.is_extra() == challenge.is_extra());
         let under_way = open.any(|other| other.neighbour == challenge.neighbour);
         let Some(neighbour) = neighbours.get(&challenge.neighbour).filter(|_| !under_way) else {
             return;
@@ -200,7 +209,7 @@ impl Challenges {
         let address = challenge.chunk;
         let read = |range| wire::Request::Read { address, range: Some(range) };
         let (request, slack) = match challenge.stage.clone() {
-            ChallengeStage::Read(range) | ChallengeStage::Extra(range) => {
+            ChallengeStage::Read(range) | ChallengeStage::Extra(range, _) => {
                 (read(range), Duration::ZERO)
             }
             stage @ (ChallengeStage::List(_) | ChallengeStage::ListAround) => {
@@ -258,7 +267,7 @@ impl Challenges {
             (
                 ChallengeStage::Read(range)
                 | ChallengeStage::LastChance(range, ..)
-                | ChallengeStage::Extra(range),
+                | ChallengeStage::Extra(range, _),
                 Ok(Slice(slice)),
             ) if slice.verify(chunk, &range).is_err() => {
                 neighbours.note(&neighbour, |n| {
@@ -266,7 +275,10 @@ impl Challenges {
                     n.penalised_until = cx.now + PENALTY;
                 });
             }
-            (ChallengeStage::Extra(_), _) => {}
+            (ChallengeStage::Extra(_, 0), _) => {}
+            (ChallengeStage::Extra(_, left), _) => {
+                self.ask(cx, neighbours, ask(extra_sample(catalog, nonces, &chunk, left)));
+            }
             (ChallengeStage::Read(_) | ChallengeStage::LastChance(..), Ok(Slice(_))) => {
                 self.excuses.remove(&neighbour);
                 neighbours.note(&neighbour, |n| {
@@ -314,4 +326,15 @@ impl Challenges {
         }
         false
     }
+}
+
+/// The first of `count` extra samples.
+fn extra_sample(
+    catalog: &Catalog,
+    nonces: &mut Nonces,
+    chunk: &Address,
+    count: usize,
+) -> ChallengeStage {
+    let len = catalog.copy(chunk).map_or(0, |known| known.len);
+    ChallengeStage::Extra(sample(nonces, len), count - 1)
 }

@@ -19,7 +19,7 @@ use crate::custody::catalog::{Catalog, Known};
 use crate::custody::flags::Flags;
 use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::custody::storage::{Purpose, Storage, Work};
-use crate::io::{CallId, CallResult, Context, said};
+use crate::io::{CallError, CallId, CallResult, Context, said};
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::custody::{Need, Request, Response};
 use crate::wire::{self, Refusal};
@@ -38,6 +38,10 @@ const TIMEOUT: (Duration, Duration) = (Duration::from_secs(20), Duration::from_s
 const BRIEFEST: Duration = Duration::from_secs(5);
 /// How long a source is left alone at least, after it was busy, and after it failed.
 const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(3));
+/// After a large drop, many nodes want spares from the few sources that are busy with holders' copies, and
+/// even refusing them takes a slow uplink. So the rest for spares doubles with each refusal, up to this.
+/// It is well within the time for which a source keeps a member's turn.
+const LONGEST_SPARE_REST: Duration = Duration::from_secs(16);
 /// A source that has been asked for this long, and has delivered nothing, is stalled.
 const STALLED_AFTER: Duration = Duration::from_secs(60);
 /// The time for a hedged request, and between two. A link on which a transfer takes longer is slow,
@@ -76,6 +80,14 @@ struct ChunkFetch {
     is_hedge: bool,
 }
 
+/// A source that has been too busy for spares since it last sent one.
+#[derive(Clone, Copy, Debug, Default)]
+struct SpareRest {
+    length: Duration,
+    /// None once it may be asked again, for one spare at a time.
+    until: Option<Time>,
+}
+
 /// What is left to fetch, as of the last plan.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Shortfall {
@@ -102,6 +114,7 @@ pub struct Fetcher {
     /// How long a transfer takes, smoothed.
     usual: Duration,
     resting: BTreeMap<Address, Time>,
+    spare_rests: BTreeMap<Address, SpareRest>,
     /// When each source was first asked, since it last delivered.
     owing: BTreeMap<Address, Time>,
     /// The sources that were stalled at the last [`Self::prune`].
@@ -127,6 +140,7 @@ impl Fetcher {
             max_transfers: (IN_FLIGHT.0 / params.chunk_bytes()).clamp(IN_FLIGHT.1, IN_FLIGHT.2),
             usual: Duration::from_secs((params.chunk_bytes() * WINDOW) as u64 / rate.max(1)),
             resting: BTreeMap::new(),
+            spare_rests: BTreeMap::new(),
             owing: BTreeMap::new(),
             stalled: Flags::default(),
             chunk_bytes: params.chunk_bytes() as u64,
@@ -223,6 +237,7 @@ impl Fetcher {
         };
         self.transfers.extract_if(.., |_, t| ends(t)).for_each(|(id, _)| cx.out.cancel(id));
         self.queue.clear();
+        self.spare_rests.retain(|source, _| neighbours.get(source).is_some());
         self.owing.retain(|source, _| neighbours.get(source).is_some());
         let stalled = self.owing.iter().filter(|(_, since)| cx.now - **since >= STALLED_AFTER);
         let stalled = stalled.filter_map(|(source, _)| neighbours.get(source));
@@ -230,12 +245,16 @@ impl Fetcher {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.resting.values().copied().chain(self.paused_until).min()
+        let for_spares = self.spare_rests.values().filter_map(|rest| rest.until);
+        self.resting.values().copied().chain(for_spares).chain(self.paused_until).min()
     }
 
     /// Starts as many transfers as the limits allow.
     pub fn pump(&mut self, cx: &mut Context, storage: &Storage, neighbours: &Neighbours) {
         self.resting.retain(|_, until| *until > cx.now);
+        for rest in self.spare_rests.values_mut() {
+            rest.until.take_if(|until| *until <= cx.now);
+        }
         self.paused_until.take_if(|until| *until <= cx.now);
         while self.paused_until.is_none()
             && let Some((group, source, neighbour)) = self.next(neighbours)
@@ -319,9 +338,14 @@ impl Fetcher {
                 let from = self.transfers.values().filter(|transfer| transfer.source == *source);
                 from.filter(|transfer| transfer.group.spare <= group.spare).count()
             };
+            let rests = |source: &Address| {
+                let rest = self.spare_rests.get(source).filter(|_| group.spare);
+                self.resting.contains_key(source)
+                    || rest.is_some_and(|rest| rest.until.is_some() || load(source) > 0)
+            };
             let sources = neighbours.iter().filter(|(address, neighbour)| {
                 group.sources.has(neighbour.flag)
-                    && !self.resting.contains_key(address)
+                    && !rests(address)
                     && !(group.spare && pressed.has(neighbour.flag))
             });
             let (source, neighbour) = sources.min_by_key(|(address, _)| load(address))?;
@@ -354,6 +378,9 @@ impl Fetcher {
             {
                 self.usual = (self.usual * 7 + took) / 8;
                 self.owing.remove(&source);
+                if group.spare {
+                    self.spare_rests.remove(&source);
+                }
                 if is_hedge {
                     self.give_up_old_transfers(cx);
                 } else if took > HEDGE_WITHIN {
@@ -367,7 +394,12 @@ impl Fetcher {
             }
             // The first request is still open, and its end says what to make of its source.
             _ if is_hedge => return Ok(()),
-            Ok(wire::Response::Refused(Refusal::Busy)) => (REST.0.max(self.usual / 8), Ok(())),
+            Ok(wire::Response::Refused(Refusal::Busy)) if group.spare => {
+                self.rest_for_spares(cx.now, source);
+                self.queue.entry(group).or_default().push(address);
+                return Ok(());
+            }
+            Ok(wire::Response::Refused(Refusal::Busy)) => (self.busy_rest(), Ok(())),
             Ok(wire::Response::Custody(Response::Missing)) => {
                 if let Some(flag) = neighbours.flag(&source) {
                     storage.catalog.disclaim(flag, &address);
@@ -375,15 +407,37 @@ impl Fetcher {
                 return Err(address);
             }
             Ok(_) => (REST.1, Err(address)),
-            Err(_) => {
+            Err(error) => {
                 // Every source may have slowed down, and then only more patience helps.
                 self.usual = self.usual.max(took / PATIENCE * 5 / 4);
-                (took.clamp(REST.1, STALLED_AFTER), Err(address))
+                // An honest source lets a spare wait behind all holders' copies. A challenge for each
+                // would go ahead of those, and make more spares late. But a newcomer waits for its
+                // spares, and must find out if they exist.
+                let may_be_late =
+                    error == CallError::TimedOut && group.spare && neighbours.is_adult();
+                (took.clamp(REST.1, STALLED_AFTER), may_be_late.then_some(()).ok_or(address))
             }
         };
         self.resting.insert(source, cx.now + rest);
         self.queue.entry(group).or_default().push(address);
         outcome
+    }
+
+    fn busy_rest(&self) -> Duration {
+        REST.0.max(self.usual / 8)
+    }
+
+    /// `source` is too busy for a spare. Holders' copies are asked of it as before.
+    fn rest_for_spares(&mut self, now: Time, source: Address) {
+        let least = self.busy_rest();
+        let rest = self.spare_rests.entry(source).or_default();
+        if rest.until.is_none() {
+            rest.length = (rest.length * 2).min(LONGEST_SPARE_REST).max(least);
+        }
+        // It must not come to look stalled only because it has not been asked.
+        let last_chance = self.owing.get(&source).map(|since| *since + (STALLED_AFTER - REST.1));
+        let until = now + rest.length;
+        rest.until = Some(last_chance.filter(|at| *at > now).map_or(until, |at| at.min(until)));
     }
 
     /// The disk has ended a store that [`Self::handle_reply`] gave it.
