@@ -738,6 +738,10 @@ fn many_leavers_on_slow_links_get_their_proofs() {
 /// Only three honest adults stay, so the two leavers wait for good. Nobody else can take the liars' places.
 #[test]
 fn waiting_leavers_stand_in_for_lying_holders() {
+    assert_waiting_leavers_stand_in_for(|| Pretender);
+}
+
+fn assert_waiting_leavers_stand_in_for<L: Liar + 'static>(liar: fn() -> L) {
     for seed in 0..4 {
         let mut setup = Setup::new(seed).one_section(4);
         setup.params.spares = 0;
@@ -745,7 +749,7 @@ fn waiting_leavers_stand_in_for_lying_holders() {
         world.stock(100, 1024);
         let (client, chunk) = (world.add_client(), world.new_chunk(1024));
         let order = nearest(&world, &chunk.0, 7);
-        order[..2].iter().for_each(|node| world.corrupt(*node, Pretender));
+        order[..2].iter().for_each(|node| world.corrupt(*node, liar()));
         order[5..].iter().for_each(|node| world.leave(*node));
         world.write(client, chunk).unwrap();
         world.await_repair();
@@ -771,4 +775,33 @@ fn a_waiting_leaver_that_is_next_in_line_stands_in_for_liars_and_not_for_leavers
         assert!(world.is_member(order[5]));
         assert_eq!((world.missing_copy(), world.disk(order[5]).has(&address)), (None, lies));
     }
+}
+
+/// A [`Pretender`] that says that it is leaving, and lists nothing that could be challenged.
+#[derive(Debug)]
+struct FalseLeaver;
+
+impl Liar for FalseLeaver {
+    fn reply(&mut self, cx: &mut Lies, request: &Request, mut reply: Reply) -> Option<Reply> {
+        match &mut reply.response {
+            Response::Custody(custody::Response::Digests { parts, leaving, .. }) => {
+                parts.fill(None);
+                *leaving = true;
+            }
+            Response::Custody(custody::Response::List { chunks, .. }) => chunks.clear(),
+            _ => {}
+        }
+        Pretender.reply(cx, request, reply)
+    }
+
+    fn keeps_chunks(&self) -> bool {
+        false
+    }
+}
+
+/// Leavers count each other as holders without a look, and only three honest adults stay.
+#[test]
+#[should_panic(expected = "is still missing on")]
+fn waiting_leavers_stand_in_for_liars_that_say_they_leave() {
+    assert_waiting_leavers_stand_in_for(|| FalseLeaver);
 }
