@@ -348,7 +348,7 @@ def scattered(net):
 def provinces(net):
     """A dozen sections, with names in most: a thief's key is replaced, checkpoints are signed, and one section is re-founded."""
     net.flags = lambda i: ['--refound-after', '10']
-    net.found(130, '--elders 4 --split-at 7 --merge-at 6 --spares 2', refounds=True, strict_names=True)
+    net.found(130, '--elders 4 --split-at 7 --merge-at 6 --spares 1', refounds=True, strict_names=True)
     records = net.fill(300, 900)
     at_once(*[lambda k=k: net.add_name(f'name{k}') for k in range(6)])
     shutil.copytree(net.work + '/steward', net.work + '/thief', ignore=shutil.ignore_patterns('root-key'))
