@@ -131,7 +131,7 @@ pub struct Options {
     /// How many nodes lie, of at most a fifth [default: a tenth]
     #[arg(long)]
     pub liar_count: Option<usize>,
-    /// The liars join at addresses that get them f seats in each section, and three of a chunk's
+    /// The liars join at addresses that get them f seats in a section, and three of a chunk's
     /// holders. In each round they all tell the same lie, and the kinds take turns
     #[arg(long, requires = "liars")]
     pub collude: bool,

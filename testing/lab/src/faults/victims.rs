@@ -12,7 +12,7 @@ use sectionstore_protocol::{Address, Hash, PublicKey};
 use crate::fleet::Fleet;
 use crate::kit::ZONES;
 
-/// Liars are all of one zone, so the cap on a zone's seats keeps them within f.
+/// Liars are of one zone, so the cap on a zone's seats keeps them within f.
 pub const LIARS_ZONE: usize = 1;
 
 pub struct Victims<'a> {
@@ -135,13 +135,18 @@ impl Victims<'_> {
 
 /// Unused invites of the liars' zone, as a coalition would pick them from all that it could get: those
 /// that rank high enough for a seat, in threes that are neighbours and so hold the same chunks.
+///
+/// A zone gets only f - 1 seats, so the best invite of all other zones is added. Its section then has f.
 pub fn coalition(fleet: &Fleet, count: usize) -> Vec<usize> {
-    let mut invites = Vec::from_iter(unused(fleet).filter(|index| index % ZONES == LIARS_ZONE));
-    invites.sort_by_cached_key(|index| Hash::of("rank", &fleet.kit.address(*index)));
+    let mut ranked = Vec::from_iter(unused(fleet));
+    ranked.sort_by_cached_key(|index| Hash::of("rank", &fleet.kit.address(*index)));
+    let (mut invites, others): (Vec<_>, Vec<_>) =
+        ranked.into_iter().partition(|index| index % ZONES == LIARS_ZONE);
     invites.truncate(invites.len() / 4);
     invites.sort_by_cached_key(|index| fleet.kit.address(*index));
     let stretches = invites.chunks(invites.len().div_ceil(count.div_ceil(3)));
-    stretches.flat_map(|stretch| stretch.iter().take(3)).copied().take(count).collect()
+    let threes = stretches.flat_map(|stretch| stretch.iter().take(3)).take(count);
+    threes.chain(others.first()).copied().collect()
 }
 
 /// The invites that no node has.
