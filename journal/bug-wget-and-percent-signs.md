@@ -12,3 +12,10 @@ as one that went by it without decoding it would save a wrong name.
 **Test.** `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection` has three such names now. It failed without the fix, and without `--no-iri`.
 
 **Cost.** Answers for such names have `Vary: User-Agent`. Only wget 1.21.3 was tried, and a command without the two flags is as wrong as before.
+
+## The attack
+
+A second developer mirrored 76 files with odd names, among them `%`, `%00`, `..%2Fup`, quotes and backslashes, in folders such as `d%41` beside `dA`.
+
+- **A long name that is not ASCII was still decoded twice.** Encoded, a hundred `é` make a header of over 512 bytes, which wget ignores. Such letters are now sent as they are. The test has that name too.
+- **wget cuts any name of over 236 bytes short,** with a warning, and ends with 0. That is its own limit, whatever the server sends, and the guide now says so. By reading, a name with over about 130 signs that need encoding still makes too long a header.

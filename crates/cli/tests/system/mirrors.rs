@@ -18,7 +18,7 @@ fn the_readers_guide_works_and_wget_and_rclone_mirror_a_collection() -> Result<(
         shell.write(&format!("box/{name}"), name);
     }
     // wget decodes a file's name twice, and would save the first two as one.
-    for name in ["xA", "x%41", "1911/Öl%20\"1\";.html"] {
+    for name in ["xA", "x%41", "1911/Öl%20\"1\";.html", &format!("{}%41", "é".repeat(100))] {
         shell.write(&format!("box/{name}"), name);
     }
     shell.script("head -c 3000000 /dev/urandom > box/1911/page-1.tiff; touch box/empty")?;

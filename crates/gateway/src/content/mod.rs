@@ -320,8 +320,11 @@ fn name_for_wget(path: &str, request: &HeaderMap) -> Option<HeaderMap> {
     let name = path.rsplit('/').next().filter(|name| name.contains('%'))?;
     let mut headers = HeaderMap::from_iter([(header::VARY, header::USER_AGENT.into())]);
     if text(request, header::USER_AGENT).is_some_and(|agent| agent.starts_with("Wget/1.")) {
-        let value = format!("inline; filename=\"{}\"", escape(name));
-        headers.insert(header::CONTENT_DISPOSITION, value.try_into().ok()?);
+        // It ignores a header of over 512 bytes, so letters beyond ASCII stay as they are.
+        let letter = |it: &str| if it.is_ascii() { escape(it).to_string() } else { it.to_owned() };
+        let name = String::from_iter(name.split_inclusive(|_| true).map(letter));
+        let value = format!("inline; filename=\"{name}\"");
+        headers.insert(header::CONTENT_DISPOSITION, value.as_bytes().try_into().ok()?);
     }
     Some(headers)
 }
