@@ -13,5 +13,21 @@ The run is `dev --nodes 16` on one idle machine of 32 cores, over loopback, with
 | `put FILE --into NAME` | 0.13 (0.12 to 0.13) | 5.1 (5.1 to 5.1) | It waits until no gateway can still give the version before (W8). |
 | `cp LINK NAME/path` | 0.21 (0.18 to 0.23) | 7.8 (7.7 to 7.9) | The same wait, and it reads all that it copies (L6). |
 
-The files were probably in memory, so real disks will add to the second `put` and to `audit`. Nothing was measured on home links, where a write that takes over a second now asks its holders again (L16).
+The files were probably in memory, so real disks will add to the second `put` and to `audit`.
 Each bug's own file has what its fix costs in availability and formats.
+
+## Reads on home links
+
+The main job is no slower. This is `RECORDS=200 LENGTH=65 testing/lab/home-links.sh calm faults`: 60 nodes behind emulated links, on one idle machine of 32 cores, in turn and three times each.
+Each figure is of 657 uncached reads of 2 MiB, none of which failed. Each run draws its own network, and the newer has six spares where the older has four.
+
+| median (range) | 9196d54 | 5f149d6 |
+|---|---|---|
+| calm: p50, ms | 127 (127 to 134) | 120 (119 to 123) |
+| calm: p99, ms | 225 (221 to 256) | 204 (203 to 224) |
+| while nodes are killed, frozen and joining: p50, ms | 143 (141 to 144) | 137 (137 to 141) |
+| the same: p99, ms | 266 (253 to 267) | 253 (245 to 254) |
+| the same: MB sent between nodes | 401 (326 to 497) | 488 (447 to 540) |
+| processor seconds of the whole run | 604 (572 to 667) | 642 (637 to 662) |
+
+The medians of traffic and processor time are 22% and 6% higher, but within the older one's range. Writes were not timed on these links, where one that takes over a second now asks its holders again (L16).
