@@ -17,3 +17,10 @@ Each such connection lasts only a few seconds, so one peer in a round would seld
 which can keep unused connections to members open. A piece that goes to another section counts there as a stranger's. No format has changed.
 
 **Limits.** A list that comes long after its notice, as when a killed command is run again, meets nodes that ask only every 30 s, and may take that long for each hop.
+
+## The attack
+
+By reading only, and it was not broken. A stranger cannot become a source while a member is connected. A dialled liar that claims a piece costs its turn, as a lying member does, and the next round begins after it.
+
+A list still moves only when the node that lacks it has dialled one that has it, and asks while that connection lasts. A section that has the notice from a node which dialled in must wait for a dial of its own.
+Its nodes' pauses grow meanwhile, and a member that gets the list does not tell the others. So the limit above also applies where the first list is merely slow to come.

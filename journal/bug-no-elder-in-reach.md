@@ -16,3 +16,11 @@ Drawing from all adults, or afresh for the second look, was not enough for the t
 **Cost.** Up to nine more handshakes in a round in which f elders or fewer have answered after 0.7 s. No message has changed.
 
 **Limits.** A holder that has answered within the last minute counts as in reach. So writes that are under way when 13 of 30 nodes are cut off can still use up their minute, and end with an error.
+
+## The attack
+
+It was not broken. The test fails without the round's change ("no quorum"), and without the write's (three receipts). Its case also passed on 24 other seeds, half of them with every plain adult in reach.
+
+By reading, a lying forwarder is not kept to: a refusal ends the search among plain adults, and silence makes it suspected. Three plain adults that each bring one signature and no more spoil only one round, as the next draws anew.
+
+**A version does not go round.** `Publish` is sent only straight to the elders. So `put --into` with none of them in reach saves its chunks, and after a minute says that the version is not known to be published. That is by reading too.

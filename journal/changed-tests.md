@@ -767,14 +767,14 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `audit_says_when_a_holder_has_no_room` | It waits until the node has taken up its lowered capacity, as the `put` could get in first, and then nothing was short. | As strict, by reading: the set-up was wrong, and the assertion is the same. |
 | `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection` | It has three more files, with `%` in their names or beside one ([W26](bug-wget-and-percent-signs.md)), and runs the guide's `wget` with its two new flags. The assertions are the same. | Stricter, by a second developer's reading. No file is gone, each copy is still compared whole by `diff -r`, and the flags come from the guide's own line. |
 | `a_put_is_refused_if_the_sync_of_another_has_lost_its_name` | Its set-up loses a deletion's sync of the folder. That is now the second sync, as the index comes first. The set-up still demands that the deletion fails, and the assertions are the same. | As strict, by reading. A lost sync of the index only warns, so the demanded failure can only be the folder's. |
-| The record of power cuts (`lab host`, `lab healed`) | A fault from outside named no node and had no length. So the newer check of removals took nodes without power for healthy: 17 times in a trial of 80 s (seed 1, at 8f69dae). It now names the host's nodes, from their last log line or from the start of the cut. The judge is unchanged. `the_checker_objects_to_the_removal_of_a_healthy_node` has three more records: such a fault excuses no other node, and no later removal. | not yet reviewed |
+| The record of power cuts (`lab host`, `lab healed`) | A fault from outside named no node and had no length. So the newer check of removals took nodes without power for healthy: 17 times in a trial of 80 s (seed 1, at 8f69dae). It now names the host's nodes, from their last log line or from the start of the cut. The judge is unchanged. `the_checker_objects_to_the_removal_of_a_healthy_node` has three more records: such a fault excuses no other node, and no later removal. | As strict for lost chunks, by reading: such a fault is no failure in a repair window. The judge now also takes the named nodes for away during the fault, as it does for a kill. A cut is dated from the host's last log line, so after a quiet spell a wrong removal of that host's nodes just before the cut would be excused. |
 | `restoring_a_withdrawn_version_whose_top_is_spared_gives_no_chunk_a_new_path` | This expected failure demanded that `restore` refuse. [The fix](bug-purge-takes-earlier-versions.md#withdrawals-that-a-publisher-cannot-see) is in the purge, so `a_withdrawn_version_that_can_still_be_restored_spares` has the same set-up, purges, restores, and demands the record's bytes. The test of a part shares that set-up and keeps its assertions. | As strict, by a second developer's reading. The old test named one way to keep the record, and the new one demands that it is not purged and can be read after the `restore`. |
-| `s49_two_publishers…` (real processes) | It demanded that the gateway had moved on by the time of the split. Once that came under 2 s after the gateway's start, and a gateway may lag by 5 s. It is now watched until 5 s after the last version, and must then give exactly that one. | not yet reviewed |
-| The checker's Placement, for a full holder without a quorum | It asked the impossible in `nights` (seed 179511, at 8f69dae). A disk of 4 MB stood in for dead elders, was a holder of all its 260 files, had 105 kB free and lacked 518 kB. Only a quorum can grant a smaller radius, and the seven chunks had ten copies or more. Promise 5 then means "the first five that can serve". Such a node is now passed over, if it has no spare or extra copy, what it lacks does not fit, and the next five do have the chunk. So unlike the excuse of [J3](bug-checker-excused-crammed-disks.md) it cannot hide a chunk with four copies. `the_checker_passes_over_a_full_holder_only_if…` has five doctored records. The record of `full` of that day keeps 1,337 of its 1,374 violations. J3's own record is in an older format, and was not judged again. | not yet reviewed |
-| `a_list_is_not_held_up_by_peers_that_have_fallen_silent` | A node now goes through its peers from its own key on, so the set-up sorts them that way. The one with the list still comes last, and the limit is the same. | not yet reviewed |
-| `quorum`, in `testing/promises` | At seed 901 a handover unseated one of its seven victims 0.4 s before the kill, so the quorum stayed, and the gateway rightly showed no lost one. The set-up now looks again, and kills elders until seven of those who sit are dead. The judge is the same. | not yet reviewed |
+| `s49_two_publishers…` (real processes) | It demanded that the gateway had moved on by the time of the split. Once that came under 2 s after the gateway's start, and a gateway may lag by 5 s. It is now watched until 5 s after the last version, and must then give exactly that one. | Stricter, by reading. The old assertions all stay, and the last version is now demanded, after the lag that is promised. |
+| The checker's Placement, for a full holder without a quorum | It asked the impossible in `nights` (seed 179511, at 8f69dae). A disk of 4 MB stood in for dead elders, was a holder of all its 260 files, had 105 kB free and lacked 518 kB. Only a quorum can grant a smaller radius, and the seven chunks had ten copies or more. Promise 5 then means "the first five that can serve". Such a node is now passed over, if it has no spare or extra copy, what it lacks does not fit, and the next five do have the chunk. So unlike the excuse of [J3](bug-checker-excused-crammed-disks.md) it cannot hide a chunk with four copies. `the_checker_passes_over_a_full_holder_only_if…` has five doctored records. The record of `full` of that day keeps 1,337 of its 1,374 violations. J3's own record is in an older format, and was not judged again. | The old rule was wrong there, and the new one hides no chunk with under five copies, by reading. It is wider than needed: a node is passed over if all that it lacks does not fit together, even if much of it would. That holds only while lasting faults keep its section from deciding. |
+| `a_list_is_not_held_up_by_peers_that_have_fallen_silent` | A node now goes through its peers from its own key on, so the set-up sorts them that way. The one with the list still comes last, and the limit is the same. | As strict, by reading. The order is that of `sources`, and five waits of 10 s would still break the limit. |
+| `quorum`, in `testing/promises` | At seed 901 a handover unseated one of its seven victims 0.4 s before the kill, so the quorum stayed, and the gateway rightly showed no lost one. The set-up now looks again, and kills elders until seven of those who sit are dead. The judge is the same. | As strict, by reading. The old set-up could leave the quorum in place. The new one kills no fewer, and no more than seven who sit. |
 | `a_version_that_is_being_decided_as_its_grant_is_revoked_is_not_called_refused` | It drops all votes, and not only precommits. As first written it passed without its fix, and now it fails. The assertions are the same. | As strict, by a second developer's reading of the diff: only the filter has changed. That it fails without the fix was not run again. |
-| `lab run --notices`, in a calm without a quorum | It waited for the steward's last order before it gave the quorum back. But a withdrawal and a purge now need every section's quorum, so `notices` (seed 179513, at 8f69dae) hung in round 3. After 45 s it now goes on, and waits for that order once the quorum is back. Faults, censuses and the judge are the same. Only the one chunk whose order is under way has no read that must succeed or fail in that calm, and the later rounds have those. An order that never ends still fails the run, after 720 s and not 360. | not yet reviewed |
+| `lab run --notices`, in a calm without a quorum | It waited for the steward's last order before it gave the quorum back. But a withdrawal and a purge now need every section's quorum, so `notices` (seed 179513, at 8f69dae) hung in round 3. After 45 s it now goes on, and waits for that order once the quorum is back. Faults, censuses and the judge are the same. Only the one chunk whose order is under way has no read that must succeed or fail in that calm, and the later rounds have those. An order that never ends still fails the run, after 720 s and not 360. | The old wait was wrong, and no judge has changed, by reading. The excused reads are those of one seed, from its withdrawal until the next one or the end of the orders. The doubled wait for an order also holds in rounds that keep their quorum, where it was not needed. |
 | `a_full_member_that_keeps_naming_itself_does_not_pile_up_samples` | It demanded 8 to 16 open samples. They are now asked for one at a time ([P29](bug-repair-stalls-on-slow-uplinks.md)), so it demands 1 to 5. The upper bound is the one that it is about. | not yet reviewed |
 | `lab run --collude` | The coalition is of one zone, and since [P13](bug-zone-and-one-more.md) a zone gets five seats of 19. So `colluding-elders` (seed 179505, at 8f69dae's system) broke no promise, but failed for want of an entry with f liars seated. One more liar now joins from another zone, which gives its section six. More would exceed f after a merge. The demand for that figure is the same. | not yet reviewed |
 | `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection`, again | It mirrors one more file, with a long name that is not ASCII. | not yet reviewed |
