@@ -238,12 +238,8 @@ impl Leave {
 
     fn unsafe_chunks(&self, cx: &Context, storage: &Storage) -> BTreeSet<Address> {
         let catalog = &storage.catalog;
-        // No stranger gets a byte of a withdrawn chunk. So in another section, four holders' word
-        // that they have its file must do, which `handoff` gets.
         let is_vouched_for = |chunk: &Address, confirmed| {
-            usize::from(confirmed) >= RECEIPTS
-                && !cx.section.prefix().covers(chunk)
-                && catalog.takedowns.of(chunk).is_some()
+            usize::from(confirmed) >= RECEIPTS && is_withheld(cx, storage, chunk)
         };
         let held = catalog.under(Prefix::ROOT, None).filter(|(_, known)| known.held);
         let held = held.filter(|(chunk, known)| !is_vouched_for(chunk, known.confirmed));
@@ -336,7 +332,11 @@ impl Leave {
         claims(&staying[RECEIPTS - 1]).then_some(())?;
         staying.truncate(MOST_ASKED.max(next));
 
-        let provers = self.proved.get(&chunk).cloned().unwrap_or_default();
+        let mut provers = self.proved.get(&chunk).cloned().unwrap_or_default();
+        if aside.is_some() && is_withheld(cx, storage, &chunk) {
+            let asked = staying[..next].iter().map(|(_, key)| *key);
+            provers = asked.filter(|key| shown.contains(key) || lying.contains(key)).collect();
+        }
         let tries = staying[..next].iter().filter(|(_, key)| !provers.contains(key)).count();
         let asked = staying.into_iter().map(|(_, key)| key).filter(|key| !provers.contains(key));
         let candidates = asked.collect();
@@ -443,6 +443,12 @@ impl Leave {
             self.waiting_since.take_if(|_| !self.inquiries.was_sent(&chunk));
         }
     }
+}
+
+/// No stranger gets a byte of a withdrawn chunk. So in another section, four holders' word that they
+/// have its file must do. `handoff` gets that for a sound copy, and the inquiries for one that is set aside.
+fn is_withheld(cx: &Context, storage: &Storage, chunk: &Address) -> bool {
+    !cx.section.prefix().covers(chunk) && storage.catalog.takedowns.of(chunk).is_some()
 }
 
 fn leavers(neighbours: &Neighbours) -> impl Iterator<Item = &Address> {

@@ -226,3 +226,22 @@ fn a_leaver_does_not_wait_for_proofs_of_a_withdrawn_chunk_that_no_stranger_gets(
     world.leave(leaver);
     world.run_until("it has left", secs(180), |world| !world.is_member(leaver));
 }
+
+/// Whether a node gets away whose stray copy is withdrawn and has rotted.
+fn leaves_with_a_rotten_withdrawn_copy(silent: Range<usize>) -> bool {
+    let (mut world, chunk, leaver) = with_a_stray_copy(silent);
+    let notices = withdrawing(&world, world.notices().clone(), &[chunk]);
+    world.announce(&notices);
+    world.damage(leaver, chunk);
+    let is_set_aside = |world: &World| world.disk(leaver).set_aside().any(|it| it.0 == chunk);
+    world.run_until("it finds the rot", secs(300), is_set_aside);
+    world.leave(leaver);
+    world.run_for(secs(180));
+    !world.is_member(leaver)
+}
+
+#[test]
+fn four_holders_word_lets_a_leaver_go_with_a_rotten_copy_of_a_withdrawn_chunk() {
+    assert!(leaves_with_a_rotten_withdrawn_copy(4..7), "it waits for proofs that nobody may give");
+    assert!(!leaves_with_a_rotten_withdrawn_copy(3..7), "it has left on the word of three");
+}
