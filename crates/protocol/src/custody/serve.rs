@@ -27,6 +27,8 @@ const MAX_STORING_BYTES: usize = 16 << 20;
 /// answers, so a flood from strangers must not make a node look as if it refused. One is for the
 /// member itself, and one for a write that it passes on.
 const JOBS_FOR_A_MEMBER: usize = 2;
+/// Its reads of ranges count apart. A challenge needs two answers, and an extra sample may be waiting.
+const RANGES_FOR_A_MEMBER: usize = 3;
 /// What each source of strangers may, up to as many jobs again: a flood must leave readers some.
 const JOBS_FOR_A_SOURCE: usize = 4;
 /// How much of its upload limit a node promises to repair in advance, unless one chunk is more.
@@ -110,7 +112,7 @@ impl Server {
             {
                 let is_empty = matches!(asks, RequestKind::Read(Some(range)) if range.is_empty());
                 ensure(!is_empty, Refusal::Nonsense)?;
-                ensure(has_time(cx, storage, from, false), Refusal::Busy)?;
+                ensure(has_time(cx, storage, question, false), Refusal::Busy)?;
                 return Ok(Some(Work::Load));
             }
             // A withdrawn chunk is refused for proofs and fetches too, as those also give away its
@@ -136,7 +138,7 @@ impl Server {
             && storage.is_legible_aside(address)
         {
             ensure(!range.as_ref().is_some_and(Range::is_empty), Refusal::Nonsense)?;
-            ensure(has_time(cx, storage, from, false), Refusal::Busy)?;
+            ensure(has_time(cx, storage, question, false), Refusal::Busy)?;
             return Ok(Some(Work::LoadAside));
         } else if !writes && !expected {
             // If this node takes no copies, the next in the order stands in for it. This refusal
@@ -149,7 +151,7 @@ impl Server {
         // A writer that asks first hears "busy" before it has sent the bytes in vain.
         let brings = !expected
             || matches!(asks, RequestKind::Receipt { chunk: Some(_), .. } | RequestKind::Keep(..));
-        ensure(has_time(cx, storage, from, brings), Refusal::Busy)?;
+        ensure(has_time(cx, storage, question, brings), Refusal::Busy)?;
         Ok(Some(match asks {
             RequestKind::Read(None) => Work::Load,
             RequestKind::Read(Some(range)) if !range.is_empty() => Work::Cut(range.clone()),
@@ -449,22 +451,26 @@ fn may_read_withdrawn(cx: &Context, from: &Origin) -> bool {
     cx.section.knows(&from.key) || from.key == cx.notices.steward_key(cx.network).key
 }
 
-fn has_time(cx: &Context, storage: &Storage, from: &Origin, brings_chunk: bool) -> bool {
+fn has_time(cx: &Context, storage: &Storage, question: &Question, brings_chunk: bool) -> bool {
+    let from = question.from;
     let storing =
         |job: &Job| if let Work::Store(chunk) = &job.work { chunk.bytes.len() } else { 0 };
     let swamped = storage.jobs().count() >= MAX_JOBS
         || brings_chunk && storage.jobs().map(storing).sum::<usize>() >= MAX_STORING_BYTES;
-    let askers = storage.jobs().filter_map(|job| match &job.purpose {
-        Purpose::Answer(question) => Some(question.from),
+    let waiting = storage.jobs().filter_map(|job| match &job.purpose {
+        Purpose::Answer(question) => Some(question),
         _ => None,
     });
     if !swamped {
         true
     } else if cx.section.knows(&from.key) {
-        askers.filter(|asker| asker.key == from.key).count() < JOBS_FOR_A_MEMBER
+        let is_range = |it: &Question| matches!(it.asks, RequestKind::Read(Some(_)));
+        let most = if is_range(question) { RANGES_FOR_A_MEMBER } else { JOBS_FOR_A_MEMBER };
+        let alike = waiting.filter(|it| is_range(it) == is_range(question));
+        alike.filter(|it| it.from.key == from.key).count() < most
     } else {
         storage.jobs().count() < 2 * MAX_JOBS
-            && askers.filter(|asker| asker.source() == from.source()).count() < JOBS_FOR_A_SOURCE
+            && waiting.filter(|it| it.from.source() == from.source()).count() < JOBS_FOR_A_SOURCE
     }
 }
 

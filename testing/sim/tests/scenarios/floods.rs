@@ -58,6 +58,34 @@ fn a_stranger_who_fills_a_disks_queue_leaves_room_for_a_reader_elsewhere() {
     assert_served(&mut world, [node, stranger, reader], &Request::Read { address, range: None });
 }
 
+/// A member that has heard the name takes samples beside its challenge, which needs two answers.
+#[test]
+fn a_stranger_who_fills_a_disks_queue_does_not_make_a_named_node_fail() {
+    let (mut world, address, stranger) = stocked(Limits::default());
+    let [node, liar, member] = [0, 1, 2].map(|at| world.nodes()[at]);
+    let compares =
+        world.record(|e| matches!(e.message.custody(), Some(custody::Request::Compare { .. })));
+    world.run_for(secs(20));
+    let mut compare = compares.take()[0].message.custody().unwrap().clone();
+    let custody::Request::Compare { suspicions, .. } = &mut compare else { unreachable!() };
+    *suspicions = vec![custody::Suspicion { member: world.address(node), chunk: Some(address) }];
+    let failures = world.record(move |e| match e.message.custody() {
+        Some(custody::Request::Compare { suspicions, .. }) => {
+            e.from == member && !suspicions.is_empty()
+        }
+        _ => false,
+    });
+    let read = Request::Read { address, range: Some(0..1) };
+    world.slow_disk(node, Some(secs(2)));
+    send(&mut world, stranger, node, 300, &read);
+    world.inject_call(liar, member, compare.into());
+    for _ in 0..6000 {
+        world.inject_call(stranger, node, read.clone());
+        world.run_for(millis(1));
+    }
+    assert_eq!(failures.count(), 0, "an honest node has failed its challenge");
+}
+
 #[test]
 fn a_stranger_gets_little_passed_on_and_leaves_room_for_others() {
     let (mut world, address, stranger) = stocked(Limits::default());

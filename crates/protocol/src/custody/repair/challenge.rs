@@ -251,7 +251,7 @@ impl Challenges {
         if let ChallengeStage::LastChance(range, slack, had_served) = &stage {
             let is_twin = |it: &Challenge| it.neighbour == neighbour && it.is_last_chance();
             let serves = matches!(&answer, Ok(Slice(slice)) if slice.verify(chunk, range).is_ok());
-            // A swamped neighbour takes only two of the calls.
+            // A swamped neighbour takes only two or three of the calls.
             let says_nothing = matches!(answer, Err(_) | Ok(Refused(Refusal::Busy)));
             let served = usize::from(*had_served) + usize::from(serves);
             let twins = Vec::from_iter(self.open.values_mut().filter(|it| is_twin(it)));
