@@ -60,3 +60,7 @@ All twelve seeds then passed (`a_section_that_has_ample_room_again_repairs_in_ti
 **Broken, and open: tight sections do not recover in the morning.** With room for seven copies by day and for under five at night, about 150 of 300 chunks were off a holder on each of three mornings. Each had five copies.
 With the rule from before the fix it was 38, 43 and 85, so here the fix has made things worse. Many nodes are full at the floor, and few are below half of their disks, so few grow.
 What is left to try: let all radii grow in step when room comes back, as only their ratios count.
+
+**The floor's mend was attacked by a third developer,** at 8f69dae, for entries without end. There were 32 runs: 6 to 40 adults with room for 4.0 to 5.2 copies, or with ample room but three disks for one file each.
+They made 6 to 162 entries in ten minutes, and then one entry and no fetch in twenty more. Only those tiny disks reached the least radius. Every chunk could be read.
+With room for twelve copies again, and one to five deaths among eight adults or more, every holder had its chunks within 180 s. Nothing broke.
