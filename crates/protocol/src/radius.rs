@@ -42,6 +42,11 @@ impl Radius {
         Self(self.0.saturating_sub(1))
     }
 
+    /// By how many steps it is larger than `other`, if it is.
+    pub(crate) fn steps_above(self, other: Self) -> u16 {
+        other.0.saturating_sub(self.0)
+    }
+
     /// The greatest distance that it covers, in the leading 64 bits of an address.
     pub fn reach(self) -> u64 {
         let (halvings, steps) = (self.0 / STEPS_TO_HALF, self.0 % STEPS_TO_HALF);

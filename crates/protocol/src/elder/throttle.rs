@@ -13,9 +13,10 @@ use crate::{Address, Name, Time};
 const ADMISSIONS: (u32, Backoffs) = (2, (Duration::from_secs(5), Duration::from_secs(30 * 60)));
 /// The same for promotions after a demotion.
 const PROMOTIONS: (u32, Backoffs) = (0, (Duration::from_secs(60), Duration::from_secs(30 * 60)));
-/// The same for a larger radius. A radius can shrink only so often before it must grow again.
-const GROWTH: (u32, Backoffs) = (0, (Duration::from_secs(60), Duration::from_secs(24 * 3600)));
 
+/// Steps by which a radius grows without a wait, and the pace after them. A radius shrinks only by the
+/// steps that it has grown, so each is worth two entries at most. A night takes some tens of them.
+const GROWTH: (u32, Duration) = (320, Duration::from_secs(6 * 60));
 /// Versions of one name that come without a wait, and the pace after them. A publisher waits twice as long.
 const VERSIONS: (u32, Duration) = (500, Duration::from_secs(30));
 
@@ -26,10 +27,11 @@ type Backoffs = (Duration, Duration);
 pub struct Throttles {
     pub admissions: Throttle,
     promotions: Throttle,
-    growth: Throttle,
     /// A leaky bucket for each name: the time by which its versions so far would have been
     /// published, at the steady rate in [`VERSIONS`].
     versions: BTreeMap<Name, Time>,
+    /// The same for the steps by which each adult has grown, at the rate in [`GROWTH`].
+    growth: BTreeMap<Address, Time>,
 }
 
 impl Throttles {
@@ -40,7 +42,7 @@ impl Throttles {
             (Throttle::new(ADMISSIONS), Throttle::new(PROMOTIONS));
         section.departures.iter().for_each(|gone| admissions.record(now, gone.address));
         section.demoted().for_each(|address| promotions.record(now, *address));
-        Self { admissions, promotions, growth: Throttle::new(GROWTH), versions: BTreeMap::new() }
+        Self { admissions, promotions, versions: BTreeMap::new(), growth: BTreeMap::new() }
     }
 
     /// Whether to take up a version of `name` now.
@@ -50,12 +52,16 @@ impl Throttles {
 
     /// Whether to take up a request now.
     pub fn allow(&self, now: Time, section: &Section, member_request: &MemberRequest) -> bool {
-        let throttle = match (member_request.intent, section.members.get(&member_request.address)) {
-            (Intent::Serve(_), Some(member)) if member.role == Role::Newcomer => &self.promotions,
-            (Intent::Serve(radius), Some(member)) if radius > member.radius => &self.growth,
-            _ => return true,
-        };
-        throttle.allows(now, &member_request.address)
+        let address = &member_request.address;
+        match (member_request.intent, section.members.get(address)) {
+            (Intent::Serve(_), Some(member)) if member.role == Role::Newcomer => {
+                self.promotions.allows(now, address)
+            }
+            (Intent::Serve(radius), Some(member)) if radius > member.radius => {
+                self.growth.get(address).is_none_or(|due| *due < now + GROWTH.0 * GROWTH.1)
+            }
+            _ => true,
+        }
     }
 
     /// Records who has been admitted or demoted since `before`, or has grown, and which names have moved.
@@ -67,14 +73,19 @@ impl Throttles {
                 *due = *due + VERSIONS.1;
             }
         }
-        for (address, member) in &section.members {
-            let throttle = match (before.members.get(address), member.role) {
-                (None, Role::Newcomer) => &mut self.admissions,
-                (Some(was), Role::Newcomer) if was.role == Role::Adult => &mut self.promotions,
-                (Some(was), Role::Adult) if was.radius < member.radius => &mut self.growth,
-                _ => continue,
-            };
-            throttle.record(now, *address);
+        self.growth.retain(|_, due| *due > now);
+        for (&address, member) in &section.members {
+            match (before.members.get(&address), member.role) {
+                (None, Role::Newcomer) => self.admissions.record(now, address),
+                (Some(was), Role::Newcomer) if was.role == Role::Adult => {
+                    self.promotions.record(now, address);
+                }
+                (Some(was), Role::Adult) if was.radius < member.radius => {
+                    let due = self.growth.entry(address).or_insert(now);
+                    *due = *due + GROWTH.1 * member.radius.steps_above(was.radius).into();
+                }
+                _ => {}
+            }
         }
     }
 }

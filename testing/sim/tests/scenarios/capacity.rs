@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::client::WriteError;
-use sectionstore_protocol::history::Intent;
-use sectionstore_protocol::wire::{NoteBody, Reply, Request, custody};
+use sectionstore_protocol::history::{Intent, MemberRequest};
+use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, custody};
 use sectionstore_protocol::{Address, Prefix, Radius};
 use sectionstore_sim::liar::{Liar, Lies, Pretender};
-use sectionstore_sim::{Envelope, Fate, HostId, Kind, Setup, World, millis, secs};
+use sectionstore_sim::{Envelope, Fate, HostId, Kind, Message, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -338,6 +338,29 @@ fn the_spares_of_one_that_stands_in_do_not_keep_its_radius_from_growing() {
     let small = radius(&world, node);
     world.set_capacity(node, 6 * limit);
     world.run_until("it has grown", secs(120), |w| radius(w, node) > small);
+}
+
+/// A morning takes several small growths in a minute. But a liar must not fill the history with them.
+#[test]
+fn a_radius_may_grow_often_but_only_by_so_many_steps() {
+    let mut world = one_section(50, 4, 8);
+    let node = world.plain_adults(&root(&world))[0];
+    let (address, small) = (world.address(node), Radius::UNLIMITED.smaller().smaller());
+    let start = root(&world).generation;
+    for _ in 0..400 {
+        let section = root(&world);
+        let member = section.members[&address];
+        let intent = Intent::Serve(if member.radius == small { Radius::UNLIMITED } else { small });
+        let key = world.secret_key(node);
+        let request = MemberRequest::new(world.network(), key, address, member.since, intent);
+        let note = Note { tip: section.tip(), body: NoteBody::MemberRequest(request) };
+        for elder in elders(&world) {
+            world.inject(node, elder, Message::Note(note.clone()));
+        }
+        world.run_for(secs(2));
+    }
+    let entries = root(&world).generation - start;
+    assert!((320..330).contains(&entries), "{entries} entries");
 }
 
 #[test]

@@ -275,10 +275,9 @@ fn a_section_that_has_ample_room_again_repairs_in_time() {
     }
 }
 
-/// Each night leaves too little room, and forces the radii down. Few have so much by day that they grow.
+/// Each night leaves too little room, and forces the radii down. In the morning those with room must grow.
 #[test]
 #[ignore = "slow: .ci/run runs it"]
-#[should_panic(expected = "are off their holders in the morning")]
 fn a_tight_section_recovers_from_each_night() {
     for seed in 0..16 {
         let (mut world, chunks) = stocked(seed);

@@ -6,6 +6,8 @@
 //!   publishers.
 //! - If even a holder's copies do not fit, it is *forced* to shrink, whoever covers the rest, and just
 //!   so far that they do. That may force others in turn, until the chunks have come to disks with room.
+//! - Forced radii come to a floor where no disk has room, as at night. When room comes back, those at
+//!   the floor cannot pass anything on. So an adult with room *relieves* full neighbours by growing.
 //! - A newcomer starts from an unlimited radius, and cuts it down in the same way as it learns what
 //!   there is. So does an adult that has much room to spare, at most once a day. Both ask for the
 //!   radius only when they have what they would keep in it.
@@ -13,6 +15,7 @@
 //!   if what they could really fetch leaves half of the disk empty, they widen the radius again,
 //!   and now count only the copies that they have.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::chunk::footprint;
@@ -27,6 +30,11 @@ use crate::{Address, Radius, Share, Time};
 
 /// Each growth costs a reconciliation of all that the node could hold, and an entry.
 const GROW_EVERY: Duration = Duration::from_secs(24 * 3600);
+/// How often an adult among full neighbours works out whether it could take more. A section needs up
+/// to ten rounds of that, as each growth gives the next adult room to grow.
+const RELIEVE_EVERY: Duration = Duration::from_secs(10);
+/// The most steps that it takes then. It knows little of the chunks that a far larger radius would bring.
+const RELIEVE_BY: usize = 16;
 /// The most by which a radius is widened at once. A few copies say little of how many lie beyond.
 const WIDEN_BY: u64 = 16;
 
@@ -45,6 +53,8 @@ struct Trial {
 pub struct Resizer {
     /// When the radius may next grow.
     pub grow_at: Time,
+    /// When it may next grow for the sake of full neighbours.
+    relieve_at: Time,
     /// Whether it aims at a smaller radius because a holder's copies do not fit.
     pub is_forced: bool,
     trial: Option<Trial>,
@@ -80,7 +90,10 @@ impl Resizer {
             if section.is_tight(params) { Watermark::TightGrowBelow } else { Watermark::GrowBelow }
         };
         if is_pressed || aim > signed {
-            let trimmed = trim(cx, (storage, counts), neighbours, aim);
+            let mut trimmed = trim(cx, (storage, counts), neighbours, aim);
+            if neighbours.is_adult() && trimmed > signed && is_bare(cx) {
+                trimmed = grow(cx, (storage, counts), signed..=trimmed);
+            }
             // What it is forced to give up takes the room of others' spares. Without those it would
             // only force them in turn, entry after entry.
             aim = if params.spares > 0 {
@@ -97,6 +110,12 @@ impl Resizer {
         {
             (aim, self.grow_at) = (Radius::UNLIMITED, cx.now + GROW_EVERY);
             self.trial = Some(Trial { from, ..Trial::default() });
+        } else if neighbours.is_adult() && self.relieve_at <= cx.now && is_crowded(neighbours) {
+            self.relieve_at = cx.now + RELIEVE_EVERY;
+            if is_bare(cx) {
+                let most = (0..RELIEVE_BY).fold(signed, |radius, _| radius.larger());
+                aim = grow(cx, (storage, counts), signed..=most);
+            }
         }
         let is_least = signed <= Radius::least(section.prefix());
         load.cannot_shrink = is_pressed && aim >= signed && (is_least || section.is_tight(params));
@@ -200,6 +219,33 @@ fn size<'a>(chunks: impl IntoIterator<Item = &'a (&'a Address, &'a Known)>) -> u
     chunks.into_iter().map(|(_, known)| footprint(known.len)).sum()
 }
 
+/// Whether so many neighbours say that they are full that one of them is honest, unless four lie.
+fn is_crowded(neighbours: &Neighbours) -> bool {
+    neighbours.iter().filter(|(_, n)| n.answers() && n.full).count() >= RECEIPTS
+}
+
+/// Whether the radii have been forced so far down that nobody covers some address. Until then the full
+/// can help themselves. This is in the signed state, so a few liars cannot make it up.
+fn is_bare(cx: &Context) -> bool {
+    cx.section.least_coverage(cx.section.prefix()) == 0
+}
+
+/// The largest of `radii` with which a holder's copies leave room for publishers, or else the least.
+///
+/// A larger radius only ever takes from what others hold. So no growth forces anyone, and adults that
+/// grow at once all get less than they have reckoned with.
+fn grow(cx: &Context, chunks: (&Storage, IsReal), radii: RangeInclusive<Radius>) -> Radius {
+    let room = chunks.0.room().at(Watermark::ShrinkAbove);
+    let fits = |radius: &Radius| size(&share_with(cx, chunks, *radius, HOLDERS)) <= room;
+    let (least, most) = radii.into_inner();
+    if fits(&most) {
+        return most;
+    }
+    let larger = std::iter::successors(Some(least), |radius| Some(radius.larger()));
+    let radii = Vec::from_iter(larger.take_while(|radius| *radius < most));
+    radii[..radii.partition_point(fits)].last().copied().unwrap_or(least)
+}
+
 /// The largest radius up to `radius` with which a holder's copies fit, or the nearest that it may take.
 ///
 /// A smaller radius puts the node further back in every order, so it only ever adds to what others hold.
@@ -223,8 +269,7 @@ fn force(
         Vec::from_iter(smaller.take_while(|it| *it >= Radius::least(cx.section.prefix())));
     // Where no radii suit all disks, the nodes only pass the chunks round. That has to end.
     // But radii that were left that small must not keep a few full nodes from using the others' room.
-    let is_crowded = neighbours.iter().filter(|(_, n)| n.answers() && n.full).count() >= RECEIPTS;
-    let floor = if is_crowded { room.at(Watermark::ForcedTo) } else { 0 };
+    let floor = if is_crowded(neighbours) { room.at(Watermark::ForcedTo) } else { 0 };
     let within = |radius: &Radius| size(chunks.iter().filter(|it| radius.covers(&own, it.0)));
     radii.truncate(1 + radii.partition_point(|it| within(it) >= floor));
     let Some(&least) = radii.last() else { return radius };
