@@ -247,7 +247,7 @@ impl Neighbours {
     }
 
     /// Whether `chunk` is in the radius that an adult aims at, and not in the one that it has.
-    fn is_growing_into(&self, chunk: &Address) -> bool {
+    pub fn is_growing_into(&self, chunk: &Address) -> bool {
         self.aim.covers(&self.own, chunk) && !self.radius.covers(&self.own, chunk)
     }
 

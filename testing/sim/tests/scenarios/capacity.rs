@@ -340,6 +340,24 @@ fn the_spares_of_one_that_stands_in_do_not_keep_its_radius_from_growing() {
     world.run_until("it has grown", secs(120), |w| radius(w, node) > small);
 }
 
+/// It must delete before it can fetch, and that is no reason to ask for the radius first.
+#[test]
+fn a_node_that_is_full_of_extra_copies_fetches_before_it_grows() {
+    let mut world = one_section(50, 4, 16);
+    let (mut chunks, node) = (world.stock(400, LEN), adults(&world)[0]);
+    let (used, no_proofs) = (world.disk(node).used_bytes(), world.drop_messages(is_proof));
+    world.set_capacity(node, used / 8);
+    world.run_for(secs(60));
+    chunks.extend(world.stock(400, LEN));
+    let small = radius(&world, node);
+    world.set_capacity(node, world.disk(node).used_bytes());
+    world.unfilter(no_proofs);
+    world.step_until("it has grown", secs(120), |w| radius(w, node) > small);
+    let held = chunks.iter().filter(|chunk| world.holders(chunk).contains(&node));
+    let lacks = held.filter(|chunk| !world.disk(node).has(chunk)).count();
+    assert_eq!(lacks, 0, "it has grown before it has fetched");
+}
+
 /// A morning takes several small growths in a minute. But a liar must not fill the history with them.
 #[test]
 fn a_radius_may_grow_often_but_only_by_so_many_steps() {

@@ -102,6 +102,8 @@ pub struct Shortfall {
     owed: u64,
     /// Whether some that it needs as a holder do not fit.
     pub lacks_room: bool,
+    /// Whether some of those are in the larger radius that it aims at.
+    pub lacks_room_to_grow: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -203,6 +205,8 @@ impl Fetcher {
                 continue;
             } else if !fits {
                 self.shortfall.lacks_room |= copies > 0;
+                self.shortfall.lacks_room_to_grow |=
+                    copies > 0 && neighbours.is_growing_into(chunk);
             } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
                 let (as_holder, spare) = (!spare, spare || can_wait(chunk, known));
                 let group = Group { spare, copies, sources, as_holder };

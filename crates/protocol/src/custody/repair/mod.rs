@@ -153,7 +153,10 @@ impl Repair {
         let (aim, radius) = (self.neighbours.aim(), self.neighbours.radius());
         let gains = !self.neighbours.is_adult() || aim > radius;
         let intent = if gains || self.resizer.is_forced { Intent::Serve } else { Intent::Trim };
-        let is_ready = || self.has_share() && !self.resizer.is_in_doubt();
+        // A disk that is full of extra copies must delete them before it can fetch. But one that is
+        // full from standing in for others may be unable to, until the radii have changed.
+        let makes_room = self.shortfall().lacks_room_to_grow && !self.resizer.is_relieving;
+        let is_ready = || self.has_share() && !self.resizer.is_in_doubt() && !makes_room;
         (if gains { is_ready() } else { aim < radius }).then_some(intent(aim))
     }
 

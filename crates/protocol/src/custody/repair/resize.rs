@@ -57,6 +57,8 @@ pub struct Resizer {
     relieve_at: Time,
     /// Whether it aims at a smaller radius because a holder's copies do not fit.
     pub is_forced: bool,
+    /// Whether it aims at a larger one in a section that [`is_bare`].
+    pub is_relieving: bool,
     trial: Option<Trial>,
     /// The last measurement, and all that it depended on. A share names its owner's radius.
     measured: Option<((u64, usize, Share, Share), Load)>,
@@ -91,7 +93,8 @@ impl Resizer {
         };
         if is_pressed || aim > signed {
             let mut trimmed = trim(cx, (storage, counts), neighbours, aim);
-            if neighbours.is_adult() && trimmed > signed && is_bare(cx) {
+            self.is_relieving = neighbours.is_adult() && trimmed > signed && is_bare(cx);
+            if self.is_relieving {
                 trimmed = grow(cx, (storage, counts), signed..=trimmed);
             }
             // What it is forced to give up takes the room of others' spares. Without those it would
