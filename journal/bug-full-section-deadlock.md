@@ -2,7 +2,7 @@
 
 **P3. Partly fixed.** After a nearly full section had lost a third of its adults, large disks stayed holders of more than they could store, and nobody might shrink.
 
-Still open: in a section with room for five copies of each chunk but not for six, or for seven after a night without room, some copies can stay on other adults than the holders, and a node can stay above a lowered capacity. Expected to fail: `every_holder_has_its_chunks_with_room_for_little_more_than_five_copies`, `a_tight_section_recovers_from_each_night`.
+Still open: in a section with room for five copies of each chunk but not for six, some copies can stay on other adults than the holders, and a node can stay above a lowered capacity. Expected to fail: `every_holder_has_its_chunks_with_room_for_little_more_than_five_copies`.
 
 **How it showed.** An outside review filled 60 unequal disks and removed 20. There was room for 6.2 copies, and after 180 s, 13 to 164 of about 585 chunks were not on all of their holders. Each had five copies
 in the section. With room for six copies and capacities that change, nodes were above theirs after half an hour.
@@ -32,7 +32,7 @@ Finer steps, and an order that scatters what nobody covers, would narrow the gap
 
 **Cost.** More entries: mostly a few in the four minutes after a third had gone, and once 65. Where no radii suit, each adult may ask for up to 80 steps before it reaches the floor, and chunks are moved for nothing meanwhile.
 With room for 4.4 and 4.6 copies that took 71 and 79 entries more and under a minute, and every chunk could be read afterwards.
-The radii are then far too small when the room comes back, and each grows at most once a day.
+The radii are then far too small when the room comes back ([the mornings](#the-mornings)).
 A forced node ends at up to 98% of its disk and not at 80%, so it refuses publishers until the section has more room. A chunk's new holders may lack it for as long as they take to fetch it. No format has changed.
 
 ## How it could be abused
@@ -64,3 +64,38 @@ What is left to try: let all radii grow in step when room comes back, as only th
 **The floor's mend was attacked by a third developer,** at 8f69dae, for entries without end. There were 32 runs: 6 to 40 adults with room for 4.0 to 5.2 copies, or with ample room but three disks for one file each.
 They made 6 to 162 entries in ten minutes, and then one entry and no fetch in twenty more. Only those tiny disks reached the least radius. Every chunk could be read.
 With room for twelve copies again, and one to five deaths among eight adults or more, every holder had its chunks within 180 s. Nothing broke.
+**Broken, and mended below: tight sections did not recover in the morning.** With room for seven copies by day and for under five at night, about 150 of 300 chunks were off a holder on each of three mornings. Each had five copies.
+With the rule from before the fix it was 38, 43 and 85, so here the fix had made things worse.
+
+## The mornings
+
+**Cause.** The night drives all radii to the floor, so in the morning a node that is still too full cannot shrink. Those with room would have to grow, but did so only below 72% of their disks, and once a day.
+
+**Fix.** The auction also runs backwards. While four neighbours say that they are full, and the signed state shows an address that nobody covers, an adult looks every ten seconds for a larger radius, of up to 16 steps more,
+with which its copies as a holder take at most 85% of its disk (`grow` in `resize.rs`). A larger radius only takes from what others hold, so it forces nobody. Growing in step was not needed: only the full must be relieved, and the radii may stay small.
+
+That takes several growths in a minute, and elders made each wait twice as long as the last. They now meter the steps: 320 at once, and then one in six minutes.
+
+| 20 adults, room for 6.4 copies, seven off each night | mornings | with chunks off a holder after 180 s | the slowest | entries in a morning |
+|---|---|---|---|---|
+| before, seeds 0 to 4 | 20 | 9, with 64 to 163 of 200 chunks | | 10 to 28 |
+| the first version, seeds 0 to 15 | 64 | none | 61 s | 9 to 47 |
+| the same, with nights of ten minutes and one return every 15 s | 16 | none | | 26 to 100 |
+
+No chunk had under five copies in any second of those mornings, none of 10,080 reads failed, and the next ten minutes had at most one entry. In a model of the rule, with 40 nights on each of eight sections, no morning failed
+with room for 6.4 copies, and 11 of 320 did with room for 6.0. A radius grew by under seven steps a day, on average.
+
+The first version grew wherever fewer than five covered some address. That changed ordinary repairs too, in which the full can still help themselves, so it was narrowed. It had also failed seed 12 of
+`a_few_lost_messages_do_not_keep_a_full_node_from_making_room`: a false failure of a challenge made a node stand in 1.4 s before the test's one look, 160 s after the last change of a radius. Any change of timing can do that to this test.
+
+**Tests.** `a_tight_section_recovers_from_each_night`, which was an expected failure, and `a_radius_may_grow_often_but_only_by_so_many_steps`.
+
+**How it could be abused.** The rule for deleting and the rules for entries are the same.
+
+- **A member that shrinks and grows for ever** makes up to 480 entries a day, after about 1,000 at first. Before, it could make about 1,770 in every 82 hours, which is 520 a day.
+- **Four liars that say they are full** move nobody while honest radii cover every address. Otherwise they can make an adult take on chunks up to 85% of its disk, which is below where it refuses publishers.
+
+**Cost.** Some more entries in such a morning. A node that relieves others does not wait for chunks that it has no room for yet, as its disk may be full of what it keeps for them. No format has changed.
+
+**A sibling: growing before fetching.** With real processes, three returning nodes grew seconds after their promotion, and two of them lacked their new chunks at the next census. A node waited only for the missing chunks that it had room for, and a disk full of extra copies has none.
+It now waits until it has deleted and fetched (`a_node_that_is_full_of_extra_copies_fetches_before_it_grows`, where it had lacked 76). In that run 13 nodes also stayed newcomers for 140 s, on saturated cores. We did not find out why, and the simulator promoted as many within 30 s.

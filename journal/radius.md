@@ -23,7 +23,7 @@ Trials before the code gave the share of the best possible that a section of 49 
 
 **A radius is absolute, in sixteenths of a halving.** One that was relative to the section would move chunks at each split. One step
 gives up 3 to 6% of the addresses, and the least radius is a thousandth of the section, so a member can cause 160 entries by shrinking.
-Elders make it wait longer for each growth, up to a day.
+Elders let it grow by 320 steps without a wait, and then by 240 a day.
 
 **Shrinking asks for the next holders' word, and not their proofs.** The plan was a partial leave, with four proofs for each chunk. But the
 node keeps its copies until five adults ahead of it have proved theirs anyway, so proofs would add no safety. They would add a second

@@ -276,10 +276,8 @@ fn a_section_that_has_ample_room_again_repairs_in_time() {
 }
 
 /// Each night leaves too little room, and forces the radii down. In the morning those with room must grow.
-#[test]
-#[ignore = "slow: .ci/run runs it"]
-fn a_tight_section_recovers_from_each_night() {
-    for seed in 0..16 {
+fn assert_recovery_from_each_night(seeds: std::ops::Range<u32>) {
+    for seed in seeds {
         let (mut world, chunks) = stocked(seed);
         resize(&mut world, &chunks, 64);
         let nights = if off_holders(&world, &chunks) == 0 { 4 } else { 0 };
@@ -294,6 +292,25 @@ fn a_tight_section_recovers_from_each_night() {
             assert_eq!(off, 0, "chunks are off their holders in the morning after night {night}");
         }
     }
+}
+
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_tight_section_recovers_from_each_night() {
+    assert_recovery_from_each_night(0..5);
+}
+
+/// These two are apart only so that they run at the same time.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn more_tight_sections_recover_from_each_night() {
+    assert_recovery_from_each_night(5..10);
+}
+
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn yet_more_tight_sections_recover_from_each_night() {
+    assert_recovery_from_each_night(10..16);
 }
 
 #[test]
