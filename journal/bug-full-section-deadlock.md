@@ -57,15 +57,12 @@ A second developer ran these in the simulator, with six spares, 30 or 50 adults,
 A holder that was too small could not shrink, and the others had had their growth for the day. A like case passed with the rule from before the fix. Now the floor holds only while four neighbours say that they are full.
 All twelve seeds then passed (`a_section_that_has_ample_room_again_repairs_in_time`). Four liars can keep the floor up, and four that invent chunks can now push an 80%-full adult past it.
 
-**Broken, and open: tight sections do not recover in the morning.** With room for seven copies by day and for under five at night, about 150 of 300 chunks were off a holder on each of three mornings. Each had five copies.
-With the rule from before the fix it was 38, 43 and 85, so here the fix has made things worse. Many nodes are full at the floor, and few are below half of their disks, so few grow.
-What is left to try: let all radii grow in step when room comes back, as only their ratios count.
+**Broken, and mended below: tight sections did not recover in the morning.** With room for seven copies by day and for under five at night, about 150 of 300 chunks were off a holder on each of three mornings. Each had five copies.
+With the rule from before the fix it was 38, 43 and 85, so here the fix had made things worse.
 
 **The floor's mend was attacked by a third developer,** at 8f69dae, for entries without end. There were 32 runs: 6 to 40 adults with room for 4.0 to 5.2 copies, or with ample room but three disks for one file each.
 They made 6 to 162 entries in ten minutes, and then one entry and no fetch in twenty more. Only those tiny disks reached the least radius. Every chunk could be read.
 With room for twelve copies again, and one to five deaths among eight adults or more, every holder had its chunks within 180 s. Nothing broke.
-**Broken, and mended below: tight sections did not recover in the morning.** With room for seven copies by day and for under five at night, about 150 of 300 chunks were off a holder on each of three mornings. Each had five copies.
-With the rule from before the fix it was 38, 43 and 85, so here the fix had made things worse.
 
 ## The mornings
 
@@ -81,14 +78,16 @@ That takes several growths in a minute, and elders made each wait twice as long 
 | before, seeds 0 to 4 | 20 | 9, with 64 to 163 of 200 chunks | | 10 to 28 |
 | the first version, seeds 0 to 15 | 64 | none | 61 s | 9 to 47 |
 | the same, with nights of ten minutes and one return every 15 s | 16 | none | | 26 to 100 |
+| the narrowed version, seeds 16 to 21 | 24 | none | 22 s | 10 to 28 |
 
-No chunk had under five copies in any second of those mornings, none of 10,080 reads failed, and the next ten minutes had at most one entry. In a model of the rule, with 40 nights on each of eight sections, no morning failed
+No chunk had under five copies in any second of those mornings, none of 14,400 reads failed, and the next ten minutes had at most one entry. In a model of the rule, with 40 nights on each of eight sections, no morning failed
 with room for 6.4 copies, and 11 of 320 did with room for 6.0. A radius grew by under seven steps a day, on average.
 
 The first version grew wherever fewer than five covered some address. That changed ordinary repairs too, in which the full can still help themselves, so it was narrowed. It had also failed seed 12 of
 `a_few_lost_messages_do_not_keep_a_full_node_from_making_room`: a false failure of a challenge made a node stand in 1.4 s before the test's one look, 160 s after the last change of a radius. Any change of timing can do that to this test.
 
 **Tests.** `a_tight_section_recovers_from_each_night`, which was an expected failure, and `a_radius_may_grow_often_but_only_by_so_many_steps`.
+Of 48 seeds of `sim cramped` from 993000, one fails, and did before this change too. At 993008 honest nodes with full disks are demoted, and after 180 s a holder lacks a chunk although a sixth of its disk is not needed. We have not traced it.
 
 **How it could be abused.** The rule for deleting and the rules for entries are the same.
 

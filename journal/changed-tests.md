@@ -778,6 +778,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_full_member_that_keeps_naming_itself_does_not_pile_up_samples` | It demanded 8 to 16 open samples. They are now asked for one at a time ([P29](bug-repair-stalls-on-slow-uplinks.md)), so it demands 1 to 5. The upper bound is the one that it is about. | As strict, by reading. The upper bound has fallen, the 90 namings are the same, and the lower bound still shows that a sample is taken. |
 | `lab run --collude` | The coalition is of one zone, and since [P13](bug-zone-and-one-more.md) a zone gets five seats of 19. So `colluding-elders` (seed 179505, at 8f69dae's system) broke no promise, but failed for want of an entry with f liars seated. One more liar now joins from another zone, which gives its section six. More would exceed f after a merge. The demand for that figure is the same. | Stricter, by reading: it has one more liar, no section gets over f, and the judge is the same. |
 | `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection`, again | It mirrors one more file, with a long name that is not ASCII. | Stricter, by reading: one more file, and nothing else has changed. |
-| `lab run --notices`, in a calm without a quorum | It waited for the steward's last order before it gave the quorum back. But a withdrawal and a purge now need every section's quorum, so `notices` (seed 179513, at 8f69dae) hung in round 3. After 45 s it now goes on, and waits for that order once the quorum is back. Faults, censuses and the judge are the same. Only the one chunk whose order is under way has no read that must succeed or fail in that calm, and the later rounds have those. An order that never ends still fails the run, after 720 s and not 360. | not yet reviewed |
-| `a_full_member_that_keeps_naming_itself_does_not_pile_up_samples` | It demanded 8 to 16 open samples. They are now asked for one at a time ([P29](bug-repair-stalls-on-slow-uplinks.md)), so it demands 1 to 5. The upper bound is the one that it is about. | not yet reviewed |
 | `a_tight_section_recovers_from_each_night` | It is no longer [expected to fail](bug-full-section-deadlock.md#the-mornings). Its 16 seeds now all run, so they are spread over three tests. The set-up and the assertions are the same. | not yet reviewed |
