@@ -3,13 +3,15 @@
 //! A chunk must be on the first five *usable* adults in its order. An adult is not usable if it withholds its
 //! chunks, if it lacks this one and is a liar or its disk stays full, or if it is gone and its section
 //! has no quorum to remove it. Without a quorum it cannot shrink either, so one that a holder's copies
-//! have filled is passed over, but only for a chunk that five usable adults have. A file that the checker damaged behind a node's back is no copy,
+//! have filled is passed over, but only for a chunk that no longer fits, and that five usable adults have.
+//! A file that the checker damaged behind a node's back is no copy,
 //! and gets no more time than a missing one. What a holder on a lost host has is not known,
 //! and is counted as that. Nobody takes its place, and the other holders are checked as ever.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use sectionstore_protocol::Address;
+use sectionstore_protocol::chunk::footprint;
 
 use super::chains::Chains;
 use super::facts::Facts;
@@ -20,6 +22,8 @@ use crate::record::{Census, Disk, Event, Fault, Kind, Millis, Span, Written};
 
 /// A node whose own copies take less of its capacity than this may not refuse a publisher.
 const FULL_PERCENT: u64 = 80;
+/// A file's inode and name count against the capacity, but a census measures only its blocks.
+const METADATA: u64 = 400;
 
 struct Scene<'a> {
     facts: &'a Facts<'a>,
@@ -48,7 +52,7 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
     let sections = chains.at(time);
     let scene = Scene { facts, census, lasting, unseen };
     let copies = copies(facts, census);
-    let (mut misplaced, mut owed) = (Vec::new(), BTreeMap::new());
+    let (mut misplaced, mut debtors) = (Vec::new(), BTreeMap::new());
     for &(write, chunk) in facts.saved.values().filter(|(w, _)| w.span.end + facts.skew < time) {
         let copies = copies.get(&chunk).copied().unwrap_or(0);
         let name = format!("{name}: {chunk}, saved at {},", facts.clock(write.span.end));
@@ -73,20 +77,19 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
             };
             let lacking = scene.lacking(section, &chunk);
             verdict.count("copies: chunks checked", usize::from(time < facts.trials));
-            for node in lacking.iter().filter(|node| !scene.has_rotten(node, &chunk)) {
-                owed.entry(*node).or_insert((*section, 0)).1 += content::length(write.seed) as u64;
-            }
+            debtors.extend(lacking.iter().map(|node| (*node, *section)));
             if !lacking.is_empty() {
                 let what = format!("{name} has {copies} copies, none on {lacking:?}");
-                misplaced.push((*section, chunk, format!("{what} of /{}", section.prefix)));
+                let needs = footprint(content::length(write.seed) as u32);
+                misplaced.push((*section, chunk, needs, format!("{what} of /{}", section.prefix)));
             }
         }
     }
-    owed.retain(|node, (section, bytes)| scene.cannot_make_room(section, node, *bytes));
-    for (section, chunk, what) in misplaced {
+    debtors.retain(|node, section| scene.cannot_make_room(section, node));
+    for (section, chunk, needs, what) in misplaced {
         let has = |node: &Address| scene.has(node, &chunk);
-        let is_asked =
-            |it: &Address| has(it) || scene.has_rotten(it, &chunk) || !owed.contains_key(it);
+        let is_full = |it: &Address| debtors.contains_key(it) && scene.room(it) < needs;
+        let is_asked = |it: &Address| has(it) || scene.has_rotten(it, &chunk) || !is_full(it);
         let others = scene.usable(section, &chunk).filter(is_asked);
         if others.take(HOLDERS).filter(has).count() == HOLDERS {
             verdict.count(format!("round {round}: chunks beyond a holder that cannot shrink"), 1);
@@ -188,16 +191,21 @@ impl Scene<'_> {
         })
     }
 
-    /// Whether `bytes` do not fit `node`, which is a holder of all that it has and can get no smaller radius.
-    fn cannot_make_room(&self, section: &Section, node: &Address, bytes: u64) -> bool {
+    /// What is left of the capacity of a node that the census has.
+    fn room(&self, node: &Address) -> u64 {
+        let Disk { capacity, used, sound, damaged, .. } = &self.census.disks[node];
+        let taken = used + METADATA * (sound.len() + damaged.len()) as u64;
+        capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(taken))
+    }
+
+    /// Whether `node` is a holder of all that it has, and can get no smaller radius.
+    fn cannot_make_room(&self, section: &Section, node: &Address) -> bool {
         let holds = |chunk: &Address| {
             let mut holders = self.usable(section, chunk).take(HOLDERS);
             section.prefix.covers(chunk) && holders.any(|holder| holder == *node)
         };
         self.census.disks.get(node).is_some_and(|disk| {
-            disk.capacity.is_some_and(|capacity| disk.used + bytes > capacity)
-                && self.is_stuck(section)
-                && disk.sound.iter().chain(&disk.damaged).all(holds)
+            self.is_stuck(section) && disk.sound.iter().chain(&disk.damaged).all(holds)
         })
     }
 

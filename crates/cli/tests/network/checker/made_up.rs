@@ -8,6 +8,7 @@ use sectionstore_checker::record::{
     Accepted, Acknowledgment, Answer, Census, Disk, Event, Fault, Given, Holdings, Kind, Notice,
     Order, Read, Span, Written,
 };
+use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::history::{Change, Observation, Section};
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::{Address, Hash, Params};
@@ -136,9 +137,15 @@ fn extra_copies_do_not_excuse_a_refused_write() {
 
 #[test]
 fn the_checker_passes_over_a_full_holder_only_if_it_can_do_nothing_and_the_next_has_the_chunk() {
-    for flaw in
-        ["", "it has room", "it has an extra copy", "there is a quorum", "four copies", "rot"]
-    {
+    let flaws = [
+        "it has room",
+        "it is empty",
+        "it has an extra copy",
+        "there is a quorum",
+        "four copies",
+        "rot",
+    ];
+    for flaw in flaws.into_iter().chain([""]) {
         let (mut story, chunk) = (Story::new(), content::address(0));
         let elders = Vec::from_iter(story.section.authority.seats.iter().map(|s| s.address));
         let dead = &elders[..if flaw == "there is a quorum" { 0 } else { 2 }];
@@ -153,13 +160,16 @@ fn the_checker_passes_over_a_full_holder_only_if_it_can_do_nothing_and_the_next_
             let own = orders.iter().filter(|(_, order)| order[..5].contains(node));
             disk.sound = own.map(|(chunk, _)| *chunk).collect();
             if *node == full {
-                disk.sound.remove(&chunk);
+                disk.sound.retain(|it| *it != chunk && flaw != "it is empty");
                 disk.damaged.extend((flaw == "rot").then_some(chunk));
                 disk.sound.extend((flaw == "it has an extra copy").then(|| {
                     orders.iter().find(|(_, order)| !order[..5].contains(node)).unwrap().0
                 }));
-                let room = content::length(0) as u64 - u64::from(flaw != "it has room");
-                disk.capacity = Some(disk.used + room);
+                let fits = matches!(flaw, "it has room" | "it is empty");
+                let room = footprint(content::length(0) as u32) - u64::from(!fits);
+                disk.capacity = Some(disk.used + 400 * disk.sound.len() as u64 + room);
+            } else if flaw == "it is empty" {
+                disk.sound.extend(orders.iter().map(|(chunk, _)| *chunk));
             } else if *node == next && flaw != "four copies" {
                 disk.sound.insert(chunk);
             }
