@@ -364,7 +364,7 @@ impl Map {
             }]));
         } else if let bypassing @ [_, ..] = &self.bypassing(header)[..] {
             verify()?;
-            self.stop(bypassing, certified);
+            self.stop(&[bypassing, &self.absorbable(header)].concat(), certified);
             return Err(Rejected::Fork);
         } else if self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation) {
             return Ok(());
@@ -401,16 +401,27 @@ impl Map {
 
     /// The sections beside a re-founded 0-side that have merged with its old elders, and split again. They had sealed
     /// for that merge, and the new elders can absorb the same seal. Both would then own their addresses.
+    /// Once they have, they are their parent's side, which may be a 0-side again.
     fn absorbable(&self, order: &Header) -> Vec<Prefix> {
         let part = order.authority.prefix;
-        let Some(parent) = part.parent().filter(|_| !part.is_one_child()) else { return vec![] };
         let number = (order.generation / JUMP).try_into().unwrap_or(u32::MAX);
-        let has_sealed = |(prefix, anchor): &(&Prefix, &Anchor)| {
-            let lacking = anchor.section().filter(|section| !section.has_obeyed(number, parent));
-            let split = lacking.and_then(|section| section.splits.get(usize::from(parent.depth())));
-            !part.overlaps(**prefix) && split.is_some_and(|(_, at)| *at > order.authority.since)
+        let has_sealed = |section: &Section, side: Prefix| {
+            section.splits.get(usize::from(side.depth()) - 1).is_some_and(|&(_, at)| {
+                let is_new_start =
+                    section.generation / JUMP > at / JUMP && section.has_obeyed(number, side);
+                at > order.authority.since && !section.has_obeyed(number, part) && !is_new_start
+            })
         };
-        self.overlapping(parent).filter(has_sealed).map(|(prefix, _)| *prefix).collect()
+        let (mut sealed, mut own) = (Vec::new(), part);
+        while !own.is_one_child()
+            && let Some((parent, side)) = own.parent().zip(own.sibling())
+        {
+            let sections = self.overlapping(side).filter_map(|(_, anchor)| anchor.section());
+            let sections = sections.filter(|it| side.contains(it.prefix()) && has_sealed(it, side));
+            sealed.extend(sections.map(|section| section.prefix()));
+            own = parent;
+        }
+        sealed
     }
 
     /// The sections that come from a merge which absorbed the prefix of the re-founding `order`, in a

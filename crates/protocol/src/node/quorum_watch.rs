@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use crate::history::{Candidate, Certified, Join, Section, SignedConsent};
 use crate::io::{CallId, CallResult, Context, earliest};
+use crate::map::Map;
 use crate::wire::{ConsentStatus, NoteBody, Reply, Request, Response};
 use crate::{Address, Contact, Invite, Peer, Time, Zone};
 
@@ -72,10 +73,20 @@ impl QuorumWatch {
 
     /// The section has merged without `order`. Its elders stop once they are shown that, so they are,
     /// again and again. This needs no timer of its own, as probes wake a node often enough.
-    pub fn stop_elders(&mut self, cx: &mut Context, order: Arc<Certified>) {
+    /// So are those of the other sections that must stop, as a half that cannot yield has the order in no proof.
+    pub fn stop_elders(&mut self, cx: &mut Context, map: &Map, order: Arc<Certified>) {
         if self.next_stop <= cx.now {
             self.next_stop = cx.now + PERIOD;
-            cx.notify_elders(&NoteBody::Refounded(order));
+            let must_stop = |other: &&Section| {
+                let first = other.prefix().first();
+                !other.prefix().covers(&cx.address)
+                    && map.bypassed_refounding(&first) == Some(&order)
+            };
+            let others = map.anchors().values().filter_map(|it| it.section()).filter(must_stop);
+            let seats = Vec::from_iter(others.flat_map(|other| &other.authority.seats));
+            let note = NoteBody::Refounded(order);
+            cx.notify_elders(&note);
+            seats.iter().for_each(|seat| cx.notify(seat.key, note.clone()));
         }
     }
 

@@ -436,6 +436,33 @@ fn refound_at_once(world: &mut World, side: Prefix, number: u32) -> Hash {
     hash
 }
 
+/// The 0-half is past the order and cannot yield, so no lookup there brings it to the 1-half.
+#[test]
+fn a_stopped_half_stops_the_sibling_whose_old_seal_the_new_elders_can_absorb() {
+    let (zero, one) = (prefix("0"), prefix("1"));
+    let mut world = sides(Setup::new(12).sections(4, 8, 7), [9, 8]);
+    let (side, client, mut cast) =
+        (world.sections()[0].clone(), world.add_client(), world.cast().clone());
+    let numbers = Vec::from_iter((5000..).filter(|it| zero.covers(&cast.address(*it))).take(4));
+    let order = cast.proposal(&side, numbers).approve(world.network(), cast.root(), 1).unwrap();
+    refound_at_once(&mut world, one, 2);
+    world.calm_down();
+    let leavers = world.plain_adults(&world.sections()[1].clone())[..2].to_vec();
+    see_off(&mut world, &leavers);
+    world.run_until("a merge", secs(600), |world| world.sections().len() == 1);
+    fill(&mut world, one, 9);
+    world.run_until("a split", secs(3600), |world| world.sections().len() == 2);
+    world.calm_down();
+
+    world.expect_refounding(&order);
+    let members = nodes_under(&world, zero);
+    let note = Note { tip: side.tip(), body: NoteBody::Refounded(order.certified) };
+    world.inject(members[0], members[1], Message::Note(note));
+    world.run_for(secs(15));
+    let chunk = chunk_under(&mut world, one);
+    assert!(world.write(client, chunk).is_err(), "two sections own these addresses");
+}
+
 /// The second is for a prefix that a section which had merged without the first has never had.
 #[test]
 fn a_node_shows_a_wider_section_every_re_founding_that_it_comes_from() {

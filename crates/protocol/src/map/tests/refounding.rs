@@ -338,6 +338,61 @@ fn a_half_of_a_merged_section_stops_if_a_re_founded_sibling_can_absorb_its_old_s
     assert!(!stops(&past, past.map()));
 }
 
+/// The 1-side's own re-founding came before the merge, and so is no new start for its half.
+#[test]
+fn both_halves_stop_if_they_have_outranked_the_re_founding_of_the_0_side() {
+    let (mut past, zero, one) = (Past::new(), prefix("0"), prefix("1"));
+    past.split(ROOT);
+    let mut apart = past.clone();
+    let order = apart.refound(zero, 1);
+    let stopped = |past: &Past| {
+        let mut map = past.map();
+        offer(past, &mut map, order.certified.clone()).ok();
+        [zero, one].map(|half| half.first()).map(|at| {
+            assert_eq!(map.is_forked(&at), map.bypassed_refounding(&at).is_some());
+            map.is_forked(&at)
+        })
+    };
+    for history in [&mut past, &mut apart] {
+        history.refound(one, 2);
+        assert_eq!(stopped(history), [false; 2]);
+        history.merge(ROOT);
+        history.split(ROOT);
+    }
+    assert_eq!(stopped(&apart), [false; 2]);
+    assert_eq!(stopped(&past), [true; 2], "two sections own these addresses");
+    past.refound(one, 3);
+    assert_eq!(stopped(&past), [true, false]);
+}
+
+/// The new elders can absorb one old seal after the other.
+#[test]
+fn every_section_stops_that_has_merged_with_the_old_elders_of_a_0_side() {
+    let (mut past, zero) = (Past::new(), prefix("0"));
+    past.split(ROOT);
+    past.split(zero);
+    let mut apart = past.clone();
+    let order = apart.refound(prefix("00"), 1).certified;
+    let stopped = |past: &Past| {
+        let mut map = past.map();
+        offer(past, &mut map, order.clone()).unwrap();
+        ["00", "01", "1"].map(|bits| map.bypassed_refounding(&prefix(bits).first()).is_some())
+    };
+    assert_eq!(stopped(&past), [false; 3]);
+    let mut near = past.clone();
+    near.merge(zero);
+    near.split(zero);
+    assert_eq!(stopped(&near), [false, true, false]);
+    for history in [&mut past, &mut apart] {
+        history.merge(zero);
+        history.merge(ROOT);
+        history.split(ROOT);
+        history.split(zero);
+    }
+    assert_eq!(stopped(&apart), [false; 3]);
+    assert_eq!(stopped(&past), [false, true, true], "two sections own these addresses");
+}
+
 /// A map keeps only the first alarm for each prefix. So one that outlasts its cause may stand for a real fork.
 #[test]
 fn a_fork_is_not_forgotten_because_a_merge_past_a_re_founding_raised_the_alarm_first() {
