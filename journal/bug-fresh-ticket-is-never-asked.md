@@ -28,3 +28,6 @@ A second attack broke the second of those. The questions ended at the first entr
 the node stayed outside for good (`a_sleeper_goes_on_asking_its_ticket_although_a_later_sleeper_brings_an_entry`, which failed). Now no entry ends them. The count of a quorum's answers held, by reading.
 
 That costs eleven lookups of about three nodes in the day after each restart, and twenty in the first year.
+
+A third attack read the change and `Resolver::refresh`, ran nothing, and broke nothing. No entry or answer ends the questions, so a liar in the ticket costs only the question that it gets, and what it answers must be proved.
+But each question goes to one of the ticket's nodes, by chance, and the pause has no upper limit. So a sleeper that was cut off for a day after its restart can wait as long again. A restart shortens that.

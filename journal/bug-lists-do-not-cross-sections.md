@@ -24,3 +24,6 @@ By reading only, and it was not broken. A stranger cannot become a source while 
 
 A list still moves only when the node that lacks it has dialled one that has it, and asks while that connection lasts. A section that has the notice from a node which dialled in must wait for a dial of its own.
 Its nodes' pauses grow meanwhile, and a member that gets the list does not tell the others. So the limit above also applies where the first list is merely slow to come.
+
+A second reading, which also ran nothing, found no way to keep a list from a node, and no hang. The last giver is asked again if none of the next eight peers has the piece, and the turn then goes back to it.
+So a slow giver can set the pace, at 10 s a piece, but only while those eight lack the list, and they are fetching it too.

@@ -179,6 +179,15 @@ None forked, but nor did 38 without the echo and the floor, so that test was not
 **By reading, not covered.** A copy that the old elders of a re-founded section clear, before it hears of the re-founding, is trusted in the new section too, where it may have voted. It then counts among the f.
 And a copy whose process was paused handles one message with its old list of originals.
 
+## The sixth attack
+
+It read `CopyCheck::is_cleared` with `VoteRecovery`, ran nothing, and found no new fork and no new hang.
+
+- "No more than f originals" does mean a quorum of copies, for any number of seats. An answer without the mark counts as an original's, which is the careful side.
+- A liar that calls itself a copy can bring the originals down to f, and so skip the echo. That is the open case of liars who hide a decision.
+- One that calls itself an original and never confirms keeps the node waiting. It could do so before, by not answering.
+- An elder's answer is kept for the slot, also if it is restored afterwards. Those restored before it then wait for the echo. The last to be restored counts rightly, and once it is cleared it is an original for the others.
+
 ## Why the echo is safe
 
 This is an argument by hand, for any number of copies and no liar. Any f + 1 originals have a member in every quorum.

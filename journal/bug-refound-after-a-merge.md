@@ -58,4 +58,18 @@ Two sections then owned the 1-half's addresses, with no alarm. A map that obeys 
 **The cost:** such a half stops even if its seal is never absorbed. The two could not have merged again anyway ([W27](bug-alarm-after-a-merge-and-a-split.md)), and the way out is to re-found the parent.
 An order takes its date from the sibling if that can be found, so this does not befall one that was made with the sibling's word.
 
-By reading, an order dates only its own prefix. If the merge went up two levels, the nearest sibling stops and raises the alarm, but the farther one does not.
+## The third attack
+
+It read `Map::absorbable`, and found two more ways to a seal that is absorbed twice. In each, one section raised the alarm, but another that shared its addresses with the new elders went on.
+
+- **The merge went up two levels.** The new elders of /00 can absorb the old seal of /01, and then that of /1. Only /01 stopped. Now each such sibling does, as far up as the new elders stay a 0-side
+  (`every_section_stops_that_has_merged_with_the_old_elders_of_a_0_side`).
+- **The 1-side had been re-founded too, before the merge.** That was taken for a new start of its later half. Now only a re-founding since the split is one (`both_halves_stop_if_they_have_outranked_the_re_founding_of_the_0_side`).
+  The 0-half cannot yield then, so no lookup brought the order to the 1-half. A stopped node now shows it to the elders of each section that must stop by its map
+  (`a_stopped_half_stops_the_sibling_whose_old_seal_the_new_elders_can_absorb`, in the simulator).
+
+All three tests fail without their fixes. The two of the map also show that nothing stops after an ordinary re-founding, with or without a later merge and split.
+By reading, neither does it once a state has forgotten the order, or a higher order has replaced it. No test has the new elders absorb these seals, and nothing was run on real processes.
+
+**The cost.** An order that was never obeyed can now stop more sections: all that have merged with its prefix and lie beside it in that way. While one is stopped, each of its nodes sends the order to all their elders every ten seconds.
+It tells only those whose latest state its map has. No format has changed.
