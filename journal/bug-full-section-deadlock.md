@@ -98,3 +98,7 @@ Of 48 seeds of `sim cramped` from 993000, one fails, and did before this change 
 
 **A sibling: growing before fetching.** With real processes, three returning nodes grew seconds after their promotion, and two of them lacked their new chunks at the next census. A node waited only for the missing chunks that it had room for, and a disk full of extra copies has none.
 It now waits until it has deleted and fetched (`a_node_that_is_full_of_extra_copies_fetches_before_it_grows`, where it had lacked 76). In that run 13 nodes also stayed newcomers for 140 s, on saturated cores. We did not find out why, and the simulator promoted as many within 30 s.
+
+**The attack on the mornings.** Another developer looked for growing and forcing that never end. In ten runs, 20 adults had room for four copies, and then for 5.0 to 6.4. Six to 17 of them grew, in 7 to 37 entries.
+The next twenty minutes had one or two entries and no fetch. Every chunk had five copies at the end, and could be read. With room for six copies or more, every holder had its chunks. With less, five runs of six left 72 to 148 of 200 off a holder, which is the open case.
+Nothing broke. Liars, and the elders' meter, were attacked only by reading.
