@@ -40,6 +40,8 @@ These are two such runs, on a machine with a load of 300 to 600. Their keys diff
 | before | 435 | 303 | 2.5 KB/s | 1.9 KB/s | 1.4 KB/s | 25,000 | 106 times |
 | after | 413 | 38 | 5.0 KB/s | 1.0 KB/s | 0.4 KB/s | 1,300 | never |
 
+With the fix, on 1297f3d, `worst-drops` at seed 1 still broke the promise. Of 258 short chunks, 40 were still short after 182 s, and none after 207 s. The loss of the elders left no chunk short that time, so it showed nothing.
+
 **Tests.** `a_spare_that_is_late_causes_no_challenge`, `a_slow_holder_that_is_named_does_not_fail_its_challenges` and `a_busy_source_is_asked_for_spares_less_and_less_often`.
 
 **Cost.** A source that has become idle may not be asked for a spare for 16 s. One that withholds only spares is left to the routine challenges. One that lies only now and then meets a third as many extra samples. No format has changed.

@@ -31,6 +31,12 @@ def detours(net):
         cut = net.cut(publisher, kind='partial cut', only=net.keepers(chunk, holders) + net.random.sample(net.elders(section), elders))
         net.put('remote', {'': file}, patience=60, due='D17')
         net.heal(cut)
+    net.grant('archive', 'archive')
+    for elders in (3, 7):
+        net.phase(f"a version's publisher cannot reach {elders} elders of each section")
+        cut = net.cut(publisher, kind='partial cut', only=[n for s in net.sections for n in net.random.sample(net.elders(s), elders)])
+        net.put('remote', small(net, ''), f'archive/page-{elders}', 'archive', patience=60, timeout=200, due='D17')
+        net.heal(cut)
     for _ in range(3):
         net.phase('a holder hangs')
         hung = net.random.choice(net.keepers(net.addresses(file := net.new_file(900))[0]))
