@@ -70,7 +70,10 @@ impl Args {
             steward.take_roots(&client.notices().await?);
             let Steward { network, notices, .. } = &mut steward;
             notices.amend_root(network, &root, |notice| notice.cleared.extend(&entries))?;
-            store_and_deliver(client, steward, Notices::root_alone).await?;
+            store_and_deliver(client, steward, Notices::root_alone)
+                .await?
+                .check(client, false)
+                .await?;
             Ok(entries.len())
         };
         let cleared = self.access.run(clear).await?;

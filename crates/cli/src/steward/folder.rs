@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
-use sectionstore_protocol::notice::{List, Serial, StewardKey};
+use sectionstore_protocol::notice::{List, Serial, StewardKey, Versions};
 use sectionstore_protocol::{
     Genesis, Grant, Invite, Name, Network, Notices, Params, Peer, Prefix, PublicKey, Reach,
     SecretKey, Ticket, Zone, codec,
@@ -96,8 +96,10 @@ pub struct Steward {
     pub network: Network,
     /// What new invites carry. Its notices may be older than the folder's: see [`Self::save`].
     pub ticket: Ticket,
-    /// The latest steward's notice that this command has looked at, in the folder or in the network.
+    /// The latest steward's notice that this command has looked at in the network.
     pub seen: Serial,
+    /// What the folder had when it was opened.
+    pub stored: Versions,
 }
 
 /// The first node of a new network.
@@ -166,10 +168,8 @@ impl Steward {
         secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
         secret::create(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, &notices))?;
         ledger::create(dir, &Issued::of_invite(&network, &invite, Some("founder".into())))?;
-        Ok((
-            Self { dir: dir.into(), key, notices, network, ticket, seen: Serial::default() },
-            invite,
-        ))
+        let (seen, stored) = (Serial::default(), notices.versions());
+        Ok((Self { dir: dir.into(), key, notices, network, ticket, seen, stored }, invite))
     }
 
     /// Reads the steward's folder.
@@ -204,8 +204,8 @@ impl Steward {
         let notices = Notices::newest(&network, [&read_notices(&dir.join(NOTICE_FILE))?]);
         let key = StewardKey::new(&network, &key.clone(), 0, key);
         let ticket = Ticket { notices: Notices::newest(&network, [&ticket.notices]), ..ticket };
-        let seen = notices.versions().steward;
-        Ok(Self { dir: dir.into(), key, notices, network, ticket, seen })
+        let (seen, stored) = (Serial::default(), notices.versions());
+        Ok(Self { dir: dir.into(), key, notices, network, ticket, seen, stored })
     }
 
     /// Fails if the root has named another key than this folder's.

@@ -8,6 +8,7 @@ mod ledger;
 mod refound;
 mod require;
 mod revoke;
+mod rivals;
 mod root;
 mod undone;
 mod withdraw;

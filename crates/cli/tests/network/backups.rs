@@ -204,28 +204,93 @@ fn withdrawal_reported_but_lost() -> Result<()> {
     Ok(())
 }
 
-/// One copy is held up after its last look at the network, as it stores its notice. The other runs meanwhile.
+/// The same, but the command's folder has the higher number already.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_copy_that_has_signed_offline_undoes_no_withdrawal_that_comes_while_it_waits() -> Result<()> {
+    let (_network, shell) = backed_up()?;
+    let (ours, theirs) = (save(&shell, "ada")?, save(&shell, "ada")?);
+    for _ in 0..2 {
+        offline(&shell, "steward revoke ben --dir backup --yes")?;
+    }
+    shell.script("mkfifo answer")?;
+    let withdraw = format!("sectionstore steward withdraw {theirs} --dir backup");
+    let line = format!("script -qec '{withdraw}' /dev/null <>answer");
+    let job =
+        shell.start(shell.bash(&format!("{line} && echo ended well || echo ended ill")), "log");
+    job.says("Type yes")?;
+    shell.run(&format!("steward withdraw {ours} --yes"))?;
+    shell.script("echo yes > answer")?;
+    assert!(job.says("ended ")?.contains("ended ill"));
+    assert_eq!(job.count("nothing is signed"), 1);
+    await_notices_of(&shell, "steward")
+}
+
+/// `backup` is held up after its last look at the network, as it stores a notice that withdraws `theirs`.
+/// Meanwhile `steward` withdraws `ours`, and `then` runs. Gives the first command, which goes on after that.
+#[cfg(target_os = "linux")]
+fn sign_at_once(
+    shell: &Shell,
+    [ours, theirs]: [&str; 2],
+    then: impl FnOnce() -> Result<()>,
+) -> Result<crate::shell::Job> {
+    // With the same number, either notice could win.
+    offline(shell, "steward revoke ben --dir backup --yes")?;
+    let stop = "-P $PWD/backup/notice -e trace=/^rename -e inject=/^rename:signal=STOP:when=1";
+    let withdraw = format!("sectionstore steward withdraw {theirs} --dir $PWD/backup --yes");
+    let line = format!("(echo $BASHPID > pid; exec strace -D -f {stop} {withdraw})");
+    let job =
+        shell.start(shell.bash(&format!("{line} && echo ended well || echo ended ill")), "log");
+    job.says("stopped by SIGSTOP")?;
+    let meanwhile = shell.run(&format!("steward withdraw {ours} --yes")).and_then(|_| then());
+    shell.script("kill -CONT $(cat pid)")?;
+    meanwhile.map(|()| job)
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost() -> Result<()> {
+    let (_network, shell) = backed_up()?;
+    let (ours, theirs) = (save(&shell, "ada")?, save(&shell, "ada")?);
+    let job = sign_at_once(&shell, [&ours, &theirs], || Ok(()))?;
+    assert!(job.says("ended ")?.contains("ended ill"), "both have ended well");
+    assert_eq!(job.count("has replaced one that another copy"), 1);
+
+    // What it advises brings back the one, and keeps the other.
+    shell.run(&format!("steward withdraw {ours} --yes --overrule"))?;
+    await_notices_of(&shell, "steward")?;
+    await_takedown(&shell, &ours)?;
+    await_takedown(&shell, &theirs)
+}
+
+/// The command only warns that it cannot tell.
 #[cfg(target_os = "linux")]
 #[test]
 #[should_panic(expected = "both have ended well, and one withdrawal is lost")]
-fn of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost() {
+fn without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_is_lost() {
     let run = || -> Result<bool> {
-        let (_network, shell) = backed_up()?;
+        let (network, shell) = backed_up()?;
         let (ours, theirs) = (save(&shell, "ada")?, save(&shell, "ada")?);
-        // With the same number, either notice could win.
-        offline(&shell, "steward revoke ben --dir backup --yes")?;
-        let stop = "-P $PWD/backup/notice -e trace=/^rename -e inject=/^rename:signal=STOP:when=1";
-        let withdraw = format!("sectionstore steward withdraw {theirs} --dir $PWD/backup --yes");
-        let line = format!("(echo $BASHPID > pid; exec strace -D -f {stop} {withdraw})");
-        let job =
-            shell.start(shell.bash(&format!("{line} && echo ended well || echo ended ill")), "log");
-        job.says("stopped by SIGSTOP")?;
-        let ours = shell.run(&format!("steward withdraw {ours} --yes"));
-        shell.script("kill -CONT $(cat pid)")?;
-        let have_ended_well = job.says("ended ")?.contains("ended well") && ours.is_ok();
-        Ok(have_ended_well && says(&shell, "steward withdraw --list", "nodes still serve"))
+        let job = sign_at_once(&shell, [&ours, &theirs], || end_quorum(&network))?;
+        Ok(job.says("ended ")?.contains("ended well"))
     };
     assert!(!run().unwrap(), "both have ended well, and one withdrawal is lost");
+}
+
+/// At least two of the four elders are among those that it kills.
+fn end_quorum(network: &Network) -> Result<()> {
+    network.nodes()?[2..].iter().try_for_each(|node| network.kill(node))
+}
+
+#[test]
+fn without_a_quorum_a_notice_gets_through_and_the_command_says_what_it_could_not_check()
+-> Result<()> {
+    let (network, shell) = backed_up()?;
+    end_quorum(&network)?;
+    let said = shell.script("sectionstore steward revoke thief --yes 2>&1")?;
+    assert!(said.contains("one may have undone the other"), "{said}");
+    assert!(says(&shell, "steward relays --none --dir backup", "not signed in this folder"));
+    Ok(())
 }
 
 /// Nodes take the notice with the higher number from any ticket, and nothing compares those.

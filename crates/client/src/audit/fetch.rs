@@ -8,9 +8,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
-use sectionstore_protocol::history::{Certified, Entry, Header, Section};
+use sectionstore_protocol::history::{Certified, Change, Entry, Header, Section};
 use sectionstore_protocol::wire::{Request, Response};
-use sectionstore_protocol::{Hash, Network, Prefix, PublicKey};
+use sectionstore_protocol::{Hash, Network, Notices, Prefix, PublicKey};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -81,6 +81,31 @@ pub(super) async fn latest(
 ) -> Option<Vec<Entry>> {
     let heads = std::slice::from_ref(section);
     Some(page(nodes, network, heads, (last_of(section, 1), None), &|_| false).await?.1)
+}
+
+/// The notices that have come into `section` since it was `before`, newest first. None if its members do
+/// not give the entries between the two.
+pub(super) async fn adopted_since(
+    nodes: &impl Nodes,
+    network: &Network,
+    before: &Section,
+    section: &Section,
+) -> Option<Vec<Notices>> {
+    let (mut adopted, mut want) = (Vec::new(), last_of(section, 1));
+    let (heads, end) = (std::slice::from_ref(section), before.head());
+    let is_last = |header: &Header| header.parent == end;
+    while want.hash != end && section.notices != before.notices {
+        for entry in page(nodes, network, heads, (want, None), &is_last).await?.1 {
+            want.hash = entry.header().parent;
+            match &*entry.change {
+                Change::Batch(batch) => adopted.extend(batch.notices.as_deref().cloned()),
+                Change::CommitMerge { sealed, .. } => adopted.push(sealed.notices.clone()),
+                Change::Refound(_) => return None,
+                _ => {}
+            }
+        }
+    }
+    Some(adopted)
 }
 
 fn last_of(section: &Section, due: u32) -> Wanted {

@@ -26,7 +26,7 @@ use sectionstore_protocol::history::Section;
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::map::Map;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
-use sectionstore_protocol::{Address, Network, PublicKey};
+use sectionstore_protocol::{Address, Network, Notices, PublicKey};
 
 use crate::{Client, Error};
 
@@ -114,6 +114,16 @@ pub async fn check_histories(
     let (found, end) = replay.finish();
     end.map_or(Ok(()), |end| writer.finish(&end))?;
     Ok(found)
+}
+
+/// The notices that the verified `section` has adopted since it was `before`, newest first. None if its
+/// members do not give the entries between the two, as after a re-founding.
+pub async fn adopted_since(
+    client: &Client,
+    before: &Section,
+    section: &Section,
+) -> Option<Vec<Notices>> {
+    fetch::adopted_since(client, client.network(), before, section).await
 }
 
 /// The members, as an audit reaches them.
