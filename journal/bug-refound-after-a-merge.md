@@ -69,7 +69,7 @@ It read `Map::absorbable`, and found two more ways to a seal that is absorbed tw
   (`a_stopped_half_stops_the_sibling_whose_old_seal_the_new_elders_can_absorb`, in the simulator).
 
 All three tests fail without their fixes. The two of the map also show that nothing stops after an ordinary re-founding, with or without a later merge and split.
-By reading, neither does it once a state has forgotten the order, or a higher order has replaced it. No test has the new elders absorb these seals, and nothing was run on real processes.
+By reading, neither does it once a state has forgotten the order, or a higher order has replaced it. The simulator's other tests of re-founding and the two above on real processes still pass. No test has the new elders absorb these seals.
 
 **The cost.** An order that was never obeyed can now stop more sections: all that have merged with its prefix and lie beside it in that way. While one is stopped, each of its nodes sends the order to all their elders every ten seconds.
 It tells only those whose latest state its map has. No format has changed.
