@@ -41,8 +41,9 @@ pub struct Notices {
 impl Notices {
     /// Gives orders `until` then, and waits for the last to spread.
     pub async fn run(self: Arc<Self>, until: Millis, mut rng: fastrand::Rng) -> Result<()> {
-        let (load, mut turns) =
-            (&self.load, [Order::Purge, Order::Undo, Order::Revoke].into_iter().cycle());
+        // The turns go on from the last storm, as one may have time for only a single order.
+        let turns = [Order::Purge, Order::Undo, Order::Revoke].into_iter().cycle();
+        let (load, mut turns) = (&self.load, turns.skip(lock(&self.withdrawn).len()));
         while now() < until {
             let seed = load.new_seed(&mut rng);
             if !load.write(Some(load.client()), seed, false, false).await {
