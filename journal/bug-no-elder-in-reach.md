@@ -1,6 +1,8 @@
 # A publisher that reached no elder saved nothing
 
-**P31. Fixed.** A write is to go round elders that its publisher cannot reach, but it failed if that was all of them.
+**P31. Partly fixed.** A write is to go round elders that its publisher cannot reach, but it failed if that was all of them.
+
+Still open: a publisher that reaches none of the elders of a name's section saves its chunks, but cannot publish a version. Expected to fail: `a_publisher_that_cannot_reach_the_elders_publishes_through_other_members`.
 
 **How it showed.** In the outside check's `detours`, at seed 901, a publisher reached all five holders and none of the seven elders. `put` ended after 60 s with "too few of the section's elders answer".
 
@@ -23,4 +25,4 @@ It was not broken. The test fails without the round's change ("no quorum"), and 
 
 By reading, a lying forwarder is not kept to: a refusal ends the search among plain adults, and silence makes it suspected. Three plain adults that each bring one signature and no more spoil only one round, as the next draws anew.
 
-**A version does not go round.** `Publish` is sent only straight to the elders. So `put --into` with none of them in reach saves its chunks, and after a minute says that the version is not known to be published. That is by reading too.
+**A version does not go round.** `Publish` is sent only straight to the elders. So `put --into` with none of them in reach saves its chunks, and after a minute says that the version is not known to be published. `detours` has since shown that. The fix is a new kind of forwarded request. It was found too late in the round for a change of protocol, and has not been tried.

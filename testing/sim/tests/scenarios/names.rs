@@ -49,6 +49,20 @@ pub fn name_under(world: &World, prefix: Prefix) -> String {
     (0..).map(|number| format!("maps-{number}")).find(covers).unwrap()
 }
 
+/// Its record is saved through other members, but none of those passes a version on.
+#[test]
+#[should_panic(expected = "the version has not gone round the elders")]
+fn a_publisher_that_cannot_reach_the_elders_publishes_through_other_members() {
+    let mut world = one_section(15, 7, 30);
+    let (client, stamped) = (world.add_client(), world.cast().version("maps", None, "link"));
+    world.locate(client, stamped.version.address()).unwrap();
+    let elders = elders(&world);
+    world.drop_messages(move |e| e.from == client && elders.contains(&e.to));
+    world.write(client, stamped.chunk()).unwrap();
+    let op = world.begin_publish(client, stamped);
+    assert!(end(&mut world, op).is_ok(), "the version has not gone round the elders");
+}
+
 /// Both start from the same version, round after round, from before the split is due until after it.
 #[test]
 fn s49_two_publishers_move_one_name_while_its_section_splits() {
