@@ -8,8 +8,16 @@ Each holder said that it had the chunk, and gave none.
 **Cause.** A proof is a kilobyte of the chunk, and only members of its section get a byte of one that is withdrawn. So a leaver takes four holders' word there. `handoff` collects that word, but only for sound copies.
 Since [L9](bug-leaver-skips-unreadable-copies.md) a leaver owes the copies that it has set aside too, and nobody collected it for those.
 
-**Fix.** The leaver already asks a holder that gives no proof whether it has the chunk. For such a copy, four of the next holders' yes now count as their proofs (`attempt` in `custody/leave.rs`).
+**The first fix** counted four of the next five holders' yes to `Has` as their proofs. A second developer attacked it in the simulator, and broke it twice:
 
-**Test.** `four_holders_word_lets_a_leaver_go_with_a_rotten_copy_of_a_withdrawn_chunk` fails without the fix, and also demands that three are not enough. The seed takes another path on later commits, with the fix or without.
+- **A last copy was lost.** A yes shows only a file of the right length. With the holders' copies rotten and nobody the wiser, a node left after 20 s with the only sound copy. That was so before the fix, which extended it to copies that are set aside, and may only be unreadable for a while.
+  With a chunk that was not withdrawn, the same node stayed.
+- Two holders that did not answer still kept a node with a rotten copy, for the 900 s of the run. No read of a withdrawn chunk can show a liar, so nobody took their places.
 
-**Cost.** No message has changed. A yes shows only a file of the right length, as it does when the leaver's copy is sound.
+**Fix.** For a withdrawn chunk of another section, the leaver asks for the copy's stamp in place of a proof, as an audit does. A node sends that only when it has read and checked the whole copy. The spares count too.
+Sound copies and those set aside now take the same way, and both special cases are gone (`is_withheld` in `custody/proofs.rs`).
+
+**Tests.** `four_holders_word_lets_a_leaver_go_with_a_rotten_copy_of_a_withdrawn_chunk` also demands that three are not enough. The seed takes another path on later commits, with the fix or without.
+`a_leaver_hands_the_last_sound_copy_of_a_withdrawn_chunk_to_another_section` and `two_silent_holders_do_not_keep_a_leaver_with_a_rotten_copy_of_a_withdrawn_chunk` are the attack's two cases.
+
+**Cost.** No message has changed. Four keepers each read such a chunk once. A liar can send a stamp without having the chunk, but of four, one is honest. A node whose copy is rotten waits if no sound one is left, as it does for any other chunk.

@@ -17,7 +17,7 @@ who *said* that they had it, which leavers do, and it never looked at those agai
 A trial fix remembered who had said yes. That closes the cycle, but keeps two rules, and takes a file's length for a sound copy.
 
 **What is not exact.** A prover may have begun to leave without this node having heard.
-That cannot close a cycle: such a prover owes the chunk itself, and cannot count on this node. And no stranger gets a byte of a *withdrawn* chunk. So if that belongs to another section, four holders' word must do.
+That cannot close a cycle: such a prover owes the chunk itself, and cannot count on this node. And no stranger gets a byte of a *withdrawn* chunk. So if that belongs to another section, four holders' word must do. They [check their copies first](bug-leaver-with-a-rotten-withdrawn-copy.md).
 
 **Tests.** `later_leavers_do_not_count_on_earlier_ones_that_count_on_them`, `an_extra_copy_needs_four_proofs_too`, `a_proof_counts_only_while_its_prover_stays`.
 `a_leaver_does_not_wait_for_proofs_of_a_withdrawn_chunk_that_no_stranger_gets` guards the exception.

@@ -119,7 +119,16 @@ impl Evictor {
                 });
                 let tries = if candidates.len() < HOLDERS { 0 } else { MOST_ASKED };
                 let (needed, provers) = (HOLDERS, Vec::new());
-                let attempt = Attempt { chunk, len, tip, candidates, tries, needed, provers };
+                let attempt = Attempt {
+                    chunk,
+                    len,
+                    tip,
+                    candidates,
+                    tries,
+                    needed,
+                    provers,
+                    is_withheld: false,
+                };
                 if self.proofs.pursue(cx, (peers, nonces), attempt).is_none() {
                     self.awaited.insert(chunk, (cx.now + LATE, footprint(len)));
                 }

@@ -214,14 +214,14 @@ impl Leave {
             (self.closed_at, self.owed) = (Some(cx.now), None);
         }
         if self.owed.is_none() && !(self.is_closed() && storing()) {
-            let owed = self.unsafe_chunks(cx, storage);
+            let owed = self.unsafe_chunks(storage);
             self.todo = Vec::from_iter(owed.iter().copied());
             let closes = owed.is_empty() && !self.is_needed;
             self.closed_at = self.closed_at.or(closes.then_some(cx.now));
             self.owed = Some(owed).filter(|_| !closes || !storing());
         }
         if self.attempt_at.take_if(|at| *at <= cx.now).is_some() && self.todo.is_empty() {
-            let still = self.unsafe_chunks(cx, storage);
+            let still = self.unsafe_chunks(storage);
             self.owed.iter_mut().for_each(|owed| owed.retain(|chunk| still.contains(chunk)));
             self.todo.extend(self.owed.iter().flatten());
             self.held_up = (self.held_up.1, None);
@@ -236,13 +236,8 @@ impl Leave {
         self.proved.get(chunk).is_some_and(|provers| provers.len() >= RECEIPTS)
     }
 
-    fn unsafe_chunks(&self, cx: &Context, storage: &Storage) -> BTreeSet<Address> {
-        let catalog = &storage.catalog;
-        let is_vouched_for = |chunk: &Address, confirmed| {
-            usize::from(confirmed) >= RECEIPTS && is_withheld(cx, storage, chunk)
-        };
-        let held = catalog.under(Prefix::ROOT, None).filter(|(_, known)| known.held);
-        let held = held.filter(|(chunk, known)| !is_vouched_for(chunk, known.confirmed));
+    fn unsafe_chunks(&self, storage: &Storage) -> BTreeSet<Address> {
+        let held = storage.catalog.under(Prefix::ROOT, None).filter(|(_, known)| known.held);
         let files = held.map(|(chunk, _)| chunk).chain(storage.set_aside().keys());
         files.filter(|chunk| !self.is_proved(chunk)).copied().collect()
     }
@@ -330,17 +325,17 @@ impl Leave {
         let next = places.map(|(at, _)| at + 1).nth(HOLDERS - 1).unwrap_or(staying.len());
         staying[..next].sort_by_key(|adult| (!claims(adult), self.doubted.contains(&adult.1)));
         claims(&staying[RECEIPTS - 1]).then_some(())?;
+        // No stranger gets a byte of a withdrawn chunk. Nor can a read then show a liar, so the spares count too.
+        let is_withheld =
+            !cx.section.prefix().covers(&chunk) && storage.catalog.takedowns.of(&chunk).is_some();
+        let next = if is_withheld { next.max(keepers) } else { next };
         staying.truncate(MOST_ASKED.max(next));
 
-        let mut provers = self.proved.get(&chunk).cloned().unwrap_or_default();
-        if aside.is_some() && is_withheld(cx, storage, &chunk) {
-            let asked = staying[..next].iter().map(|(_, key)| *key);
-            provers = asked.filter(|key| shown.contains(key) || lying.contains(key)).collect();
-        }
+        let provers = self.proved.get(&chunk).cloned().unwrap_or_default();
         let tries = staying[..next].iter().filter(|(_, key)| !provers.contains(key)).count();
         let asked = staying.into_iter().map(|(_, key)| key).filter(|key| !provers.contains(key));
         let candidates = asked.collect();
-        Some(Attempt { chunk, len, tip, candidates, tries, needed: RECEIPTS, provers })
+        Some(Attempt { chunk, len, tip, candidates, tries, needed: RECEIPTS, provers, is_withheld })
     }
 
     /// The disk has read, or failed to read, a chunk that may be one to send.
@@ -381,7 +376,7 @@ impl Leave {
                 self.inquiries.open(cx, (peers, nonces), ((chunk, key), tip), len);
                 // It may lack the chunk. If that is an extra copy, this makes `handoff` ask its holders.
                 // A timeout is no such sign, and more questions would only fill the link further.
-                if result.is_ok() && storage.catalog.takedowns.of(&chunk).is_none() {
+                if result.is_ok() {
                     storage.catalog.set_confirmed(&chunk, 0);
                 }
             } else {
@@ -403,8 +398,9 @@ impl Leave {
         (key, tip): (PublicKey, Tip),
         result: &CallResult,
     ) {
+        use custody::Response::{Proof, Stamp};
         match result.as_ref().map(|reply| (reply.tip == tip, &reply.response)) {
-            Ok((true, wire::Response::Custody(custody::Response::Proof(_)))) => {
+            Ok((true, wire::Response::Custody(Proof(_) | Stamp(_)))) => {
                 self.doubted.remove(&key);
             }
             Ok((_, wire::Response::Refused(Refusal::NotResponsible)))
@@ -443,12 +439,6 @@ impl Leave {
             self.waiting_since.take_if(|_| !self.inquiries.was_sent(&chunk));
         }
     }
-}
-
-/// No stranger gets a byte of a withdrawn chunk. So in another section, four holders' word that they
-/// have its file must do. `handoff` gets that for a sound copy, and the inquiries for one that is set aside.
-fn is_withheld(cx: &Context, storage: &Storage, chunk: &Address) -> bool {
-    !cx.section.prefix().covers(chunk) && storage.catalog.takedowns.of(chunk).is_some()
 }
 
 fn leavers(neighbours: &Neighbours) -> impl Iterator<Item = &Address> {

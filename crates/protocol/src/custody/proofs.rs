@@ -47,6 +47,9 @@ pub struct Attempt {
     pub tries: usize,
     pub needed: usize,
     pub provers: Vec<PublicKey>,
+    /// Whether the adults may give this node no byte of the chunk. Its stamp must do then, which an
+    /// honest one sends only when it has read and checked all of its copy.
+    pub is_withheld: bool,
 }
 
 impl Attempt {
@@ -110,7 +113,11 @@ impl CopyProofs {
             && !attempt.candidates.is_empty()
         {
             let (key, range) = (attempt.candidates.remove(0), sample(nonces, attempt.len));
-            let prove = Request::Prove { address: attempt.chunk, range: range.clone() };
+            let prove = if attempt.is_withheld {
+                Request::Stamp { address: attempt.chunk }
+            } else {
+                Request::Prove { address: attempt.chunk, range: range.clone() }
+            };
             let timeout = self.patience.get(&key).copied().unwrap_or(TIMEOUT);
             let call = peers.call(cx, (key, attempt.tip), prove, timeout);
             self.calls.insert(call, (attempt.chunk, key, range, cx.now));
@@ -140,6 +147,11 @@ impl CopyProofs {
                 } else if tip == attempt.tip {
                     attempt.provers.push(key);
                 }
+            }
+            Ok((tip, wire::Response::Custody(Response::Stamp(_))))
+                if attempt.is_withheld && tip == attempt.tip =>
+            {
+                attempt.provers.push(key);
             }
             Ok((_, wire::Response::Refused(Refusal::NotResponsible))) => attempt.tries += 1,
             _ => {}

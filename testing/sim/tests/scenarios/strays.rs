@@ -245,3 +245,24 @@ fn four_holders_word_lets_a_leaver_go_with_a_rotten_copy_of_a_withdrawn_chunk() 
     assert!(leaves_with_a_rotten_withdrawn_copy(4..7), "it waits for proofs that nobody may give");
     assert!(!leaves_with_a_rotten_withdrawn_copy(3..7), "it has left on the word of three");
 }
+
+#[test]
+fn two_silent_holders_do_not_keep_a_leaver_with_a_rotten_copy_of_a_withdrawn_chunk() {
+    assert!(leaves_with_a_rotten_withdrawn_copy(0..2));
+}
+
+/// The holders' files are all there, and of the right length.
+#[test]
+fn a_leaver_hands_the_last_sound_copy_of_a_withdrawn_chunk_to_another_section() {
+    let (mut world, chunk, leaver) = with_a_stray_copy(4..7);
+    let notices = withdrawing(&world, world.notices().clone(), &[chunk]);
+    world.announce(&notices);
+    world.run_for(secs(20));
+    for node in world.keepers(&chunk).into_iter().filter(|node| *node != leaver) {
+        world.damage(node, chunk);
+    }
+    world.leave(leaver);
+    world.run_until("it has left", secs(600), |world| !world.is_member(leaver));
+    let copies = world.keepers(&chunk).into_iter().filter(|node| *node != leaver).count();
+    assert!(copies >= 4, "it has left {copies} sound copies behind");
+}
