@@ -34,3 +34,5 @@ A liar that knows a challenge when it sees one passes under all of these rules (
 It is mended with [P29](bug-repair-stalls-on-slow-uplinks.md) (`a_slow_holder_that_is_named_does_not_fail_its_challenges`).
 An honest holder also failed while a stranger filled its disk's queue. It then took only two jobs from each member, and a sample or a fetch could have one of those. A member's reads of ranges now count apart, and it may have three
 (`a_stranger_who_fills_a_disks_queue_does_not_make_a_named_node_fail`). So each member can add five jobs to a full queue, where it was two. By reading, a liar that answers exactly every other read always passes, which is P30 again.
+
+**That mend was attacked by reading only.** No stranger can take a member's three places for ranges, as members pass on writes and confirmations but no reads. A member cannot take another's either. Nothing broke.

@@ -55,3 +55,17 @@ With the fix, on 1297f3d, `worst-drops` at seed 1 still broke the promise. Of 25
 
 **How far it carries over.** The scenario scales chunks and links down, but not the small messages. On a home link with chunks of 1 MiB they weigh far less, and the simulator's test of six neighbours passes.
 It has not been tried there with real processes. Also, `node limit` restarts each node, a few seconds before the first drop, so all were still reconciling. The side run shows that this is not the only cause.
+
+**The fix was attacked by another developer.** The extra samples come once a minute for each neighbour, so a liar can use them up by naming itself, with a chunk that does not exist. That was run with twelve nodes, no spares, one chunk and no reader,
+on 24 seeds each, and again with samples at every look. The times are those until five others had the chunk:
+
+| The holder forges | names itself every 61 s | the slowest | over 180 s | with samples at every look |
+|---|---|---|---|---|
+| one answer in two | no | 52 s | none | 52 s, none |
+| one answer in two | yes | 61 s | none | 31 s, none |
+| one answer in six | no | 235 s | 2 | 234 s, 1 |
+| one answer in six | yes | 204 s | 2 | 204 s, 1 |
+
+So the trick delays a stand-in, but hides nobody. One that seldom lies can outlast three minutes with the limit or without, as it answers most challenges truly ([P30](bug-holder-answers-only-challenges.md)).
+
+The rest was only read. A source that ignores fetches of spares rests for as long as it took, and others are asked. A spare that becomes a holder's copy is asked for anew, without the spares' rest. Wrong bytes and "missing" still draw a challenge.
