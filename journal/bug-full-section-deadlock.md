@@ -87,7 +87,7 @@ The first version grew wherever fewer than five covered some address. That chang
 `a_few_lost_messages_do_not_keep_a_full_node_from_making_room`: a false failure of a challenge made a node stand in 1.4 s before the test's one look, 160 s after the last change of a radius. Any change of timing can do that to this test.
 
 **Tests.** `a_tight_section_recovers_from_each_night`, which was an expected failure, and `a_radius_may_grow_often_but_only_by_so_many_steps`.
-Of 48 seeds of `sim cramped` from 993000, one fails, and did before this change too. At 993008 honest nodes with full disks are demoted, and after 180 s a holder lacks a chunk although a sixth of its disk is not needed. We have not traced it.
+Of 48 seeds of `sim cramped` from 993000, one fails, and did before this change too. At 993008 honest nodes with full disks are demoted, and after 180 s a holder lacks a chunk although a sixth of its disk is not needed. That is [P32](bug-stale-attempts-to-delete.md).
 
 **How it could be abused.** The rule for deleting and the rules for entries are the same.
 

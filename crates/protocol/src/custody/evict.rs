@@ -15,6 +15,7 @@ use super::room::Watermark;
 use super::storage::Storage;
 use crate::chunk::footprint;
 use crate::crypto::Nonces;
+use crate::history::Section;
 use crate::io::{CallId, CallResult, Context, back_off};
 use crate::network::HOLDERS;
 use crate::{Address, Prefix, Radius, Share, Time};
@@ -50,8 +51,11 @@ pub struct Evictor {
 }
 
 impl Evictor {
-    /// The order of chunks has changed, or the room.
-    pub fn restart(&mut self) {
+    /// The order of chunks has changed. Attempts of an earlier generation can delete nothing now, and
+    /// each lost message would keep one of the few places for another timeout.
+    pub fn restart(&mut self, cx: &mut Context) {
+        let section = cx.section;
+        self.proofs.cancel_if(cx, |attempt| !is_current(section, attempt));
         self.todo.clear();
         (self.fruitless, self.rests_until) = (0, Time::default());
     }
@@ -151,8 +155,7 @@ impl Evictor {
         // relies on adults that are further ahead still, or on a later generation, so there is no
         // cycle. But that holds only while we are at this generation. In a later one we might be
         // ahead of a prover, which might be deleting on a proof that we have just given.
-        let is_current =
-            attempt.tip == cx.section.tip() || !cx.section.prefix().covers(&attempt.chunk);
+        let is_current = is_current(cx.section, &attempt);
         if attempt.has_succeeded() && is_current {
             storage.discard(cx, attempt.chunk);
             (self.failures, self.fruitless, self.deleted) = (0, 0, self.deleted + 1);
@@ -162,6 +165,11 @@ impl Evictor {
             self.failures += 1;
         }
     }
+}
+
+/// Whether the attempt's proofs count in this generation.
+fn is_current(section: &Section, attempt: &Attempt) -> bool {
+    attempt.tip == section.tip() || !section.prefix().covers(&attempt.chunk)
 }
 
 /// The copies that may go. Spares are among them only if they would not be fetched again at once, or

@@ -100,6 +100,13 @@ impl CopyProofs {
         std::mem::take(self).calls.into_keys().for_each(|id| cx.out.cancel(id));
     }
 
+    /// Gives up those that are `useless`.
+    pub fn cancel_if(&mut self, cx: &mut Context, useless: impl Fn(&Attempt) -> bool) {
+        self.attempts.retain(|_, attempt| !useless(attempt));
+        let calls = self.calls.extract_if(.., |_, (chunk, ..)| !self.attempts.contains_key(chunk));
+        calls.for_each(|(id, _)| cx.out.cancel(id));
+    }
+
     /// Asks for the proofs that are lacking. Gives the attempt back once no answer is awaited.
     pub fn pursue(
         &mut self,

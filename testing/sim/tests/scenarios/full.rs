@@ -94,6 +94,26 @@ fn lost_proofs_do_not_stop_a_full_node_from_deleting() {
     assert!(longest_stalls.iter().sum::<u32>() < 12 * 40, "{longest_stalls:?}");
 }
 
+#[test]
+fn proofs_that_were_lost_in_an_earlier_generation_do_not_hold_deleting_up() {
+    let mut world = one_section(1, 4, 10);
+    world.stock(300, LEN);
+    world.run_for(secs(60));
+    let node = adults(&world)[0];
+    let lost = world
+        .drop_messages(|e| matches!(e.message.custody(), Some(custody::Request::Prove { .. })));
+    world.set_capacity(node, world.disk(node).used_bytes() * 8 / 10);
+    world.run_for(secs(2));
+    world.unfilter(lost);
+    world.add_node();
+    // The lost calls time out after ten seconds.
+    world.run_for(secs(6));
+    assert!(
+        world.node(node).unwrap().custody().deleted > 0,
+        "it waits for proofs that cannot count"
+    );
+}
+
 /// Of 60 adults, 24 die together with the quorum. Thirty of the others have disks at 84%, and six
 /// have no limit, so there is room for five copies of every chunk.
 fn assert_five_copies_in_time(seed: u32, spares: u8) {
