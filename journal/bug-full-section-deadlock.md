@@ -102,3 +102,10 @@ It now waits until it has deleted and fetched (`a_node_that_is_full_of_extra_cop
 **The attack on the mornings.** Another developer looked for growing and forcing that never end. In ten runs, 20 adults had room for four copies, and then for 5.0 to 6.4. Six to 17 of them grew, in 7 to 37 entries.
 The next twenty minutes had one or two entries and no fetch. Every chunk had five copies at the end, and could be read. With room for six copies or more, every holder had its chunks. With less, five runs of six left 72 to 148 of 200 off a holder, which is the open case.
 Nothing broke. Liars, and the elders' meter, were attacked only by reading.
+
+**Broken by a third developer, and mended: one large disk switched the relief off.** It waited for an address that nobody covers, and there is none while one adult has an unlimited radius, by right or by a lie.
+One adult had no limit, and nineteen had room for 5.2 or 5.6 more copies. Five of 18 mornings, on six seeds, left 24 to 147 of 200 chunks off a holder. Relief now begins where under four cover some address, and all 18 recovered
+(`one_large_disk_does_not_keep_a_tight_section_from_recovering`). So three liars cannot stop it, but four that cover everything can. Liars that shrink may now bring it about, which gains them only growth to 85%, and only among four that say they are full.
+
+The elders' meter was attacked by reading. A liar gets no more entries in a day, but it gets them sooner, and can choose fewer and larger ones: at the steady rate, 15 halvings and doublings of its radius in a day.
+Each moves chunks among its neighbours, and none lets a copy be deleted without proofs. It cannot spend another member's steps, as only that member asks for its radius.

@@ -295,6 +295,17 @@ fn a_section_that_has_ample_room_again_repairs_in_time() {
     }
 }
 
+/// Seven of the `sleepers` are off for a night.
+fn assert_recovery(world: &mut World, chunks: &[Address], mut sleepers: Vec<HostId>, night: u32) {
+    world.dice.shuffle(&mut sleepers);
+    fail_in_turn(world, &sleepers[..7], 10);
+    world.nodes().into_iter().for_each(|node| world.jump_clock(node, secs(24 * 3600)));
+    sleepers[..7].iter().for_each(|node| world.restart(*node));
+    world.run_for(World::REPAIR_TIME);
+    let off = off_holders(world, chunks);
+    assert_eq!(off, 0, "chunks are off their holders in the morning after night {night}");
+}
+
 /// Each night leaves too little room, and forces the radii down. In the morning those with room must grow.
 fn assert_recovery_from_each_night(seeds: std::ops::Range<u32>) {
     for seed in seeds {
@@ -302,14 +313,8 @@ fn assert_recovery_from_each_night(seeds: std::ops::Range<u32>) {
         resize(&mut world, &chunks, 64);
         let nights = if off_holders(&world, &chunks) == 0 { 4 } else { 0 };
         for night in 0..nights {
-            let mut sleepers = adults(&world);
-            world.dice.shuffle(&mut sleepers);
-            fail_in_turn(&mut world, &sleepers[..7], 10);
-            world.nodes().into_iter().for_each(|node| world.jump_clock(node, secs(24 * 3600)));
-            sleepers[..7].iter().for_each(|node| world.restart(*node));
-            world.run_for(World::REPAIR_TIME);
-            let off = off_holders(&world, &chunks);
-            assert_eq!(off, 0, "chunks are off their holders in the morning after night {night}");
+            let sleepers = adults(&world);
+            assert_recovery(&mut world, &chunks, sleepers, night);
         }
     }
 }
@@ -331,6 +336,24 @@ fn more_tight_sections_recover_from_each_night() {
 #[ignore = "slow: .ci/run runs it"]
 fn yet_more_tight_sections_recover_from_each_night() {
     assert_recovery_from_each_night(10..16);
+}
+
+/// The large disk covers every address, and takes one copy. The others have room for 5.2 more.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn one_large_disk_does_not_keep_a_tight_section_from_recovering() {
+    let (mut world, chunks) = stocked(1);
+    let nodes = world.nodes();
+    let mean = chunks.len() as u64 * 52 * footprint(LEN as u32) / 10 / 19;
+    for (at, node) in nodes[1..].iter().enumerate() {
+        world.set_capacity(*node, mean * [150, 60, 85, 105][at % 4] / 100);
+    }
+    world.run_for(World::REPAIR_TIME);
+    for night in 0..3 {
+        let mut sleepers = adults(&world);
+        sleepers.retain(|node| *node != nodes[0]);
+        assert_recovery(&mut world, &chunks, sleepers, night);
+    }
 }
 
 #[test]

@@ -227,10 +227,10 @@ fn is_crowded(neighbours: &Neighbours) -> bool {
     neighbours.iter().filter(|(_, n)| n.answers() && n.full).count() >= RECEIPTS
 }
 
-/// Whether the radii have been forced so far down that nobody covers some address. Until then the full
-/// can help themselves. This is in the signed state, so a few liars cannot make it up.
+/// Whether the radii have been forced so far down that under four cover some address. Until then the full
+/// can help themselves. A few that cover everything, with large disks or by a lie, must not hide that.
 fn is_bare(cx: &Context) -> bool {
-    cx.section.least_coverage(cx.section.prefix()) == 0
+    cx.section.least_coverage(cx.section.prefix()) < RECEIPTS
 }
 
 /// The largest of `radii` with which a holder's copies leave room for publishers, or else the least.
