@@ -115,7 +115,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 |---|---|---|
 | L1 | [Two waves of leavers took the last copies](bug-leavers-in-a-cycle.md) | fixed |
 | L2 | [A purge deleted what another name had at the same path](bug-purge-takes-another-name.md) | fixed |
-| L3 | [A purge destroyed earlier versions, and one that came while it waited](bug-purge-takes-earlier-versions.md) | partly fixed |
+| L3 | [A purge destroyed earlier versions, and one that came while it waited](bug-purge-takes-earlier-versions.md) | fixed |
 | L4 | [Any withdrawal widened the earlier ones unseen](bug-withdrawal-grows-unseen.md) | fixed |
 | L5 | [`--written-by` took an honest record on one holder's word](bug-written-by-one-answer.md) | fixed |
 | L6 | ["Saved" was said of chunks that had no sound copy](bug-saved-without-receipts.md) | fixed |
@@ -143,7 +143,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | W9 | [`put` gave a link to bytes that the file never had](bug-torn-file.md) | fixed |
 | W10 | [A gateway that was cut off served withdrawn records](bug-cut-off-gateway.md) | fixed |
 | W10 | [Nodes served withdrawn and purged records](bug-nodes-serve-what-is-taken-down.md) | partly fixed |
-| W11 | [`withdraw` reported a notice that the network had discarded](bug-withdrawal-reported-but-lost.md) | fixed |
+| W11 | [`withdraw` reported a notice that the network had discarded](bug-withdrawal-reported-but-lost.md) | partly fixed |
 | W12 | [A revoked grant went on writing](bug-revoked-grant-writes.md) | partly fixed |
 | W13 | [A denied folder's files were served by their own links](bug-denied-files.md) | fixed |
 | W14 | [A resumed download was half of each version, and five smaller wrong answers](bug-small-wrong-answers.md) | fixed |
@@ -157,6 +157,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | W26 | [wget saved one file over another](bug-wget-and-percent-signs.md) | fixed |
 | W27 | [Alarms outlast a merged section that has split again](bug-alarm-after-a-merge-and-a-split.md) | open |
 | W28 | [A version that was still undecided was called "not published"](bug-undecided-version-called-not-published.md) | fixed |
+| W29 | [Lists did not get from one section to the next](bug-lists-do-not-cross-sections.md) | fixed |
 | S1 | [One elder stopped its section with a padded entry](bug-padded-entry.md) | fixed |
 | S2 | [One elder stranded half of a splitting section](bug-stranded-child.md) | fixed |
 | S3 | [A stranger's 21 MB made a node take 1.6 GB](bug-decoding-memory.md) | fixed |
@@ -200,6 +201,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | H21 | [Many leavers on slow links starved their own proofs](bug-leavers-starve-their-proofs.md) | fixed |
 | H22 | [Late answers stopped the elders](bug-late-answers-stop-the-elders.md) | fixed |
 | H23 | [A node that had slept never asked its fresh ticket](bug-fresh-ticket-is-never-asked.md) | fixed |
+| H24 | [A leaver waited for proofs that nobody may give](bug-leaver-with-a-rotten-withdrawn-copy.md) | fixed |
 | P1 | [News of full neighbours was up to 20 minutes old](bug-old-news-of-full-disks.md) | fixed |
 | P2 | [Dead adults kept full disks from deleting](bug-dead-provers.md) | fixed |
 | P3 | [A full section deadlocks although it has room](bug-full-section-deadlock.md) | partly fixed |
@@ -221,9 +223,11 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | P25 | [`get` named only the first path that it had left out](bug-get-names-one-path.md) | fixed |
 | P26 | [A gateway whose nodes were slow refused nobody at once](bug-overload-with-slow-nodes.md) | partly fixed |
 | P27 | [A new allowance had nothing left for its first hour](bug-new-allowance-had-no-hour-left.md) | fixed |
-| P28 | [A leaver that had to wait stood in for nobody](bug-waiting-leaver-stands-in-for-nobody.md) | fixed |
-| P29 | [Repair all but stalls when a few slow nodes have the only copies](bug-repair-stalls-on-slow-uplinks.md) | open |
+| P28 | [A leaver that had to wait stood in for nobody](bug-waiting-leaver-stands-in-for-nobody.md) | partly fixed |
+| P29 | [Repair all but stalls when a few slow nodes have the only copies](bug-repair-stalls-on-slow-uplinks.md) | partly fixed |
 | P30 | [A holder that answers only challenges is not stood in for](bug-holder-answers-only-challenges.md) | open |
+| P31 | [A publisher that reached no elder saved nothing](bug-no-elder-in-reach.md) | partly fixed |
+| P32 | [Proofs that could no longer count kept a full node from deleting](bug-stale-attempts-to-delete.md) | fixed |
 | J1 | [The sweep passed even if leavers handed nothing over](bug-blind-sweep.md) | fixed |
 | J2 | [The simulator carried messages of any size](bug-simulator-carried-any-size.md) | fixed |
 | J3 | [The checker excused disks that were at their capacity](bug-checker-excused-crammed-disks.md) | fixed |
