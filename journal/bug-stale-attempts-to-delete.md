@@ -13,3 +13,6 @@ It had deleted one file in the 30 s before its last ten. At generation 136 it wa
 **Test.** `proofs_that_were_lost_in_an_earlier_generation_do_not_hold_deleting_up` fails without the fix. The seed takes another path on later commits, and passes there with the fix or without.
 
 **Cost.** While entries come quickly, a full node on a slow link asks for more proofs, up to 80 of a kilobyte for each entry. That is not measured. No format has changed.
+
+**Attacked by a second developer, by reading only.** Nothing broke. An attempt and its calls go together, so a late proof finds neither. The node proves the chunk to others again, which is safe as it no longer means to delete it.
+What is cancelled is exactly what could not have deleted. A cancelled call never times out, so while entries come faster than every ten seconds, a silent prover is not moved to the end of those who are asked.
