@@ -164,6 +164,22 @@ Every plant above was chosen by us. Trials from outside then planted 21 others a
 
 `deny-first-chunk-only`, `range-cached-as-whole` and `unverified-proof` make the same mistake as the originals, in code that has been rewritten since.
 
+## All plants again, at 054706b
+
+After some 250 commits of fixes, **all 34 plants were caught, by all 41 commands**: 35 of `cargo test` and 6 of the checker. None had gone stale.
+The machine was very busy, so the patches' commands were not run by `testing/plants/run` itself. They ran in one warm build of the profile `edit`, without their `-p`, and had to fail with the same texts.
+
+| plant | check | violations |
+|---|---|---|
+| `three-receipts` | **Receipts** | 641 |
+| `no-confirmation` | **Currency** | 656 |
+| `unsynced-chunk` | **Durability** | 47 |
+| `unsynced-vote` | **Durability** | 20 |
+| `majority-quorum` | **Quorum**, with **Currency** and **Vacuity** | 627 in all |
+| `unverified-read` | **Bytes** | 45 |
+
+No plant is in the transport. The simulator does not run that, and [W29](bug-lists-do-not-cross-sections.md) was there.
+
 ## Liars as real processes
 
 `liar <kind> node --dir D` runs the real node with one of the simulator's liars between it and the transport. The seam is

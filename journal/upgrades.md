@@ -36,6 +36,9 @@ ones were built and run.
 
 A second run, on later code, ended with 60 of 60 upgraded after 66 kills, 937 writes and no violation.
 
+A third was of 0.3.0 and protocol 4, at 8f69dae with the fix of W29. The conversion was cut short at each of its 16 syncs, and the whole network was restarted. After the three storms 21, 38 and 42 of 42 nodes
+were upgraded, under 48 kills, 6 splits and 6 merges. 920 writes were saved, and there was no violation.
+
 ## What is not shown
 
 - The next release is made up, and small. Nothing has changed the encoding of an entry, which takes two releases.
