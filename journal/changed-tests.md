@@ -783,14 +783,3 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The checker's Placement, for a full holder without a quorum, again | Promise 5 passes over a disk that stays full. The rule above added up all that a node lacked, and so also passed over an empty disk that had fetched nothing. Now the chunk itself must not fit, with 400 bytes counted for each file's inode and name, as the node does. That explains the 105 kB that seemed free beside 260 files. The test has that record too. `nights` still has no violation of Placement, and `full` its 1,337. | not yet reviewed |
 | `of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost` | It was [W11](bug-withdrawal-reported-but-lost.md)'s expected failure, and is now a regression test with the same set-up. It demands that the first command ends well, that the held-up one fails and says why, and that its advice brings back the lost withdrawal. The same race without a quorum is the new expected failure. | not yet reviewed |
 | `lab run --notices`, the turns of the orders | Each storm began again with a purge, and revoked a grant only as its third order. Orders now wait for quorums, so `notices` (seed 179513, at 153dc39) broke no promise, but failed for want of a revocation. The turns now go on from storm to storm. The demand for all three is the same. | not yet reviewed |
-| The record of power cuts (`lab host`, `lab healed`) | A fault from outside named no node and had no length. So the newer check of removals took nodes without power for healthy: 17 times in a trial of 80 s (seed 1, at 8f69dae). It now names the host's nodes, from their last log line or from the start of the cut. The judge is unchanged. `the_checker_objects_to_the_removal_of_a_healthy_node` has three more records: such a fault excuses no other node, and no later removal. | Accepted, by reading. It excuses only that host's nodes. The cut is dated from their last log line, so in a quiet network it may excuse a removal from somewhat before it. |
-| `restoring_a_withdrawn_version_whose_top_is_spared_gives_no_chunk_a_new_path` | This expected failure demanded that `restore` refuse. [The fix](bug-purge-takes-earlier-versions.md#withdrawals-that-a-publisher-cannot-see) is in the purge, so `a_withdrawn_version_that_can_still_be_restored_spares` has the same set-up, purges, restores, and demands the record's bytes. The test of a part shares that set-up and keeps its assertions. | As strict, by a second developer's reading. The old test named one way to keep the record, and the new one demands that it is not purged and can be read after the `restore`. |
-| `s49_two_publishers…` (real processes) | It demanded that the gateway had moved on by the time of the split. Once that came under 2 s after the gateway's start, and a gateway may lag by 5 s. It is now watched until 5 s after the last version, and must then give exactly that one. | As strict, by reading. The order and the progress are still demanded, and now also the last version after the promised 5 s. |
-| The checker's Placement, for a full holder without a quorum | It asked the impossible in `nights` (seed 179511, at 8f69dae). A disk of 4 MB stood in for dead elders, was a holder of all its 260 files, had 105 kB free and lacked 518 kB. Only a quorum can grant a smaller radius, and the seven chunks had ten copies or more. Promise 5 then means "the first five that can serve". Such a node is now passed over, if it has no spare or extra copy, what it lacks does not fit, and the next five do have the chunk. So unlike the excuse of [J3](bug-checker-excused-crammed-disks.md) it cannot hide a chunk with four copies. `the_checker_passes_over_a_full_holder_only_if…` has five doctored records. The record of `full` of that day keeps 1,337 of its 1,374 violations. J3's own record is in an older format, and was not judged again. | Accepted, by reading. It is an exemption, but only without a quorum, for a disk that has nothing that it may delete, and while five usable adults have the chunk. It passes over all that such a node lacks, although some of it may fit. |
-| `a_list_is_not_held_up_by_peers_that_have_fallen_silent` | A node now goes through its peers from its own key on, so the set-up sorts them that way. The one with the list still comes last, and the limit is the same. | not yet reviewed |
-| `quorum`, in `testing/promises` | At seed 901 a handover unseated one of its seven victims 0.4 s before the kill, so the quorum stayed, and the gateway rightly showed no lost one. The set-up now looks again, and kills elders until seven of those who sit are dead. The judge is the same. | Accepted, by reading. It only makes the set-up do what it says, and kills nothing more if the first seven still sit. |
-| `a_version_that_is_being_decided_as_its_grant_is_revoked_is_not_called_refused` | It drops all votes, and not only precommits. As first written it passed without its fix, and now it fails. The assertions are the same. | As strict, by a second developer's reading of the diff: only the filter has changed. That it fails without the fix was not run again. |
-| `lab run --notices`, in a calm without a quorum | It waited for the steward's last order before it gave the quorum back. But a withdrawal and a purge now need every section's quorum, so `notices` (seed 179513, at 8f69dae) hung in round 3. After 45 s it now goes on, and waits for that order once the quorum is back. Faults, censuses and the judge are the same. Only the one chunk whose order is under way has no read that must succeed or fail in that calm, and the later rounds have those. An order that never ends still fails the run, after 720 s and not 360. | Accepted, by reading. One chunk is spared its due reads, and only until its order has ended. The doubled wait is for a hung run and no promise's time, but it holds for every order. |
-| `a_full_member_that_keeps_naming_itself_does_not_pile_up_samples` | It demanded 8 to 16 open samples. They are now asked for one at a time ([P29](bug-repair-stalls-on-slow-uplinks.md)), so it demands 1 to 5. The upper bound is the one that it is about. | As strict, by reading. The upper bound has fallen, and the lower still shows that the case arose. |
-| `lab run --collude` | The coalition is of one zone, and since [P13](bug-zone-and-one-more.md) a zone gets five seats of 19. So `colluding-elders` (seed 179505, at 8f69dae's system) broke no promise, but failed for want of an entry with f liars seated. One more liar now joins from another zone, which gives its section six. More would exceed f after a merge. The demand for that figure is the same. | Stricter, by reading: one more liar, within f, and the same demand. |
-| `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection`, again | It mirrors one more file, with a long name that is not ASCII. | not yet reviewed |
