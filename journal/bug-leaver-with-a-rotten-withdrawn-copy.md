@@ -21,3 +21,12 @@ Sound copies and those set aside now take the same way, and both special cases a
 `a_leaver_hands_the_last_sound_copy_of_a_withdrawn_chunk_to_another_section` and `two_silent_holders_do_not_keep_a_leaver_with_a_rotten_copy_of_a_withdrawn_chunk` are the attack's two cases.
 
 **Cost.** No message has changed. Four keepers each read such a chunk once. A liar can send a stamp without having the chunk, but of four, one is honest. A node whose copy is rotten waits if no sound one is left, as it does for any other chunk.
+
+## The second attack
+
+By reading only. With three liars or fewer it found no way to lose a chunk, and none to keep a leaver for good. A stamp comes only after a check of the whole copy, never from one that is set aside, and counts only at the generation that was asked about.
+
+- **A node that is leaving, or deleting the chunk, sends its stamp, where it would refuse a proof.** That closes no cycle. It counts only on adults of the chunk's section, which the asker is not, and a merge drops what the asker has collected.
+  So it goes only when four others have proved the chunk. But the four that the asker counts need not be four that stay.
+- **Four liars among the eleven keepers are enough, where for any other chunk they must be among the next five holders.** If no honest keeper has a sound copy, the leaver asks the spares as soon as the holders have said so.
+  Four lying spares can then let it go before it has handed the chunk over. They could before this fix too, by their yes to `Has`. Nothing has been tried against that.

@@ -73,3 +73,18 @@ By reading, neither does it once a state has forgotten the order, or a higher or
 
 **The cost.** An order that was never obeyed can now stop more sections: all that have merged with its prefix and lie beside it in that way. While one is stopped, each of its nodes sends the order to all their elders every ten seconds.
 It tells only those whose latest state its map has. No format has changed.
+
+## The fourth attack
+
+It read `Map::absorbable` and `stop_elders`, and ran nothing. The two cases above hold. It found no section that stops without cause: a sibling of the same life was split off no later than the order's date, and one of a later life has the order in its state.
+A node has the contacts of the elders that it tells, as a lookup brings them with the state.
+
+It found two narrow gaps. Neither has a test or a fix.
+
+- **The root re-founds the stopped 1-half alone.** Say that order 1 is for /0, that order 2 re-founded /1 before the unseen merge, and that order 3 re-founds the later /1. That ends its alarm, as the map's test expects. The new elders of /0 can still absorb the old seal,
+  and should then stop for order 3. But their generation is the seal's plus one, which is before the later split that dates order 3. So `Map::bypassing` takes them for a section that has yet to split.
+  Two sections own /1's addresses until the wider has made as many entries as the old one did between its merge and its split. Without order 2 they stop as soon as they are shown order 3, as order 1 has put them far past that date.
+- **A map that has only the steps of a 0-half that is past the order ignores the order.** `accept_refounding` asks `absorbable` only if it obeys the order or finds a section that bypasses it, and the latter takes that section's state.
+  So a node of the 1-half that lacks the 0-half's state, as after a restart, goes on until it has looked that up and is shown the order again.
+
+Each takes a re-founding past an unseen merge, a second one of the other side, and a split. Re-founding the parent ends both.

@@ -356,7 +356,7 @@ smaller radius that nobody could grant. 04a18a0 fixed that, and in the second ru
 [a known issue](../docs/known-issues.md#records-that-cannot-be-read-or-are-short-of-copies). But one holder that lacked chunks was at 88%, and one had 73 copies to delete. We did not trace those.
 
 **The second bug: a revoked grant saved a chunk,** six minutes after its revocation. Holders go by the notice that their section has adopted, and this one had no quorum. So three holders took the chunk, repair spread it to 17 nodes,
-and a later write was acknowledged. By reading, that write asked first, which needs no grant. It is [open](../docs/known-issues.md#lost-records-wrong-answers-and-missed-alarms).
+and a later write was acknowledged. By reading, that write asked first, which needs no grant. That has since been [fixed](bug-revoked-grant-writes.md).
 
 **Homes recover slowly on a starved machine.** Their calms took 78 to 137 s. In `homes`, one section decided nothing until 64 and 80 s after the last fault, while nodes took live relays for dead and restarted their endpoints
 hundreds of times. We could not tell how much of that was the lack of processor.
