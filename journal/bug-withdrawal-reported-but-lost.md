@@ -32,10 +32,15 @@ loser finds the winner's. The winner's notice stays in force, and its error says
 has seen in the network, and the folder's own notice.
 
 **Tests.** `of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost`, `a_copy_that_has_signed_offline_undoes_no_withdrawal_that_comes_while_it_waits`, and
-`without_a_quorum_a_notice_gets_through_and_the_command_says_what_it_could_not_check`. None has a split or a merge between the look and the check. Nobody else has attacked this fix yet.
+`without_a_quorum_a_notice_gets_through_and_the_command_says_what_it_could_not_check`. None has a split or a merge between the look and the check.
 
 **Cost.** A confirmation for each command. One that changes a list also waits for an entry, reads a page of entries, and scans the network once more. Without a quorum in that section it takes five seconds more, and at
 most twenty if the section has one and is slow. The notice spreads meanwhile, as before.
+
+**The attack on it** read `rivals.rs`, its callers and `adopted_since`, and ran nothing. It found no order of two commands that both run to their end, beside a quorum, in which a withdrawal or a revocation is lost unseen, but for the second of these gaps:
+
+- Only the winner can tell, if the loser has already ended. If it is killed between its delivery and its check, nobody does: run again, it takes its own notice for the network's last.
+- A winner that changes no list waits for no entry, so the loser's last scan of the network must find it. If that scan fails, the loser ends well, and without the warning.
 
 ## What is left
 
