@@ -309,6 +309,9 @@ def refusals(net):
 def scattered(net):
     """Takedowns and a revocation must reach each of a dozen sections, one of which is cut off while a second round is signed."""
     net.found(130, '--elders 4 --split-at 7 --merge-at 6 --spares 1')
+    while len(net.sections) < 10 and len(net.nodes) < 200:  # Addresses are drawn by lot, and may fall unevenly.
+        net.add(10)
+        time.sleep(5)
     net.grant('fired')
     records = net.fill(400, 900)
     net.settle('the splits', at_least=15)
