@@ -780,7 +780,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection`, again | It mirrors one more file, with a long name that is not ASCII. | Stricter, by reading: one more file, and nothing else has changed. |
 | `a_tight_section_recovers_from_each_night` | It is no longer [expected to fail](bug-full-section-deadlock.md#the-mornings). Its 16 seeds now all run, so they are spread over three tests. The set-up and the assertions are the same. | Stricter, by reading: the same 16 seeds must now pass. As before, a seed whose chunks are off their holders before the first night has no night, and passes unseen. A second reader agrees. |
 | `a_tight_section_recovers_from_each_night`, again | The steps of one night have moved, unchanged, into `assert_recovery`, which a new test shares. | As strict, by reading: the same steps, sleepers, seeds and assertion. |
-| The checker's Placement, for a full holder without a quorum, again | Promise 5 passes over a disk that stays full. The rule above added up all that a node lacked, and so also passed over an empty disk that had fetched nothing. Now the chunk itself must not fit, with 400 bytes counted for each file's inode and name, as the node does. That explains the 105 kB that seemed free beside 260 files. The test has that record too. `nights` still has no violation of Placement, and `full` its 1,337. | not yet reviewed |
+| The checker's Placement, for a full holder without a quorum, again | Promise 5 passes over a disk that stays full. The rule above added up all that a node lacked, and so also passed over an empty disk that had fetched nothing. Now the chunk itself must not fit, with 400 bytes counted for each file's inode and name, as the node does. That explains the 105 kB that seemed free beside 260 files. The test has that record too. `nights` still has no violation of Placement, and `full` its 1,337. | Stricter than the rule before it, by reading. It needs a lost quorum, a disk that holds only a holder's copies, no room for that chunk, and five copies on the next who can serve. Promise 5 grants that. |
 | `of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost` | It was [W11](bug-withdrawal-reported-but-lost.md)'s expected failure, and is now a regression test with the same set-up. It demands that the first command ends well, that the held-up one fails and says why, and that its advice brings back the lost withdrawal. The same race without a quorum is the new expected failure. | Stricter, by reading: it names the command that must fail, and demands both withdrawals in the end. The new expected failure shows only that both end well, and no longer looks whether a withdrawal is lost. |
 | `lab run --notices`, the turns of the orders | Each storm began again with a purge, and revoked a grant only as its third order. Orders now wait for quorums, so `notices` (seed 179513, at 153dc39) broke no promise, but failed for want of a revocation. The turns now go on from storm to storm. The demand for all three is the same. | As strict, by reading: no judge or demand has changed. Each turn adds one withdrawal, so their count is the right place to go on from. |
-| `scattered`, in `testing/promises` | Its set-up gave up once, before any fault, as 130 addresses had made only nine sections. It now adds nodes until there are ten, and still demands that. Nothing else has changed. | not yet reviewed |
+| `scattered`, in `testing/promises` | Its set-up gave up once, before any fault, as 130 addresses had made only nine sections. It now adds nodes until there are ten, and still demands that. Nothing else has changed. | As strict, by reading. It only adds nodes before any fault, and ten sections are still demanded. |
