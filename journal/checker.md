@@ -366,3 +366,59 @@ The older liars did not collude: a tenth of the nodes, dealt seven kinds in turn
 That changed a failed test's workload, and a reviewer has put it back: the gentler run is now `calmer-homes`.
 
 **Each new rule can fail.** The tests doctor a record for Notices, Capacity, a refusal for lack of room and a night. With its four orders taken out, the record of `refoundings` gave four of Authority.
+
+## All seventeen runs, before 0.3.0
+
+Someone who had written none of the system ran `testing/check out 179500 RUN` while the last fixes were landing. **So this is on four commits, and none is the last.** e86b234 has the system of 8f69dae.
+Fifteen runs pass, two of them after their set-up was mended. `full` and `nights` fail. No run lost a saved chunk, gave a wrong byte or forked.
+
+Three to five runs shared twelve cores, and the first three had four each. *Load* is the mean of the whole machine of 32 cores, and *busy* the percentage of the run's cores that was in use.
+Each run that was started is here, but for one of `notices` that was stopped after 15 s, as it had been given the wrong build. A run was repeated only after a change, and with its seed.
+
+| run | seed | commit | load | busy | minutes | faults | writes | reads | verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| `seven-elders` | 179501 | 153dc39 | 298 | 88 | 14.5 | 246 | 14,432 | 54,721 | Passed. |
+| `no-spares` | 179502 | e86b234 | 239 | 82 | 11.9 | 324 | 12,247 | 46,598 | Passed. |
+| `defaults` | 179503 | e86b234 | 471 | 96 | 17.6 | 196 | 13,010 | 34,293 | Passed. |
+| `liars` | 179504 | 8f69dae | 374 | 95 | 14.7 | 168 | 12,443 | 35,826 | Passed. |
+| `colluding-elders` | 179505 | e86b234 | 468 | 98 | 14.4 | 86 | 11,938 | 44,663 | **Failed** with no violation, for want of f liars seated. |
+| `colluding-elders` | 179505 | 8ef9ebf | 354 | 98 | 14.6 | 85 | 11,662 | 42,253 | Passed. 17 entries had f liars seated, and 18 liars were banned. |
+| `colluding-holders` | 179506 | e86b234 | 485 | 98 | 14.9 | 97 | 12,158 | 42,701 | Passed. |
+| `homes` | 179507 | 8ef9ebf | 354 | 97 | 16.8 | 191 | 6,658 | 18,209 | Passed. |
+| `homes-at-night` | 179508 | 153dc39 | 380 | 97 | 18.0 | 166 | 6,493 | 19,874 | Passed. |
+| `limits` | 179509 | 153dc39 | 373 | 96 | 14.2 | 199 | 8,284 | 31,466 | Passed. |
+| `unequal-disks` | 179510 | 8f69dae | 263 | 89 | 15.4 | 198 | 12,388 | 44,916 | Passed. |
+| `nights` | 179511 | 8f69dae | 273 | 89 | 17.0 | 212 | 12,378 | 39,777 | **Failed:** 1 Conduct, and 7 Placement that were the judge's mistake. |
+| `full` | 179512 | 8f69dae | 268 | 60 | 16.4 | 120 | 12,021 | 34,010 | **Failed:** 1,374 Placement, 4 Recovery. |
+| `full` | 179512 | 8ef9ebf | 359 | 97 | 14.4 | 123 | 11,716 | 33,548 | **Failed:** 1,294 Placement, all in round 3. |
+| `notices` | 179513 | 8f69dae | 381 | 95 | 13.8 |  |  |  | **Failed:** 3 Notices. The lab then hung in round 3. |
+| `notices` | 179513 | 153dc39 | 360 | 96 | 16.3 | 206 | 12,428 | 41,768 | **Failed** with no violation, for want of a revocation. |
+| `notices` | 179513 | 8ef9ebf | 263 | 79 | 16.9 | 198 | 12,559 | 47,790 | Passed, with the lab of f9e29bb. |
+| `refoundings` | 179514 | 8f69dae | 396 | 92 | 13.1 | 117 | 12,172 | 45,965 | Passed. |
+| `upkeep` | 179515 | e86b234 | 271 | 82 | 11.1 | 114 | 433 | 80,220 | Passed. |
+| `outside` | 179516 | e86b234 | 466 | 98 | 11.1 | 42 | 150 | 64,081 | Passed. |
+| `calmer-homes` | 179517 | 8ef9ebf | 299 | 90 | 14.0 | 88 | 6,667 | 23,169 | Passed. |
+| **all** | | | | | 311.1 | 3,176 | 202,237 | 825,848 | 15 passed, and 6 failed. |
+| power cuts | 179518 | e86b234 | 274 | 82 | 10.8 | 12 cuts | 12,110 | 39,921 | Passed. |
+
+**`full` misses promise 5.**
+
+- At 8f69dae it failed in round 2, a morning with room for 14 copies. Thirteen nodes that had come back stayed newcomers for 140 s, while the others forced each other's radii down. Two then grew before they had fetched, and lacked 141 copies.
+  Four writes were refused as full. In the next night, without a quorum, those two were holders of far more than their disks take. Each chunk had five copies.
+  [Two fixes](bug-full-section-deadlock.md#the-mornings) followed, and at 8ef9ebf that morning was settled after 52 s. The newcomers' wait is not explained.
+- At 8ef9ebf it failed in round 3, where a night and a lost quorum left 25 of 60 adults, all at 96 or 97%. **86 of 2,998 saved chunks had four copies,** and many more were off a holder. There was room for about 5.3 copies of the saved chunks,
+  but for 4.9 with those of [failed writes](bug-failed-writes-take-room.md). Five newcomers had room, and no quorum could promote them. The next round was settled after 43 s.
+
+**`nights` removed a healthy elder.** It had grown to 191 nodes on four cores that were fully busy, and 78 nodes took themselves for cut off. That elder fell eight seconds behind its section, was removed 64 s after the last fault, and was a newcomer nine seconds later.
+That is the [open bug of starved machines](bug-starved-machines-and-owners-limits.md). The run was not repeated on more cores. With the mended rule for full holders, its record has only this violation.
+
+**`notices` served a withdrawn chunk,** at 8f69dae, to three reads that began 20 to 24 s after the command. Gateways refused it. One-way cuts had covered up to 77 nodes for most of that time, and the record does not say which node answered.
+It fits both [an open bug](bug-nodes-serve-what-is-taken-down.md) and the way in which nodes then fetched the lists, which 71e6eaa changed. The two later runs did not have it, but they had only 13 withdrawals.
+
+**Withdrawals and purges now wait for every section's quorum.** At 153dc39, the four purges took 92 to 240 s among the faults, and the withdrawals 1 to 63 s.
+
+**Five faults of the lab and the judge,** each with a row in [changed tests](changed-tests.md). The judge asked a full holder for more than fits. The record of a power cut named no victims. The lab waited for a purge while it held a quorum away,
+it never came to a revocation, and its coalition no longer got f seats. `colluding-holders` ran before that last change.
+
+**Power cuts were emulated,** with `testing/lab/power-cuts.sh`: 90 to 114 nodes on three file systems. All three lost power six times, and one alone six times more. One was cut off for 30 s. Every write was saved and none was lost, and 205 entries were decided under the faults.
+Each cut took a file that the script had just written without a sync. The planted bug `unsynced-chunk` was not run beside it, and no real power was cut. A trial of 80 s before it (seed 1) failed only for the record's missing victims.
