@@ -1,6 +1,8 @@
 # Two sections owned the same addresses after a re-founding
 
-**W1. Fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
+**W1. Partly fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
+
+Still open: If both sides of a section are re-founded, the 0-side past an unseen merge, and the staff later re-found a stopped half and not its parent, two sections can own that half's addresses for a while. Expected to fail: `one_owner_is_left_if_a_stopped_half_is_re_founded_alone_and_the_old_seal_is_absorbed_again`.
 
 **How it showed.** An outside review ran it on real processes, with no liar. Five members of /1 were off while it merged, and came back while all others were off. `steward refound /1` went through. When the others returned, / and /1 each had a quorum.
 
@@ -79,7 +81,7 @@ It tells only those whose latest state its map has. No format has changed.
 It read `Map::absorbable` and `stop_elders`, and ran nothing. The two cases above hold. It found no section that stops without cause: a sibling of the same life was split off no later than the order's date, and one of a later life has the order in its state.
 A node has the contacts of the elders that it tells, as a lookup brings them with the state.
 
-It found two narrow gaps. Neither has a test or a fix.
+It found two narrow gaps. Tests of the map have since [shown both](#the-two-gaps-tested).
 
 - **The root re-founds the stopped 1-half alone.** Say that order 1 is for /0, that order 2 re-founded /1 before the unseen merge, and that order 3 re-founds the later /1. That ends its alarm, as the map's test expects. The new elders of /0 can still absorb the old seal,
   and should then stop for order 3. But their generation is the seal's plus one, which is before the later split that dates order 3. So `Map::bypassing` takes them for a section that has yet to split.
@@ -88,3 +90,18 @@ It found two narrow gaps. Neither has a test or a fix.
   So a node of the 1-half that lacks the 0-half's state, as after a restart, goes on until it has looked that up and is shown the order again.
 
 Each takes a re-founding past an unseen merge, a second one of the other side, and a split. Re-founding the parent ends both.
+
+## The two gaps, tested
+
+**The ignored order is fixed.** A map that is past an order now still asks `absorbable`, and stops those sections that are past the order too. Their own state shows a merge without it, so the 0-half's is not needed.
+`a_half_stops_although_its_map_has_only_the_steps_of_a_0_half_that_is_past_the_order` fails without that. It also shows that nothing stops for an order that was obeyed, for a forged one, or for one that a higher order has replaced and whose new elders would stop for that.
+No message or format has changed. The cost is that an order which was never delivered stops such a half in every map, and not only in those with the 0-half's state.
+
+**The two owners are still open,** and it is the same if the 0-half is the one that is re-founded alone. The expected failure has the new elders absorb the old seal, and shows each side the other's order. Both go on.
+
+- **Tried: keep the half stopped.** A re-founding of the 1-half was no new start if its split was past the first order. That leaves one owner of the 1-half, but still two of the 0-half, whose new state outranks the first order.
+  It also fails `both_halves_stop_if_they_have_outranked_the_re_founding_of_the_0_side`, which expects that half to go on. By reading, it would stop a sound half too, if that was re-founded from a state older than an orderly merge. It was undone.
+- **Not tried: stop the section that has absorbed the seal.** Its map is just like that of a node which lags in a sound history, where the same section went on to split and a half was then re-founded. The order has the split's date and the hash of the entry before it,
+  but not the re-foundings that the split came from. So this would stop sound sections, unless an order said more, which is a change of format.
+
+So if a section stops for a re-founding, re-found its parent, and never one half.

@@ -367,7 +367,16 @@ impl Map {
             self.stop(&[bypassing, &self.absorbable(header)].concat(), certified);
             return Err(Rejected::Fork);
         } else if self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation) {
-            return Ok(());
+            // The map may lack the state that shows a 0-half to have bypassed the order. A section
+            // beside it shows the same, if the merge has taken that past the order too.
+            let mut sealed = self.absorbable(header);
+            sealed.retain(|side| self.anchors[side].generation >= generation);
+            if sealed.is_empty() {
+                return Ok(());
+            }
+            verify()?;
+            self.stop(&sealed, certified);
+            return Err(Rejected::Fork);
         } else if !prefix.contains(self.anchor(&prefix.first()).0) {
             // The splits that made the prefix are not known yet.
             return Err(Rejected::Unconnected(prefix));

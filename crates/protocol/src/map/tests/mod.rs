@@ -112,6 +112,11 @@ impl Past {
         let [zero, one] = parent.children().unwrap();
         self.prepare_merge(zero);
         self.seal(one);
+        self.absorb_seal(parent);
+    }
+
+    fn absorb_seal(&mut self, parent: Prefix) {
+        let [zero, one] = parent.children().unwrap();
         let sealed = self.sections.remove(&one).unwrap();
         self.decide(zero, |cast, section| Change::CommitMerge {
             reports: cast.reports(section, &[Observation::SiblingSealed(sealed.head())]),

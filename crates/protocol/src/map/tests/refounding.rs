@@ -393,6 +393,73 @@ fn every_section_stops_that_has_merged_with_the_old_elders_of_a_0_side() {
     assert_eq!(stopped(&past), [false, true, true], "two sections own these addresses");
 }
 
+/// A node of the 1-half need not have the 0-half's state, which alone shows that this has bypassed the order.
+#[test]
+fn a_half_stops_although_its_map_has_only_the_steps_of_a_0_half_that_is_past_the_order() {
+    let (mut past, zero, one) = (Past::new(), prefix("0"), prefix("1"));
+    past.split(ROOT);
+    let (mut apart, mut replaced) = (past.clone(), past.clone());
+    let order = apart.refound(zero, 1).certified;
+    let stops = |past: &Past, order: &Arc<Certified>| {
+        let mut followed = Map::new(past.network());
+        past.steps.iter().for_each(|step| followed.adopt_step(step).unwrap());
+        [followed, past.checkpointed()].map(|mut map| {
+            map.adopt(&past.sections[&one]).unwrap();
+            assert!(map.section(&zero.first()).is_none());
+            offer(past, &mut map, order.clone()).ok();
+            assert_eq!(
+                map.is_forked(&one.first()),
+                map.bypassed_refounding(&one.first()).is_some()
+            );
+            map.is_forked(&one.first())
+        })
+    };
+    for history in [&mut past, &mut apart] {
+        history.refound(one, 2);
+        history.merge(ROOT);
+        history.split(ROOT);
+    }
+    assert_eq!(stops(&past, &order), [true; 2], "the order is ignored");
+    assert_eq!(stops(&apart, &order), [false; 2]);
+    let mut forged = Certified::clone(&order);
+    forged.header.parent = past.sections[&one].head();
+    assert_eq!(stops(&past, &forged.into()), [false; 2]);
+
+    // Here the 0-half is past the order by a higher one, which ends the new elders even if they absorb the seal.
+    replaced.merge(ROOT);
+    replaced.split(ROOT);
+    replaced.refound(zero, 2);
+    assert_eq!(stops(&replaced, &order), [false; 2]);
+}
+
+/// Open: journal/bug-refound-after-a-merge.md. The last order is dated by a split that lies ahead of the section
+/// which has absorbed the old seal, so that takes itself for one that has yet to split.
+#[test]
+#[should_panic(expected = "two sections own the re-founded half: [true, true]")]
+fn one_owner_is_left_if_a_stopped_half_is_re_founded_alone_and_the_old_seal_is_absorbed_again() {
+    let (mut past, zero, one) = (Past::new(), prefix("0"), prefix("1"));
+    past.split(ROOT);
+    past.refound(one, 2);
+    past.prepare_merge(zero);
+    past.seal(one);
+    let mut apart = past.clone();
+    let first = apart.refound(zero, 1).certified;
+    for history in [&mut past, &mut apart] {
+        history.absorb_seal(ROOT);
+    }
+    past.split(ROOT);
+    let both_go_on = [zero, one].map(|half| {
+        let mut past = past.clone();
+        let last = past.refound(half, 3).certified;
+        [(&past, &first), (&apart, &last)].into_iter().all(|(history, order)| {
+            let (mut map, at) = (history.map(), half.first());
+            offer(history, &mut map, order.clone()).ok();
+            map.bypassed_refounding(&at).is_none() && map.section(&at) == Some(history.section(&at))
+        })
+    });
+    assert!(both_go_on == [false; 2], "two sections own the re-founded half: {both_go_on:?}");
+}
+
 /// A map keeps only the first alarm for each prefix. So one that outlasts its cause may stand for a real fork.
 #[test]
 fn a_fork_is_not_forgotten_because_a_merge_past_a_re_founding_raised_the_alarm_first() {
