@@ -105,3 +105,5 @@ No message or format has changed. The cost is that an order which was never deli
   but not the re-foundings that the split came from. So this would stop sound sections, unless an order said more, which is a change of format.
 
 So if a section stops for a re-founding, re-found its parent, and never one half.
+
+A second developer read the mend of the ignored order, and ran nothing new. It stops a section only on a verified order, and only if that section's own signed state lacks the order. Nothing was found.
