@@ -805,3 +805,26 @@ impl Liar for FalseLeaver {
 fn waiting_leavers_stand_in_for_liars_that_say_they_leave() {
     assert_waiting_leavers_stand_in_for(|| FalseLeaver);
 }
+
+/// H25. The other side has no limit on its disks, and too many adults stay for a merge to be due.
+#[test]
+#[should_panic(expected = "it waits for room that the sibling has")]
+fn leavers_go_although_only_their_sibling_has_room() {
+    let mut world = sides(Setup::new(70).sections(7, 10, 9), [12, 17]);
+    assert_eq!(world.sections().len(), 2);
+    let (client, chunk) = (world.add_client(), chunk_under(&mut world, prefix("1")));
+    let address = chunk.0;
+    world.write(client, chunk).unwrap();
+    world.run_for(secs(30));
+    let leavers = world.keepers(&address);
+    for node in nodes_under(&world, prefix("1")).into_iter().filter(|it| !leavers.contains(it)) {
+        world.set_capacity(node, footprint(1024) / 2);
+    }
+    leavers.iter().for_each(|node| world.leave(*node));
+    world.run_for(World::CALM_TIME);
+    let held_up = |node: &HostId| world.node(*node).expect("it runs").held_up();
+    assert!(
+        !leavers.iter().any(|node| held_up(node) == Some(HeldUp::Room)),
+        "it waits for room that the sibling has"
+    );
+}
