@@ -784,4 +784,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost` | It was [W11](bug-withdrawal-reported-but-lost.md)'s expected failure, and is now a regression test with the same set-up. It demands that the first command ends well, that the held-up one fails and says why, and that its advice brings back the lost withdrawal. The same race without a quorum is the new expected failure. | Stricter, by reading: it names the command that must fail, and demands both withdrawals in the end. The new expected failure shows only that both end well, and no longer looks whether a withdrawal is lost. |
 | `lab run --notices`, the turns of the orders | Each storm began again with a purge, and revoked a grant only as its third order. Orders now wait for quorums, so `notices` (seed 179513, at 153dc39) broke no promise, but failed for want of a revocation. The turns now go on from storm to storm. The demand for all three is the same. | As strict, by reading: no judge or demand has changed. Each turn adds one withdrawal, so their count is the right place to go on from. |
 | `scattered`, in `testing/promises` | Its set-up gave up once, before any fault, as 130 addresses had made only nine sections. It now adds nodes until there are ten, and still demands that. Nothing else has changed. | As strict, by reading. It only adds nodes before any fault, and ten sections are still demanded. |
-| The recorder's packet filter, in `testing/promises` | In `liars` 1001 an upload had no answer in 100 s. The recorder's own connection could inherit the mark of a cut-off node's failed call to the same gateway, and was then dropped as that node's. A side experiment shows this, and that it ends once the recorder's packets set their own mark. No party's packets, and no rule of the judge, have changed. | not yet reviewed |
+| The recorder's packet filter, in `testing/promises` | In `liars` 1001 an upload had no answer in 100 s. The recorder's own connection could inherit the mark of a cut-off node's failed call to the same gateway, and was then dropped as that node's. A side experiment shows this, and that it ends once the recorder's packets set their own mark. No party's packets, and no rule of the judge, have changed. | As strict, by reading: it changes only the mark of connections that the recorder itself opens, and those were never to be cut. That this caused the failure is likely, and not proved. |
