@@ -16,3 +16,8 @@
 
 The first fix let a node go with a last copy that six reads in a row had found corrupt. By reading, such a copy may well be sound. The system's cache answers all six from one read of the disk,
 so one bad transfer is enough. And a file that has only lost its end reads as corrupt too, although all of the chunk's bytes are in it. The exception is gone.
+
+## A torn copy of what was never saved
+
+In `sim names --seed 927100114` at afa53a55, a section lost power just as its elders stored a new version's record, and each was left with a torn file. The simulator's publishers do not save a record first, as real ones do, so there was no other copy.
+One of those elders later asked to leave, and waited for ever. A node cannot tell such a file from the last copy of a saved chunk.

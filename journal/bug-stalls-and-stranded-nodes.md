@@ -9,6 +9,9 @@ Still open: without a stable contact, a node that comes back after all that it k
 Such a node knows only addresses at which nobody answers, and may have a chunk's only copies. That befell one seed in 300 of `sim exodus` ([notice.md](notice.md#stranded-nodes)). A stable contact or a fresh
 ticket cures it. The node can do nothing by itself.
 
+A reader is stranded in the same way, and all its reads then end with "unavailable". That befell three of 1,153 seeds of `sim exodus` ([which](simulator.md#on-030-under-the-stricter-judge)).
+In two, its last reads had been answered from a generation that had the survivors in it. But a read that succeeds does not fetch the newer state.
+
 **If it has also moved, no fix is possible.** It then has no address at which anyone answers, and nobody has one at which it does, so no packet can pass between them. Only an address that outlasts both
 can join them, and that is what a stable contact is.
 

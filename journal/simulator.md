@@ -215,4 +215,33 @@ No seed failed for want of a stable contact, or because an elder was alone in a 
 | 850ed2c, where a leaver also keeps the proofs that it has got | 702040000, 1702000000 | 2,110 | 880 | 1.0% | none | 0.8% |
 | feaf36e | 703040000, 1703000000 | 800 | 340 | 0.9% | none | 0.8% |
 
-Seeds have 32 bits. Those from 900000000 and from 1900000000 have not been run, and are kept for the release.
+Seeds have 32 bits.
+
+### On 0.3.0, under the stricter judge
+
+**9,653 new seeds, of which six failed.** None lost a chunk, forked or gave a wrong answer. The aim was 20,000 of the sweep, and **only 4,075 were run**, as the cores were shared with builds. Each other mode had over 1,000,
+but spread over the commits below. The last row but one is the final code, which differs from afa53a55 only in how a map takes a re-founding. `sim forgery` ran only as a part of the sweep.
+
+| commit | `sweep` | with the harsh mix | `names` | `takedowns` | `exodus` | `cramped` | `defaults` |
+|---|---|---|---|---|---|---|---|
+| 8f69daeb | 425 | 400 | 80 | 80 | 140 | 200 | 85 |
+| 153dc390 | 325 | 350 | 70 | 140 |  |  | 60 |
+| 8ef9ebfb |  |  |  |  | 70 | 205 |  |
+| afa53a55 | 575 | 575 | 575 | 550 | 540 | 210 | 470 |
+| 2eb75a7b | 725 | 700 | 400 | 430 | 403 | 430 | 440 |
+| all | 2,050 | 2,025 | 1,125 | 1,200 | 1,153 | 1,045 | 1,055 |
+| first seed | 927000000 | 1927000000 | 927100000 | 927200000 | 927300000 | 927400000 | 927500000 |
+
+Half of the seeds of `names` and `takedowns` had the harsh mix, and begin 1000000000 higher. Each commit went on where the last had stopped. Batches that were cut short leave a few gaps, and all seeds lie less than 2,100 above their first.
+
+| seed | commit | what happened | cause |
+|---|---|---|---|
+| `takedowns` 1927200036 | 8f69daeb | A leaver waited for ever. | [H24](bug-leaver-with-a-rotten-withdrawn-copy.md), fixed since. |
+| `cramped` 927400244 | 8ef9ebfb | So did eight, after a split. | [H25](bug-leavers-wait-for-a-siblings-room.md), open. |
+| `names` 927100114 | afa53a55 | So did one, with a torn copy of a record that nobody had saved. | The cost of [L9](bug-leaver-skips-unreadable-copies.md#a-torn-copy-of-what-was-never-saved). |
+| `exodus` 927300771, 927300841 and 927300868 | 2eb75a7b | No chunk could be read. | [H12](bug-stalls-and-stranded-nodes.md#stranded-nodes), open: every node that the reader knew had gone, and these runs give it no stable contact. |
+
+Three more seeds at 8f69daeb passed the limit of 300 s of real time while they got next to no processor: `defaults` 927500064, and `cramped` 927400158 and 927400173. Each passed when it was run alone.
+
+**Calm takes longer than it did.** For every 100 seeds of the sweep, 4.0 runs waited over two minutes for it, against 0.8 at feaf36e. That is not traced, and the judge has changed too. None waited over four.
+Only 0.3 waited over a minute for repair, against 0.9, and none over two. One entry ended up on no running node.
