@@ -2,7 +2,7 @@
 
 **H12. Partly fixed.** Several failures that earlier runs have met: stalls with every elder alive, nodes that never find their way back, and an abort.
 
-Still open: without a stable contact, a node that comes back after all that it knew have left never gets in again; and a section that many join at once on a badly starved machine can decide nothing for minutes. Expected to fail: `a_sleeper_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone`, `a_section_that_grows_on_a_starved_machine_goes_on_deciding`.
+Still open: without a stable contact, a node or reader that comes back after all that it knew have left never gets in again; and a section that many join at once on a badly starved machine can decide nothing for minutes. Expected to fail: `a_sleeper_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone`, `a_section_that_grows_on_a_starved_machine_goes_on_deciding`.
 
 ## Stranded nodes
 
