@@ -9,8 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
+use sectionstore_client::Client;
 use serde::Deserialize;
 
+use crate::gateway::RUNTIME;
 use crate::lease::Lease;
 use crate::process::output;
 use crate::{
@@ -199,7 +201,7 @@ impl Network {
     }
 
     /// Waits until the sections tile the address space, their adults are exactly the nodes that
-    /// have not been killed, and all their elders are among those.
+    /// have not been killed, and all their elders are among those. A handover may still be due.
     pub fn settle(&self) -> Result<Map> {
         wait_for("the map to match the running nodes", || {
             let (map, running) = (self.map()?, self.addresses()?);
@@ -212,7 +214,28 @@ impl Network {
         })
     }
 
-    /// The same for one who will demand that no entry follows. A healthy elder can miss an entry's vote,
+    /// The same for one who has added nodes, and will choose by who has a seat. A new adult can take
+    /// an elder's seat, or set off a split, in the entry after its promotion.
+    pub fn settle_seats(&self) -> Result<Map> {
+        wait_for("the handovers and splits that are due", || {
+            let (map, ticket) = (self.settle()?, self.dev()?.ticket.parse()?);
+            let (sections, params) = RUNTIME.block_on(async {
+                let client = Client::connect(&ticket, None).await?;
+                let (sections, params) = (client.sections().await, *client.network().params());
+                client.close().await;
+                anyhow::Ok((sections?, params))
+            })?;
+            for section in sections {
+                let (hash, prefix) = (section.head().to_string(), section.prefix());
+                ensure!(map.sections.iter().any(|shown| shown.hash == hash), "{prefix} has moved");
+                ensure!(section.due_handover(&params).is_none(), "{prefix} has yet to hand over");
+                ensure!(section.due_split(&params).is_none(), "{prefix} has yet to split");
+            }
+            Ok(map)
+        })
+    }
+
+    /// [`Self::settle`] for one who will demand that no entry follows. A healthy elder can miss an entry's vote,
     /// and the others then decide an empty entry six seconds later, to see whether it still votes.
     pub fn come_to_rest(&self) -> Result<Map> {
         const QUIET: Duration = Duration::from_secs(10);

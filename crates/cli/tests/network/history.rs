@@ -30,7 +30,7 @@ fn assert_whole(network: &Network, load: Load) {
 
 /// Adds nodes, a few at a time, until the map has at least this many sections.
 fn grow(network: &Network, sections: usize) -> Result<()> {
-    while network.settle()?.sections.len() < sections {
+    while network.settle_seats()?.sections.len() < sections {
         network.add(3)?;
     }
     Ok(())

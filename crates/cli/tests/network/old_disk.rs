@@ -47,7 +47,7 @@ fn leave_one_with_an_old_disk(network: &Network) -> Result<(Node, Vec<Node>, Sec
         network.resume(node)?;
     }
     network.add(1)?;
-    let new = network.settle()?.sections.remove(0);
+    let new = network.settle_seats()?.sections.remove(0);
     let elder = dev.nodes[..2].iter().find(|node| new.elders.contains(&node.address)).unwrap();
 
     network.kill(elder)?;

@@ -38,7 +38,7 @@ fn grow_halves(network: &Network, each: usize) -> Result<()> {
         std::fs::write(network.dir().join(format!("invites/{index}")), invite)?;
     }
     network.add(2 * each - present.len())?;
-    wait_until("the split", || Ok(network.settle()?.sections.len() == 2))
+    wait_until("the split", || Ok(network.settle_seats()?.sections.len() == 2))
 }
 
 /// While no node runs, `dev`'s ticket goes on naming those that died last, so their number says nothing.
