@@ -787,3 +787,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The recorder's packet filter, in `testing/promises` | In `liars` 1001 an upload had no answer in 100 s. The recorder's own connection could inherit the mark of a cut-off node's failed call to the same gateway, and was then dropped as that node's. A side experiment shows this, and that it ends once the recorder's packets set their own mark. No party's packets, and no rule of the judge, have changed. | As strict, by reading: it changes only the mark of connections that the recorder itself opens, and those were never to be cut. That this caused the failure is likely, and not proved. |
 | The recorder's `leave`, in `testing/promises` | In `smoke` 1001 it ran `node leave` 22 ms after it had started that node, and the command ended before the node's first line of log. It said that no node runs, so the node was never asked. The recorder now waits until the node's `status.json` names the new process, but only until that is 5 s old, and then runs the command once, as before. The judge and the plan of faults are the same. Of six leaves straight after a start, five failed before, and none now. | not yet reviewed |
 | The set-up of `an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up` and `a_map_from_an_old_disk_is_never_shown_as_current`; `grow_halves` in `refound.rs`, and `grow` in `history.rs` | The first failed in CI, and then in 9 of 96 runs: it waited six minutes for a confirmation from a node that had no seat. It chose its elder as soon as the eighth node was an adult, and in all nine the next entry was the handover that gave that node the chosen one's seat. These set-ups now wait until no handover or split is due (`Network::settle_seats`), as `dev` does at its start. Faults, limits and demands are the same. It then passed 96 of 96. | not yet reviewed |
+| The end of a fleet's plan, where one process plays several shares | On overloaded cores all three of the fleets' tests failed: reads were "unavailable" and writes found no elders, all after the plan's last second. Each host killed its nodes once its own work was done, and recorded no fault, while another share's last reads and writes were still under way. The nodes now run until every share has finished. The phases, the load, each request's own time limit and the judge are the same. Nine runs on crowded cores then passed. | not yet reviewed |

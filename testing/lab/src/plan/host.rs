@@ -69,7 +69,8 @@ struct Host<'a> {
     next_watch: Millis,
 }
 
-pub fn play(share: &Share) -> Result<()> {
+/// Plays a host's share. Its nodes run until the fleet is dropped.
+pub fn play(share: &Share) -> Result<Fleet> {
     let Share { plan, number, start, .. } = *share;
     let site =
         plan.place.site(plan.paths.binary.clone(), share.out.clone(), plan.first_port(number)?);
@@ -95,7 +96,7 @@ pub fn play(share: &Share) -> Result<()> {
 }
 
 impl Host<'_> {
-    fn play(mut self) -> Result<()> {
+    fn play(mut self) -> Result<Fleet> {
         let share = self.share;
         let pages = share.plan.pages(share.kit.network.params().copies());
         for ((phase, span), round) in share.phases().zip(1..) {
@@ -141,7 +142,7 @@ impl Host<'_> {
             // Dropping a node kills its process.
             std::mem::forget(std::mem::take(&mut self.fleet.nodes));
         }
-        Ok(())
+        Ok(self.fleet)
     }
 
     fn finish_work(&mut self) -> Result<()> {

@@ -116,23 +116,32 @@ impl Plan {
         let all = 0..self.hosts + self.gateways;
         ensure!(self.share.is_none_or(|share| all.contains(&share)), "the shares are {all:?}");
         let (start, runtime) = (self.start.map_or(now(), |start| start * 1000), Runtime::new()?);
-        let play = |number: usize| {
+        let play = |number: usize, playing: Arc<()>| {
             let (_entered, out) = (runtime.enter(), self.paths.out.join(number.to_string()));
             ensure!(!out.join("record").exists(), "{out:?} has a record already");
             let (kit, recorder) = (kit.clone(), Recorder::open(&out)?);
             let share = Share { plan: self, kit, number, start, out, recorder };
             share.announce();
             let recorder = share.recorder.clone();
-            match number.checked_sub(self.hosts) {
-                None => host::play(&share)?,
-                Some(number) => reader::play(&Share { number, ..share })?,
+            let fleet = match number.checked_sub(self.hosts) {
+                None => Some(host::play(&share)?),
+                Some(number) => reader::play(&Share { number, ..share }).map(|()| None)?,
+            };
+            // The other shares' last reads and writes need these nodes too.
+            let others = Arc::downgrade(&playing);
+            drop(playing);
+            while others.strong_count() > 0 {
+                thread::sleep(Duration::from_millis(50));
             }
+            drop(fleet);
             recorder.add(Event::Finished(number));
             Ok(())
         };
         thread::scope(|scope| {
             let ours = all.filter(|number| self.share.is_none_or(|share| share == *number));
-            let threads = Vec::from_iter(ours.map(|number| scope.spawn(move || play(number))));
+            let playing = ours.zip(std::iter::repeat(Arc::new(())));
+            let spawn = |(number, playing)| scope.spawn(move || play(number, playing));
+            let threads = Vec::from_iter(playing.map(spawn));
             threads.into_iter().try_for_each(|t| t.join().map_err(|_| anyhow!("a panic"))?)
         })
     }
