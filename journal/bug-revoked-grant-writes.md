@@ -17,7 +17,7 @@ entry that adopted the revocation. And a write asks without its stamp first, whi
 with 24 nodes. The wait for dead peers is the one way that we found in which it can fail, and `a_list_is_not_held_up_by_peers_that_have_fallen_silent` shows that.
 
 **What is left.** A stamp has no time, so a member's new chunk is byte for byte a hand-over of a last copy, which promise 1 demands be taken. A fix needs evidence from before the revocation: a signed list of
-the grant's chunks that stay, or the write's proof stored with each chunk. Both change formats. The first [was tried, and broke promise 1](#a-list-of-what-stays). A form of the second [was tried, and did not stop the thief](#vouchers).
+the grant's chunks that stay, or the write's proof stored with each chunk. Both change formats. The first [was tried, and broke promise 1](#a-list-of-what-stays). The second was tried twice. Made [before the write](#vouchers), it did not stop the thief. Made [after it](#a-proof-with-each-copy), it stops a thief with up to three invites, but lost a record and stopped promotions.
 
 **Tests.** `revoked_grant_without_quorum`, `a_grant_that_was_revoked_while_there_was_no_quorum_stores_no_chunk` and `…_publishes_no_version`.
 
@@ -68,7 +68,59 @@ If they are taken only from nodes with a live invite, the rows with revoked invi
 3. It must come from the elders of that generation. Any fixed number of invites is too few, as nothing bounds the liars in the whole network, and a revoked invite's word must go on counting for the chunks that it truly took.
 4. So every node must be able to tell, years later and after any re-founding, who those elders were. A chain from the genesis does not show it, as the founder's retired key alone can forge one. Nodes keep a month of history.
 
-That is a new way to write and a permanent register of all terms, and a fault in either stops the repair of saved chunks. It has not been built, and is not shown to be impossible. Revoking the invite ends the writes, and `withdraw --written-by` finds what they have left.
+That is a new way to write and a permanent register of all terms, and a fault in either stops the repair of saved chunks. It was then built, as follows.
+
+## A proof with each copy
+
+The third attempt was built in the protocol and the simulator, in 300 lines and without a format for files, and taken out again. No real process has run it.
+
+After today's write, the publisher gets a voucher from four holders, which each signs only if it has the chunk. It shows those to the elders, who sign if the grant is live and the four are holders. It then has four holders store
+that *proof* with their copies, and only then is the write acknowledged. A node whose copy lacks the proof asks the holders for it. Each state lists the ids of all earlier terms, through splits and merges, and a re-founding takes over those of the states that it knows.
+Under a revoked grant a node takes or fetches a chunk only with a proof, or if it has had that chunk itself. Four rules were run:
+
+- **Elders:** a quorum of any listed term but the founder's is a proof, whoever brings it.
+- **Holders:** vouchers from four invites are, and no elder or list is needed. A party without a live invite is heard only if one of the four invites is still live. So the steward always has something left to revoke.
+- **Both:** as that, with the elders' signatures too. A section that has been re-founded does without those.
+- **Adding:** nothing is refused that is taken today. A party without a live invite is also heard as under *holders*. This is only for [L17](bug-revoked-node-with-a-last-copy.md).
+
+The grant is revoked in every row. Each was run on three seeds, with the same outcome, but for rows 1, 8 and 9, which have one. "Kept" is all of 20 chunks, or the one of row 1. Bold is worse than today.
+
+| | case | today | elders | holders | both | adding |
+|---|---|---|---|---|---|---|
+| 1 | a member hands over a new chunk (the expected failure) | kept | refused | refused | refused | kept |
+| 2 | the thief has three of the holders, and has gathered what it can for chunks that it never stored | kept | refused | refused | refused | kept |
+| 3 | it has three revoked invites and a live one, and makes new chunks | kept | refused | kept | refused | kept |
+| 4 | it has four of the holders, and has gathered proofs without storing | kept | kept | kept | kept | kept |
+| 5 | the same, once all four are removed and revoked | refused | **kept** | refused | refused | refused |
+| 6 | it has a live invite and the keys of three of four retired elders, and makes new chunks | kept | kept | kept | kept | kept |
+| 7 | the same without a live invite | refused | **kept** | refused | refused | refused |
+| 8 | a revoked node has the last copy, and nobody remembers it (L17's expected failure) | stays | handed over | handed over | handed over | handed over |
+| 9 | the same, and all its first holders are revoked too | stays | handed over | stays | stays | stays |
+| 10 | all keepers were off and one returns; or the section splits and all old nodes go | repaired | repaired | repaired | repaired | repaired |
+| 11 | a section is re-founded with none of its nodes or states, and they return | repaired | **none of 20 on its holders** | repaired | repaired | repaired |
+| 12 | a version's record that only the elders stored, and the nodes are replaced one by one | repaired | **no copy left** | **no copy left** | **no copy left** | repaired |
+| 13 | 20 writes ended before their proofs, and a newcomer comes | promoted | **not in an hour** | **not in an hour** | **not in an hour** | promoted |
+
+Under *both* and *adding* it also ran 60 seeds of the sweep, and 117 scenarios of revocation, writes, refusals, re-founding, strays and takedowns.
+
+- One seed failed under *both*, and two under *adding*, with a forged signature accepted. That was not traced. The prototype does store a proof unchecked while the grant is live.
+- Fifteen scenarios failed under each. Eleven only because their filter also drops the new requests, and two because those have no way through a forwarder. One is the expected failure of holders that die as their last receipts leave,
+  which no longer failed. The last is a publisher that fills disks under *both*, which was not traced, and row 1 under *adding*.
+
+**The elders' proof fails by its design.** A signature has no date, so a retired quorum can sign for ever (7). Elders can only take the holders' word that a chunk is on disks (5). In both cases nothing is left to revoke, where today
+revoking the invites ends it. And a section that was re-founded without its past cannot know its elders (11).
+
+**No proof closes both bugs and still lets the steward stop a thief.** Take two runs. In one, four holders store a chunk, and it is acknowledged. Before anybody fetches it three lose their disks, the grant and the four invites are revoked, and the fourth returns.
+In the other the four are a thief's. It goes through the same steps for any number of chunks, and keeps only the seeds of their bytes, so that no disk fills and nothing can be found. All others see the same of each chunk in both runs, whatever
+a write has them sign. So a rule gives way in row 5 or in row 9. More receipts would only raise the number four.
+
+**What is left to try** would narrow the bugs, and close neither. It is not shown to be impossible.
+
+- *Holders* or *both*, with rows 12 and 13 mended. The elders would have to prove the records that they store, and nodes would have to stop waiting for chunks that nobody can prove. Neither was built. Rows 4 and 6 would stay.
+- *Adding*, which was nowhere worse than today in the table. Row 9 would stay.
+
+Each also needs a format for files, an index that knows after a restart which copies lack a proof, forwarding for the new requests, and an inquiry into a holder that gives receipts but no voucher. Each write would take two or three more
+round trips, and a second sync of every copy. We judged that too great a risk to all writes for what it gains, and did not finish it. Revoking the invite ends the writes, and `withdraw --written-by` finds what they have left.
 
 ## The attack
 

@@ -41,4 +41,15 @@ and still none that it has deleted (`a_revoked_node_hands_over_a_last_copy_whose
 That is worse, so they were taken out.
 
 A fourth reader found no fault in [the memory of lost copies](bug-audit-passes-rotten-copies.md#a-third-readers-attack-on-both). The two attempts were real, and no small fix is left. A version's manifests are no better evidence than vouchers,
-as a thief can name chunks there before the revocation and store them after it. [The large one](bug-revoked-grant-writes.md#vouchers), a proof by the elders with every copy, is neither built nor shown to be impossible.
+as a thief can name chunks there before the revocation and store them after it.
+
+## The third attempt
+
+The large fix, [a proof by the elders with every copy](bug-revoked-grant-writes.md#a-proof-with-each-copy), was then built in the simulator. The expected failure passes with it. But a thief with four of a chunk's holders, or with the keys of a retired quorum,
+stored 20 of 20 chunks after its grant and all its invites were revoked. And after a re-founding without the old state, none of 20 saved chunks got back to its holders. It was taken out.
+
+If all who stored the chunk are revoked, no rule can take this copy and refuse a thief's: the argument is there too. Short of that, the bug can be narrowed, in two ways that are not finished:
+
+- **Take the chunk if it carries the voucher of a holder whose invite is still live.** That invite could hand it over anyway. In the simulator the expected failure passes, and no attack got further than today.
+  It has no format for files, it adds two round trips and a sync to every write, and as built it failed 2 of 60 seeds of the sweep and writes that need a forwarder.
+- **Have new keepers inherit the addresses that their neighbours have lost.** This is only an idea. It would not help if all keepers go at once, and a liar's list must not become a thief's way in.
