@@ -81,7 +81,7 @@ The last column is `one_honest_node_lets_a_new_client_in_from_a_true_checkpoint`
 No better rule can come from the honest node's answer alone. To the client, an honest node that disputes a false checkpoint looks like a liar that disputes a true one. It could add an earlier checkpoint and its proof from that, but a liar with retired
 elders' keys has those too, and checkpoints exist so that such keys stop nobody. Nor do the numbers tell which is recent, as the thief chooses its own.
 
-Two narrowings remain, and neither ends the bug. The majority rule should help where most of a ticket is honest, at the price in the table; that case was not run. And the service could sign that its key is stolen, on which clients would refuse to write. That was not built.
+Two narrowings remain, and neither ends the bug. The majority rule helps where most of a ticket is honest, at a price: see [below](#a-majority-for-writes-alone). And the service could sign that its key is stolen, on which clients would refuse to write. That was not built.
 It would come up to ten minutes late, and the thief could sign the same, and so stop every publisher that has ever started from a checkpoint, which today it cannot.
 
 **A used invite.** A section was made to refuse an address to any other key than its last, while it remembers the departure. The thief then stays out, and `a_used_invite_lets_no_thief_take_a_sleepers_place` no longer fails.
@@ -111,9 +111,52 @@ A fourth developer attacked the pass, and did not break it.
 - **By reading:** a pass that is refused or revoked leaves the upload with the common room, as before. A gateway's endpoints each stamp their own key. Relays and forwarders were not run.
   A connection keeps its first grant, so a client that changes grants has no room of its own until it connects again.
 
-A fifth developer read the false checkpoint's argument and attempts again. The argument holds for a party that reaches only the thief's nodes. For a publisher who also reaches honest ones, the attempts were real, but these fixes are untried:
+A fifth developer read the false checkpoint's argument and attempts again. The argument holds for a party that reaches only the thief's nodes. For a publisher who also reaches honest ones, the attempts were real, but three fixes were untried:
+a majority for writes alone, an anchor in the ticket or the grant, and a second signature. A sixth built the first.
 
-- **A majority for writes alone.** Readers would get in as today, and a publisher would write only if most nodes bear the checkpoint out. Asking the ticket's nodes would make the expected failure pass and be no fix: a thief can falsify
-  one section in which the ticket has no node. It would have to be most paths of each section's first lookup, in the resolver, and would still leave a thief who has most of those.
-- **An anchor in the ticket or the grant,** so that a new publisher starts as a client with a map, which one honest member protects. That changes their formats, and helps for the month in which nodes keep proofs.
-- **A second signature on checkpoints,** which would end what the service's key can do alone, and needs a second machine that is online.
+## A majority for writes alone
+
+**It was not kept, as one member with no stolen key could then keep new publishers out.**
+
+**What was built.** Readers got in as today. Before its first write or version in a section that rests on a checkpoint, a client walked there from each of its ticket's nodes, on disjoint paths, and asked the node at each end which
+elders sit. It refused to write if at least two paths, and at least half of those that ended, named other elders than its map. One was never enough, so that no single liar would have a veto. A node counted on one path only, and an answer
+stood until that path gave another. The saved map remembered which sections had passed. Members and stable contacts began no path, as the thief can choose those.
+
+**What it did well.** `a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes` passed in its one run, with `--patience 15` added so that the refused `put` ends. The simulator's `years` and `maps` tests passed. It also held back a write
+to a section of which the ticket names no node, and a version. With 70 nodes in four to six sections, a ticket of eight, and twelve seeds that all agreed:
+
+| the ticket has | the checkpoint is the thief's | the checkpoint is true |
+|---|---|---|
+| one or three liars | refused, as it should be | saved in under a second |
+| one liar, and four dead nodes | refused | saved in 5 to 7 s |
+| two liars, and four dead nodes | not run | **kept out** |
+| five liars | **misled** | not run |
+
+A ticket of one honest node and one of the thief's was misled too. No count can mend that, as it looks like one liar under a true checkpoint.
+
+**What broke it.** Disjoint paths are not independent. They go by routing tables, whose [entries are unproved](maps.md), and a member that is asked the way can name any key at any address. So one member ran eight keys that had no invite.
+All nine answered each `FindNode` with those keys, at addresses next to its target, and each lookup with an invented section. They took over routes, and several paths then ended in the one liar. All of the ticket's nodes were honest and alive.
+A new publisher wrote one chunk to each section, after 10 minutes of that and after 70:
+
+| | a ticket of eight | a ticket of four |
+|---|---|---|
+| a true checkpoint: networks of 70 to 201 nodes in which a write was still refused after 40 s | **2 of 14** | **5 of 14** |
+| the same without the rule, in the six of 70 nodes, which had five of those seven cases | 0 of 6 | 0 of 6 |
+| a false checkpoint, after an hour in those six: writes that met the thief and were let through | **1 of 10** | **2 of 9** |
+
+So the rule stops most of this thief's attempts, but gives every member a way to stop new publishers, and nothing shows who it is. Routes that are taken stay taken, so by reading months would be worse than an hour. A lookup survives that
+today because it needs only one honest path. Counting only what the ticket's nodes say of their own sections would be safe from it, and is no fix: the thief falsifies a section in which they have none.
+
+## What is left to try
+
+None of these is shown to be impossible. None has been built.
+
+- **An anchor in the ticket or the grant.** It was only imitated in the simulator, by a saved map. While proofs reach back to it, one honest member protects the client (`s48_a_false_checkpoint_moves_no_node`). With one from before the proofs that nodes keep,
+  a ticket of two thieves and one honest node was **misled**. And under a true checkpoint, one liar beside one honest node **kept the client out**, as it does today any client whose map is that old and whose members have all gone.
+  So an old anchor would have to count for nothing, and the fix would last a month. It must name every section, or the thief takes another: 70 bytes each, or 45,000 characters for 400, which is no word to paste.
+- **A second signature on checkpoints.** No counterexample is known, and it is the only idea that would end both expected failures, whatever the ticket. It needs a fourth key in the genesis, and a second service on another machine, with a map of
+  its own. That is a new part for the staff to run, and it was not begun for that reason and for lack of time to test it.
+- **The service signs that its key is stolen.** By reading, that saves no write of the first ten minutes, and none under a checkpoint that is shown only to its victims. So the expected failure would stay.
+- **A dispute that needs proof.** Each node would keep the last checkpoint that its history has passed through. A publisher would refuse if it is shown that one, a proof from it, and a quorum that confirms a state which contradicts the newest. Homemade keys
+  cannot do that, and one honest path would be enough. But a quorum of retired elders can, so it gives up "retired elders stop no writes". It does nothing before the first true checkpoint, which is the expected failure's case.
+- **Routes to proved members only,** after which the majority above could be tried again. Each node would have to follow the history of every section that it has a route to.
