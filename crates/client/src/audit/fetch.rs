@@ -21,6 +21,9 @@ use super::{NODES_AT_ONCE, Nodes};
 const HEAD_START: Duration = Duration::from_millis(500);
 /// How often all members are asked for an entry. Young ones may still be fetching it themselves.
 const ROUNDS: u32 = 5;
+/// What is asked for at first, which is as much as a member gives. Each round in vain leaves a
+/// quarter, as a page goes last on a member's link, and may have been too long to arrive in time.
+const FIRST_PAGE_BYTES: u32 = 128 * 1024;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(2);
 /// How many members are asked, once, for an entry that they may have dropped for its age.
 const ASKS_FOR_OLD: usize = 16;
@@ -38,6 +41,8 @@ struct Wanted {
     ask_first: Option<PublicKey>,
     /// How many entries before it nodes are bound to keep, itself included.
     due: u32,
+    /// The size of page that last got through.
+    max_bytes: u32,
 }
 
 /// Fetches the ancestors of `head`, those on sealed branches too, and gives them by their hashes.
@@ -62,10 +67,11 @@ pub(super) async fn entries(
         pages += 1;
         let turn = (pages % PAGES_IN_A_TURN == 0).then_some(pages / PAGES_IN_A_TURN);
         let page = page(nodes, network, heads, (want, turn), &is_last).await;
-        let Some((source, page)) = page else { continue };
+        let Some((source, max_bytes, page)) = page else { continue };
         for (taken, entry) in (1..).zip(page) {
             let due = want.due.saturating_sub(taken);
-            let parent = |(hash, prefix)| Wanted { hash, prefix, ask_first: Some(source), due };
+            let ask_first = Some(source);
+            let parent = |(hash, prefix)| Wanted { hash, prefix, ask_first, due, max_bytes };
             wanted.extend(parents(&entry).filter(|_| !start.is_past(entry.header())).map(parent));
             entries.insert(entry.header().hash(), entry);
         }
@@ -80,7 +86,7 @@ pub(super) async fn latest(
     section: &Section,
 ) -> Option<Vec<Entry>> {
     let heads = std::slice::from_ref(section);
-    Some(page(nodes, network, heads, (last_of(section, 1), None), &|_| false).await?.1)
+    Some(page(nodes, network, heads, (last_of(section, 1), None), &|_| false).await?.2)
 }
 
 /// The notices that have come into `section` since it was `before`, newest first. None if its members do
@@ -95,7 +101,9 @@ pub(super) async fn adopted_since(
     let (heads, end) = (std::slice::from_ref(section), before.head());
     let is_last = |header: &Header| header.parent == end;
     while want.hash != end && section.notices != before.notices {
-        for entry in page(nodes, network, heads, (want, None), &is_last).await?.1 {
+        let (_, max_bytes, page) = page(nodes, network, heads, (want, None), &is_last).await?;
+        want.max_bytes = max_bytes;
+        for entry in page {
             want.hash = entry.header().parent;
             match &*entry.change {
                 Change::Batch(batch) => adopted.extend(batch.notices.as_deref().cloned()),
@@ -109,18 +117,19 @@ pub(super) async fn adopted_since(
 }
 
 fn last_of(section: &Section, due: u32) -> Wanted {
-    Wanted { hash: section.head(), prefix: section.prefix(), ask_first: None, due }
+    let (hash, prefix) = (section.head(), section.prefix());
+    Wanted { hash, prefix, ask_first: None, due, max_bytes: FIRST_PAGE_BYTES }
 }
 
-/// The wanted entry and some before it, up to the first that `is_last`, and who had them. If a new `turn`
-/// begins, its number picks who is asked first.
+/// The wanted entry and some before it, up to the first that `is_last`, with who had them and the size
+/// that was asked for. If a new `turn` begins, its number picks who is asked first.
 async fn page(
     nodes: &impl Nodes,
     network: &Network,
     heads: &[Section],
     (want, turn): (Wanted, Option<usize>),
     is_last: &impl Fn(&Header) -> bool,
-) -> Option<(PublicKey, Vec<Entry>)> {
+) -> Option<(PublicKey, u32, Vec<Entry>)> {
     let heirs = heads.iter().filter(|head| head.prefix().overlaps(want.prefix));
     let mut members: Vec<_> =
         heirs.flat_map(|head| head.members.values().map(move |member| (head, member))).collect();
@@ -132,8 +141,8 @@ async fn page(
     if let Some(next) = turn.and_then(|turn| turn.checked_rem(members.len())) {
         members[..=next].rotate_right(1);
     }
-    let ask = async |section, key| {
-        let request = Request::Entries { last: want.hash, max_bytes: u32::MAX };
+    let ask = async |section, key, max_bytes| {
+        let request = Request::Entries { last: want.hash, max_bytes };
         let Response::Entries(mut page) = nodes.ask(section, key, request).await? else {
             return None;
         };
@@ -141,13 +150,15 @@ async fn page(
         page.truncate(last.map_or(page.len(), |last| last + 1));
         let network = network.clone();
         let page = spawn_blocking(move || genuine(&network, want.hash, page)).await.ok()?;
-        (!page.is_empty()).then_some((key, page))
+        (!page.is_empty()).then_some((key, max_bytes, page))
     };
     for round in 0..if is_old { 1 } else { ROUNDS } {
         sleep(BETWEEN_ROUNDS * round.min(1)).await;
+        let max_bytes = (want.max_bytes >> (2 * round)).max(1);
         let (mut unasked, mut answers) = (members.iter(), FuturesUnordered::new());
         loop {
-            answers.extend(unasked.next().map(|(section, member)| ask(section, member.key)));
+            let next = unasked.next();
+            answers.extend(next.map(|(section, member)| ask(section, member.key, max_bytes)));
             match tokio::time::timeout(HEAD_START, answers.next()).await {
                 Ok(Some(Some(page))) => return Some(page),
                 Ok(None) => break,

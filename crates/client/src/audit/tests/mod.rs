@@ -167,6 +167,38 @@ async fn one_honest_member_outweighs_any_number_that_lie_or_lack_entries() {
     assert_eq!((found.fault, found.entries), (None, 9));
 }
 
+/// Every member has all entries, and can spare this many bytes a second to send them.
+struct OnSlowLinks<'a>(&'a Story, u32);
+
+impl Nodes for OnSlowLinks<'_> {
+    async fn call(&self, section: &Section, _: PublicKey, request: Request) -> Option<Response> {
+        let Request::Entries { last, max_bytes } = request else {
+            return self.0.answer(section, &request);
+        };
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        for entry in self.0.entries.iter().rev().skip_while(|entry| entry.header().hash() != last) {
+            page.push(entry.clone());
+            bytes += sectionstore_protocol::codec::encoded_len(entry) as u32;
+            if bytes >= max_bytes.min(128 * 1024) {
+                break;
+            }
+        }
+        let sending = tokio::time::sleep(Duration::from_secs(bytes.into()) / self.1);
+        tokio::time::timeout(TIMEOUT, sending).await.ok().map(|()| Response::Entries(page))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn members_that_are_too_slow_for_a_whole_page_still_give_the_history() {
+    let (mut story, root) = Story::begin();
+    let heads = [(0..400).fold(root, |head, _| story.decide(&head, Change::empty()).remove(0))];
+    for speed in [4000, 1000] {
+        let found =
+            story.audit_with(&OnSlowLinks(&story, speed), &heads, &Records::default()).await;
+        assert_eq!((found.fault, found.entries), (None, story.entries.len()), "at {speed} B/s");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn each_entry_is_missed_if_nobody_has_it() {
     for index in 0..9 {
