@@ -8,6 +8,10 @@
 //! They have turns of their own, so that they do not wait for anyone's chunk. So do those of a member that
 //! has used up its [ration](crate::rations).
 //!
+//! A download is slowed by reading it slowly, so its sender is one window ahead. If it is given up,
+//! that window has arrived and is never read. It then takes its turns afterwards, on the account of
+//! whoever began the transfer.
+//!
 //! With or without a limit, repair also keeps to the rate of the uplink's [`UplinkEstimator`]. There readers
 //! do not wait either, so a wrong rate never holds them back. But their bytes take their turns
 //! afterwards: repair stands still while they go, and they find no queue.
@@ -37,6 +41,9 @@ const PIECE: Duration = Duration::from_millis(10);
 const MIN_PIECE_BYTES: usize = 1200;
 /// How far those who never wait can push back those who do.
 const MAX_DEBT: Duration = Duration::from_secs(2);
+/// How much of a priority may wait to be made up for, as it has arrived unread. That is 32 windows:
+/// a writer gives its uploads to the slowest holder up in bursts.
+const MAX_UNREAD: Duration = Duration::from_secs(4);
 /// When readers begin to use the uplink, they may have all of it for this long. They come in
 /// bursts, and repair has the time in between.
 const HEAD_START: Duration = Duration::from_secs(1);
@@ -110,6 +117,8 @@ impl Rate {
 #[derive(Clone)]
 pub struct Pacer {
     limits: Vec<RateLimit>,
+    /// The bytes of a transfer that may have come before they are granted.
+    window: usize,
     meter: Meter,
     tally: Arc<Mutex<BytesByPriority>>,
 }
@@ -134,13 +143,20 @@ enum PacerMessage {
     Wait(Priority, TransferPiece, oneshot::Sender<()>),
     /// These bytes have gone already.
     Gone(usize),
+    /// These bytes have arrived for a transfer in this class, which has been given up.
+    Unread(Priority, Initiator, usize),
 }
 
 impl Pacer {
     /// Keeps to `rate` bytes a second.
     pub fn new(rate: Option<u64>) -> Self {
         let limits = Vec::from_iter(rate.map(|rate| RateLimit::new(Rate::Set(rate))));
-        Self { limits, meter: Meter::default(), tally: Arc::default() }
+        Self { limits, window: 0, meter: Meter::default(), tally: Arc::default() }
+    }
+
+    /// For transfers whose senders may be a `window` ahead.
+    pub fn receiving(self, window: u32) -> Self {
+        Self { window: window as usize, ..self }
     }
 
     /// Also keeps to the credit of `meter`.
@@ -181,7 +197,6 @@ impl Transfer<'_> {
         let class = |limit: &RateLimit| limit.rate.class(by, priority, len);
         let limits = pacer.limits.iter().filter(|limit| class(limit).is_some());
         let bytes = limits.map(|limit| limit.rate.piece_bytes()).fold(wanted, usize::min);
-        self.left -= bytes;
         // Asking and waiting fail only while the runtime shuts down, when nothing moves any more.
         for limit in &pacer.limits {
             if let Some(class) = class(limit) {
@@ -195,6 +210,7 @@ impl Transfer<'_> {
                 limit.asks.send(PacerMessage::Gone(bytes)).ok();
             }
         }
+        self.left -= bytes;
         if priority != Priority::Agreement {
             pacer.meter.pass(bytes).await;
         }
@@ -203,11 +219,25 @@ impl Transfer<'_> {
     }
 }
 
+impl Drop for Transfer<'_> {
+    /// QUIC does not say how much of a stream it has thrown away, so this takes the most.
+    fn drop(&mut self) {
+        let bytes @ 1.. = self.left.min(self.pacer.window) else { return };
+        for limit in &self.pacer.limits {
+            if let Some(class) = limit.rate.class(self.by, self.priority, self.len) {
+                limit.asks.send(PacerMessage::Unread(class, self.by, bytes)).ok();
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 struct Class {
     waiting: Turns,
     /// Bytes that have gone before their turn.
     gone: usize,
+    /// The bytes among the `waiting` that have arrived unread.
+    unread: usize,
     /// The cost of what it has had. The class that has had least goes next.
     spent: u64,
 }
@@ -224,7 +254,11 @@ impl Class {
             return Some(bytes);
         }
         let Waiter { piece, grant, .. } = self.waiting.pop()?;
-        grant.send(()).is_ok().then_some(piece.bytes)
+        match grant {
+            Some(grant) => grant.send(()).ok()?,
+            None => self.unread -= piece.bytes,
+        }
+        Some(piece.bytes)
     }
 }
 
@@ -273,7 +307,18 @@ impl Schedule {
         let (arrival, most) = (self.arrivals, self.rate.bytes_in(MAX_DEBT));
         match (ask, &self.rate) {
             (PacerMessage::Wait(class, piece, grant), _) => {
-                self.wake(class).waiting.push(Waiter { piece, arrival, grant });
+                self.wake(class).waiting.push(Waiter { piece, arrival, grant: Some(grant) });
+            }
+            // Charged at once, they would let one stranger stop everybody with nine bytes a time.
+            (PacerMessage::Unread(class, by, mut left), rate) => {
+                let (piece_bytes, most) = (rate.piece_bytes(), rate.bytes_in(MAX_UNREAD));
+                let class = self.wake(class);
+                while left > 0 && class.unread < most {
+                    let bytes = left.min(piece_bytes);
+                    let piece = TransferPiece { by, bytes, left: bytes, len: bytes };
+                    class.waiting.push(Waiter { piece, arrival, grant: None });
+                    (left, class.unread) = (left - bytes, class.unread + bytes);
+                }
             }
             (PacerMessage::Gone(bytes), Rate::Estimated(_)) => {
                 let readers = self.wake(Priority::Reader);
@@ -481,6 +526,79 @@ mod tests {
             }
         };
         assert!(millis(read).await < 4000);
+    }
+
+    const RATE: usize = 100_000;
+    const WINDOW: usize = RATE / 8;
+
+    fn download() -> Pacer {
+        Pacer::new(Some(RATE as u64)).receiving(WINDOW as u32)
+    }
+
+    /// Three gateways each begin so many uploads at once, every six seconds for two minutes. They give each
+    /// up after a second, as four other holders have it by then. Beside them one upload never ends.
+    async fn assert_kept_beside_abandoned(uploads: usize) {
+        const LEN: usize = 256 * 1024;
+        let (pacer, mut arrived) = (download(), 0);
+        let endless = pacer.clone();
+        tokio::spawn(async move { pass(&endless, Priority::Urgent, usize::MAX).await });
+        let upload = async |source| {
+            let mut transfer = pacer.transfer(stranger(source, 0), Priority::Reader, LEN);
+            let mut read = 0;
+            let reading = async {
+                loop {
+                    read += transfer.piece(LEN - read).await;
+                }
+            };
+            tokio::time::timeout(Duration::from_secs(1), reading).await.ok();
+            read + WINDOW
+        };
+        for _ in 0..20 {
+            arrived += join_all([1, 2, 3].repeat(uploads).into_iter().map(&upload))
+                .await
+                .iter()
+                .sum::<usize>();
+            sleep(Duration::from_secs(5)).await;
+        }
+        let rate = (arrived + pacer.tally().urgent as usize) / 120;
+        assert!(rate <= RATE, "the limit is passed: {rate}");
+        assert!(rate > RATE / 10 * 9, "the limit is not used: {rate}");
+    }
+
+    /// As in the outside check's `limits`.
+    #[tokio::test(start_paused = true)]
+    async fn uploads_that_are_given_up_count_against_a_download_limit() {
+        assert_kept_beside_abandoned(8).await;
+    }
+
+    /// Open: journal/bug-abandoned-uploads-pass-the-limit.md. Their windows alone are over the limit.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the limit is passed")]
+    async fn a_download_limit_holds_however_many_uploads_are_given_up() {
+        assert_kept_beside_abandoned(24).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_source_that_gives_up_all_it_announces_takes_only_its_share_and_not_for_long() {
+        let pacer = download();
+        let flood = async {
+            for key in (0..=u8::MAX).cycle() {
+                drop(pacer.transfer(stranger(1, key), Priority::Reader, 1_000_000));
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let others = async {
+            sleep(Duration::from_secs(10)).await;
+            assert!(millis(pass_for(&pacer, stranger(2, 0), Priority::Agreement, 100)).await <= 25);
+            millis(pass_for(&pacer, stranger(2, 0), Priority::Reader, 10 * RATE)).await
+        };
+        tokio::select! {
+            biased;
+            took = others => assert!(took < 22_000, "{took} ms"),
+            () = flood => unreachable!(),
+        }
+        sleep(MAX_UNREAD + Duration::from_secs(1)).await;
+        assert!(millis(pass_for(&pacer, stranger(1, 0), Priority::Reader, RATE)).await < 1100);
     }
 
     #[tokio::test(start_paused = true)]

@@ -14,7 +14,7 @@ use crate::pacer::Pacer;
 use crate::peers::conn::Conn;
 use crate::peers::dialler::Dialler;
 use crate::peers::{Peers, Queues};
-use crate::quic::endpoint::BindError;
+use crate::quic::endpoint::{BindError, stream_window};
 use crate::quic::estimator::UplinkEstimator;
 use crate::quic::socket::Socket;
 use crate::rations::{ANSWER_BYTES, MESSAGE_BYTES, Purpose, Rations};
@@ -75,7 +75,9 @@ impl Shared {
             uplink: upload.clone().yielding(estimator.clone()),
             estimator,
             upload,
-            download: Pacer::new(config.download).metered(&config.meter),
+            download: Pacer::new(config.download)
+                .receiving(stream_window(&config))
+                .metered(&config.meter),
             answers: Rations::new(config.upload, ANSWER_BYTES),
             messages: Rations::new(config.download, MESSAGE_BYTES),
             relay_monitor: RelayMonitor::new(relays.clone()),

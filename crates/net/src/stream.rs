@@ -248,14 +248,12 @@ impl Receiver {
         FrameHeader::decode(&bytes, max_bytes)
     }
 
-    /// Reads the rest of the stream, as fast as `pacer` allows: the message, and its payload.
+    /// Reads the rest of the stream, as fast as its `transfer` may: the message, and its payload.
     pub async fn parts(
         &mut self,
         header: FrameHeader,
-        pacer: &Pacer,
-        by: Initiator,
+        mut transfer: Transfer<'_>,
     ) -> Result<(Vec<u8>, Bytes), Fault> {
-        let mut transfer = pacer.transfer(by, header.priority, header.len());
         let mut parts = [Vec::new(), Vec::new()];
         for (part, len) in parts.iter_mut().zip([header.message_len, header.payload_len]) {
             part.reserve_exact(len);

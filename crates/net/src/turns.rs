@@ -59,7 +59,8 @@ pub struct Waiter {
     pub piece: TransferPiece,
     /// Counts up.
     pub arrival: u64,
-    pub grant: oneshot::Sender<()>,
+    /// None if its bytes have arrived already, and nobody will read them.
+    pub grant: Option<oneshot::Sender<()>>,
 }
 
 impl Waiter {
@@ -86,7 +87,8 @@ impl Turns {
     /// Takes the next piece whose transfer has not been cancelled.
     pub fn pop(&mut self) -> Option<Waiter> {
         let keys = self.0.flows.values_mut().flat_map(|source| source.queue.flows.values_mut());
-        keys.for_each(|key| key.queue.retain(|waiter| !waiter.grant.is_closed()));
+        let is_wanted = |waiter: &Waiter| waiter.grant.as_ref().is_none_or(|it| !it.is_closed());
+        keys.for_each(|key| key.queue.retain(is_wanted));
         self.0.take()
     }
 }

@@ -115,14 +115,22 @@ pub fn for_dial(
     quic(config, estimator).initial_rtt(rtt).keep_alive_interval(CALLER_KEEP_ALIVE).build()
 }
 
-fn quic(config: &Config, estimator: &Arc<UplinkEstimator>) -> QuicTransportConfigBuilder {
-    let (stream_window, window, calls, notes) = match config.role {
-        PartyRole::Node => (NODE_STREAM_WINDOW, NARROW_WINDOW, CALL_STREAMS, NOTE_STREAMS),
-        PartyRole::Client => (CLIENT_STREAM_WINDOW, CLIENT_WINDOW, 0, 0),
+/// How many bytes of a stream may arrive before they are read.
+pub fn stream_window(config: &Config) -> u32 {
+    let window = match config.role {
+        PartyRole::Node => NODE_STREAM_WINDOW,
+        PartyRole::Client => CLIENT_STREAM_WINDOW,
     };
     // A download limit is kept by reading slowly, and each sender runs one window ahead of that.
     let limited = config.download.map(|rate| (rate / 8).max(MIN_STREAM_WINDOW));
-    let limited = limited.and_then(|bytes| u32::try_from(bytes).ok());
+    limited.and_then(|bytes| u32::try_from(bytes).ok()).map_or(window, |bytes| bytes.min(window))
+}
+
+fn quic(config: &Config, estimator: &Arc<UplinkEstimator>) -> QuicTransportConfigBuilder {
+    let (window, calls, notes) = match config.role {
+        PartyRole::Node => (NARROW_WINDOW, CALL_STREAMS, NOTE_STREAMS),
+        PartyRole::Client => (CLIENT_WINDOW, 0, 0),
+    };
     let mut probes = MtuDiscoveryConfig::default();
     probes.minimum_change(MTU_STEP);
     // Asking for fewer acknowledgments would save processor time, but noq 1.6 panics when it resends
@@ -132,7 +140,7 @@ fn quic(config: &Config, estimator: &Arc<UplinkEstimator>) -> QuicTransportConfi
         .mtu_discovery_config(Some(probes))
         .max_concurrent_bidi_streams(calls.into())
         .max_concurrent_uni_streams(notes.into())
-        .stream_receive_window(stream_window.min(limited.unwrap_or(u32::MAX)).into())
+        .stream_receive_window(stream_window(config).into())
         .receive_window(window.into())
         // What we send is bounded before QUIC sees it. A full window would hold up votes.
         .send_window(u32::MAX.into())

@@ -271,6 +271,9 @@ impl Caller {
         purpose: Purpose,
         assemble: fn(u32, &[u8], Bytes) -> Result<M, Fault>,
     ) -> Result<(M, Option<Claim>), Fault> {
+        // This comes first, as a message that finds no room has had its window too.
+        let by = self.shared.initiator(&self.conn, &self.shared.messages, purpose, header);
+        let transfer = self.shared.download.transfer(by, header.priority, header.len());
         let (peers, is_publishers) = (&self.shared.peers, self.is_publishers(header));
         let room = if is_publishers && header.len() > SMALL_BYTES {
             let common = || self.claim_common(header);
@@ -282,8 +285,7 @@ impl Caller {
             // If others hold all the wide windows, a publisher gets by with a narrow one.
             peers.widen(&self.conn).or_else(|fault| is_publishers.then_some(()).ok_or(fault))?;
         }
-        let by = self.shared.initiator(&self.conn, &self.shared.messages, purpose, header);
-        let (message, payload) = from.parts(header, &self.shared.download, by).await?;
+        let (message, payload) = from.parts(header, transfer).await?;
         Ok((assemble(self.conn.protocol, &message, payload)?, room))
     }
 

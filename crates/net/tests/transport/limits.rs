@@ -51,6 +51,22 @@ async fn both_limits_hold_for_requests_and_for_replies() {
     );
 }
 
+/// The node cannot see how much of each had arrived, so these need not send it.
+#[tokio::test]
+async fn uploads_that_break_off_are_charged_their_window() {
+    let node = Party::new(Config { download: Some(RATE), ..config(0) }).await;
+    let rogue = rogue_with(config(2)).await;
+    let (connection, start) = (dial(&rogue, &node.peer, PROTOCOL).await.unwrap(), Instant::now());
+    for _ in 0..10 {
+        let (mut to, mut from) = connection.open_bi().await.unwrap();
+        to.write_all(&frame(Priority::Reader as u8, 100, MIB, &[])).await.unwrap();
+        to.finish().unwrap();
+        from.read_to_end(100).await.unwrap_err();
+    }
+    // Each has waited for the window before it, which is an eighth of a second.
+    assert!(start.elapsed() > Duration::from_secs(1), "{:?}", start.elapsed());
+}
+
 #[tokio::test]
 async fn a_probe_overtakes_minutes_of_bulk_on_the_same_connection() {
     let slow = Config { upload: Some(20_000), download: Some(20_000), ..config(1) };
