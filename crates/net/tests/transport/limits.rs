@@ -67,6 +67,26 @@ async fn uploads_that_break_off_are_charged_their_window() {
     assert!(start.elapsed() > Duration::from_secs(1), "{:?}", start.elapsed());
 }
 
+/// Open: journal/bug-abandoned-uploads-pass-the-limit.md. Each window of the writes takes a packet back.
+#[tokio::test]
+#[should_panic(expected = "acknowledgments have passed the limit")]
+async fn acknowledgments_count_against_an_upload_limit() {
+    const SLOW: u64 = 1;
+    let mut member = Party::node(0).await;
+    let mut limited = Party::new(Config { upload: Some(SLOW), ..config(1) }).await;
+    limited.transport.set_members([member.peer.key].into());
+    let peer = limited.peer.clone();
+    limited.serve_during(member.ping(&peer)).await;
+    let (before, start) = (limited.transport.stats().bytes_sent, Instant::now());
+    for _ in 0..16 {
+        limited.serve_during(member.call(&peer, write(MIB))).await.unwrap();
+    }
+    // The answers may pass it.
+    let allowed = SLOW * start.elapsed().as_secs() + 16 * 100;
+    let sent = limited.transport.stats().bytes_sent - before;
+    assert!(sent <= allowed, "acknowledgments have passed the limit: {sent}");
+}
+
 #[tokio::test]
 async fn a_probe_overtakes_minutes_of_bulk_on_the_same_connection() {
     let slow = Config { upload: Some(20_000), download: Some(20_000), ..config(1) };

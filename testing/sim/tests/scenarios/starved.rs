@@ -168,6 +168,43 @@ fn no_healthy_node_is_removed_from_a_machine_that_is_far_too_crowded() {
     }
 }
 
+/// Gives one elder of 44 nodes a hundredth of a core for two minutes, while so many others leave. A message
+/// takes it 0.3 ms of a core. No link is slow. The simulator itself checks that no healthy node is removed.
+fn starve_an_elder_beside(leavers: usize) {
+    let mut world = one_section(0, 7, 44);
+    world.stock(1200, 1024);
+    world.run_for(secs(60));
+    let (elder, start) = (elders(&world)[0], world.now());
+    let clock = Rc::new(Cell::new(start));
+    let (now, mut idle_at) = (clock.clone(), start);
+    world.filter(move |envelope| {
+        if envelope.from != elder && envelope.to != elder {
+            return Fate::Delay(Duration::ZERO);
+        }
+        idle_at = idle_at.max(now.get()) + Duration::from_micros(300) * 100;
+        Fate::Delay(idle_at - now.get())
+    });
+    let others = world.nodes().into_iter().filter(|node| *node != elder);
+    others.take(leavers).for_each(|node| world.leave(node));
+    while world.now() - start < secs(120) {
+        world.run_for(millis(10));
+        clock.set(world.now());
+    }
+    assert!(world.is_adult(elder));
+}
+
+#[test]
+fn an_elder_with_a_hundredth_of_a_core_is_not_removed() {
+    starve_an_elder_beside(0);
+}
+
+/// Open: journal/bug-leavers-overload-a-starved-elder.md.
+#[test]
+#[should_panic(expected = "was found Unreachable")]
+fn nor_is_it_while_most_of_its_section_leaves() {
+    starve_an_elder_beside(32);
+}
+
 /// A calm section of 19 elders, in which every message from now on takes so much longer.
 fn lagging(delay: Duration) -> World {
     let mut world = one_section(0, 19, 24);
