@@ -1,0 +1,36 @@
+# Uploads that were given up took a node past its download limit
+
+**P33. Partly fixed.** The part of an upload that had arrived unread when its sender gave up was never counted.
+
+Still open: a node passes its download limit while more than eight uploads a second are given up, and either limit by QUIC's own packets, such as acknowledgments. Expected to fail: `a_download_limit_holds_however_many_uploads_are_given_up`, `acknowledgments_count_against_an_upload_limit`.
+
+**How it showed.** In the outside check's `limits` at seed 1001, a node with a limit of 100 KB/s received 2.8 MB in 20 s. That the limit had just been set did not matter, as a new limit binds a new transport.
+
+**Cause.** A download limit is kept by reading slowly, so each sender is one stream window ahead: an eighth of a second's worth. The pacer counted only what was read. But a writer gives its upload to the slowest
+holder up once four others have the chunk, and the node with the limit is always the slowest. About four such uploads a second each brought 12.5 KB that nobody read, which is half of the limit.
+With the writes alone, and no readers, the node received 154% of its limit. With the readers alone it was 38%.
+
+**Fix** (`net/pacer.rs`). A transfer that ends early is charged its window, whether it was given up, timed out or found no room. Those bytes take their turns afterwards, in the transfer's own priority and on the
+account of whoever began it. Charged to everyone at once, they would let a stranger stop the node's downloads by announcing uploads, at nine bytes each. At most four seconds' worth wait in each priority.
+
+**Tests.** `uploads_that_are_given_up_count_against_a_download_limit` has paused time, and finds 145% without the fix. `uploads_that_break_off_are_charged_their_window` goes through a real connection, and fails without it too.
+`a_source_that_gives_up_all_it_announces_takes_only_its_share_and_not_for_long` is the other side.
+
+| real processes, by the kernel's count | before | with the fix |
+|---|---|---|
+| the writes alone | 154% | 112% |
+| `limits` 1001, where the judge allows 131% | 140%, and 120% in a second run | 117% |
+
+Each figure is one run. The scenario had passed before, so the first row says more.
+
+**Cost.** Under a download limit, what is given up now takes time from what is not. QUIC does not say how much it has thrown away, so a sender that was slower than the limit is charged too much, by up to an eighth of a second.
+`many_puts_at_once_on_slow_nodes_all_finish` took 172 to 178 s in three runs, and 165 to 176 s without the fix. Nothing changes without a download limit, and no format has changed.
+
+## What is left
+
+- **More than eight windows a second are over the limit by themselves.** A stream's first window is sent before the node can say anything, and QUIC has one size for all streams. A smaller one would hold far senders under the limit.
+  Left to try is a writer that waits to be asked for the bytes, which changes the protocol.
+- **The pacer counts messages, and a twentieth more for their packets.** It does not see acknowledgments, handshakes, keep-alives or packets that are sent again. A node with an upload limit of 30 KB/s sent 41 to 65 KB/s while it fetched
+  80 to 105 KB/s from leavers, though its messages kept to the limit. A limit on the other direction bounds most of that. Charging QUIC's own count was not tried: it would slow repair and leaving just where they are [late already](bug-repair-stalls-on-slow-uplinks.md).
+
+The monthly allowance goes by QUIC's own count, so it has neither gap.
