@@ -29,4 +29,4 @@ By reading only. With three liars or fewer it found no way to lose a chunk, and 
 - **A node that is leaving, or deleting the chunk, sends its stamp, where it would refuse a proof.** That closes no cycle. It counts only on adults of the chunk's section, which the asker is not, and a merge drops what the asker has collected.
   So it goes only when four others have proved the chunk. But the four that the asker counts need not be four that stay.
 - **Four liars among the eleven keepers are enough, where for any other chunk they must be among the next five holders.** If no honest keeper has a sound copy, the leaver asks the spares as soon as the holders have said so.
-  Four lying spares can then let it go before it has handed the chunk over. They could before this fix too, by their yes to `Has`. Nothing has been tried against that.
+  Four lying spares can then let it go before it has handed the chunk over. They could before this fix too, by their yes to `Has`. That is [L24](bug-lying-spares-let-a-leaver-go.md).

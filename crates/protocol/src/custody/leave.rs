@@ -53,6 +53,8 @@ const CLOSED_FOR: Duration = Duration::from_secs(50);
 const KEEPERS_FIRST_FOR: Duration = Duration::from_secs(180);
 /// The time to repair again, in which the next holders may fetch a chunk for themselves.
 const SENDS_AFTER: Duration = Duration::from_secs(180);
+/// The same with one more minute, for the holders to be sent the chunk. Only then does a spare's word count.
+const SPARES_COUNT_AFTER: Duration = Duration::from_secs(240);
 /// How long an adult that is out of view counts as leaving, after it has refused a proof.
 const REFUSAL_LASTS: Duration = Duration::from_secs(120);
 
@@ -328,7 +330,14 @@ impl Leave {
         // No stranger gets a byte of a withdrawn chunk. Nor can a read then show a liar, so the spares count too.
         let is_withheld =
             !cx.section.prefix().covers(&chunk) && storage.catalog.takedowns.of(&chunk).is_some();
-        let next = if is_withheld { next.max(keepers) } else { next };
+        // But four of those may lie while the holders lack the chunk, so a copy that can be sent is sent first.
+        let has_waited =
+            self.waiting_since.is_some_and(|since| cx.now - since >= SPARES_COUNT_AFTER);
+        let next =
+            if is_withheld && (aside.is_some() || has_waited) { next.max(keepers) } else { next };
+        if is_withheld && has_waited {
+            staying[..next].sort_by_key(|adult| self.doubted.contains(&adult.1));
+        }
         staying.truncate(MOST_ASKED.max(next));
 
         let provers = self.proved.get(&chunk).cloned().unwrap_or_default();

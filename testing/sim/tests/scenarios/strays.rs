@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use sectionstore_protocol::wire::{Reply, Request, Response, custody};
-use sectionstore_protocol::{Address, Prefix};
+use sectionstore_protocol::{Address, Prefix, PublicKey};
 use sectionstore_sim::liar::{Liar, Lies};
-use sectionstore_sim::{Envelope, FilterId, HostId, Kind, World, secs};
+use sectionstore_sim::{Envelope, FilterId, HostId, Kind, Message, World, secs};
 
 use crate::revocation::revoke;
 use crate::takedowns::withdrawing;
@@ -265,4 +265,98 @@ fn a_leaver_hands_the_last_sound_copy_of_a_withdrawn_chunk_to_another_section() 
     world.run_until("it has left", secs(600), |world| !world.is_member(leaver));
     let copies = world.keepers(&chunk).into_iter().filter(|node| *node != leaver).count();
     assert!(copies >= 4, "it has left {copies} sound copies behind");
+}
+
+/// Says that it has every chunk, and gives this answer to whoever asks for a stamp.
+#[derive(Debug)]
+struct Boaster(Option<Response>);
+
+impl Liar for Boaster {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        let response = match message.custody()? {
+            custody::Request::Has { chunks } => {
+                custody::Response::Held(vec![true; chunks.len()]).into()
+            }
+            custody::Request::Stamp { .. } => self.0.clone()?,
+            _ => return None,
+        };
+        Some(Reply { tip: cx.tip(), response })
+    }
+
+    fn keeps_chunks(&self) -> bool {
+        false
+    }
+}
+
+/// Open: journal/bug-liars-keep-a-chunk-from-its-holders.md.
+#[test]
+#[should_panic(expected = "the chunk has not crossed")]
+fn a_chunk_crosses_although_three_of_its_holders_say_that_they_have_it() {
+    let (mut world, away) = lopsided(25);
+    let (chunk, cut) = strand(&mut world, away);
+    world.run_until("the split", secs(60), |w| w.sections().len() == 2);
+    let holders = world.holders(&chunk);
+    holders[..3].iter().for_each(|holder| world.corrupt(*holder, Boaster(None)));
+    world.unfilter(cut);
+    world.run_for(secs(600));
+    assert!(!world.keepers(&chunk).is_empty());
+    assert!(
+        holders[3..].iter().all(|node| world.disk(*node).has(&chunk)),
+        "the chunk has not crossed"
+    );
+}
+
+/// A node has the last sound copy of a withdrawn chunk of another section. Two holders and both spares
+/// say that theirs are sound. After `prepare` it leaves. Gives the number of true copies that are left.
+fn copies_after_four_false_stamps(prepare: fn(&mut World, HostId, Address)) -> usize {
+    let (mut world, away) = lopsided(26);
+    let (chunk, cut) = strand(&mut world, away);
+    world.run_until("the split", secs(60), |w| w.sections().len() == 2);
+    let leaver = world.keepers(&chunk)[0];
+    world.drop_messages(move |e| is_proof(e) && e.to == leaver);
+    world.unfilter(cut);
+    assert_returns(&mut world, chunk);
+    world.run_for(secs(60));
+    let stamp =
+        world.ask(leaver, custody::Request::Stamp { address: chunk }.into()).unwrap().response;
+    for (liar, _) in &world.history().section(&chunk).closest(&chunk, 7)[3..] {
+        world.corrupt(world.node_at(liar), Boaster(Some(stamp.clone())));
+    }
+    world.announce(&withdrawing(&world, world.notices().clone(), &[chunk]));
+    world.run_for(secs(20));
+    for node in world.nodes().into_iter().filter(|node| *node != leaver) {
+        world.damage(node, chunk);
+    }
+    prepare(&mut world, leaver, chunk);
+    world.leave(leaver);
+    world.run_until("it has left", secs(1800), |world| !world.is_member(leaver));
+    world.kill(leaver);
+    world.keepers(&chunk).into_iter().filter(|node| !world.is_liar(*node)).count()
+}
+
+#[test]
+fn lying_spares_do_not_let_a_leaver_go_with_the_last_copy_of_a_withdrawn_chunk() {
+    assert_eq!(copies_after_four_false_stamps(|_, _, _| {}), 3);
+}
+
+/// Open: journal/bug-lying-spares-let-a-leaver-go.md.
+#[test]
+#[should_panic(expected = "it has taken the last sound copy with it")]
+fn lying_spares_do_not_let_a_leaver_go_with_a_last_copy_that_it_cannot_read_for_a_while() {
+    let copies = copies_after_four_false_stamps(|world, leaver, chunk| {
+        world.fail_reads(leaver, chunk, 8);
+        let is_set_aside = |world: &World| world.disk(leaver).set_aside().any(|it| it.0 == chunk);
+        world.ask(leaver, custody::Request::Stamp { address: chunk }.into()).unwrap();
+        world.run_until("it sets the copy aside", secs(300), is_set_aside);
+    });
+    assert!(copies > 0, "it has taken the last sound copy with it");
+}
+
+#[test]
+fn three_silent_holders_do_not_keep_a_leaver_with_a_sound_copy_of_a_withdrawn_chunk() {
+    let (mut world, chunk, leaver) = with_a_stray_copy(0..3);
+    world.announce(&withdrawing(&world, world.notices().clone(), &[chunk]));
+    world.run_for(secs(20));
+    world.leave(leaver);
+    world.run_until("it has left", secs(360), |world| !world.is_member(leaver));
 }
