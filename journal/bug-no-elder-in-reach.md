@@ -2,7 +2,7 @@
 
 **P31. Partly fixed.** A write is to go round elders that its publisher cannot reach, but it failed if that was all of them.
 
-Still open: a publisher that reaches none of the elders of a name's section saves its chunks, but cannot publish a version. Expected to fail: `a_publisher_that_cannot_reach_the_elders_publishes_through_other_members`.
+Still open: in the minute after many nodes have dropped out of a publisher's reach, some of its writes can still end with an error, above all those of large chunks. Expected to fail: `a_publisher_that_loses_the_elders_after_it_has_written_saves_large_chunks_too`.
 
 **How it showed.** In the outside check's `detours`, at seed 901, a publisher reached all five holders and none of the seven elders. `put` ended after 60 s with "too few of the section's elders answer".
 
@@ -17,12 +17,41 @@ Drawing from all adults, or afresh for the second look, was not enough for the t
 
 **Cost.** Up to nine more handshakes in a round in which f elders or fewer have answered after 0.7 s. No message has changed.
 
-**Limits.** A holder that has answered within the last minute counts as in reach. So writes that are under way when 13 of 30 nodes are cut off can still use up their minute, and end with an error.
-
 ## The attack
 
 It was not broken. The test fails without the round's change ("no quorum"), and without the write's (three receipts). Its case also passed on 24 other seeds, half of them with every plain adult in reach.
 
 By reading, a lying forwarder is not kept to: a refusal ends the search among plain adults, and silence makes it suspected. Three plain adults that each bring one signature and no more spoil only one round, as the next draws anew.
 
-**A version does not go round.** `Publish` is sent only straight to the elders. So `put --into` with none of them in reach saves its chunks, and after a minute says that the version is not known to be published. `detours` has since shown that. The fix is a new kind of forwarded request. It was found too late in the round for a change of protocol, and has not been tried.
+## Nodes that have just dropped out of reach
+
+**The test had been eased.** As first written, it cut the nodes off after one write. That failed, and before it was committed it was changed to cut them off before any write. The system should have been fixed instead.
+The harder case is now `a_publisher_that_loses_the_elders_after_it_has_written_saves_through_other_members`, with the same seeds, and after 1 and after 50 writes.
+
+**Cause.** A node counted as in reach for a minute after its last answer, however many calls to it had timed out since. So the write went round no holder for 20 s, and then drew forwarders that were cut off too, at 16 s each.
+
+**Fix.** A node is out of reach once a question to it has timed out, if it has answered nothing meanwhile. A transfer's timeout does not count, as the publisher's own link may be too slow.
+That alone still failed the test at seed 18. So a write also keeps a forwarder that has brought a receipt for the second look, and draws no elder that has just been silent while a holder answers.
+
+| 11 to 13 of 30 nodes are cut off, and 50 writes of 1 KiB begin | writes that fail |
+|---|---|
+| before, on 12 seeds, after 1 write | 62 of 1,800 |
+| before, on 12 seeds, after 50 writes | 221 of 1,800 |
+| now, on 50 seeds, with no elder in reach | 0 of 5,000 |
+| now, on 50 seeds, with one or two in reach that pass nothing on | 7 of 5,000 |
+
+**What is left.** Those seven, and large chunks: 33 of 250 writes of 1 MiB failed, on five seeds. A holder that has given credit is sent the bytes without a question, and such a transfer has 50 s.
+To draw only plain adults that have answered since the write began made little difference (28 of 250), and was not kept. Asking several forwarders at once has not been tried.
+
+**Cost.** Two holders that let a question time out are tried through a forwarder at once, and no longer after 20 s.
+
+## A version did not go round
+
+`Publish` was sent only straight to the elders. So `put --into` with none of them in reach saved its chunks, and after a minute said that the version was not known to be published. `detours` showed that at seed 901.
+
+**Fix.** After a second, and while no more than f elders have answered it, each try also sends the version through one plain adult to one elder, both drawn anew. The adult passes on only a signed version that is its name's next, within the source's quota.
+What comes back is not signed, and counts for nothing: the operation ends on a certified state, as before. So a publisher that reaches no elder is never told that its version is refused, but only that it is not known to be published.
+
+**Tests.** `a_publisher_that_cannot_reach_the_elders_publishes_through_other_members`, which was the expected failure, `liars_neither_swallow_nor_refuse_a_version_that_goes_round_the_elders` and `a_member_passes_on_only_a_names_next_version_and_only_to_an_elder`.
+
+**Cost.** A new kind of forwarded request, `Forwarded::Publish`. It may take a handshake with each try, which is every 2 s in the end.

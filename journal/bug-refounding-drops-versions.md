@@ -2,7 +2,7 @@
 
 **L12. Partly fixed.** Versions that cut-off elders had acknowledged stayed lost after a re-founding, although the nodes that had them came back.
 
-Still open: if a name gets a new version after a re-founding and before the old nodes are back, the versions that only they knew of stay out of its history, though their links still work. Expected to fail: `versions_come_back_although_their_name_has_moved_on`.
+Still open: if a name gets a new version after a re-founding and before the old nodes are back, the versions that only they knew of stay out of its history, though their links still work, and so do such versions whose grant has since been revoked, or that follow one whose record is on no node. Expected to fail: `versions_come_back_although_their_name_has_moved_on`, `versions_come_back_although_their_grant_has_since_been_revoked`, `a_version_comes_back_although_the_record_before_it_is_on_no_node`.
 
 **How it showed.** An outside review built it in the simulator, with no liar. Ten minutes after every node was back, the name was at version 1 and not 2. One of our own tests asserted that.
 
@@ -42,5 +42,5 @@ This is about a name that gets a new version before the old nodes are back. Say 
 
 So it takes a publisher, or names whose history may branch. The second would keep the version within a purge's sight, but `NAME@2` would still have been acknowledged for two contents.
 
-A third reader checked this argument, and it holds. It does not cover two lesser losses that are named above, and that have no expected failure: a version whose grant has since been revoked, and those behind a record that is on no node.
+A third reader checked this argument, and it holds. It does not cover two lesser losses that are named above, each with an expected failure of its own: a version whose grant has since been revoked, and those behind a record that is on no node.
 The first cannot be told from a version that a thief has had the cut-off elders decide after the revocation. The second has nothing to bring back, and a chain cannot skip it.

@@ -1,6 +1,8 @@
 # Two lying holders block a write for ever
 
-**S14 (the holders). Fixed.** Two holders could refuse a write, and still satisfy the elders who looked into it.
+**S14 (the holders). Partly fixed.** Two holders could refuse a write, and still satisfy the elders who looked into it.
+
+Still open: two lying holders that pass the elders' inquiries can fail every try of a write that is not patient, such as a gateway's upload, by saying that they are full, and are not demoted for it. Expected to fail: `two_holders_that_say_they_are_full_do_not_block_an_impatient_write`.
 
 **How it showed.** In an outside review's two scenarios, the write had not succeeded after 900 s.
 
@@ -18,7 +20,7 @@ hears no complaint of it for a minute, whatever the chunk.
 **Tests.** `two_holders_that_know_a_write_by_its_nonce_do_not_block_it`, `two_holders_that_have_each_other_cleared_do_not_block_a_write`, `no_excuse_lets_two_holders_that_pass_inquiries_block_a_patient_write`
 (five excuses, each for the question or only the bytes, for ever or for 62 s) and `a_stranger_cannot_have_a_holder_demoted_by_appealing`.
 
-**Limits, by reading.** An impatient write still ends after a minute, or after 3 s on "full", so liars that time their answers can fail each such try. In a section with no adult to spare, "full" is no fault, and two liars can say it.
+**Limits.** An impatient write still ends after a minute, or after 3 s on "full", so liars can fail each such try. The expected failure shows the second. The rest is by reading. In a section with no adult to spare, "full" is no fault, and two liars can say it.
 An elder passes one write at a time to each holder, so accomplices with slowly answered writes can hold up an appeal.
 
 **Cost.** No format has changed. One write of a client appeals at a time in each section. That takes two small calls to each elder every 9 s. If the liars invite the bytes and refuse them, the chunk goes through ever more

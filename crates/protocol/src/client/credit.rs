@@ -14,7 +14,8 @@ use crate::{PublicKey, Time};
 const SHARES: u64 = 64;
 /// How long credit lasts. At a terabyte a day, a node of 25,000 gains 2 MB in this time.
 const LASTS: Duration = Duration::from_secs(600);
-/// A holder that has answered this lately is taken to be slow when it is silent, and not out of reach.
+/// A holder that has answered this lately is taken to be slow when it is silent, and not out of reach,
+/// until a question to it has timed out.
 const LATELY: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
@@ -23,6 +24,8 @@ struct Credit {
     expires: Time,
     /// When the holder last answered this client directly.
     heard: Time,
+    /// Whether a question that was put to it since has gone unanswered.
+    is_silent: bool,
 }
 
 #[derive(Debug, Default)]
@@ -38,11 +41,21 @@ impl Credits {
             self.holders.retain(|_, credit| now - credit.heard < LASTS);
             self.swept = now;
         }
-        self.holders.entry(holder).or_default().heard = now;
+        let credit = self.holders.entry(holder).or_default();
+        (credit.heard, credit.is_silent) = (now, false);
+    }
+
+    /// The holder has not answered a question. If it has answered another meanwhile, it is only slow.
+    pub fn missed(&mut self, asked: Time, holder: &PublicKey) {
+        if let Some(credit) = self.holders.get_mut(holder) {
+            credit.is_silent |= credit.heard <= asked;
+        }
     }
 
     pub fn is_in_reach(&self, now: Time, holder: &PublicKey) -> bool {
-        self.holders.get(holder).is_some_and(|credit| now - credit.heard < LATELY)
+        self.holders
+            .get(holder)
+            .is_some_and(|credit| !credit.is_silent && now - credit.heard < LATELY)
     }
 
     /// The holder has said that it has this much room. After a failure, it is taken to have none.

@@ -51,6 +51,8 @@ pub(super) struct Holder {
     pub has_refused_forwarder: bool,
     /// Whether the last forwarder that failed did so by silence.
     pub was_forwarder_silent: bool,
+    /// Whether its last try through a forwarder has brought a receipt.
+    pub has_forwarder_served: bool,
     /// How often one has said so of the bytes.
     pub refused_transfers: usize,
     /// Its verified receipt.
@@ -97,6 +99,7 @@ impl Holder {
     pub fn signed(&mut self, way: Way, signature: Signature) {
         (self.signature, self.was_full) = (Some(signature), false);
         self.needs_forwarder = way != Way::Direct;
+        self.has_forwarder_served |= matches!(way, Way::Via(_));
         *self.stage(way) = HolderStage::Idle;
     }
 

@@ -3,27 +3,34 @@
 //! The version goes to all elders, and one is enough to have it proposed. Their answers promise
 //! nothing: the operation ends when a certified state has the name at that number or beyond. The
 //! version there may be a competitor's, which the caller tells from the [`Head`].
+//!
+//! While so few elders have answered that all of those may be liars, it also goes through other members.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::cx::{Cx, OpInput};
 use super::outcome::{PublishError, WriteError};
 use crate::PublicKey;
-use crate::history::{Invalid, Tip};
+use crate::history::{Invalid, Section, Tip};
+use crate::io::CallId;
 use crate::names::{Head, StampedVersion};
-use crate::wire::{Refusal, Reply, Request, Response};
+use crate::wire::{Forwarded, Refusal, Reply, Request, Response};
 
 /// As for a write: long enough for a handover or a merge.
 const MAX_TIME: Duration = Duration::from_secs(60);
-/// For a new connection.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Elders that have not answered by then may be out of reach.
+const SLOW: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Publish {
     stamped: StampedVersion,
     /// The elders that find it invalid, and at which generation.
     refusals: BTreeMap<PublicKey, (Tip, Invalid)>,
+    /// The elders that have answered it themselves.
+    answered: BTreeSet<PublicKey>,
+    /// The open calls that go through another member.
+    forwarded: BTreeSet<CallId>,
     /// The generation that a quorum has said to be current since this began.
     confirmed: Option<Tip>,
     is_confirming: bool,
@@ -32,17 +39,28 @@ pub(super) struct Publish {
 
 impl Publish {
     pub fn new(stamped: StampedVersion) -> Self {
-        Self { stamped, refusals: BTreeMap::new(), confirmed: None, is_confirming: false, tries: 0 }
+        Self {
+            stamped,
+            refusals: BTreeMap::new(),
+            answered: BTreeSet::new(),
+            forwarded: BTreeSet::new(),
+            confirmed: None,
+            is_confirming: false,
+            tries: 0,
+        }
     }
 
     pub fn handle(&mut self, cx: &mut Cx, input: OpInput) -> Option<Result<Head, PublishError>> {
         match input {
             OpInput::Reply(id, result) => {
                 let from = cx.receive(id, &result).to;
-                if let Ok(Reply { tip, response: Response::Refused(Refusal::Invalid(why)) }) =
-                    result
-                {
-                    self.refusals.insert(from, (tip, why));
+                // A refusal is not signed. If the forwarder gets a seat, a liar's must not count as its own.
+                let is_direct = !self.forwarded.remove(&id);
+                if let Some(Reply { tip, response }) = result.ok().filter(|_| is_direct) {
+                    self.answered.insert(from);
+                    if let Response::Refused(Refusal::Invalid(why)) = response {
+                        self.refusals.insert(from, (tip, why));
+                    }
                 }
             }
             OpInput::Confirmed(confirmed) => {
@@ -64,16 +82,36 @@ impl Publish {
     /// An elder that restarts or is newly seated has never heard of it, so all are asked each time.
     fn ask(&mut self, cx: &mut Cx) {
         let is_open = self.end(cx).is_none();
-        let section = cx.map().section(&cx.op.address).filter(|_| is_open);
-        let seats = section.map(|section| section.authority.seats.clone()).unwrap_or_default();
-        for seat in seats {
-            if cx.op.calls.values().all(|sent| sent.to != seat.key) {
-                cx.call(seat.key, Request::Publish(self.stamped.clone().into()), CALL_TIMEOUT);
+        if let Some(section) = cx.map().section(&cx.op.address).filter(|_| is_open).cloned() {
+            let request = Forwarded::Publish(self.stamped.clone().into());
+            for seat in &section.authority.seats {
+                if !is_called(cx, &seat.key) {
+                    cx.call(seat.key, request.clone().into(), request.timeout());
+                }
+            }
+            let answered = self.answered.iter().filter(|key| section.authority.has(key)).count();
+            if cx.age() >= SLOW && answered <= section.authority.tolerated() {
+                self.forward(cx, &section, request);
             }
         }
         let pause = cx.backoff(self.tries);
         cx.wake_after(pause);
         self.tries += 1;
+    }
+
+    /// Sends it to one elder through one plain adult. Both are drawn anew each time, as either may lie.
+    fn forward(&mut self, cx: &mut Cx, section: &Section, request: Forwarded) {
+        let mut plain = Vec::from_iter(section.adults().map(|(_, adult)| adult.key));
+        plain.retain(|key| !section.authority.has(key) && !is_called(cx, key));
+        let rng = &mut cx.shared.rng;
+        if let Some((via, seat)) = rng.choice(plain).zip(rng.choice(&section.authority.seats)) {
+            let timeout = 2 * request.timeout();
+            self.forwarded.insert(cx.call(
+                via,
+                Request::Forward { to: seat.key, request },
+                timeout,
+            ));
+        }
     }
 
     fn end(&mut self, cx: &mut Cx) -> Option<Result<Head, PublishError>> {
@@ -103,4 +141,8 @@ impl Publish {
         }
         None
     }
+}
+
+fn is_called(cx: &Cx, key: &PublicKey) -> bool {
+    cx.op.calls.values().any(|sent| sent.to == *key)
 }

@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::cx::{Cx, OpInput};
+use super::cx::{Cx, OpInput, Sent};
 use super::holder::{Holder, HolderStage, Way};
 use super::outcome::WriteError;
 use super::proof::{Confirmed, WriteProof};
@@ -263,7 +263,7 @@ impl Write {
         id: CallId,
         result: CallResult,
     ) -> Result<(), WriteError> {
-        let (callee, now) = (cx.receive(id, &result).to, cx.shared.now);
+        let (Sent { to: callee, at: asked, .. }, now) = (cx.receive(id, &result), cx.shared.now);
         let HolderCall { holder: key, way, nonce } =
             self.attempts.remove(&id).expect("every call is an attempt");
         let (needed, holder) = (self.footprint(), self.holders.entry(key).or_default());
@@ -272,6 +272,10 @@ impl Write {
         match response {
             Some(_) => cx.shared.credits.heard(now, callee),
             None => cx.shared.speeds.failed(now, callee),
+        }
+        // A transfer that times out shows nothing, as the publisher's own link may be too slow for it.
+        if response.is_none() && *holder.stage(way) == HolderStage::Asked {
+            cx.shared.credits.missed(asked, &callee);
         }
         let room = match response {
             // It was under way when the nonce changed.
@@ -295,6 +299,7 @@ impl Write {
             _ => {
                 if let Way::Via(_) = way {
                     holder.was_forwarder_silent = response.is_none();
+                    holder.has_forwarder_served = false;
                 }
                 holder.failed(now, way, response.as_ref(), cx.shared.rng.f32());
                 0
@@ -459,7 +464,8 @@ impl Write {
     /// Picks a forwarder at random: a holder that has answered, or an elder. A holder is known to
     /// be in reach. An elder is for holders that refuse everyone else: they cannot refuse elders
     /// too without being demoted. Once a forwarder for `to` has been silent, all of those may be
-    /// out of reach, so it tries plain adults, and keeps to the first that answers.
+    /// out of reach, so it tries plain adults, and keeps to the first that answers. One that has
+    /// brought a receipt also serves for the second look.
     fn forwarder(
         &self,
         cx: &mut Cx,
@@ -469,10 +475,11 @@ impl Write {
         shut_out: &[PublicKey],
     ) -> Option<PublicKey> {
         let in_reach = |key: &PublicKey| cx.shared.credits.is_in_reach(cx.shared.now, key);
-        if self.holders[to].was_forwarder_silent {
-            let answers = |key: &PublicKey| {
-                in_reach(key) && !cx.shared.speeds.is_suspected(cx.shared.now, key)
-            };
+        let is_suspected = |key: &PublicKey| cx.shared.speeds.is_suspected(cx.shared.now, key);
+        if self.holders[to].has_forwarder_served {
+            return self.holders[to].forwarder;
+        } else if self.holders[to].was_forwarder_silent {
+            let answers = |key: &PublicKey| in_reach(key) && !is_suspected(key);
             let mut plain = Vec::from_iter(section.adults().map(|(_, adult)| adult.key));
             plain.retain(|key| !shut_out.contains(key) && !section.authority.has(key));
             // A few that answer might all be liars.
@@ -492,6 +499,10 @@ impl Write {
         }
         let mut holders = holders.to_vec();
         holders.retain(|key| in_reach(key) && !shut_out.contains(key));
+        // Each that is still silent would cost a quarter of the write's time.
+        if !holders.is_empty() {
+            elders.retain(|key| !is_suspected(key));
+        }
         let rng = &mut cx.shared.rng;
         let drawn = [rng.choice(holders), rng.choice(elders)];
         rng.choice(Vec::from_iter(drawn.into_iter().flatten()))

@@ -36,6 +36,10 @@ pub fn calls(parts: &Parts) -> Vec<Call> {
         Request::Forward { to, request: Forwarded::Confirm { nonce } },
         Request::Forward { to, request: Forwarded::Write { address, nonce, chunk: chunk() } },
         Request::Publish(Box::new(cast.version("census", None, "a link"))),
+        Request::Forward {
+            to,
+            request: Forwarded::Publish(cast.version("census", None, "a link").into()),
+        },
     ];
     let requests = custody_requests(parts).into_iter().map(Request::Custody).chain(requests);
     requests.map(|request| Call { known: tip(), request }).collect()

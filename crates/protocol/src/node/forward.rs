@@ -1,4 +1,4 @@
-//! Passes a publisher's writes and confirmations on to members that it cannot reach, or that refuse it.
+//! Passes a publisher's writes, confirmations and versions on to members that it cannot reach, or that refuse it.
 //!
 //! Receipts and confirmations are signed, so the publisher need not trust this node. The holder
 //! sees an ordinary write from a member. If it refuses that too, this node complains to the elders.
@@ -6,7 +6,7 @@
 //! Anyone may ask, so what a stranger can make the node do is bounded:
 //!
 //! - A request goes only to a holder of the chunk or to an elder. A chunk must bear a stamp, and is sent
-//!   only once the holder has told this node that it lacks it.
+//!   only once the holder has told this node that it lacks it. A version must be signed, and be its name's next.
 //! - Each source has a quota of requests, apart from those that get chunks stored. The holder takes
 //!   them for a member's, so they could otherwise use up its [allowance](crate::allowance).
 //! - What waits here is limited, and one source gets a quarter of it.
@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use crate::chunk::footprint;
 use crate::custody::ForwardedWrite;
+use crate::history::Invalid;
 use crate::io::{CallId, CallResult, Context, Origin, RequestId, Source};
 use crate::wire::{Confirmation, Forwarded, Receipt, Refusal, Reply, Response};
 use crate::{Address, PublicKey, Time};
@@ -140,7 +141,7 @@ impl Forwarder {
 
     fn admit(&self, cx: &Context, new: &OpenRequest) -> Result<(), Refusal> {
         let is_responsible = match &new.request {
-            Forwarded::Confirm { .. } => cx.section.authority.has(&new.to),
+            Forwarded::Confirm { .. } | Forwarded::Publish(_) => cx.section.authority.has(&new.to),
             Forwarded::Write { address, .. } => holder(cx, &new.to, address).is_some(),
         };
         if !is_responsible || cx.member().is_none() || new.to == cx.key.public() {
@@ -160,6 +161,13 @@ impl Forwarder {
             Forwarded::Write { address, chunk: Some(chunk), .. } => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
                 cx.check_grant(&chunk.stamp)
+            }
+            Forwarded::Publish(stamped) => {
+                cx.section.check_version(cx.network, &stamped.version).map_err(Refusal::Invalid)?;
+                if !stamped.verify(cx.network) {
+                    return Err(Refusal::Invalid(Invalid::Forged));
+                }
+                cx.check_grant(&stamped.stamp)
             }
             _ => Ok(()),
         }
@@ -243,6 +251,7 @@ fn is_answer(cx: &Context, from: &PublicKey, request: &Forwarded, response: &Res
             cx.network.verify(from, &Confirmation { slot: cx.section.slot(), nonce }, signature)
         }
         (Forwarded::Write { chunk: None, .. }, Response::Lacks { .. })
+        | (Forwarded::Publish(_), Response::Noted)
         | (_, Response::Refused(_)) => true,
         _ => false,
     }

@@ -154,7 +154,7 @@ pub enum Request {
     Publish(Box<StampedVersion>),
 }
 
-/// The requests that a node passes on. Their answers are signed, so it need not be trusted.
+/// The requests that a node passes on. Their answers are signed, or count for nothing, so it need not be trusted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 #[allow(
@@ -166,6 +166,8 @@ pub enum Forwarded {
     Confirm { nonce: Hash },
     /// A [`Request::Write`], to a holder of the chunk.
     Write { address: Address, nonce: Hash, chunk: Option<Chunk> },
+    /// A [`Request::Publish`], to an elder.
+    Publish(Box<StampedVersion>),
 }
 
 impl Forwarded {
@@ -178,12 +180,15 @@ impl Forwarded {
     pub(crate) fn timeout(&self) -> Duration {
         /// An elder that has precommitted answers after the decision, which may take a failed round.
         const CONFIRM: Duration = Duration::from_secs(3);
+        /// For a new connection.
+        const PUBLISH: Duration = Duration::from_secs(5);
         /// For a new connection and a slow disk.
         const WRITE: Duration = Duration::from_secs(8);
         /// A transfer's share of a home uplink on which 20 chunks go to five holders each.
         const BYTES_PER_SECOND: u32 = 25_000;
         match self {
             Self::Confirm { .. } => CONFIRM,
+            Self::Publish(_) => PUBLISH,
             Self::Write { .. } => {
                 WRITE + Duration::from_secs(self.chunk_bytes() as u64) / BYTES_PER_SECOND
             }
@@ -196,6 +201,7 @@ impl From<Forwarded> for Request {
         match request {
             Forwarded::Confirm { nonce } => Self::Confirm { nonce },
             Forwarded::Write { address, nonce, chunk } => Self::Write { address, nonce, chunk },
+            Forwarded::Publish(stamped) => Self::Publish(stamped),
         }
     }
 }
@@ -220,7 +226,7 @@ impl Request {
             Self::Entries { .. } => Priority::Spare,
             Self::Custody(request) => request.priority(),
             Self::Forward { request: Forwarded::Confirm { .. }, .. } => Priority::Agreement,
-            Self::Forward { request: Forwarded::Write { .. }, .. } => Priority::Reader,
+            Self::Forward { .. } => Priority::Reader,
         }
     }
 }

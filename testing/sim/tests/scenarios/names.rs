@@ -3,13 +3,15 @@
 use sectionstore_protocol::client::{OpOutcome, PublishError};
 use sectionstore_protocol::history::{Change, Invalid};
 use sectionstore_protocol::names::{Head, StampedVersion, Version};
-use sectionstore_protocol::wire::{Refusal, Request, Response};
-use sectionstore_protocol::{Address, Name, Prefix, Time};
+use sectionstore_protocol::wire::{Forwarded, Refusal, Reply, Request, Response};
+use sectionstore_protocol::{Address, Name, Prefix, PublicKey, Time};
+use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{
-    Batch, Detail, Direction, Fate, HostId, Kind, Op, Setup, World, chaos, millis, secs,
+    Batch, Detail, Direction, Fate, HostId, Kind, Message, Op, Setup, World, chaos, millis, secs,
 };
 
 use crate::refounding::{approve, behead, deliver, quarters, replace};
+use crate::revocation::revoke;
 use crate::words::*;
 
 fn end(world: &mut World, op: Op) -> Result<Head, PublishError> {
@@ -49,9 +51,7 @@ pub fn name_under(world: &World, prefix: Prefix) -> String {
     (0..).map(|number| format!("maps-{number}")).find(covers).unwrap()
 }
 
-/// Its record is saved through other members, but none of those passes a version on.
 #[test]
-#[should_panic(expected = "the version has not gone round the elders")]
 fn a_publisher_that_cannot_reach_the_elders_publishes_through_other_members() {
     let mut world = one_section(15, 7, 30);
     let (client, stamped) = (world.add_client(), world.cast().version("maps", None, "link"));
@@ -61,6 +61,58 @@ fn a_publisher_that_cannot_reach_the_elders_publishes_through_other_members() {
     world.write(client, stamped.chunk()).unwrap();
     let op = world.begin_publish(client, stamped);
     assert!(end(&mut world, op).is_ok(), "the version has not gone round the elders");
+}
+
+/// Says this to every version, whether it is to take it or to pass it on, and does neither.
+#[derive(Debug)]
+struct Swallower(Response);
+
+impl Liar for Swallower {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        let is_version = matches!(
+            message.request()?,
+            Request::Publish(_) | Request::Forward { request: Forwarded::Publish(_), .. }
+        );
+        is_version.then(|| Reply { tip: cx.tip(), response: self.0.clone() })
+    }
+}
+
+/// The f elders that it reaches lie, and so does a third of the plain adults.
+#[test]
+fn liars_neither_swallow_nor_refuse_a_version_that_goes_round_the_elders() {
+    for (seed, lie) in
+        [(15, Response::Noted), (16, Response::Refused(Refusal::Invalid(Invalid::Forged)))]
+    {
+        let mut world = one_section(seed, 7, 30);
+        let (client, mut hidden, mut chain) = (world.add_client(), elders(&world), Vec::new());
+        for liar in hidden.split_off(5).into_iter().chain(adults(&world).split_off(15)) {
+            world.corrupt(liar, Swallower(lie.clone()));
+        }
+        world.locate(client, Address([0; 32])).unwrap();
+        world.drop_messages(move |e| e.from == client && hidden.contains(&e.to));
+        (0..5).for_each(|_| publish(&mut world, client, "maps", &mut chain));
+    }
+}
+
+#[test]
+fn a_member_passes_on_only_a_names_next_version_and_only_to_an_elder() {
+    let mut world = one_section(15, 4, 8);
+    let (elder, plain) = (elders(&world)[0], adults(&world));
+    let first = world.cast().version("maps", None, "link");
+    let second = world.cast().version("maps", Some(&first.version), "link");
+    let forged = StampedVersion { stamp: second.stamp, ..first.clone() };
+    let passed = world.record(|e| matches!(e.message.request(), Some(Request::Publish(_))));
+    for (to, stamped, answer) in [
+        (plain[1], first.clone(), Response::Refused(Refusal::NotResponsible)),
+        (elder, second, Response::Refused(Refusal::Invalid(Invalid::NotNext))),
+        (elder, forged, Response::Refused(Refusal::Invalid(Invalid::Forged))),
+        (elder, first, Response::Noted),
+    ] {
+        let request =
+            Request::Forward { to: world.key(to), request: Forwarded::Publish(stamped.into()) };
+        assert_eq!(world.ask(plain[0], request).unwrap().response, answer);
+        assert_eq!(passed.count(), usize::from(answer == Response::Noted));
+    }
 }
 
 /// Both start from the same version, round after round, from before the split is due until after it.
@@ -337,9 +389,24 @@ fn versions_come_back_although_their_name_has_moved_on() {
     );
 }
 
+/// The elders cannot tell them from versions that a thief has had the cut-off elders decide since.
+#[test]
+#[should_panic(expected = "the acknowledged versions are not back")]
+fn versions_come_back_although_their_grant_has_since_been_revoked() {
+    let (mut world, chain, _) = refounded_behind_its_versions();
+    let grant = world.cast().grant();
+    revoke(&mut world, [grant.credential().item]);
+    world.heal();
+    world.calm_down();
+    world.run_for(secs(600));
+    let newest = Some(chain[2].version.head());
+    assert_eq!(head(&mut world, "maps"), newest, "the acknowledged versions are not back");
+}
+
 /// A section decides two versions of a name, and `later` entries that concern another.
 /// It is then cut off, is replaced by fresh nodes that know nothing of it, and comes back.
-fn returns_to_a_section_without_names(later: usize) {
+/// Every copy of the records of the `rotten` first versions rots before that.
+fn returns_to_a_section_without_names(later: usize, rotten: usize) {
     let mut world = World::new(Setup { keep_entries: 16, ..Setup::new(9).sections(4, 8, 7) });
     ["0", "1"].into_iter().for_each(|bits| fill(&mut world, prefix(bits), 10));
     world.calm_down();
@@ -349,6 +416,9 @@ fn returns_to_a_section_without_names(later: usize) {
         |it: &String| prefix("1").covers(&it.parse::<Name>().unwrap().address(world.network()));
     let (other, mut others) = ((0..).map(|n| format!("plans-{n}")).find(covers).unwrap(), vec![]);
     (0..later).for_each(|_| publish(&mut world, client, &other, &mut others));
+    for record in chain[..rotten].iter().map(|stamped| stamped.version.address()) {
+        world.keepers(&record).into_iter().for_each(|node| world.damage(node, record));
+    }
 
     let lost = world.history().section(&prefix("1").first()).clone();
     let away = world.members(&lost);
@@ -365,13 +435,20 @@ fn returns_to_a_section_without_names(later: usize) {
 
 #[test]
 fn a_name_comes_back_with_a_whole_section_that_was_replaced() {
-    returns_to_a_section_without_names(2);
+    returns_to_a_section_without_names(2, 0);
 }
 
 /// The nodes have the name's head in their old state, and its records are on the network.
 #[test]
 fn a_name_comes_back_although_its_versions_are_older_than_the_entries_that_are_kept() {
-    returns_to_a_section_without_names(24);
+    returns_to_a_section_without_names(24, 0);
+}
+
+/// The second version's record is sound, but a chain cannot skip the first.
+#[test]
+#[should_panic(expected = "the name is not back")]
+fn a_version_comes_back_although_the_record_before_it_is_on_no_node() {
+    returns_to_a_section_without_names(24, 1);
 }
 
 /// A section is re-founded behind the versions of a name in each half, and splits before it takes them.

@@ -283,8 +283,12 @@ fn forge_a_version() {
     let (network, elder) = (world.network().clone(), elders(&world)[0]);
     let mut stamped = world.cast().version("maps", None, "one");
     stamped.version.time += 1;
-    let reply = world.ask(elder, Request::Publish(stamped.into())).unwrap();
-    assert_eq!(reply.response, Response::Refused(Refusal::Invalid(Invalid::Forged)));
+    let request = Forwarded::Publish(stamped.into());
+    let forward = Request::Forward { to: world.key(elder), request: request.clone() };
+    for (node, request) in [(elder, request.into()), (adults(&world)[0], forward)] {
+        let reply = world.ask(node, request).unwrap();
+        assert_eq!(reply.response, Response::Refused(Refusal::Invalid(Invalid::Forged)));
+    }
     let own = world.cast().grant().for_name(
         &network,
         &impostor(&network, &key("thief", 0)),

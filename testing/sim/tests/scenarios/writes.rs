@@ -151,6 +151,46 @@ fn a_publisher_that_cannot_reach_the_elders_saves_through_other_members() {
     }
 }
 
+/// Those that have just answered still seem to be in reach, and have given credit for the bytes.
+#[test]
+fn a_publisher_that_loses_the_elders_after_it_has_written_saves_through_other_members() {
+    for (seed, in_reach) in [(15, 0), (16, 0), (17, 1), (18, 2)] {
+        for written in [1, 50] {
+            let mut world = one_section(seed, 7, 30);
+            let (client, start) = (world.add_client(), world.now());
+            world.save(client, written);
+            let (elders, plain) = (elders(&world), world.plain_adults(&root(&world)));
+            let mut hidden = world.dice.choose_multiple(plain, 6);
+            hidden.extend(&elders[in_reach..]);
+            world.drop_messages(move |e| {
+                let is_forward = matches!(e.message.request(), Some(Request::Forward { .. }));
+                e.from == client && (hidden.contains(&e.to) || is_forward && elders.contains(&e.to))
+            });
+            let chunks = world.save(client, 50);
+            assert!(chunks.iter().all(|chunk| copies(&world, chunk) >= 4));
+            assert!(world.history().since(start).is_empty(), "nobody is at fault");
+        }
+    }
+}
+
+/// A transfer that gets no answer may only be slow, and a whole chunk is given 50 s.
+/// Open: journal/bug-no-elder-in-reach.md.
+#[test]
+#[should_panic(expected = "a write has used up its minute")]
+fn a_publisher_that_loses_the_elders_after_it_has_written_saves_large_chunks_too() {
+    let mut world = one_section(15, 7, 30);
+    let client = world.add_client();
+    world.save(client, 50);
+    let mut hidden = world.dice.choose_multiple(world.plain_adults(&root(&world)), 6);
+    hidden.extend(elders(&world));
+    world.drop_messages(move |e| e.from == client && hidden.contains(&e.to));
+    let chunks = Vec::from_iter((0..50).map(|_| world.new_chunk(1 << 20)));
+    for write in Vec::from_iter(chunks.into_iter().map(|chunk| world.begin_write(client, chunk))) {
+        let outcome = world.finish(write);
+        assert!(world.succeeded(write), "a write has used up its minute: {outcome:?}");
+    }
+}
+
 /// Behaves towards members, and gives everyone else's writes this answer, or none.
 #[derive(Clone, Debug)]
 struct Snob {
@@ -222,6 +262,7 @@ impl Liar for FalseForwarder {
                 let slot = cx.section?.slot();
                 Response::Confirmed(cx.network.sign(cx.key, &Confirmation { slot, nonce }))
             }
+            Forwarded::Publish(_) => Response::Noted,
         };
         Some(Reply { tip: cx.tip(), response })
     }
@@ -457,6 +498,22 @@ fn no_excuse_lets_two_holders_that_pass_inquiries_block_a_patient_write() {
             assert!(world.now() - start < secs(300));
             assert!(world.nodes().iter().all(|it| liars.contains(it) || world.is_adult(*it)));
         }
+    }
+}
+
+/// Each try ends after 3 s, long before it would appeal. Open: journal/bug-two-refusers.md.
+#[test]
+#[should_panic(expected = "the write is blocked for good")]
+fn two_holders_that_say_they_are_full_do_not_block_an_impatient_write() {
+    let mut world = one_section(32, 7, 20);
+    let (client, chunk, start) = (world.add_client(), world.new_chunk(1024), world.now());
+    let (answer, now) = (Some(Response::Refused(Refusal::Full)), Rc::new(Cell::new(start)));
+    let liar = Stalls { answer, invites: false, relents: false, now, shown: BTreeMap::new() };
+    for holder in &world.holders(&chunk.0)[1..3] {
+        world.corrupt(*holder, liar.clone());
+    }
+    while let Err(error) = world.write(client, chunk.clone()) {
+        assert!(world.now() - start < secs(900), "the write is blocked for good: {error}");
     }
 }
 
