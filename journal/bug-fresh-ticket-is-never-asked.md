@@ -1,6 +1,8 @@
 # A node that had slept never asked its fresh ticket
 
-**H23. Fixed.** A removed node that came back together with others never got in, even with a fresh ticket.
+**H23. Partly fixed.** A removed node that came back together with others never got in, even with a fresh ticket.
+
+Still open: a node that has slept with most of its section, and is cut off with them after its restart, can take as long again to ask its fresh ticket, unless it is restarted. Expected to fail: `a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes`.
 
 **How it showed.** Once `sim exodus` [gave no stable contact to all](bug-judges-excuse-too-much.md), seeds 276001 and 276010 broke promise 5. Over a dozen nodes came back together, and stayed outside with the only copies of a chunk.
 
@@ -31,3 +33,4 @@ That costs eleven lookups of about three nodes in the day after each restart, an
 
 A third attack read the change and `Resolver::refresh`, ran nothing, and broke nothing. No entry or answer ends the questions, so a liar in the ticket costs only the question that it gets, and what it answers must be proved.
 But each question goes to one of the ticket's nodes, by chance, and the pause has no upper limit. So a sleeper that was cut off for a day after its restart can wait as long again. A restart shortens that.
+In the expected failure, one that is cut off for 1,000 s gets in 893 s later. A limit of three minutes on the pause would have nearly every node that has ever restarted dial its old ticket that often, for good.

@@ -2,7 +2,7 @@
 
 **P3. Partly fixed.** After a nearly full section had lost a third of its adults, large disks stayed holders of more than they could store, and nobody might shrink.
 
-Still open: in a section with room for five copies of each chunk but not for six, some copies can stay on other adults than the holders, and a node can stay above a lowered capacity. Expected to fail: `every_holder_has_its_chunks_with_room_for_little_more_than_five_copies`.
+Still open: in a section with room for five copies of each chunk but not for six, some copies can stay on other adults than the holders, and a node can stay above a lowered capacity, as it can in a network without spares if only a few of its section have room. Expected to fail: `every_holder_has_its_chunks_with_room_for_little_more_than_five_copies`, `without_spares_a_node_gets_below_a_lowered_capacity_although_its_neighbours_are_full`.
 
 **How it showed.** An outside review filled 60 unequal disks and removed 20. There was room for 6.2 copies, and after 180 s, 13 to 164 of about 585 chunks were not on all of their holders. Each had five copies
 in the section. With room for six copies and capacities that change, nodes were above theirs after half an hour.

@@ -1,6 +1,8 @@
 # A leaver skipped the copies that it could not read
 
-**L9. Fixed.** A leaver owed nothing for a copy that it had set aside after a failed read, and so could take a sound last copy with it.
+**L9. Partly fixed.** A leaver owed nothing for a copy that it had set aside after a failed read, and so could take a sound last copy with it.
+
+Still open: as the price of that fix, a node that has a torn or rotten file of a chunk which no other node has never finishes `node leave`, even if that chunk was never saved. Expected to fail: `a_leaver_goes_although_it_has_a_torn_file_of_a_write_that_never_ended`.
 
 **How it showed.** A holder ran out of file descriptors, and the other copies were lost. It was asked to leave, and did so in five seconds, with the record in `damaged/`.
 
@@ -20,4 +22,4 @@ so one bad transfer is enough. And a file that has only lost its end reads as co
 ## A torn copy of what was never saved
 
 In `sim names --seed 927100114` at afa53a55, a section lost power just as its elders stored a new version's record, and each was left with a torn file. The simulator's publishers do not save a record first, as real ones do, so there was no other copy.
-One of those elders later asked to leave, and waited for ever. A node cannot tell such a file from the last copy of a saved chunk.
+One of those elders later asked to leave, and waited for ever. A node cannot tell such a file from the last copy of a saved chunk. The expected failure gets there by a power cut during a write whose publisher dies.

@@ -2,7 +2,7 @@
 
 **L10. Partly fixed.** Elders that were restored from backups voted before they had caught up, so two publishers were each acknowledged for one version.
 
-Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it, as can two thirds of them restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`.
+Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it, as can two thirds of them restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding; and a restored elder that the old elders of a re-founded section have cleared can contradict its votes in the new one. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, `copies_that_the_old_elders_of_a_re_founded_section_have_cleared_contradict_no_vote`.
 
 ## How it showed
 
@@ -176,8 +176,10 @@ None of 8,000 seeds forked, and CI runs 50. With the echo taken out, 6 of 150 fo
 In the simulator, 60 new seeds of `copies_neither_fork_nor_stall…` passed. Another 204 runs restored up to 2f elders several times, in slots that lost most precommits, with delays, pauses, power cuts and partitions.
 None forked, but nor did 38 without the echo and the floor, so that test was not kept. In 147 of the 204 the section ended with copies that abstain, which is [the open stall](#what-is-left).
 
-**By reading, not covered.** A copy that the old elders of a re-founded section clear, before it hears of the re-founding, is trusted in the new section too, where it may have voted. It then counts among the f.
-And a copy whose process was paused handles one message with its old list of originals.
+**Not covered.** A copy that the old elders of a re-founded section clear, before it hears of the re-founding, is trusted in the new section too, where it may have voted. It then counts among the f.
+`copies_that_the_old_elders_of_a_re_founded_section_have_cleared_contradict_no_vote` shows it, with no liar: the copy prevotes for a second value. It takes a backup from before a re-founding whose old elders were only cut off, and still are.
+One fix is untried, as it changes the journal: a node could note that it has once been a copy, and be one again when it hears of a re-founding that it does not remember consenting to.
+By reading, a copy whose process was paused handles one message with its old list of originals.
 
 ## The sixth attack
 

@@ -2,7 +2,7 @@
 
 **H12. Partly fixed.** Several failures that earlier runs have met: stalls with every elder alive, nodes that never find their way back, and an abort.
 
-Still open: without a stable contact, a node or reader that comes back after all that it knew have left never gets in again; and a section that many join at once on a badly starved machine can decide nothing for minutes. Expected to fail: `a_sleeper_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone`, `a_section_that_grows_on_a_starved_machine_goes_on_deciding`.
+Still open: without a stable contact, a node or reader that comes back after all that it knew have left never gets in again; and a section that many join at once on a badly starved machine can decide nothing for minutes. Expected to fail: `a_sleeper_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone`, `a_reader_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone`, `a_section_that_grows_on_a_starved_machine_goes_on_deciding`.
 
 ## Stranded nodes
 
@@ -10,7 +10,7 @@ Such a node knows only addresses at which nobody answers, and may have a chunk's
 ticket cures it. The node can do nothing by itself.
 
 A reader is stranded in the same way, and all its reads then end with "unavailable". That befell three of 1,153 seeds of `sim exodus` ([which](simulator.md#on-030-under-the-stricter-judge)).
-In two, its last reads had been answered from a generation that had the survivors in it. But a read that succeeds does not fetch the newer state.
+In two, its last reads had been answered from a generation that had the survivors in it. But a read that succeeds does not fetch the newer state. The reader's test shows the plain case, in which it has been idle meanwhile.
 
 **If it has also moved, no fix is possible.** It then has no address at which anyone answers, and nobody has one at which it does, so no packet can pass between them. Only an address that outlasts both
 can join them, and that is what a stable contact is.

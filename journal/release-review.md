@@ -14,7 +14,7 @@ It covers 05ba736 to feaf36e. The verdicts on changed tests are in [changed-test
 | Looks at a full member take no turn, so a liar can have an honest one sampled as fast as it answers. | reading | Left. The liar could read as much itself, and with turns, full neighbours would delay the looks that repair needs. |
 | A purged record is served by a node that gets a later list of withdrawals before the purge's list. | `a_purged_chunk_is_not_refused_between` | Left: see below. |
 | A node that has missed one list of withdrawals serves what it added, while the next is nowhere. | reading | Left. It is the known gap of a node that joins then. |
-| Without spares nobody is forced to shrink, and a trim does not count on the full. So a lowered capacity may not be reached. | reading | Left. The default has spares. |
+| Without spares nobody is forced to shrink, and a trim does not count on the full. So a lowered capacity may not be reached. | reading, and since by [a test](bug-full-section-deadlock.md) | Left. The default has spares. |
 
 **The purge.** The steward's next list leaves out what has been purged. A node asks for the purge's list first, so the gap needs a node that has missed the purge, and then
 an empty list, a lying source or a purge's list that is nowhere. It ends when that list comes. To hold withdrawals back until then would let one lost list stop all takedowns.

@@ -77,6 +77,24 @@ fn s41_a_node_whose_capacity_is_halved_gets_below_it_and_no_chunk_is_short_meanw
     assert_eq!(world.missing_copy(), None);
 }
 
+/// Three others have room for all that it holds. Open: journal/bug-full-section-deadlock.md.
+#[test]
+#[should_panic(expected = "it stays above its capacity")]
+fn without_spares_a_node_gets_below_a_lowered_capacity_although_its_neighbours_are_full() {
+    let mut setup = Setup::new(41).one_section(7);
+    setup.params.spares = 0;
+    let mut world = World::grown(setup, 20);
+    world.stock(1000, LEN);
+    let node = *adults(&world).iter().max_by_key(|node| world.disk(**node).used_bytes()).unwrap();
+    for neighbour in nearest(&world, &world.address(node), 17) {
+        world.set_capacity(neighbour, world.disk(neighbour).used_bytes());
+    }
+    let limit = world.disk(node).used_bytes() / 2;
+    world.set_capacity(node, limit);
+    world.run_for(secs(900));
+    assert!(world.disk(node).used_bytes() <= limit, "it stays above its capacity");
+}
+
 #[test]
 fn adults_that_fill_up_together_do_not_count_on_each_other() {
     let mut world = one_section(41, 7, 15);

@@ -2,6 +2,7 @@
 
 use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::custody::HeldUp;
+use sectionstore_protocol::disk::DiskOp;
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::{NoteBody, Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Prefix, PublicKey};
@@ -420,6 +421,32 @@ fn a_leaver_waits_for_a_last_copy_that_reads_wrong_until_others_have_the_chunk()
     assert_eq!(world.node(leaver).unwrap().held_up(), Some(HeldUp::Unreadable));
     world.write(client, (chunk, *sound)).unwrap();
     world.run_until("it has left", secs(180), |w| has_left(w, leaver));
+}
+
+/// It cannot tell that file from the last copy of a saved chunk. Open: journal/bug-leaver-skips-unreadable-copies.md.
+#[test]
+#[should_panic(expected = "a torn file keeps the leaver")]
+fn a_leaver_goes_although_it_has_a_torn_file_of_a_write_that_never_ended() {
+    let mut world = one_section(63, 4, 12);
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let holders = world.holders(&chunk.0);
+    holders.iter().for_each(|holder| world.slow_disk(*holder, Some(secs(2))));
+    world.begin_write(client, chunk);
+    let is_storing = |w: &World, node| w.is_writing(node, |op| matches!(op, DiskOp::Put { .. }));
+    world.step_until("all store it", secs(5), |w| holders.iter().all(|node| is_storing(w, *node)));
+    world.kill(client);
+    for &holder in &holders {
+        world.cut_power(holder);
+        world.slow_disk(holder, None);
+        world.restart(holder);
+    }
+    world.calm_down();
+    world.leave(holders[0]);
+    world.run_for(secs(900));
+    if !has_left(&world, holders[0]) {
+        assert_eq!(world.node(holders[0]).unwrap().held_up(), Some(HeldUp::Unreadable));
+        panic!("a torn file keeps the leaver");
+    }
 }
 
 #[test]

@@ -56,6 +56,19 @@ fn a_sleeper_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone() {
     assert!(world.is_adult(sleeper), "the sleeper is stranded");
 }
 
+/// Open: journal/bug-stalls-and-stranded-nodes.md.
+#[test]
+#[should_panic(expected = "the reader is stranded")]
+fn a_reader_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone() {
+    let mut world = one_section(45, 4, 12);
+    let reader = world.add_client();
+    let chunk = world.save(reader, 1)[0];
+    world.read(reader, chunk).unwrap();
+    replace_everyone(&mut world);
+    assert_readable(&mut world, chunk);
+    assert!((0..10).any(|_| world.read(reader, chunk).is_ok()), "the reader is stranded");
+}
+
 /// They are most of the section as they knew it, and they answer each other.
 #[test]
 fn nodes_that_come_back_together_do_not_keep_each_other_in_the_past() {
@@ -153,6 +166,27 @@ fn a_sleeper_goes_on_asking_its_ticket_although_a_later_sleeper_brings_an_entry(
     world.run_until("the old entry", secs(30), has_entry);
     world.heal();
     world.run_until("it is an adult", secs(300), |w| w.is_adult(sleepers[0]));
+}
+
+/// Its pause between questions has doubled meanwhile. Open: journal/bug-fresh-ticket-is-never-asked.md.
+#[test]
+#[should_panic(expected = "the sleeper has got in late")]
+fn a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes() {
+    let mut world = one_section(118, 4, 30);
+    world.run_for(secs(10));
+    let sleepers = adults(&world);
+    sleepers.iter().for_each(|node| world.kill(*node));
+    world.grow(8);
+    world.calm_down();
+    replace_everyone(&mut world);
+    sleepers.iter().for_each(|node| world.restart(*node));
+    world.run_for(secs(20));
+    world.rescue_if_lost(sleepers[0]);
+    world.partition(&sleepers, Direction::Both);
+    world.run_for(secs(1000));
+    world.heal();
+    let took = world.run_until("it is an adult", secs(1200), |w| w.is_adult(sleepers[0]));
+    assert!(took <= World::REPAIR_TIME, "the sleeper has got in late, after {took:?}");
 }
 
 #[test]

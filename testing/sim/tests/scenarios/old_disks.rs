@@ -12,6 +12,7 @@ use sectionstore_sim::{
     Direction, Disk, Fate, FilterId, HostId, Kind, Message, Setup, World, millis, secs,
 };
 
+use crate::refounding::{approve, deliver};
 use crate::words::*;
 
 type Restore = fn(&mut World, HostId, Disk);
@@ -83,6 +84,37 @@ fn a_quorum_that_has_forgotten_with_it_does_not_clear_an_elder_with_an_old_disk(
 #[should_panic(expected = "fork: ")]
 fn more_than_f_elders_that_come_back_from_snapshots_fork_nothing() {
     restore_beside_those_cut_off(7, 0, World::restart_from);
+}
+
+/// The old elders were only cut off, and are a quorum. Two of the four new ones come back among them with
+/// copies from before the re-founding. They then hear of it from a third, which has missed the next entry.
+#[test]
+#[should_panic(expected = "contradicted itself")]
+fn copies_that_the_old_elders_of_a_re_founded_section_have_cleared_contradict_no_vote() {
+    let mut world = one_section(3, 4, 13);
+    let (section, new) = (root(&world), adults(&world).split_off(5));
+    let (copies, behind) = (&new[..2], new[2]);
+    let old = backups(&world, copies);
+    let away = Vec::from_iter(world.nodes().into_iter().filter(|node| !new.contains(node)));
+    world.partition(&away, Direction::Both);
+    await_removal(&mut world, &new);
+    let order = approve(&mut world, &section, &new);
+    deliver(&mut world, order, behind);
+    await_removal(&mut world, &away);
+    world.run_for(secs(10));
+    world.partition(&[behind], Direction::Both);
+    let missed = root(&world).generation;
+    world.add_node();
+    world.run_until("an entry", secs(60), |w| root(w).generation > missed);
+
+    let informed = world.nodes().into_iter().filter(|node| !away.contains(node) && *node != behind);
+    Vec::from_iter(informed).into_iter().for_each(|node| world.kill(node));
+    world.heal();
+    world.partition(&[behind], Direction::Both);
+    old.into_iter().for_each(|(node, disk)| world.restart_from_copy(node, disk));
+    world.run_until("they are cleared", secs(300), |w| copies.iter().all(|it| is_trusted(w, *it)));
+    world.heal();
+    world.run_for(secs(600));
 }
 
 #[test]

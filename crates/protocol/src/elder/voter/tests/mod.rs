@@ -187,6 +187,20 @@ fn one_liar_starts_no_height_and_fills_no_memory() {
     assert_eq!(council.elders[1].voter.as_mut().unwrap().height.ballots().iter().count(), 11);
 }
 
+/// Two elders have asked it for a height, and have forgotten that in a power cut.
+/// Open: journal/bug-lone-elder-repeats-itself.md.
+#[test]
+#[should_panic(expected = "the lone elder repeats itself")]
+fn an_elder_that_is_alone_in_an_empty_height_falls_quiet() {
+    let mut council = Council::new(4, 0, 0);
+    let slot = draft(&council, Change::empty()).header.slot();
+    (2..4).for_each(|from| council.inject(from, 1, Message::Heartbeat(slot)));
+    council.run(3 * MINUTE);
+    let sent = council.messages_sent;
+    council.run(MINUTE);
+    assert_eq!(council.messages_sent, sent, "the lone elder repeats itself");
+}
+
 #[test]
 fn a_proposal_with_a_swapped_change_does_not_spoil_the_real_one() {
     let mut council = Council::new(4, 0, 0);
