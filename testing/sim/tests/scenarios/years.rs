@@ -278,6 +278,26 @@ fn one_honest_node_lets_a_new_client_in_from_a_true_checkpoint() {
     assert_eq!(world.locate(client, ANYWHERE).map(|it| it.head()), Ok(root(&world).head()));
 }
 
+/// Open: journal/bug-one-liar-keeps-an-old-map-out.md.
+#[test]
+#[should_panic(expected = "a ticket of 2 nodes keeps the client out")]
+fn one_honest_node_lets_a_client_with_a_month_old_map_in_from_a_true_checkpoint() {
+    let mut world = forgetful(48);
+    let old_map = saved_map(&mut world);
+    pass_a_month(&mut world);
+    let (section, nodes) = (invent(&world).1, adults(&world));
+    let proof = Correction { steps: Vec::new(), section: Some(section), contacts: vec![] };
+    world.corrupt(nodes[1], Impostor(proof));
+    for count in [1, 2] {
+        let peers = nodes[..count].iter().map(|node| world.peer(*node)).collect();
+        let ticket = Ticket { peers, ..world.ticket() };
+        let client = world.add_client_with(&ticket, Some(old_map.clone()));
+        world.run_for(secs(1));
+        let gets_in = (0..10).any(|_| world.locate(client, ANYWHERE).is_ok());
+        assert!(gets_in, "a ticket of {count} nodes keeps the client out");
+    }
+}
+
 #[test]
 fn s48_a_false_checkpoint_moves_no_node_and_no_client_with_a_map_and_the_root_undoes_it() {
     let mut world = forgetful(48);
