@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use sectionstore_checker::content::{self, CHUNK_KIB, SCANS};
 use sectionstore_protocol::{Address, Grant, Invite, Network, Ticket};
 
@@ -63,6 +63,16 @@ impl Kit {
         steward(&self.binary, &self.dir, line)
     }
 
+    /// The same for one that hands a notice over. It is enough that it has, as only one copy of the folder signs.
+    pub(crate) fn deliver(&self, line: &str) -> Result<String> {
+        let line = format!("{line} --patience 20");
+        let output = command(&self.binary, &self.dir, &line).output()?;
+        let [out, err] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+        let is_delivered = output.status.success() || err.contains("the notice is delivered, but");
+        ensure!(is_delivered, "`steward {line}` has failed: {out}{err}");
+        Ok(out.into_owned())
+    }
+
     /// The network that was founded in `dir`.
     pub fn open(dir: &Path) -> Result<Self> {
         let read = |name| fs::read_to_string(dir.join(name)).context("that folder is no kit");
@@ -107,7 +117,12 @@ impl Kit {
 }
 
 fn steward(binary: &Path, dir: &Path, line: &str) -> Result<String> {
+    output(&mut command(binary, dir, line))
+}
+
+fn command(binary: &Path, dir: &Path, line: &str) -> Command {
     let mut command = Command::new(binary);
     command.current_dir(dir).env("SECTIONSTORE_MAP_DIR", "map");
-    output(command.arg("steward").args(line.split_whitespace()))
+    command.arg("steward").args(line.split_whitespace());
+    command
 }

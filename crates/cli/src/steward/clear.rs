@@ -7,6 +7,7 @@ use serde_json::json;
 
 use super::announce::store_and_deliver;
 use super::folder::{RootKey, Steward, StewardDir, lock};
+use super::rivals::Patience;
 use crate::access::Access;
 use crate::console::{Console, count, note};
 
@@ -18,6 +19,8 @@ pub struct Args {
     root: RootKey,
     #[command(flatten)]
     access: Access,
+    #[command(flatten)]
+    patience: Patience,
     /// Declare that this map is on the true branch. Without it, only show what would be signed
     #[arg(long)]
     yes: bool,
@@ -72,7 +75,7 @@ impl Args {
             notices.amend_root(network, &root, |notice| notice.cleared.extend(&entries))?;
             store_and_deliver(client, steward, Notices::root_alone)
                 .await?
-                .check(client, false)
+                .run(client, self.patience)
                 .await?;
             Ok(entries.len())
         };

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
-use sectionstore_protocol::notice::{List, Serial, StewardKey, Versions};
+use sectionstore_protocol::history::Section;
+use sectionstore_protocol::notice::{List, StewardKey, Versions};
 use sectionstore_protocol::{
     Genesis, Grant, Invite, Name, Network, Notices, Params, Peer, Prefix, PublicKey, Reach,
     SecretKey, Ticket, Zone, codec,
@@ -96,8 +97,10 @@ pub struct Steward {
     pub network: Network,
     /// What new invites carry. Its notices may be older than the folder's: see [`Self::save`].
     pub ticket: Ticket,
-    /// The latest steward's notice that this command has looked at in the network.
-    pub seen: Serial,
+    /// The latest notices of the root and the steward that this command has looked at in the network.
+    pub seen: Versions,
+    /// The [section that commands go by](super::rivals), if this one has looked it up.
+    pub witness: Option<Section>,
     /// What the folder had when it was opened.
     pub stored: Versions,
 }
@@ -168,8 +171,8 @@ impl Steward {
         secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
         secret::create(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, &notices))?;
         ledger::create(dir, &Issued::of_invite(&network, &invite, Some("founder".into())))?;
-        let (seen, stored) = (Serial::default(), notices.versions());
-        Ok((Self { dir: dir.into(), key, notices, network, ticket, seen, stored }, invite))
+        let (seen, witness, stored) = (Versions::default(), None, notices.versions());
+        Ok((Self { dir: dir.into(), key, notices, network, ticket, seen, witness, stored }, invite))
     }
 
     /// Reads the steward's folder.
@@ -204,8 +207,8 @@ impl Steward {
         let notices = Notices::newest(&network, [&read_notices(&dir.join(NOTICE_FILE))?]);
         let key = StewardKey::new(&network, &key.clone(), 0, key);
         let ticket = Ticket { notices: Notices::newest(&network, [&ticket.notices]), ..ticket };
-        let (seen, stored) = (Serial::default(), notices.versions());
-        Ok(Self { dir: dir.into(), key, notices, network, ticket, seen, stored })
+        let (seen, witness, stored) = (Versions::default(), None, notices.versions());
+        Ok(Self { dir: dir.into(), key, notices, network, ticket, seen, witness, stored })
     }
 
     /// Fails if the root has named another key than this folder's.
@@ -230,7 +233,8 @@ impl Steward {
     /// Takes the root's notice from `theirs`, if it is later. Their steward's notice may be a thief's.
     pub fn take_roots(&mut self, theirs: &Notices) {
         self.notices.merge(&self.network, &theirs.root_alone());
-        self.seen = self.seen.max(theirs.versions().steward);
+        self.seen.root = self.seen.root.max(theirs.versions().root);
+        self.seen.steward = self.seen.steward.max(theirs.versions().steward);
     }
 
     /// Prepares to sign a steward's notice that is later than the network's, `theirs`. If that one

@@ -92,7 +92,7 @@ impl ReplaceKey {
             let members = sections.iter().flat_map(|section| section.members.keys());
             Ok(Vec::from_iter(members.map(|address| address.0)))
         };
-        let (theirs, members) = self.announcement.look(&steward, look).await?;
+        let (theirs, members) = self.announcement.look(&mut steward, look).await?;
         let (what, given): (_, fn(&Notices) -> Notices) = match self.whose {
             KeyRole::Steward => {
                 self.replace_stewards(&mut steward, &root, &theirs, &members)?;

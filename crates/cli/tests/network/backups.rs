@@ -226,59 +226,122 @@ fn a_copy_that_has_signed_offline_undoes_no_withdrawal_that_comes_while_it_waits
     await_notices_of(&shell, "steward")
 }
 
-/// `backup` is held up after its last look at the network, as it stores a notice that withdraws `theirs`.
-/// Meanwhile `steward` withdraws `ours`, and `then` runs. Gives the first command, which goes on after that.
+/// Runs the steward's command `line` in `backup`, which is held up as it stores its notice. That is after
+/// a withdrawal's last look at the network. It goes on once `meanwhile` has run. With `when` as `1+` it
+/// is held up again after its delivery.
 #[cfg(target_os = "linux")]
 fn sign_at_once(
     shell: &Shell,
-    [ours, theirs]: [&str; 2],
-    then: impl FnOnce() -> Result<()>,
+    (line, when): (&str, &str),
+    meanwhile: impl FnOnce() -> Result<()>,
 ) -> Result<crate::shell::Job> {
     // With the same number, either notice could win.
     offline(shell, "steward revoke ben --dir backup --yes")?;
-    let stop = "-P $PWD/backup/notice -e trace=/^rename -e inject=/^rename:signal=STOP:when=1";
-    let withdraw = format!("sectionstore steward withdraw {theirs} --dir $PWD/backup --yes");
-    let line = format!("(echo $BASHPID > pid; exec strace -D -f {stop} {withdraw})");
+    let inject = format!("inject=/^rename:signal=STOP:when={when}");
+    let strace = format!("strace -D -f -P $PWD/backup/notice -e trace=/^rename -e {inject}");
+    let line = format!(
+        "(echo $BASHPID > pid; exec {strace} sectionstore steward {line} --dir $PWD/backup)"
+    );
     let job =
         shell.start(shell.bash(&format!("{line} && echo ended well || echo ended ill")), "log");
     job.says("stopped by SIGSTOP")?;
-    let meanwhile = shell.run(&format!("steward withdraw {ours} --yes")).and_then(|_| then());
+    let meanwhile = meanwhile();
     shell.script("kill -CONT $(cat pid)")?;
     meanwhile.map(|()| job)
 }
+
+/// Saves two records, and gives the commands that withdraw them, and their links.
+#[cfg(target_os = "linux")]
+fn two_withdrawals(shell: &Shell) -> Result<([String; 2], [String; 2])> {
+    let links = [save(shell, "ada")?, save(shell, "ada")?];
+    Ok((links.each_ref().map(|link| format!("withdraw {link} --yes")), links))
+}
+
+#[cfg(target_os = "linux")]
+const REPLACED: &str = "has replaced one that another copy";
+const UNCONFIRMED: &str = "delivered, but the first section has not confirmed it";
 
 #[cfg(target_os = "linux")]
 #[test]
 fn of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost() -> Result<()> {
     let (_network, shell) = backed_up()?;
-    let (ours, theirs) = (save(&shell, "ada")?, save(&shell, "ada")?);
-    let job = sign_at_once(&shell, [&ours, &theirs], || Ok(()))?;
+    let ([ours, theirs], links) = two_withdrawals(&shell)?;
+    let ours = format!("steward {ours}");
+    let job = sign_at_once(&shell, (&theirs, "1"), || shell.run(&ours).map(drop))?;
     assert!(job.says("ended ")?.contains("ended ill"), "both have ended well");
-    assert_eq!(job.count("has replaced one that another copy"), 1);
+    assert_eq!(job.count(REPLACED), 1);
 
     // What it advises brings back the one, and keeps the other.
-    shell.run(&format!("steward withdraw {ours} --yes --overrule"))?;
+    shell.run(&format!("{ours} --overrule"))?;
     await_notices_of(&shell, "steward")?;
-    await_takedown(&shell, &ours)?;
-    await_takedown(&shell, &theirs)
+    links.iter().try_for_each(|link| await_takedown(&shell, link))
 }
 
-/// The command only warns that it cannot tell.
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "both have ended well, and one withdrawal is lost")]
-fn without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_is_lost() {
-    let run = || -> Result<bool> {
-        let (network, shell) = backed_up()?;
-        let (ours, theirs) = (save(&shell, "ada")?, save(&shell, "ada")?);
-        let job = sign_at_once(&shell, [&ours, &theirs], || end_quorum(&network))?;
-        Ok(job.says("ended ")?.contains("ended well"))
-    };
-    assert!(!run().unwrap(), "both have ended well, and one withdrawal is lost");
+fn without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_is_lost()
+-> Result<()> {
+    let (network, shell) = backed_up()?;
+    let (([ours, theirs], _), nodes) = (two_withdrawals(&shell)?, network.nodes()?);
+    let job = sign_at_once(&shell, (&format!("{theirs} --patience 5"), "1"), || {
+        shell.run(&format!("steward {ours}"))?;
+        end_quorum(&network)
+    })?;
+    let has_failed = job.says("ended ")?.contains("ended ill");
+    assert!(has_failed, "both have ended well, and one withdrawal is lost");
+    assert_eq!(job.count(UNCONFIRMED), 1);
+
+    // What it advises finishes the check.
+    network.restart(&nodes[2..])?;
+    network.settle()?;
+    assert!(says(&shell, "steward announce backup/notice", REPLACED));
+    shell.run("steward announce backup/notice").map(drop)
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_copy_that_is_killed_after_its_delivery_says_at_its_next_run_that_a_withdrawal_is_lost()
+-> Result<()> {
+    let (_network, shell) = backed_up()?;
+    let ([ours, theirs], links) = two_withdrawals(&shell)?;
+    let ours = || shell.run(&format!("steward {ours}")).map(drop);
+    let job = sign_at_once(&shell, (&theirs, "1+"), ours)?;
+    let delivered = await_takedown(&shell, &links[1]);
+    shell.script("kill -KILL $(cat pid)")?;
+    delivered.and(job.says("ended ill"))?;
+    let again = shell.run(&format!("steward {theirs} --dir backup"));
+    assert!(again.as_ref().is_err_and(|it| it.to_string().contains(REPLACED)), "{again:?}");
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn of_two_copies_that_sign_at_once_one_says_that_a_table_of_zones_is_lost() -> Result<()> {
+    let (_network, shell) = backed_up()?;
+    let theirs = format!("withdraw {} --yes", save(&shell, "ada")?);
+    shell.write("table", "11.0.0.0/8,1\n");
+    let job = sign_at_once(&shell, (&theirs, "1"), || shell.run("steward zones table").map(drop))?;
+    assert!(job.says("ended ")?.contains("ended ill"), "both have ended well");
+    assert_eq!(job.count(REPLACED), 1);
+    Ok(())
+}
+
+/// This command stores its notice between its first look and its last.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_copy_undoes_no_contacts_that_are_named_while_it_signs() -> Result<()> {
+    let (_network, shell) = backed_up()?;
+    outnumber_root(&shell)?;
+    let ours = || shell.run("steward contacts 127.0.0.1:9").map(drop);
+    let job = sign_at_once(&shell, ("contacts --none", "1"), ours)?;
+    assert!(job.says("ended ")?.contains("ended ill"), "both have ended well");
+    assert_eq!(job.count("has signed meanwhile"), 1);
+    await_notices_of(&shell, "steward")
 }
 
 /// At least two of the four elders are among those that it kills.
 fn end_quorum(network: &Network) -> Result<()> {
+    network.settle()?;
     network.nodes()?[2..].iter().try_for_each(|node| network.kill(node))
 }
 
@@ -287,8 +350,7 @@ fn without_a_quorum_a_notice_gets_through_and_the_command_says_what_it_could_not
 -> Result<()> {
     let (network, shell) = backed_up()?;
     end_quorum(&network)?;
-    let said = shell.script("sectionstore steward revoke thief --yes 2>&1")?;
-    assert!(said.contains("one may have undone the other"), "{said}");
+    assert!(says(&shell, "steward revoke thief --yes --patience 5", UNCONFIRMED));
     assert!(says(&shell, "steward relays --none --dir backup", "not signed in this folder"));
     Ok(())
 }

@@ -260,7 +260,7 @@ fn revoked_grant_without_quorum() -> Result<()> {
     let dead = elders.map(|elder| network.node(&elder)).collect::<Result<Vec<_>>>()?;
     let ticket: Ticket = network.dev()?.ticket.parse()?;
     dead.iter().try_for_each(|node| network.kill(node))?;
-    shell.run("steward revoke thief --yes")?;
+    shell.delivers("steward revoke thief --yes")?;
     // A revocation holds "within seconds".
     std::thread::sleep(Duration::from_secs(5));
 
@@ -424,7 +424,7 @@ fn the_services_key_is_replaced_while_a_thief_has_the_stewards() -> Result<()> {
         let ticket: Ticket = shell.run("status --fresh-ticket --map-dir other")?.parse()?;
         Ok(ticket.notices.versions().steward.number > 0)
     })?;
-    let said = shell.script("sectionstore steward replace-key service --yes 2>&1")?;
+    let said = shell.delivers("steward replace-key service --yes")?;
     assert!(said.contains("is with 1 node") && said.contains("stolen too"), "{said}");
     Ok(())
 }

@@ -405,7 +405,7 @@ fn nothing_is_published_that_was_withdrawn_while_its_version_waited_to_be_saved(
     off.iter().try_for_each(|node| network.kill(node))?;
     shell.script("echo yes > answer")?;
     edit.says("waiting for the root section")?;
-    archive.steward("withdraw maps@1")?;
+    shell.delivers("steward withdraw maps@1 --yes")?;
     wait_until("the withdrawal", || Ok(shell.run("get maps@1/north/scan -o -").is_err()))?;
     network.restart(&off)?;
     edit.says("ended")?;
@@ -501,15 +501,15 @@ fn written_by_one_answer() -> Result<()> {
     assert_ne!(copies[0], copies[1]);
     fs::write(copy(&holders[0], &chunk), &copies[0])?;
     holders[1..].iter().try_for_each(|holder| network.kill(&network.node(&holder.address)?))?;
-    let withdraw = "sectionstore steward withdraw --written-by stolen --force --yes 2>&1";
-    let said = shell.script(withdraw)?;
+    let withdraw = "steward withdraw --written-by stolen --force --yes";
+    let said = shell.delivers(withdraw)?;
     assert!(said.contains("covers 0 chunks") && said.contains("leaves out"), "{said}");
 
     // Nor is one holder enough if no spare contradicts it.
     for spare in nodes.iter().filter(|node| holders.iter().all(|it| it.address != node.address)) {
         fs::write(copy(spare, &chunk), &copies[0])?;
     }
-    let said = shell.script(withdraw)?;
+    let said = shell.delivers(withdraw)?;
     assert!(said.contains("covers 0 chunks") && said.contains("leaves out"), "{said}");
     Ok(())
 }

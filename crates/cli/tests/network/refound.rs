@@ -189,7 +189,7 @@ fn refound_seats_revoked_nodes() -> Result<()> {
     shell.run(&format!("steward withdraw {} --yes", shell.run("put private")?))?;
     let elders = Vec::from_iter(network.settle()?.elders());
     elders[..2].iter().try_for_each(|elder| network.kill(&network.node(elder)?))?;
-    shell.run(&format!("steward revoke {} --yes", elders[2]))?;
+    shell.delivers(&format!("steward revoke {} --yes", elders[2]))?;
     wait_for("consent", || shell.run("steward refound / --gather file"))?;
     let plan = shell.run("steward refound / --sign file").unwrap_err().to_string();
     assert!(!plan.contains("with 6 of its 8"), "{plan}");
@@ -201,7 +201,7 @@ fn refound_seats_revoked_nodes() -> Result<()> {
             .run("steward refound / --sign file")
             .is_err_and(|e| e.to_string().contains("with 5 of")))
     })?;
-    shell.run(&format!("steward revoke {} --yes", elders[3]))?;
+    shell.delivers(&format!("steward revoke {} --yes", elders[3]))?;
     assert!(shell.run("steward refound / --sign file --yes").is_err());
     wait_for("the re-founding", || shell.run("steward refound / --yes"))?;
     let adults = wait_for("the new section", || network.map())?.adults();

@@ -64,6 +64,8 @@ impl Shell {
         let mut command = Command::new(name);
         command.current_dir(&self.home).stdin(Stdio::null());
         command.env_clear().env("HOME", self.home.path()).envs(self.exported.clone());
+        // As long as tests wait for anything else that has no promised time.
+        command.env("SECTIONSTORE_NOTICE_PATIENCE", "360");
         command
     }
 
@@ -75,6 +77,17 @@ impl Shell {
     /// The same for a line of [`Self::bash`].
     pub fn script(&self, line: &str) -> Result<String> {
         printed(self.bash(line))
+    }
+
+    /// All that a steward's command prints, if it delivers its notice. It is for a network that may be unable
+    /// to confirm that, and so the command need not end well.
+    pub fn delivers(&self, line: &str) -> Result<String> {
+        match self.script(&format!("sectionstore {line} --patience 5 2>&1")) {
+            Err(error) if error.to_string().contains("the notice is delivered, but") => {
+                Ok(error.to_string())
+            }
+            said => said,
+        }
     }
 
     pub fn json(&self, line: &str) -> Result<Value> {

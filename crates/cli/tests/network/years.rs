@@ -108,7 +108,7 @@ fn a_running_service_lets_readers_and_nodes_in_after_the_first_proofs_have_been_
     })?;
     // The root's word must get through, although no new client can now make a map.
     let steward = network.dir().join("steward");
-    staff.run(&format!("steward replace-key service --yes --dir {}", steward.display()))?;
+    staff.delivers(&format!("steward replace-key service --yes --dir {}", steward.display()))?;
     let sign = format!("checkpoint --once --key {}", key.display());
     wait_for("the old checkpoint to be void", || {
         let error = Shell::of(&network).run(&sign).err().context("it has signed")?.to_string();
@@ -134,7 +134,7 @@ fn a_replaced_services_key_comes_with_its_first_checkpoint() -> Result<()> {
     };
     wait_for("the old checkpoint", || starts_from_it(&Shell::of(&network)))?;
     staff.run("status")?;
-    staff.run(&format!(
+    staff.delivers(&format!(
         "steward replace-key service --yes --trust-map --dir {}",
         steward.display()
     ))?;
@@ -257,7 +257,7 @@ fn s46_the_founders_forked_past_stops_nothing_after_a_checkpoint_and_only_the_ro
 
     let clear = format!("steward clear-alarm --ticket {ticket}");
     assert!(staff.run(&clear).is_err());
-    wait_for("the true nodes", || staff.run(&format!("{clear} --yes")))?;
+    wait_for("the true nodes", || staff.delivers(&format!("{clear} --yes")))?;
     wait_for("the alarm to be cleared", || early.run(&format!("status --ticket {ticket}")))?;
     twins.put(&early, "saved")?;
     wait_for("a checkpoint", || staff.run(&checkpoint))?;
@@ -337,9 +337,9 @@ fn s48_a_false_checkpoint_misleads_only_those_without_a_map_and_the_root_brings_
     let misled = twins.join("steward", "misled", &format!("--ticket {false_ticket}"))?;
     await_adults(&reader, false_ticket, 9)?;
 
-    twins.shell.run(&format!("steward replace-key service --yes --ticket {ticket}"))?;
+    twins.shell.delivers(&format!("steward replace-key service --yes --ticket {ticket}"))?;
     let announce = format!("steward announce {}", twins.shell.path("steward/notice").display());
-    reader.run(&format!("{announce} --ticket {false_ticket}"))?;
+    reader.delivers(&format!("{announce} --ticket {false_ticket}"))?;
     reader.refuses(&true_checkpoint, "--trust-map");
     wait_for("a true checkpoint", || publisher.run(&true_checkpoint))?;
     twins.await_checkpoint(1)?;
@@ -347,8 +347,8 @@ fn s48_a_false_checkpoint_misleads_only_those_without_a_map_and_the_root_brings_
     // A thief would not pass that on, so the misled hear of it from a stable contact.
     let contact = format!("127.0.0.1:{}", free_port());
     let _gateway = publisher.spawn(&format!("gateway --listen {contact} --ticket {ticket}"), "log");
-    twins.shell.run(&format!("steward contacts {contact} --ticket {ticket}"))?;
-    wait_for("the false nodes", || thief.run(&format!("{announce} --ticket {false_ticket}")))?;
+    twins.shell.delivers(&format!("steward contacts {contact} --ticket {ticket}"))?;
+    wait_for("the false nodes", || thief.delivers(&format!("{announce} --ticket {false_ticket}")))?;
     misled.says("had followed a false checkpoint")?;
     drop(misled);
     let _back = twins.shell.spawn("node --dir misled", "back.log");

@@ -46,14 +46,16 @@ impl Revocations {
     }
 }
 
-/// The notices that the section should adopt, if any. Notices that revoke and take down nothing new are
-/// not worth an entry. Nor are they adopted before this node has their whole lists: every admission needs
+/// The notices that the section should adopt, if any. Even those that revoke and take down nothing new
+/// get an entry, as only there can one copy of the steward's folder see that it has undone another's.
+///
+/// They are not adopted before this node has their whole lists: every admission needs
 /// a proof from the revocations, and no member serves readers without the takedowns. But a list of
 /// takedowns that nobody has must not hold up a revocation.
 pub fn due_notices(cx: &Context) -> Option<Notices> {
     let (newest, adopted) = (cx.notices, &cx.section.notices);
-    let takes_down = || newest.takes_down_otherwise(adopted) && newest.has_takedown_lists();
-    let is_due = (newest.revokes_otherwise(adopted) || takes_down())
+    let differs = newest.amends(adopted) || newest.takes_down_otherwise(adopted);
+    let is_due = (newest.revokes_otherwise(adopted) || differs && newest.has_takedown_lists())
         && newest.versions().is_ahead_of(adopted.versions())
         && newest.has_revocations();
     is_due.then(|| newest.brief())

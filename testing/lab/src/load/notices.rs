@@ -102,11 +102,12 @@ impl Notices {
         join_all(writes).await;
     }
 
-    /// Repeats a command until it succeeds, as the staff would.
+    /// Repeats a command until its notice is delivered, as the staff would. It is in force then, even if no
+    /// quorum has confirmed it.
     fn order(&self, seed: u64, order: Order, line: &str) -> Result<String> {
         let start = now();
         let attempt =
-            || self.kit.steward(&format!("{line} --yes --ticket {}", self.observer.ticket()));
+            || self.kit.deliver(&format!("{line} --yes --ticket {}", self.observer.ticket()));
         // One wait can go by in a storm and a calm that has no quorum.
         let said = block_in_place(|| wait_for(line, attempt).or_else(|_| wait_for(line, attempt)))?;
         self.recorder.add(Event::Notice(Notice { seed, order, span: Span::since(start) }));

@@ -41,8 +41,8 @@ fn the_simulator_gives_a_note_up_when_the_transport_would() {
     }
 }
 
-/// A section that has adopted a notice of the root, and has not adopted the steward's latest. It
-/// never will, as that one revokes nothing new.
+/// A section that has adopted a notice of the root, and has not adopted the steward's latest, as
+/// no member has heard of that.
 fn section_with_notices(elders: u8) -> World {
     let setup = Setup { bandwidth: Bandwidth::UNLIMITED, ..Setup::new(1).one_section(elders) };
     let mut world = World::grown(setup, usize::from(elders) + 6);
@@ -54,7 +54,7 @@ fn section_with_notices(elders: u8) -> World {
     world.announce(&notices);
     world.run_until("they are adopted", secs(60), |w| root(w).notices == notices.brief());
     notices.amend_steward(&network, &steward, |_| {}).unwrap();
-    world.announce(&notices);
+    world.announce_quietly(&notices);
     world.run_for(secs(10));
     world
 }
