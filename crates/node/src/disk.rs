@@ -115,6 +115,12 @@ impl Disk {
             DiskOp::Salvage(address) => {
                 self.on_chunks(id, &self.writers, move |c| c.salvage(address).map(Done::Chunk));
             }
+            // It waits for the index, which writers hold.
+            DiskOp::Recall(address) => {
+                self.on_chunks(id, &self.writers, move |c| {
+                    c.listed_stamp(address).map(Done::Stamp)
+                });
+            }
             DiskOp::Delete(address) => {
                 self.on_chunks(id, &self.writers, move |c| {
                     c.delete(address).map(|()| Done::Durable)

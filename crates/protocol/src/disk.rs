@@ -12,7 +12,7 @@ use crate::contact::NodeInfo;
 use crate::history::{Certified, Entry, Section};
 use crate::map::Map;
 use crate::names::{Head, Name};
-use crate::{Address, Contact, Hash, Invite, Notices, SecretKey};
+use crate::{Address, Contact, Hash, Invite, Notices, SecretKey, Stamp};
 
 /// Who a node is. It is stored with the votes, so that to lose them is to lose the key too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +124,8 @@ pub enum DiskOp {
     /// Reads a copy that has been set aside, and checks its bytes against its address, but not
     /// its stamp. Gives [`Done::Chunk`].
     Salvage(Address),
+    /// Looks up the stamp with which a chunk was stored, even if its file is gone. Gives [`Done::Stamp`].
+    Recall(Address),
 }
 
 /// What the disk has done.
@@ -135,6 +137,7 @@ pub enum Done {
     Entries(Vec<Entry>),
     Chunk(Chunk),
     Slice(Slice),
+    Stamp(Stamp),
     /// For each chunk in turn, its length as its file's size gives it. None if there is no file.
     Lengths(Vec<Option<u32>>),
     /// The bytes of chunks that the disk could still take, whatever the node's capacity.

@@ -10,7 +10,7 @@ use sectionstore_protocol::{Address, Stamp, codec};
 
 const MARK: &[u8; 4] = b"SSC1";
 /// Two keys, an epoch and three signatures.
-const STAMP_BYTES: usize = 260;
+pub const STAMP_BYTES: usize = 260;
 /// Against accidents only.
 const CHECKSUM_BYTES: usize = 8;
 const TRAILER_BYTES: usize = STAMP_BYTES + CHECKSUM_BYTES + MARK.len();

@@ -115,6 +115,11 @@ impl Chunks {
         self.index.compare(found.into_iter().flatten().copied())
     }
 
+    /// The stamp of a chunk that was stored and not deleted, whatever has become of its file.
+    pub fn listed_stamp(&self, address: Address) -> Result<Stamp, DiskError> {
+        self.index.stamp(address).map_err(fail(&self.dir))?.ok_or(DiskError::Missing)
+    }
+
     /// Stores a chunk that has been verified, in place of any other copy of it.
     pub fn put(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
         let path = self.path(address);
@@ -134,7 +139,7 @@ impl Chunks {
         // The chunk is safe whatever happens here, and after the next start a leftover is tried again.
         let aside = self.aside(address);
         files::remove(&aside).map_err(fail(&aside)).ok();
-        self.index.add(address, chunk.bytes.len() as u32);
+        self.index.add(address, chunk.bytes.len() as u32, chunk.stamp);
         Ok(())
     }
 
@@ -188,7 +193,9 @@ impl Chunks {
 
     /// Reads a chunk, and checks all of its file.
     pub fn get(&self, address: Address) -> Result<Chunk, DiskError> {
-        self.read(&self.path(address), address, |tail| Ok(chunk_file::parse_tail(address, tail)?.1))
+        let stamp_in = |tail: &[u8]| Ok(chunk_file::parse_tail(address, tail)?.1);
+        let read = self.read(&self.path(address), address, stamp_in);
+        read.inspect(|chunk| self.index.complete(address, chunk.stamp))
     }
 
     /// Moves a chunk's file, if it is there, to those that have been set aside.

@@ -4,133 +4,246 @@
 //! still missed after a restart. Only a node that misses a chunk looks for it in the whole section,
 //! and tells readers to do so.
 //!
+//! It keeps each chunk's stamp too. With that, the last node that remembers a chunk can show an audit that
+//! it has not made it up.
+//!
 //! It is a log of records of one size, each with a checksum. No chunk depends on it: a failure is only
 //! logged, a damaged record is skipped, and each start adds the files that it does not list.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Seek, SeekFrom, Write};
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use sectionstore_protocol::{Address, Hash};
+use sectionstore_protocol::{Address, Hash, Stamp, codec};
 use tracing::warn;
 
+use crate::chunk_file::STAMP_BYTES;
 use crate::files;
 
-/// An address, its chunk's length, and a checksum.
-const RECORD: usize = 32 + 4 + 4;
+/// An address, its chunk's length, its stamp or zeros, and a checksum.
+const RECORD: usize = 32 + 4 + STAMP_BYTES + 4;
 /// In place of the length, for a chunk that the node has deleted.
 const DELETED: u32 = u32::MAX;
-/// The log is rewritten once it has doubled, and has grown by at least so many records.
-const SLACK: u64 = 4096;
+/// The log is rewritten once it has two records for each listed chunk, and so many more.
+const SLACK: u64 = 512;
 
 #[derive(Debug)]
 pub struct Index {
     path: PathBuf,
     temporary: PathBuf,
-    /// How many chunks it listed when it was last read. The lock is held to change the file.
-    listed: Mutex<u64>,
+    /// The lock is held to use the file.
+    log: Mutex<Log>,
+}
+
+/// What the file says, but for the stamps. It is empty until [`Index::compare`].
+#[derive(Debug, Default)]
+struct Log {
+    chunks: BTreeMap<Address, Listed>,
+    /// How many records it had when a rewrite last failed, as on a full disk.
+    failed_at: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Listed {
+    /// The number of its last record.
+    at: u64,
+    len: u32,
+    has_stamp: bool,
+}
+
+struct Record {
+    address: Address,
+    len: u32,
+    stamp: Option<Stamp>,
 }
 
 impl Index {
     pub fn new(path: PathBuf, temporary: PathBuf) -> Self {
-        Self { path, temporary, listed: Mutex::new(0) }
+        Self { path, temporary, log: Mutex::default() }
     }
 
     /// Adds a chunk. That needs no sync, as the next start would find its file.
-    pub fn add(&self, address: Address, len: u32) {
-        self.or_warn(self.append(&mut self.lock(), &record(address, len)));
+    pub fn add(&self, address: Address, len: u32, stamp: Stamp) {
+        self.or_warn(self.append(&mut self.lock(), [Record { address, len, stamp: Some(stamp) }]));
+    }
+
+    /// Adds the stamp of a chunk that is listed without one. A start lists files so, as to open them all
+    /// could take hours. It is for reads, and so leaves it to a later one if the index is busy.
+    pub fn complete(&self, address: Address, stamp: Stamp) {
+        if let Ok(mut log) = self.log.try_lock()
+            && let Some(&Listed { len, has_stamp: false, .. }) = log.chunks.get(&address)
+        {
+            self.or_warn(self.write(&mut log, [Record { address, len, stamp: Some(stamp) }]));
+        }
     }
 
     /// Takes a chunk off durably, and says whether it could. That comes before its file is deleted, or a
     /// power cut could make it look lost.
     pub fn remove(&self, address: Address) -> bool {
-        let appended = self.append(&mut self.lock(), &record(address, DELETED));
+        let appended =
+            self.append(&mut self.lock(), [Record { address, len: DELETED, stamp: None }]);
         self.or_warn(appended.and_then(|file| file.sync_data())).is_some()
+    }
+
+    /// The stamp with which a chunk is listed.
+    pub fn stamp(&self, address: Address) -> io::Result<Option<Stamp>> {
+        let (log, mut bytes) = (self.lock(), [0; RECORD]);
+        let Some(listed) = log.chunks.get(&address) else { return Ok(None) };
+        let mut file = File::open(&self.path)?;
+        file.seek(SeekFrom::Start(listed.at * RECORD as u64))?;
+        file.read_exact(&mut bytes)?;
+        Ok(Record::parse(&bytes).filter(|it| it.address == address).and_then(|it| it.stamp))
     }
 
     /// Gives the listed chunks that are not among those `found`, and lists all that are.
     pub fn compare(&self, found: impl Iterator<Item = (Address, u32)>) -> Vec<(Address, u32)> {
-        let mut listed = self.lock();
-        let mut lost = self.or_warn(self.read()).unwrap_or_else(|| {
+        let mut log = self.lock();
+        *log = self.or_warn(self.read()).unwrap_or_else(|| {
             // It could never be rewritten either, and would grow with every start.
             self.or_warn(files::replace(&self.temporary, &self.path, &[]));
-            BTreeMap::new()
+            Log::default()
         });
-        *listed = lost.len() as u64;
-        let new = found.filter(|(address, _)| lost.remove(address).is_none());
-        let new = Vec::from_iter(new.flat_map(|(address, len)| record(address, len)));
+        let mut lost =
+            BTreeMap::from_iter(log.chunks.iter().map(|(address, it)| (*address, it.len)));
+        let new = Vec::from_iter(found.filter(|(address, _)| lost.remove(address).is_none()));
         if !new.is_empty() {
-            self.or_warn(self.append(&mut listed, &new));
+            let new = new.into_iter().map(|(address, len)| Record { address, len, stamp: None });
+            self.or_warn(self.append(&mut log, new));
         }
         lost.into_iter().collect()
     }
 
-    fn lock(&self) -> MutexGuard<'_, u64> {
-        self.listed.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock(&self) -> MutexGuard<'_, Log> {
+        self.log.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn or_warn<T>(&self, result: io::Result<T>) -> Option<T> {
         result.inspect_err(|error| warn!("cannot use {}: {error}", self.path.display())).ok()
     }
 
-    fn read(&self) -> io::Result<BTreeMap<Address, u32>> {
-        let bytes = match fs::read(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            bytes => bytes?,
-        };
-        let mut chunks = BTreeMap::new();
-        for (address, len) in bytes.as_chunks().0.iter().filter_map(parse) {
-            match len {
-                DELETED => chunks.remove(&address),
-                _ => chunks.insert(address, len),
-            };
-        }
-        Ok(chunks)
+    fn count(&self) -> u64 {
+        self.path.metadata().map_or(0, |file| file.len() / RECORD as u64)
     }
 
-    fn append(&self, listed: &mut u64, records: &[u8]) -> io::Result<File> {
-        let count = fs::metadata(&self.path).map_or(0, |file| file.len() / RECORD as u64);
-        if count > *listed * 2 + SLACK {
-            // If that fails, as on a full disk, the next try comes after another doubling.
-            *listed = self.or_warn(self.rewrite()).unwrap_or(count);
+    /// Shows each sound record with its number. The file is too large to be held in memory.
+    fn scan(&self, mut show: impl FnMut(u64, Record) -> io::Result<()>) -> io::Result<()> {
+        let mut file = match File::open(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            file => BufReader::new(file?),
+        };
+        let mut bytes = [0; RECORD];
+        (0..file.get_ref().metadata()?.len() / RECORD as u64).try_for_each(|at| {
+            file.read_exact(&mut bytes)?;
+            Record::parse(&bytes).map_or(Ok(()), |record| show(at, record))
+        })
+    }
+
+    fn read(&self) -> io::Result<Log> {
+        let mut log = Log::default();
+        self.scan(|at, record| {
+            log.note(at, &record);
+            Ok(())
+        })?;
+        Ok(log)
+    }
+
+    fn append(&self, log: &mut Log, records: impl IntoIterator<Item = Record>) -> io::Result<File> {
+        let count = self.count();
+        if count > log.failed_at.max(log.chunks.len() as u64) * 2 + SLACK
+            && self.or_warn(self.rewrite(log)).is_none()
+        {
+            log.failed_at = count;
         }
+        self.write(log, records)
+    }
+
+    fn write(&self, log: &mut Log, records: impl IntoIterator<Item = Record>) -> io::Result<File> {
         let mut file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
         // A record that a crash or a full disk has cut short is written over.
-        file.seek(SeekFrom::Start(file.metadata()?.len() / RECORD as u64 * RECORD as u64))?;
-        file.write_all(records).map(|()| file)
+        let count = file.metadata()?.len() / RECORD as u64;
+        file.seek(SeekFrom::Start(count * RECORD as u64))?;
+        for (at, record) in (count..).zip(records) {
+            file.write_all(&record.bytes())?;
+            log.note(at, &record);
+        }
+        Ok(file)
     }
 
-    /// Leaves one record for each listed chunk, and says how many those are.
-    fn rewrite(&self) -> io::Result<u64> {
-        let chunks = self.read()?;
-        let bytes = Vec::from_iter(chunks.iter().flat_map(|(address, len)| record(*address, *len)));
-        files::replace(&self.temporary, &self.path, &[&bytes])?;
-        Ok(chunks.len() as u64)
+    /// Leaves one record for each listed chunk.
+    fn rewrite(&self, log: &mut Log) -> io::Result<()> {
+        let (old, mut new) = (self.read()?, Log::default());
+        let file = files::stage(&self.temporary, &[])?;
+        let mut copy = || {
+            let mut writer = BufWriter::new(&file);
+            self.scan(|at, record| {
+                if old.chunks.get(&record.address).is_none_or(|listed| listed.at != at) {
+                    return Ok(());
+                }
+                new.note(new.chunks.len() as u64, &record);
+                writer.write_all(&record.bytes())
+            })?;
+            writer.flush()
+        };
+        copy().or_else(|error| files::remove(&self.temporary).and(Err(error)))?;
+        files::commit(file, &self.temporary, || {
+            let renamed = files::rename(&self.temporary, &self.path);
+            // The new file may have the name although its folder could not be synced.
+            if !self.temporary.exists() {
+                *log = new;
+            }
+            renamed
+        })
     }
 }
 
-fn record(address: Address, len: u32) -> [u8; RECORD] {
-    let mut record = [0; RECORD];
-    record[..32].copy_from_slice(&address.0);
-    record[32..36].copy_from_slice(&len.to_le_bytes());
-    record[36..].copy_from_slice(&Hash::of("index", &(address, len)).0[..4]);
-    record
+impl Log {
+    fn note(&mut self, at: u64, &Record { address, len, ref stamp }: &Record) {
+        match len {
+            DELETED => self.chunks.remove(&address),
+            _ => self.chunks.insert(address, Listed { at, len, has_stamp: stamp.is_some() }),
+        };
+    }
 }
 
-fn parse(bytes: &[u8; RECORD]) -> Option<(Address, u32)> {
-    let (address, rest) = bytes.split_first_chunk()?;
-    let (address, len) = (Address(*address), u32::from_le_bytes(*rest.first_chunk()?));
-    (record(address, len) == *bytes).then_some((address, len))
+impl Record {
+    fn bytes(&self) -> Vec<u8> {
+        let stamp = self.stamp.as_ref().map_or(vec![0; STAMP_BYTES], codec::encode);
+        let mut bytes = [&self.address.0[..], &self.len.to_le_bytes(), &stamp].concat();
+        bytes.extend(checksum(&bytes));
+        bytes
+    }
+
+    fn parse(bytes: &[u8; RECORD]) -> Option<Self> {
+        let (checked, _) = bytes.split_last_chunk().filter(|(it, sum)| checksum(it) == **sum)?;
+        let (address, rest) = checked.split_first_chunk()?;
+        let (len, stamp) = rest.split_first_chunk()?;
+        let stamp = (*stamp != [0; STAMP_BYTES]).then(|| codec::decode(stamp).ok()).flatten();
+        Some(Self { address: Address(*address), len: u32::from_le_bytes(*len), stamp })
+    }
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    Hash::of("index", &bytes).0.as_chunks().0[0]
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
+    use sectionstore_protocol::Params;
+    use sectionstore_protocol::testing::Cast;
+
     use super::*;
 
     fn index(dir: &tempfile::TempDir) -> Index {
         Index::new(dir.path().join("index"), dir.path().join("temporary"))
+    }
+
+    fn stamp(address: Address) -> Stamp {
+        let cast = Cast::new(Params::default());
+        cast.grant().stamp(&cast.network, address)
     }
 
     #[test]
@@ -142,19 +255,22 @@ mod tests {
         bytes[RECORD + 1] ^= 1;
         bytes.extend([0; RECORD + 7]);
         fs::write(&index.path, bytes).unwrap();
-        index.add(chunk(4).0, 4);
+        index.add(chunk(4).0, 4, stamp(chunk(4).0));
         assert_eq!(index.compare([].into_iter()), [1, 3, 4].map(chunk));
     }
 
     #[test]
     fn the_index_stays_small_and_keeps_what_is_lost() {
         let dir = tempfile::tempdir().unwrap();
-        let (index, [lost, deleted, kept]) = (index(&dir), [1, 2, 3].map(|n| Address([n; 32])));
-        index.add(lost, 1);
-        index.add(deleted, 2);
+        let (index, chunks) = (index(&dir), [1, 2, 3].map(|n| Address([n; 32])));
+        let ([lost, deleted, kept], stamps) = (chunks, chunks.map(stamp));
+        index.add(deleted, 2, stamps[1]);
+        index.add(lost, 1, stamps[0]);
         index.remove(deleted);
-        (0..3 * SLACK).for_each(|_| index.add(kept, 3));
+        (0..3 * SLACK).for_each(|_| index.add(kept, 3, stamps[2]));
         assert!(fs::metadata(&index.path).unwrap().len() < (SLACK + 10) * RECORD as u64);
+        let listed = chunks.map(|address| index.stamp(address).unwrap());
+        assert_eq!(listed, [Some(stamps[0]), None, Some(stamps[2])]);
         assert_eq!(index.compare([(kept, 3)].into_iter()), [(lost, 1)]);
     }
 }

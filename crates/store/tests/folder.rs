@@ -100,6 +100,26 @@ fn a_file_that_vanishes_is_missed_until_the_node_replaces_or_deletes_it() {
 }
 
 #[test]
+fn a_stamp_outlasts_its_file_and_a_restart_and_is_listed_again_by_a_read() {
+    let ((dir, store), (address, chunk)) = (fresh(), chunk(10));
+    store.chunks.put(address, &chunk).unwrap();
+    drop(store);
+    let start = || {
+        let chunks = Store::open(dir.path(), None).unwrap().chunks;
+        chunks.list_lost([&chunks.list().unwrap(), &[]]);
+        chunks
+    };
+    assert_eq!(start().listed_stamp(address), Ok(chunk.stamp));
+    fs::remove_file(dir.path().join("index")).unwrap();
+    assert_eq!(start().listed_stamp(address), Err(DiskError::Missing));
+    start().get(address).unwrap();
+    fs::remove_file(file_of(dir.path(), address)).unwrap();
+    assert_eq!(start().listed_stamp(address), Ok(chunk.stamp));
+    start().delete(address).unwrap();
+    assert_eq!(start().listed_stamp(address), Err(DiskError::Missing));
+}
+
+#[test]
 fn an_index_that_cannot_be_read_is_made_anew() {
     let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(10));
     // A link to itself stands for a bad sector, or a file of another user.

@@ -8,7 +8,7 @@ use sectionstore_protocol::disk::{
     DiskError, DiskOp, DiskResult, Done, Identity, Journal, Position, Record,
 };
 use sectionstore_protocol::history::Entry;
-use sectionstore_protocol::{Address, Hash, Time, codec};
+use sectionstore_protocol::{Address, Hash, Stamp, Time, codec};
 
 /// A node's folder. A clone is a backup.
 #[derive(Clone, Debug)]
@@ -22,7 +22,7 @@ pub struct Disk {
     files: BTreeMap<Address, File>,
     set_aside: BTreeMap<Address, File>,
     /// The chunks whose files have vanished, and that the node's index still lists.
-    lost: BTreeMap<Address, u32>,
+    lost: BTreeMap<Address, (u32, Stamp)>,
     used_bytes: u64,
     /// A chunk that would pass this is refused, whatever the node believes its capacity to be.
     pub(crate) room_bytes: u64,
@@ -104,15 +104,21 @@ impl Disk {
 
     /// The same for the files that have vanished, and that the node has not replaced or deleted.
     pub(crate) fn lost(&self) -> impl Iterator<Item = (Address, u32)> {
-        self.lost.iter().map(|(address, len)| (*address, *len))
+        self.lost.iter().map(|(address, (len, _))| (*address, *len))
     }
 
     /// Deletes a chunk's file behind the node's back.
     pub(crate) fn lose(&mut self, address: &Address) {
-        if let Some(len) = self.files.get(address).or(self.set_aside.get(address)).map(File::len) {
+        if let Some(listed) = self.listed(address) {
             self.delete(address);
-            self.lost.insert(*address, len);
+            self.lost.insert(*address, listed);
         }
+    }
+
+    /// The length and the stamp in the chunk's file, even if that is set aside.
+    fn listed(&self, address: &Address) -> Option<(u32, Stamp)> {
+        let file = self.files.get(address).or(self.set_aside.get(address))?;
+        Some((file.len(), file.chunk.stamp))
     }
 
     /// Whether a read of the chunk's file has had, or would have, a reason to fail.
@@ -194,6 +200,10 @@ impl Disk {
                     let replaced = self.set_aside.insert(address, file);
                     self.used_bytes -= replaced.map_or(0, |file| footprint(file.len()));
                 }
+            }
+            DiskOp::Recall(address) => {
+                let listed = self.listed(&address).or(self.lost.get(&address).copied());
+                return listed.map(|(_, stamp)| Done::Stamp(stamp)).ok_or(DiskError::Missing);
             }
             DiskOp::Salvage(address) => {
                 let file = self.set_aside.get_mut(&address).ok_or(DiskError::Missing)?;

@@ -287,8 +287,8 @@ fn a_chunk_that_was_withdrawn_as_lost_and_has_come_back_is_not_purged() -> Resul
     Ok(())
 }
 
-/// The same if the nodes have restarted since. `script` saves it. Those that `keep_index` remember it.
-fn passes_without_a_forgotten_record(script: &str, keep_index: bool) -> Result<bool> {
+/// The same if the nodes have restarted since. `script` saves it. So many keep their `indexes`, and remember it.
+fn passes_without_a_forgotten_record(script: &str, indexes: usize) -> Result<bool> {
     let network = start("--nodes 5 --elders 1 --gateways 0");
     let (shell, nodes) = (Shell::of(&network), network.nodes()?);
     shell.script(&format!("echo -n lost | sectionstore {script}"))?;
@@ -297,15 +297,18 @@ fn passes_without_a_forgotten_record(script: &str, keep_index: bool) -> Result<b
     let lost =
         format!("find {}/ -name {} -print -delete", network.dir().display(), Address::of(b"lost"));
     assert_eq!(shell.script(&lost)?.lines().count(), 5);
-    if !keep_index {
-        nodes.iter().try_for_each(|node| std::fs::remove_file(node.dir.join("index")))?;
-    }
+    nodes[indexes..].iter().try_for_each(|node| std::fs::remove_file(node.dir.join("index")))?;
     network.restart(&nodes)?;
     let report = wait_for("an answer from every node", || {
         let report: Value =
             serde_json::from_slice(&shell.command("audit --json").output()?.stdout)?;
         let short = report["copies"]["short"].as_array();
         let is_calm = short.is_some_and(|short| short.iter().all(|it| it["copies"] == 0));
+        // Nodes that have just started can fail it for other reasons.
+        anyhow::ensure!(
+            report["sound"] == true || short.is_some_and(|it| !it.is_empty()),
+            "{report}"
+        );
         anyhow::ensure!(is_calm && report["copies"]["silent"] == json!([]), "{report}");
         Ok(report)
     })?;
@@ -315,12 +318,18 @@ fn passes_without_a_forgotten_record(script: &str, keep_index: bool) -> Result<b
 #[test]
 fn an_audit_without_a_link_notices_a_lost_record_of_an_earlier_version() {
     let script = "put - --into sample/lost --no-wait; sectionstore rm sample/lost --yes --no-wait";
-    assert!(!passes_without_a_forgotten_record(script, false).unwrap(), "the audit passes");
+    assert!(!passes_without_a_forgotten_record(script, 0).unwrap(), "the audit passes");
 }
 
 #[test]
 fn an_audit_without_a_link_notices_a_nameless_record_that_was_lost_before_a_restart() {
-    let passes = passes_without_a_forgotten_record("put -", true).unwrap();
+    let passes = passes_without_a_forgotten_record("put -", 5).unwrap();
+    assert!(!passes, "the audit passes although a saved record is on no node");
+}
+
+#[test]
+fn an_audit_without_a_link_notices_a_nameless_record_that_only_one_node_remembers() {
+    let passes = passes_without_a_forgotten_record("put -", 1).unwrap();
     assert!(!passes, "the audit passes although a saved record is on no node");
 }
 
@@ -328,6 +337,6 @@ fn an_audit_without_a_link_notices_a_nameless_record_that_was_lost_before_a_rest
 #[test]
 #[should_panic(expected = "the audit passes although a saved record is on no node")]
 fn an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten() {
-    let passes = passes_without_a_forgotten_record("put -", false).unwrap();
+    let passes = passes_without_a_forgotten_record("put -", 0).unwrap();
     assert!(!passes, "the audit passes although a saved record is on no node");
 }

@@ -8,7 +8,7 @@
 //! Every list is held in memory, so a very large archive is
 //! audited link by link.
 //!
-//! No one member is believed about a chunk's length, nor that a chunk exists. One that takes far
+//! No one member is believed about a chunk's length, nor that a chunk exists, unless it shows the stamp. One that takes far
 //! longer than all the others counts as silent.
 //!
 //! Nodes prove no withdrawn chunk to a stranger, so for those their check counts. Purged ones are left out.
@@ -100,17 +100,22 @@ pub(super) async fn count(
     holdings.values_mut().for_each(|listed| listed.retain(|chunk| !takedowns.is_purged(chunk)));
 
     // One member's list may be made up. What it alone has counts once it has shown the stamp.
-    let mut chunks = match &scope.chunks {
-        Some(named) => named.clone(),
+    let (mut chunks, mut alone) = match &scope.chunks {
+        Some(named) => (named.clone(), Holdings::new()),
         None => {
             let lists = holdings.keys().map(|at| (*at, 0, list_lost(nodes, members[at])));
-            listed_twice(&holdings, pace.finish(lists.collect()).await)
+            let lost = pace.finish(lists.collect()).await;
+            holdings.retain(|member, _| lost.contains_key(member));
+            sort_out(&holdings, lost)
         }
     };
     chunks.retain(|chunk| !takedowns.is_purged(chunk));
-    let check = |member: Address, mut counted: BTreeSet<Address>, doubted: Vec<Address>| {
+    let checker = |member: Address| {
         let (section, key) = members[&member];
-        let copy = MemberCheck { nodes, network, takedowns, section, key };
+        MemberCheck { nodes, network, takedowns, section, key }
+    };
+    let check = |member: Address, mut counted: BTreeSet<Address>, doubted: Vec<Address>| {
+        let copy = checker(member);
         async move {
             counted.extend(copy.sound_among(doubted).await?);
             Some(counted)
@@ -123,8 +128,18 @@ pub(super) async fn count(
         let doubted = Vec::from_iter(doubted);
         (member, borne_out, check(member, listed, doubted))
     });
-    let holdings = pace.finish(checks.collect()).await;
+    let mut holdings = pace.finish(checks.collect()).await;
     chunks.extend(holdings.values().flatten());
+
+    // What one member alone has had is lost, if only since its check. It may be the last that remembers.
+    let recalls = holdings.keys().map(|member| {
+        let mut lost = alone.remove(member).unwrap_or_default();
+        lost.retain(|chunk| !chunks.contains(chunk) && takedowns.of(chunk).is_none());
+        (*member, 0, checker(*member).stamped_among(lost))
+    });
+    let stamped = pace.finish(recalls.collect()).await;
+    holdings.retain(|member, _| stamped.contains_key(member));
+    chunks.extend(stamped.values().flatten());
 
     let mut lacked = BTreeMap::<Address, Vec<Address>>::new();
     for chunk in &chunks {
@@ -169,11 +184,17 @@ pub(super) async fn stored(nodes: &impl Nodes, sections: &[Section]) -> Vec<Addr
     stored
 }
 
-/// The chunks that two members have, or have `lost`.
-fn listed_twice(holdings: &Holdings, mut lost: Holdings) -> BTreeSet<Address> {
+/// The chunks that two members have, or have `lost`, and for each member those that it alone does.
+fn sort_out(holdings: &Holdings, mut lost: Holdings) -> (BTreeSet<Address>, Holdings) {
     lost.iter_mut().for_each(|(member, lost)| lost.retain(|it| !holdings[member].contains(it)));
     let (all, mut once) = (holdings.values().chain(lost.values()).flatten(), BTreeSet::new());
-    all.filter(|chunk| !once.insert(*chunk)).copied().collect()
+    let twice = BTreeSet::from_iter(all.filter(|chunk| !once.insert(*chunk)).copied());
+    let alone = holdings.iter().map(|(member, held)| {
+        let had = held.iter().chain(&lost[member]);
+        (*member, had.filter(|chunk| !twice.contains(chunk)).copied().collect())
+    });
+    let alone = alone.collect();
+    (twice, alone)
 }
 
 /// Keeps a member that answers each call just in time from holding an audit up for days. No fixed
@@ -297,6 +318,22 @@ impl<N: Nodes> MemberCheck<'_, N> {
             sound.extend(checked?);
         }
         Some(sound)
+    }
+
+    /// Those of the chunks that it has `lost` for which it still has a publisher's stamp.
+    async fn stamped_among(self, lost: BTreeSet<Address>) -> Option<BTreeSet<Address>> {
+        let mut answers = stream::iter(lost)
+            .map(async |address| (address, self.ask(custody::Request::LostStamp { address }).await))
+            .buffer_unordered(PROOFS_AT_ONCE);
+        let mut stamped = BTreeSet::new();
+        while let Some((address, answer)) = answers.next().await {
+            if let Response::Custody(custody::Response::Stamp(stamp)) = answer?
+                && stamp.verify(self.network, address)
+            {
+                stamped.insert(address);
+            }
+        }
+        Some(stamped)
     }
 
     async fn is_sound(&self, address: Address) -> Option<bool> {

@@ -215,6 +215,9 @@ impl Custody {
                 (address, RequestKind::Copy(need))
             }
             wire::Request::Custody(Request::Stamp { address }) => (address, RequestKind::Stamp),
+            wire::Request::Custody(Request::LostStamp { address }) => {
+                (address, RequestKind::LostStamp)
+            }
             wire::Request::Custody(Request::Has { chunks }) if chunks.len() <= PAGE => {
                 return self.inventory.ask(cx, id, from, chunks);
             }

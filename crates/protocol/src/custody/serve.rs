@@ -133,6 +133,7 @@ impl Server {
             ensure(is_responsible(cx, storage, place, question), Refusal::NotResponsible)?;
         }
         let expected = storage.expects(address);
+        let recalls = matches!(asks, RequestKind::LostStamp) && storage.catalog.has_lost(address);
         if let RequestKind::Read(range) = asks
             && !expected
             && storage.is_legible_aside(address)
@@ -140,7 +141,7 @@ impl Server {
             ensure(!range.as_ref().is_some_and(Range::is_empty), Refusal::Nonsense)?;
             ensure(has_time(cx, storage, question, false), Refusal::Busy)?;
             return Ok(Some(Work::LoadAside));
-        } else if !writes && !expected {
+        } else if !writes && !expected && !recalls {
             // If this node takes no copies, the next in the order stands in for it. This refusal
             // tells the reader to look one place further.
             let is_replaced = (storage.is_full() || place.is_some_and(Neighbours::is_leaving))
@@ -149,7 +150,7 @@ impl Server {
             return Ok(None);
         }
         // A writer that asks first hears "busy" before it has sent the bytes in vain.
-        let brings = !expected
+        let brings = writes && !expected
             || matches!(asks, RequestKind::Receipt { chunk: Some(_), .. } | RequestKind::Keep(..));
         ensure(has_time(cx, storage, question, brings), Refusal::Busy)?;
         Ok(Some(match asks {
@@ -173,6 +174,7 @@ impl Server {
                 Work::Store(Chunk::clone(chunk))
             }
             RequestKind::Stamp => Work::Check,
+            RequestKind::LostStamp => Work::Recall,
             RequestKind::Keep(..) if expected => Work::Check,
             RequestKind::Keep(chunk, join) => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
@@ -295,6 +297,9 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
         (RequestKind::Stamp, Ok(Done::Chunk(chunk))) => {
             custody::Response::Stamp(chunk.stamp.into()).into()
         }
+        (RequestKind::LostStamp, Ok(Done::Stamp(stamp))) => {
+            custody::Response::Stamp(stamp.into()).into()
+        }
         (&RequestKind::Receipt { nonce, .. }, Ok(Done::Durable | Done::Chunk(_))) => {
             Response::Receipt(
                 cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
@@ -349,7 +354,8 @@ fn absent(cx: &Context, storage: &Storage, Question { address, asks, .. }: &Ques
         RequestKind::Proof(_)
         | RequestKind::Copy(_)
         | RequestKind::Keep(..)
-        | RequestKind::Stamp => custody::Response::Missing.into(),
+        | RequestKind::Stamp
+        | RequestKind::LostStamp => custody::Response::Missing.into(),
     }
 }
 

@@ -48,11 +48,13 @@ pub enum Work {
     Salvage,
     /// Reads such a file for a reader, who needs no stamp.
     LoadAside,
+    /// Looks up the stamp of a copy that is lost.
+    Recall,
 }
 
 impl Work {
     fn changes(&self) -> bool {
-        !matches!(self, Self::Load | Self::Check | Self::Cut(_) | Self::Measure)
+        !matches!(self, Self::Load | Self::Check | Self::Cut(_) | Self::Measure | Self::Recall)
     }
 }
 
@@ -83,6 +85,7 @@ pub enum RequestKind {
     Proof(Range<u32>),
     Copy(Need),
     Stamp,
+    LostStamp,
 }
 
 impl RequestKind {
@@ -375,7 +378,7 @@ impl Storage {
             (Work::Salvage, _) => self.salvaged(address, &result),
             (Work::LoadAside, Ok(_)) if self.has_file(&address) => {}
             (Work::LoadAside, _) => result = Err(DiskError::Missing),
-            (Work::SetAside | Work::Measure, _) | (_, Ok(_)) => {}
+            (Work::SetAside | Work::Measure | Work::Recall, _) | (_, Ok(_)) => {}
             (_, Err(error)) => {
                 self.give_up(cx.now, address, *error);
                 // Whoever has asked must hear that there is no copy here, so that a writer sends one.
@@ -431,6 +434,7 @@ impl Storage {
                 Work::Delete(_) => DiskOp::Delete(address),
                 Work::SetAside => DiskOp::SetAside(address),
                 Work::Salvage | Work::LoadAside => DiskOp::Salvage(address),
+                Work::Recall => DiskOp::Recall(address),
             };
             self.running.insert(cx.out.disk(op), job);
         }

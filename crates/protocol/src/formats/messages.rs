@@ -66,6 +66,7 @@ fn custody_requests(parts: &Parts) -> Vec<custody::Request> {
         Request::Stamp { address },
         Request::Lost { after: Some(address) },
         Request::Misses { chunks: vec![address] },
+        Request::LostStamp { address },
     ]
 }
 

@@ -61,6 +61,9 @@ pub enum Request {
     /// Which of these chunks, up to [`PAGE`], does the node know of and lack, with no neighbour to
     /// get them from? It takes those from anyone. Gives [`Response::Held`].
     Misses { chunks: Vec<Address> },
+    /// The stamp of a chunk that [`Request::Lost`] lists, which shows that the node has not made it up.
+    /// Gives [`Response::Stamp`] or [`Response::Missing`].
+    LostStamp { address: Address },
 }
 
 /// Why a chunk is fetched, the most pressing first.
@@ -89,7 +92,7 @@ impl Request {
             Self::Fetch { need: Need::Spare, .. } | Self::List { .. } | Self::Lost { .. } => {
                 Priority::Spare
             }
-            Self::Prove { .. } | Self::Stamp { .. } => Priority::Scrub,
+            Self::Prove { .. } | Self::Stamp { .. } | Self::LostStamp { .. } => Priority::Scrub,
         }
     }
 }

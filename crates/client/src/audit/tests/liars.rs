@@ -27,6 +27,7 @@ fn honest(request: custody::Request) -> custody::Response {
         custody::Request::List { .. } => {
             custody::Response::List { chunks: vec![(chunk, LEN)], more: false }
         }
+        custody::Request::Lost { .. } => custody::Response::List { chunks: vec![], more: false },
         custody::Request::Has { chunks } => {
             custody::Response::Held(chunks.iter().map(|asked| *asked == chunk).collect())
         }
@@ -107,6 +108,34 @@ async fn nor_is_one_that_it_says_it_has_lost_even_if_it_lists_it_too() {
     };
     let copies = count_with_liar(&Story::begin(), (20, Duration::ZERO), false, lie).await;
     assert_eq!(copies.short, []);
+}
+
+/// A copy that it still lists is one that it finds rotten only when it is asked to check that.
+#[tokio::test]
+async fn one_member_that_has_lost_a_chunk_is_believed_only_with_that_chunks_stamp() {
+    let (network, lost) = (Story::begin(), Address([0xab; 32]));
+    for (stamped, is_listed) in [(lost, false), (lost, true), (Address([0xcd; 32]), false)] {
+        let list = || custody::Response::List { chunks: vec![(lost, LEN)], more: false };
+        let answer = |request| match request {
+            custody::Request::List { .. } if is_listed => list(),
+            custody::Request::Lost { .. } if !is_listed => list(),
+            custody::Request::LostStamp { .. } => stamp(&network.0, stamped),
+            request => honest(request),
+        };
+        let copies = count_with_liar(&network, (20, Duration::ZERO), false, answer).await;
+        let short = Vec::from_iter(copies.short.iter().map(|it| (it.chunk, it.copies)));
+        assert_eq!(short, Vec::from_iter((stamped == lost).then_some((lost, 0))));
+    }
+}
+
+#[tokio::test]
+async fn a_member_that_does_not_say_what_it_has_lost_is_silent() {
+    let lie = |request| match request {
+        custody::Request::Lost { .. } => custody::Response::Missing,
+        request => honest(request),
+    };
+    let copies = count_with_liar(&Story::begin(), (20, Duration::ZERO), false, lie).await;
+    assert_eq!(copies.silent.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
