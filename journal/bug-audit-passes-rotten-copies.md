@@ -2,7 +2,7 @@
 
 **W5. Partly fixed.** `audit` and the fixity report called files sound of which every copy was damaged.
 
-Still open: `audit` without a link passes although a record that is in no version of any name is gone, if all nodes that had it, or all but one, have since lost their disks or left, so audit such a record by its link. Expected to fail: `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`.
+Still open: `audit` without a link passes although a record that is in no version of any name is gone, if all nodes that had it have since lost their disks or left, so audit such a record by its link. Expected to fail: `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`.
 
 **How it showed.** One byte was flipped in all copies of three files of 1 MiB. `get` failed for each, and the report said `sound` or `short`. It also passed a withdrawn record whose copies were all rotten.
 
@@ -84,5 +84,20 @@ By reading only, and neither was broken.
 - **`Catalog::lost`.** Only a failed read of a held copy adds an entry, or the index at a start, so no peer can. An entry for a chunk that is sound elsewhere fails no audit, and one for a purged chunk is not listed.
   A thief can put a revoked stamp on a former keeper's new copy although the holders have the chunk. They keep theirs, and `--written-by` asks only today's keepers.
 
-**The argument for what is open has a gap.** It holds if no keeper is left. But the audit believes only two, so it also passes if exactly one remembers the loss, and then the runs differ.
-That one cannot be told from a liar by its word. It could show the chunk's stamp, on which the audit believes a single copy today. Not tried: the index would have to keep stamps, which changes its format and `Request::Lost`.
+## The last node that remembers
+
+The argument for what is open had a gap. It holds if no keeper is left. But the audit believed only two, so it also passed if exactly one remembered the loss, and then the runs differ.
+
+**Fix.** The index keeps each chunk's stamp. For a chunk that one member alone has lost, or has listed and then found rotten, the audit asks for that (`Request::LostStamp`), and counts the chunk if a publisher has signed it.
+A member that does not say what it has lost now counts as silent, where it was passed over.
+
+**Tests.** `an_audit_without_a_link_notices_a_nameless_record_that_only_one_node_remembers`, `one_member_that_has_lost_a_chunk_is_believed_only_with_that_chunks_stamp`,
+`a_member_that_does_not_say_what_it_has_lost_is_silent` and `a_stamp_outlasts_its_file_and_a_restart_and_is_listed_again_by_a_read`.
+
+**Cost.** A new request. The index takes 300 bytes of disk for each chunk where it took 40, and up to twice that before it is rewritten. No capacity counts those. It also takes about 80 bytes of memory for each, by estimate.
+A chunk of a failed `put` whose only copy is lost now fails audits until it is withdrawn. So can one liar, with the stamp of a chunk that no other node got, as it could with that chunk's bytes.
+
+A file that a start finds unlisted, as after a loss of the index, gets its stamp there only when it is next read whole. If it is gone before that, its node's word still needs a second.
+
+**What is open has no fix left to try.** With no keeper left, the [argument above](#why-no-fix-is-possible) holds. To fail every audit of a network that has ever lost or replaced that many nodes would be true to what it knows,
+and would fail nearly all networks for good. A node could notice that its index is gone, which would turn the expected failure green, but a lost disk takes that knowledge with it.

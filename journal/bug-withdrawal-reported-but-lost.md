@@ -1,8 +1,6 @@
 # `withdraw` reported a notice that the network had discarded
 
-**W11. Partly fixed.** `steward withdraw` and `purge` ended well although the network had a later notice, so the record was still served.
-
-Still open: while the first section has no quorum, two copies of the steward's folder that sign at the same moment can both end well, with only a warning, although one's withdrawal or revocation is undone, so use one copy at a time. Expected to fail: `without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_is_lost`.
+**W11. Fixed.** `steward withdraw` and `purge` ended well although the network had a later notice, so the record was still served.
 
 **How it showed.** Another copy of the folder signed while the command waited for "yes".
 
@@ -42,9 +40,26 @@ most twenty if the section has one and is slow. The notice spreads meanwhile, as
 - Only the winner can tell, if the loser has already ended. If it is killed between its delivery and its check, nobody does: run again, it takes its own notice for the network's last.
 - A winner that changes no list waits for no entry, so the loser's last scan of the network must find it. If that scan fails, the loser ends well, and without the warning.
 
-## What is left
+## A command that cannot know
 
-- If that section has no quorum, is re-founded meanwhile, or takes over twenty seconds, the command warns that it could not check, and ends well. It does not fail, as a notice may be the cure for the lost quorum.
-- Sections adopt only notices that change what is revoked or taken down, or the steward's key. So the loss of one that changes only relays, zones, contacts, cleared alarms or the service's key can still go unnoticed. That is by reading.
+That fix left four ways for both commands to end well: the two gaps above, a first section that could not confirm (the command only warned), and a loser that changed only relays, zones, contacts, cleared alarms or the service's key,
+as no section adopted such a notice.
 
-One fix for both is untried, as it changes the protocol: a node could say which notice the one that it is handed has replaced. The winner would then know, unless that reply is lost.
+**Not built: nodes that say which notice they have replaced.** It was the untried idea, and cannot be whole. Cut five nodes into two and three, and let each copy reach one side: no node has seen both notices, so both commands
+end well. Only a quorum is sure to be met by both. So without one, a command cannot know.
+
+**Fix.**
+
+- A command that cannot check **fails**, after its delivery. The notice spreads and takes effect as before, so it can still be the cure for a lost quorum. It keeps asking for a minute (`--patience`), where one lost confirmation ended it.
+- Sections adopt **every** notice of the root or the steward, but for the one that a network is founded with. So every command waits for an entry with its own notice or a later one, and the loser's last scan is gone.
+- Before it delivers, a command writes its last look to `notice.unchecked`. That stays until a check has come to its end, so the next command or `steward announce` finishes what a killed or impatient one has left.
+  If the entries since are gone, or lie behind a re-founding, that command fails and says so, once.
+- The look before the delivery refuses any notice that has come since the command's first look. It had compared only lists, or only the steward's series.
+
+**Tests.** `without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_is_lost`, which was the expected failure, `a_copy_that_is_killed_after_its_delivery_says_at_its_next_run_that_a_withdrawal_is_lost`,
+`of_two_copies_that_sign_at_once_one_says_that_a_table_of_zones_is_lost` and `a_copy_undoes_no_contacts_that_are_named_while_it_signs`. None has a split or a merge between the look and the check.
+
+**Cost.** Without a quorum in the first section, each of these commands takes a minute and ends with an error, even if the folder has no copy. `reissue` then prints no invite and must be run again, and `relays` prints no ticket, which is in the folder.
+The same holds while a thief's list is nowhere, as no notice is adopted then, and for `replace-key service` while new clients get no map. Each notice costs every section an entry. `steward announce` must be able to write beside its file.
+
+**What it does not cover,** as designed: a notice replaces the last in full. One that was signed offline and is announced later is compared by what it revokes and withdraws, and by its keys, so it sets relays, zones and contacts to what its own folder has.
