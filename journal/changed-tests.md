@@ -795,3 +795,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `revoked_grant_without_quorum`, `the_services_key_is_replaced_while_a_thief_has_the_stewards`, `refound_seats_revoked_nodes`, `nothing_is_published_that_was_withdrawn_while_its_version_waited_to_be_saved`, `written_by_one_answer`, and four tests in `years.rs` | They run a steward's command where the first section may be unable to confirm it. They took its warning, and now take the error that has replaced that, and no other (`Shell::delivers`). So do the lab's load of notices and the recorder of promises, which still demand that the notice takes effect. | not yet reviewed |
 | `section_with_notices` in `scenarios/sizes.rs` | It needs a notice that the section has not adopted. Sections now adopt every notice (W11), so the running members are not told of that one. The assertions are unchanged. | not yet reviewed |
 | `passes_without_a_forgotten_record`, the made-up nodes in `audit::tests::liars`, and the tests in `store/src/index.rs` | The first takes the number of nodes that keep their index, and does not judge a report that fails with no short chunk. Honest made-up nodes answer that they have lost nothing. The index's tests give stamps ([W5](bug-audit-passes-rotten-copies.md)). | not yet reviewed |
+| The lab's `Victims::draw`, and `s03_a_split_happens_amid_handovers_and_a_death_every_second` | It failed once in five runs on busy cores, with four of seven elders alive. The harness is to leave every section a quorum. Two elders were dead, and it killed a node that by its map had no seat, within a quarter of a second of the handover that seated it. While f elders are down, a hit that falls on a node without a seat now goes to the one that ranks last for one. The test also looks at the map after its joins, and not before. As many nodes die, as often, and elders die by the same rule. | not yet reviewed |

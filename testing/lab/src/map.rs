@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use data_encoding::HEXLOWER;
+use sectionstore_protocol::Hash;
 use serde::Deserialize;
 
 /// The adults responsible for each chunk.
@@ -28,6 +29,11 @@ impl Address {
     pub fn starts_with(&self, prefix: &str) -> bool {
         let is_one = |index: usize| self.0[index / 8] & (0x80 >> (index % 8)) != 0;
         prefix.bytes().enumerate().all(|(index, bit)| is_one(index) == (bit == b'1'))
+    }
+
+    /// Seats go to the adults for which this is lowest, as far as their zones allow.
+    pub(crate) fn rank(&self) -> Hash {
+        Hash::of("rank", &sectionstore_protocol::Address(self.0))
     }
 
     fn distance(&self, other: &Self) -> [u8; 32] {

@@ -47,8 +47,8 @@ fn s03_a_split_happens_amid_handovers_and_a_death_every_second() {
     wait_until("a split", || {
         due += Duration::from_secs(1);
         sleep_until(due);
-        let map = network.map()?;
         network.add(40usize.saturating_sub(network.nodes()?.len()).clamp(1, 3))?;
+        let map = network.map()?;
         victims.kill(&map, |_| true)?;
         Ok(map.sections.len() > 1)
     })

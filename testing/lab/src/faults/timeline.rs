@@ -34,14 +34,20 @@ impl<'a> Victims<'a> {
         running.retain(|node| self.frozen.iter().all(|frozen| frozen.index != node.index));
         let up = BTreeSet::from_iter(running.iter().map(|node| node.address));
         running.retain(|node| eligible(&node.address));
-        let node = self.rng.choice(running).context("no node is left to hit")?;
-        let needed = |section: &Section| {
-            section.elders.contains(&node.address)
-                && section.elders.difference(&up).count() >= section.tolerated()
+        let node = self.rng.choice(&running).cloned().context("no node is left to hit")?;
+        let can_spare_none =
+            |section: &&Section| section.elders.difference(&up).count() >= section.tolerated();
+        let Some(section) = map.section(&node.address).filter(can_spare_none) else {
+            return Ok(Some(node));
         };
-        let skip = map.sections.iter().any(needed);
-        self.skipped += usize::from(skip);
-        Ok((!skip).then_some(node))
+        if section.elders.contains(&node.address) {
+            self.skipped += 1;
+            return Ok(None);
+        }
+        // It may be taking a seat at this moment, so the one that is least likely to is hit.
+        running.retain(|node| node.address.starts_with(&section.prefix));
+        running.retain(|node| !section.elders.contains(&node.address));
+        Ok(running.into_iter().max_by_key(|node| node.address.rank()))
     }
 
     /// Kills the node that [`Self::draw`] gives, if any.
