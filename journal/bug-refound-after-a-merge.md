@@ -2,7 +2,7 @@
 
 **W1. Partly fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
 
-Still open: If both sides of a section are re-founded, the 0-side past an unseen merge, and the staff later re-found a stopped half and not its parent, two sections can own that half's addresses for a while. Expected to fail: `one_owner_is_left_if_a_stopped_half_is_re_founded_alone_and_the_old_seal_is_absorbed_again`.
+Still open: A section that has merged past a re-founding does not stop for it if 16 later re-foundings are in its own history, so two sections then own the same addresses. Expected to fail: `a_merged_section_stops_although_it_remembers_only_later_re_foundings`.
 
 **How it showed.** An outside review ran it on real processes, with no liar. Five members of /1 were off while it merged, and came back while all others were off. `steward refound /1` went through. When the others returned, / and /1 each had a quorum.
 
@@ -97,13 +97,46 @@ Each takes a re-founding past an unseen merge, a second one of the other side, a
 `a_half_stops_although_its_map_has_only_the_steps_of_a_0_half_that_is_past_the_order` fails without that. It also shows that nothing stops for an order that was obeyed, for a forged one, or for one that a higher order has replaced and whose new elders would stop for that.
 No message or format has changed. The cost is that an order which was never delivered stops such a half in every map, and not only in those with the 0-half's state.
 
-**The two owners are still open,** and it is the same if the 0-half is the one that is re-founded alone. The expected failure has the new elders absorb the old seal, and shows each side the other's order. Both go on.
+**The two owners stayed open** [until later](#the-fifth-attack-random-histories), and it was the same if the 0-half was the one that was re-founded alone. The test has the new elders absorb the old seal, and shows each side the other's order. Both go on.
 
 - **Tried: keep the half stopped.** A re-founding of the 1-half was no new start if its split was past the first order. That leaves one owner of the 1-half, but still two of the 0-half, whose new state outranks the first order.
   It also fails `both_halves_stop_if_they_have_outranked_the_re_founding_of_the_0_side`, which expects that half to go on. By reading, it would stop a sound half too, if that was re-founded from a state older than an orderly merge. It was undone.
-- **Not tried: stop the section that has absorbed the seal.** Its map is just like that of a node which lags in a sound history, where the same section went on to split and a half was then re-founded. The order has the split's date and the hash of the entry before it,
+- **Not tried then: stop the section that has absorbed the seal.** Its map is just like that of a node which lags in a sound history, where the same section went on to split and a half was then re-founded. The order has the split's date and the hash of the entry before it,
   but not the re-foundings that the split came from. So this would stop sound sections, unless an order said more, which is a change of format.
 
 So if a section stops for a re-founding, re-found its parent, and never one half.
 
 A second developer read the mend of the ignored order, and ran nothing new. It stops a section only on a verified order, and only if that section's own signed state lacks the order. Nothing was found.
+
+## The fifth attack: random histories
+
+The earlier attacks read the code. This one ran it. `map/tests/branches.rs` makes histories of 14 random splits, merges and re-foundings, with up to four orders and prefixes of up to two bits.
+Deposed elders go on, any seal can be absorbed again, and an order starts from any old state, with or without a neighbour. After each step, each section is shown every order, in a random sequence. No two that go on may share an address.
+A second test has only orderly histories. There no section may stop, and no map may raise an alarm, however far it lags.
+
+The third attack's cases held, as did the mend of the ignored order in its own case. But the search found the open case, and four more ways to two owners. Each of those takes only two orders, and does not end by itself.
+
+| how | cause | fix | test |
+|---|---|---|---|
+| The open case. | Two branches count their own generations, so a date cannot tell a section that has yet to split from one on another branch. | An order lists the re-foundings behind its state, under the root's signature. A section with one that the order's split did not have is on another branch (`Certified::rules_out`). It stops as if it were past the date. | `one_owner_is_left_if_a_stopped_half_is_re_founded_alone_and_the_old_seal_is_absorbed_again` |
+| /1 is re-founded. Then /0 is, with no state left, and absorbs the seal of the old /1. | The new /0 had copied its neighbour's list, and so seemed to have obeyed the first order. | It takes from the neighbour only those before their split. | `a_merged_section_stops_for_a_re_founding_that_only_the_neighbour_of_its_0_side_had_obeyed` |
+| A prefix is re-founded. Its old elders split, one of their halves is re-founded, and they merge. | A higher order for any part counted for the whole. | Higher orders count only if they cover all of the addresses in question (`State::has_obeyed`). | `the_rest_of_a_re_founded_prefix_stops_if_a_higher_order_for_a_part_came_first` |
+| The same without the merge, if the other half hears of the second order first. | A map cannot obey an order once it is past that for a part, so it ignored it. | It keeps the order, and the deposed sections stop (`Map::keep_if_late`). | the same |
+| Both sets of elders of /0 absorb one seal and split. The new /0 is re-founded again, and the old /1 hears of that first. | The mend of the ignored order spared a half if a higher order had replaced the new elders. Their 1-half outlives that. | That exception is gone. | `a_half_stops_although_its_map_has_obeyed_a_later_order_for_the_0_side_first` |
+
+A map that cannot place an order's prefix yet now also stops the sections beside it whose seal could be absorbed. All of these tests fail without the fixes, and so does the search, at its sixth seed.
+
+**Fixes that failed.** Both were for the order that comes too late. To raise the alarm would, by reading, also do so in a sound map that has skipped to a checkpoint for one half only. To refuse the second order until the first is known
+passed 900 seeds, but by reading a third order gets round it.
+
+**What was run.** Each search runs 60 seeds in CI. The first passed 12,000 and the second 3,000, and the second 500 with a list of 2 in place of 16. After one more change, for a neighbour's full list, they passed 4,000 and 1,000 new ones.
+The last row of the table showed in fewer than one seed in a thousand, so rarer ones may be left. The simulator's tests of re-founding and merging, those of re-founding on real processes, and 60 seeds of the sweep pass.
+
+**The cost.** The format of an order has changed: it is longer by one byte, and about 70 for each of up to 16 re-foundings. An order that was signed and never obeyed can stop more sections, as a higher one for a part of its prefix, or for the 0-half alone, no longer
+makes it harmless. A section that stops for a late order raises no alarm, and does not yield until it can skip to a checkpoint or is re-founded.
+
+**What the search does not show.** It hands every order to every section, so it says nothing of how soon one gets there. No test with running nodes has these five cases. A late order is not stored: a node that restarts goes on until it is shown that again,
+as its stopped fellows do every ten seconds. Nobody else has attacked these fixes yet.
+
+**What is open.** A state keeps 16 re-foundings, and takes any older order for obeyed, or a replay of one could stop a sound section. The expected failure shows the price. For the same reason, an order with no state of its own still copies a neighbour's list if that is full.
+No fix was tried. One idea is for a state to keep, for each part of its prefix, the highest number that it has forgotten. That changes the format of every state. Re-founding the parent ends the conflict.

@@ -796,3 +796,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `section_with_notices` in `scenarios/sizes.rs` | It needs a notice that the section has not adopted. Sections now adopt every notice (W11), so the running members are not told of that one. The assertions are unchanged. | not yet reviewed |
 | `passes_without_a_forgotten_record`, the made-up nodes in `audit::tests::liars`, and the tests in `store/src/index.rs` | The first takes the number of nodes that keep their index, and does not judge a report that fails with no short chunk. Honest made-up nodes answer that they have lost nothing. The index's tests give stamps ([W5](bug-audit-passes-rotten-copies.md)). | not yet reviewed |
 | The lab's `Victims::draw`, and `s03_a_split_happens_amid_handovers_and_a_death_every_second` | It failed once in five runs on busy cores, with four of seven elders alive. The harness is to leave every section a quorum. Two elders were dead, and it killed a node that by its map had no seat, within a quarter of a second of the handover that seated it. While f elders are down, a hit that falls on a node without a seat now goes to the one that ranks last for one. The test also looks at the map after its joins, and not before. As many nodes die, as often, and elders die by the same rule. | not yet reviewed |
+| `a_half_stops_although_its_map_has_only_the_steps_of_a_0_half_that_is_past_the_order`, its last assertion; the simulator's check of an order's signature | It demanded that a half go on if a higher order has replaced the new elders of the 0-side. That left two owners (W1): `a_half_stops_although_its_map_has_obeyed_a_later_order_for_the_0_side_first` has such a history. It now demands that the half stop. The root's signature now also covers the order's list of re-foundings, and the simulator checks it so. | not yet reviewed |

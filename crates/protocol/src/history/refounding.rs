@@ -109,11 +109,12 @@ impl Refounding {
     }
 }
 
-/// The root's statement that the entry with this hash shall re-found its section.
+/// The root's statement that the entry with this hash shall re-found its section, and that its state
+/// has these re-foundings behind it.
 #[derive(Serialize)]
-struct Approving(Hash);
+struct Approving<'a>(Hash, &'a BTreeSet<Refounding>);
 
-impl Statement for Approving {
+impl Statement for Approving<'_> {
     const PURPOSE: &'static str = "re-founding";
 }
 
@@ -178,7 +179,7 @@ impl RefoundingProposal {
         let consent_of =
             |key| self.candidates.iter().find(|c| c.join.key == key).map(|c| c.consent);
         let consents = seats.iter().filter_map(|seat| consent_of(seat.key)).collect();
-        let outcomes = vec![state.outcome()];
+        let (outcomes, refoundings) = (vec![state.outcome()], state.refoundings.clone());
         let change = Arc::new(Change::Refound(state.into()));
         // The header's authority never sat. It names the nodes whose consents the approval has, and
         // dates the prefix: a wider section of that generation or a later one comes from a merge.
@@ -195,8 +196,8 @@ impl RefoundingProposal {
             earlier,
             merge,
         };
-        let by_root = network.sign(root, &Approving(header.hash()));
-        let approval = Some(Arc::new(RefoundingApproval { consents, by_root }));
+        let by_root = network.sign(root, &Approving(header.hash(), &refoundings));
+        let approval = Some(Arc::new(RefoundingApproval { consents, refoundings, by_root }));
         let certificate = Certificate::default();
         Ok(Entry { certified: Arc::new(Certified { header, certificate, approval }), change })
     }
@@ -219,6 +220,19 @@ impl RefoundingProposal {
         let splits = splits.get(..depth).ok_or(Invalid::WrongSection)?.to_vec();
         for other in self.stopped.iter().skip(1) {
             state.absorb(other, prefix)?;
+        }
+        if let Some((beside, &(_, split_at))) = self.neighbour.as_ref().zip(splits.last()) {
+            // What came before the split is taken from the same state as the split. What the neighbour
+            // has obeyed since is not, or its old elders could absorb this section and seem to have
+            // obeyed that too. A full list is not cut, as only its length shows that it has forgotten some.
+            if beside.refoundings.len() < Refounding::KEPT {
+                let is_own =
+                    |it: &Refounding| it.generation() > split_at && prefix.contains(it.prefix);
+                state.refoundings.retain(is_own);
+            }
+            state.remember(
+                beside.refoundings.iter().copied().filter(|it| it.generation() < split_at),
+            );
         }
         Ok(State {
             splits,
@@ -265,6 +279,8 @@ pub struct RefoundingApproval {
     /// The consent of each elder in the header. These guard against a mistake. They are no defence
     /// against the root, which can invite nodes of its own.
     pub consents: Vec<SignedConsent>,
+    /// The new state's, for a map that has only the header.
+    pub refoundings: BTreeSet<Refounding>,
     /// The root's.
     pub by_root: Signature,
 }
@@ -279,12 +295,40 @@ impl RefoundingApproval {
         Certified { header, certificate, .. }: &Certified,
     ) -> Result<(), BadCertificate> {
         let seats = &header.authority.seats;
+        let approving = Approving(header.hash(), &self.refoundings);
         let holds = *certificate == Certificate::default()
-            && network.verify(&network.genesis().root, &Approving(header.hash()), &self.by_root)
+            && network.verify(&network.genesis().root, &approving, &self.by_root)
             && self.consents.len() == seats.len()
             && seats.iter().zip(&self.consents).all(|(seat, said)| said.verify(network, &seat.key));
         holds.then_some(()).ok_or(BadCertificate::NotApproved)
     }
+}
+
+impl Certified {
+    /// Whether `section`, as it was at generation `at`, cannot have led to the split that made the prefix
+    /// of this re-founding. It is then either past that split, or on a branch that another re-founding
+    /// has parted from it. Generations alone cannot tell, as each branch counts its own.
+    pub(crate) fn rules_out(&self, section: &State, at: Generation) -> bool {
+        let split_at = self.header.authority.since;
+        let is_foreign = |own: &Refounding| {
+            let approval = self.approval.as_ref();
+            approval
+                .is_some_and(|it| !has_obeyed(&it.refoundings, split_at, own.number, own.prefix))
+        };
+        at > split_at
+            || section.refoundings.iter().filter(|it| it.generation() <= at).any(is_foreign)
+    }
+}
+
+/// Whether the re-foundings that are `kept`, up to generation `until`, have started all of `prefix` again
+/// with this `number` or higher ones. If they do not reach so far back, they are taken to have.
+fn has_obeyed(kept: &BTreeSet<Refounding>, until: Generation, number: u32, prefix: Prefix) -> bool {
+    let has_forgotten = kept.len() >= Refounding::KEPT && kept.iter().all(|it| it.number > number);
+    let later = || kept.iter().filter(|it| it.number >= number && it.generation() <= until);
+    let halves = prefix.children().filter(|_| later().any(|it| it.prefix.overlaps(prefix)));
+    has_forgotten
+        || later().any(|it| it.prefix.contains(prefix))
+        || halves.is_some_and(|halves| halves.iter().all(|it| has_obeyed(kept, until, number, *it)))
 }
 
 impl Entry {
@@ -307,13 +351,10 @@ impl State {
         self.generation >= JUMP
     }
 
-    /// Whether its history has the re-founding of `prefix` with this `number` in it, or one that
-    /// outranks that. If it no longer remembers so far back, it is taken to have.
+    /// Whether its history has the re-founding of `prefix` with this `number` in it, or higher ones for
+    /// all of those addresses. If it no longer remembers so far back, it is taken to have.
     pub fn has_obeyed(&self, number: u32, prefix: Prefix) -> bool {
-        let has_forgotten = self.refoundings.len() >= Refounding::KEPT
-            && self.refoundings.iter().all(|kept| kept.number > number);
-        let outranks = |kept: &Refounding| kept.number >= number && kept.prefix.overlaps(prefix);
-        has_forgotten || self.refoundings.iter().any(outranks)
+        has_obeyed(&self.refoundings, Generation::MAX, number, prefix)
     }
 
     /// Whether the old elders who are not among `consenting` are a quorum. If so, they may only be

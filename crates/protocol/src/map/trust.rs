@@ -10,7 +10,8 @@
 //! A re-founding is the one step that no trusted term certifies. It replaces every anchor under its
 //! prefix if its generation is above them all, and no later word of their elders counts. If the
 //! prefix has been absorbed without it, the rest of the merged section would have no owner. That
-//! raises the alarm instead, and the merged section [stops](Map::bypassed_refounding).
+//! raises the alarm instead, and the merged section [stops](Map::bypassed_refounding). So does any other
+//! section that may share addresses with the new elders, and cannot yield.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use super::checkpoint::FromNotices;
 use super::forks::Fork;
 use super::tiles;
 use crate::history::{
-    Authority, BadCertificate, Certified, Generation, Header, JUMP, Section, Term, Tip,
+    Authority, BadCertificate, Certified, Generation, Header, JUMP, Refounding, Section, Term, Tip,
 };
 use crate::{Address, Contact, Hash, Network, Prefix};
 
@@ -108,6 +109,10 @@ pub struct Map {
     /// The same for those that are no alarm.
     #[serde(skip)]
     retired_forks: BTreeMap<Prefix, Fork>,
+    /// The highest re-founding of each prefix that came [too late](Self::keep_if_late). It is no alarm,
+    /// as a map that merely lags for some addresses gets these too.
+    #[serde(skip)]
+    late: BTreeMap<Prefix, Arc<Certified>>,
     #[serde(skip)]
     pub(super) from_notices: FromNotices,
     #[serde(skip)]
@@ -126,12 +131,13 @@ impl Map {
 
     /// A map that trusts these anchors, if they tile the address space.
     pub fn from_anchors(anchors: BTreeMap<Prefix, Anchor>) -> Option<Self> {
-        let (ended, forks, retired_forks, from_notices) = Default::default();
+        let (ended, forks, retired_forks, late, from_notices) = Default::default();
         tiles(Prefix::ROOT, anchors.keys().copied()).then_some(Self {
             anchors,
             ended,
             forks,
             retired_forks,
+            late,
             from_notices,
             fresh_steps: Vec::new(),
         })
@@ -349,6 +355,11 @@ impl Map {
         let (header, hash) = (&certified.header, certified.header.hash());
         let Header { generation, .. } = *header;
         let prefix = header.authority.prefix;
+        // The list is searched before it is verified.
+        if certified.approval.iter().any(|it| it.refoundings.len() > Refounding::KEPT) {
+            return Err(Rejected::Malformed);
+        }
+        self.keep_if_late(certified, &verify)?;
         let number = (prefix, Hash::of("re-founding", &generation));
         if let Some(end) = self.ended.get(&number).filter(|end| end.generation == generation) {
             let accepted = end.entry;
@@ -362,24 +373,23 @@ impl Map {
                 accepted,
                 conflicting: certified.clone(),
             }]));
-        } else if let bypassing @ [_, ..] = &self.bypassing(header)[..] {
+        } else if let bypassing @ [_, ..] = &self.bypassing(certified)[..] {
             verify()?;
-            self.stop(&[bypassing, &self.absorbable(header)].concat(), certified);
+            self.stop(&[bypassing, &self.absorbable(certified)].concat(), certified);
             return Err(Rejected::Fork);
-        } else if self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation) {
-            // The map may lack the state that shows a 0-half to have bypassed the order. A section
-            // beside it shows the same, if the merge has taken that past the order too.
-            let mut sealed = self.absorbable(header);
-            sealed.retain(|side| self.anchors[side].generation >= generation);
+        }
+        let is_past = self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation);
+        // If the map is not past it, the splits that made the prefix may not be known yet.
+        if is_past || !prefix.contains(self.anchor(&prefix.first()).0) {
+            // The map need not obey the order for its new elders to absorb a seal. Nor is it enough that a
+            // higher one has replaced them, as they may have split off another 1-half by then.
+            let sealed = self.absorbable(certified);
             if sealed.is_empty() {
-                return Ok(());
+                return if is_past { Ok(()) } else { Err(Rejected::Unconnected(prefix)) };
             }
             verify()?;
             self.stop(&sealed, certified);
             return Err(Rejected::Fork);
-        } else if !prefix.contains(self.anchor(&prefix.first()).0) {
-            // The splits that made the prefix are not known yet.
-            return Err(Rejected::Unconnected(prefix));
         }
         verify()?;
         check_outcomes(header)?;
@@ -391,7 +401,24 @@ impl Map {
         earlier.for_each(|(_, earlier)| *earlier = end.clone());
         self.ended.insert(number, end);
         self.forks.retain(|part, _| !prefix.contains(*part));
-        self.stop(&self.absorbable(header), certified);
+        self.stop(&self.absorbable(certified), certified);
+        Ok(())
+    }
+
+    /// Keeps an `order` that comes too late for the map to obey: it is past that for some of the addresses,
+    /// but not for all. The sections of the others are deposed all the same, and must stop.
+    fn keep_if_late(
+        &mut self,
+        order: &Arc<Certified>,
+        verify: impl Fn() -> Result<(), BadCertificate>,
+    ) -> Result<(), Rejected> {
+        let (prefix, generation) = (order.header.authority.prefix, order.header.generation);
+        let is_past = || self.overlapping(prefix).map(|(_, it)| it.generation >= generation);
+        let is_new = self.late.get(&prefix).is_none_or(|it| it.header.generation < generation);
+        if is_new && is_past().any(|it| it) && !is_past().all(|it| it) {
+            verify()?;
+            self.late.insert(prefix, order.clone());
+        }
         Ok(())
     }
 
@@ -399,7 +426,7 @@ impl Map {
     fn stop(&mut self, sections: &[Prefix], order: &Arc<Certified>) {
         for &prefix in sections {
             // An alarm for one of them stops them all, but keeps writers only from that one.
-            let is_stopped = self.bypassed_refounding(&prefix.first()).is_some();
+            let is_stopped = self.alarm_that_stops(prefix).is_some();
             if !is_stopped || !self.forks.contains_key(&prefix) {
                 let (accepted, conflicting) = (self.anchors[&prefix].head, order.clone());
                 self.forks.insert(prefix, Fork { prefix, accepted, conflicting });
@@ -411,14 +438,14 @@ impl Map {
     /// The sections beside a re-founded 0-side that have merged with its old elders, and split again. They had sealed
     /// for that merge, and the new elders can absorb the same seal. Both would then own their addresses.
     /// Once they have, they are their parent's side, which may be a 0-side again.
-    fn absorbable(&self, order: &Header) -> Vec<Prefix> {
-        let part = order.authority.prefix;
-        let number = (order.generation / JUMP).try_into().unwrap_or(u32::MAX);
+    fn absorbable(&self, order: &Certified) -> Vec<Prefix> {
+        let part = order.header.authority.prefix;
+        let number = (order.header.generation / JUMP).try_into().unwrap_or(u32::MAX);
         let has_sealed = |section: &Section, side: Prefix| {
             section.splits.get(usize::from(side.depth()) - 1).is_some_and(|&(_, at)| {
-                let is_new_start =
-                    section.generation / JUMP > at / JUMP && section.has_obeyed(number, side);
-                at > order.authority.since && !section.has_obeyed(number, part) && !is_new_start
+                let since_split = (at / JUMP + 1).try_into().unwrap_or(u32::MAX);
+                let is_new_start = section.has_obeyed(number.max(since_split), section.prefix());
+                order.rules_out(section, at) && !section.has_obeyed(number, part) && !is_new_start
             })
         };
         let (mut sealed, mut own) = (Vec::new(), part);
@@ -433,32 +460,42 @@ impl Map {
         sealed
     }
 
-    /// The sections that come from a merge which absorbed the prefix of the re-founding `order`, in a
-    /// history without that order, and that cannot yield to it.
-    fn bypassing(&self, order: &Header) -> Vec<Prefix> {
-        let (part, split_at) = (order.authority.prefix, order.authority.since);
-        let number = (order.generation / JUMP).try_into().unwrap_or(u32::MAX);
+    /// The sections that have addresses of the re-founding `order`, in a history without that order, and
+    /// that cannot yield to it.
+    fn bypassing(&self, order: &Certified) -> Vec<Prefix> {
+        let Header { ref authority, generation, .. } = order.header;
+        let (part, split_at) = (authority.prefix, authority.since);
+        let number = (generation / JUMP).try_into().unwrap_or(u32::MAX);
         let has_bypassed = |(prefix, anchor): &(&Prefix, &Anchor)| {
             // The other side may have been re-founded too, and with a higher number.
-            let is_past = anchor.generation >= order.generation;
-            let lacking = anchor.section().filter(|section| !section.has_obeyed(number, part));
-            if !part.contains(**prefix) {
-                return anchor.generation >= split_at && (!is_past || lacking.is_some());
+            let is_past = anchor.generation >= generation;
+            let lacking = |shared| anchor.section().filter(|it| !it.has_obeyed(number, shared));
+            if part.contains(**prefix) {
+                return is_past && lacking(**prefix).is_some();
             }
-            // The merged section has split again. Its half yields, unless it is past the order.
-            let splits = lacking.and_then(|section| section.splits.get(..part.depth().into()));
-            is_past && splits.and_then(<[_]>::last).is_some_and(|(_, at)| *at > split_at)
+            // A wider section comes from a merge, unless it has yet to make the order's split.
+            (!is_past && anchor.generation >= split_at)
+                || lacking(part).is_some_and(|it| order.rules_out(it, it.generation))
         };
         self.overlapping(part).filter(has_bypassed).map(|(prefix, _)| *prefix).collect()
     }
 
     /// A re-founding of addresses in or beside the section of `address`, which has merged without it. Another section
     /// owns those, or can absorb them, so this one must decide and confirm nothing until it is re-founded as a whole.
+    /// Or else one that has deposed that section, and that the map can no longer obey.
     pub fn bypassed_refounding(&self, address: &Address) -> Option<&Arc<Certified>> {
-        let (prefix, _) = self.anchor(address);
+        let (prefix, anchor) = self.anchor(address);
+        let deposes = |order: &&Arc<Certified>| {
+            let Header { authority, generation, .. } = &order.header;
+            authority.prefix.contains(prefix) && anchor.generation < *generation
+        };
+        self.alarm_that_stops(prefix).or_else(|| self.late.values().find(deposes))
+    }
+
+    fn alarm_that_stops(&self, prefix: Prefix) -> Option<&Arc<Certified>> {
         let mut conflicting = self.forks().map(|fork| &fork.conflicting);
         let stopped = |order| [self.bypassing(order), self.absorbable(order)].concat();
-        conflicting.find(|it| it.approval.is_some() && stopped(&it.header).contains(&prefix))
+        conflicting.find(|it| it.approval.is_some() && stopped(it).contains(&prefix))
     }
 
     /// Whether an anchor already stands at this very step. That happens if it came from a

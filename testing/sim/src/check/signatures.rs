@@ -216,8 +216,13 @@ impl Signatures<'_> {
             let vote = vote_fields(Vote { slot, round, kind: VoteKind::Precommit, value });
             return self.quorum(&header.authority, "vote", vote, &certificate.precommits);
         };
-        let RefoundingApproval { consents, by_root } = &**approval;
-        self.signed(&self.network.genesis().root, "re-founding", header.hash(), by_root)?;
+        let RefoundingApproval { consents, refoundings, by_root } = &**approval;
+        self.signed(
+            &self.network.genesis().root,
+            "re-founding",
+            (header.hash(), refoundings),
+            by_root,
+        )?;
         let seats = &header.authority.seats;
         for (seat, consent) in seats.iter().zip(consents) {
             self.signed(&seat.key, "consent", slot_fields(consent.slot), &consent.signature)?;

@@ -122,7 +122,8 @@ fn an_approval_is_refused_with_another_root_signature_other_consents_or_any_vote
     assert_eq!(entry.verify(&cast.network), Ok(()));
 
     type Lie<'a> = &'a dyn Fn(&mut Certificate, &mut RefoundingApproval);
-    let lies: [Lie; 5] = [
+    let lies: [Lie; 6] = [
+        &|_, approval| approval.refoundings.clear(),
         &|_, approval| approval.by_root = other.by_root,
         &|_, approval| approval.consents[3] = other.consents[3],
         &|_, approval| _ = approval.consents.pop(),

@@ -1,5 +1,6 @@
 //! Histories made by hand, and what maps and lookups make of them.
 
+mod branches;
 mod checkpoints;
 mod forks;
 mod lookups;

@@ -1,14 +1,14 @@
 //! What a map makes of a re-founding.
 
 use super::*;
-use crate::history::{BadCertificate, Draft, Invalid, JUMP, RefoundingProposal};
+use crate::history::{BadCertificate, Draft, Invalid, JUMP, Refounding, RefoundingProposal};
 use crate::testing::key;
 
 const ROOT: Prefix = Prefix::ROOT;
 
 impl Past {
     /// Seats four nodes that have never been members.
-    fn proposal(&mut self, at: Prefix) -> RefoundingProposal {
+    pub(super) fn proposal(&mut self, at: Prefix) -> RefoundingProposal {
         let cast = self.cast.clone();
         let numbers = (self.invited..).filter(|number| at.covers(&cast.address(*number)));
         let numbers = Vec::from_iter(numbers.take(4));
@@ -425,17 +425,39 @@ fn a_half_stops_although_its_map_has_only_the_steps_of_a_0_half_that_is_past_the
     forged.header.parent = past.sections[&one].head();
     assert_eq!(stops(&past, &forged.into()), [false; 2]);
 
-    // Here the 0-half is past the order by a higher one, which ends the new elders even if they absorb the seal.
+    // Here the 0-half is past the order by a higher one. The new elders may have split before that, and
+    // their 1-half is then a second owner which the higher order does not end.
     replaced.merge(ROOT);
     replaced.split(ROOT);
     replaced.refound(zero, 2);
-    assert_eq!(stops(&replaced, &order), [false; 2]);
+    assert_eq!(stops(&replaced, &order), [true; 2]);
 }
 
-/// Open: journal/bug-refound-after-a-merge.md. The last order is dated by a split that lies ahead of the section
-/// which has absorbed the old seal, so that takes itself for one that has yet to split.
+/// The second order comes from the first, so it does not stop the new elders' 1-half.
 #[test]
-#[should_panic(expected = "two sections own the re-founded half: [true, true]")]
+fn a_half_stops_although_its_map_has_obeyed_a_later_order_for_the_0_side_first() {
+    let (mut past, zero, one) = (Past::new(), prefix("0"), prefix("1"));
+    past.split(ROOT);
+    past.prepare_merge(zero);
+    past.seal(one);
+    let mut apart = past.clone();
+    let first = apart.refound(zero, 1).certified;
+    for history in [&mut past, &mut apart] {
+        history.absorb_seal(ROOT);
+        history.split(ROOT);
+    }
+    let last = apart.refound(zero, 2).certified;
+    let stops = [&past, &apart].map(|history| {
+        let mut map = history.map();
+        [&last, &first].into_iter().for_each(|order| _ = offer(history, &mut map, order.clone()));
+        map.bypassed_refounding(&one.first()).is_some()
+    });
+    assert_eq!(stops, [true, false], "two sections own /1");
+}
+
+/// The last order is dated by a split that lies ahead of the section which has absorbed the old seal. Only the
+/// re-foundings that it lists show that this section is on another branch, and not one that has yet to split.
+#[test]
 fn one_owner_is_left_if_a_stopped_half_is_re_founded_alone_and_the_old_seal_is_absorbed_again() {
     let (mut past, zero, one) = (Past::new(), prefix("0"), prefix("1"));
     past.split(ROOT);
@@ -458,6 +480,68 @@ fn one_owner_is_left_if_a_stopped_half_is_re_founded_alone_and_the_old_seal_is_a
         })
     });
     assert!(both_go_on == [false; 2], "two sections own the re-founded half: {both_go_on:?}");
+}
+
+/// The 0-side's state is lost, so its order starts from the state of the re-founded 1-side.
+#[test]
+fn a_merged_section_stops_for_a_re_founding_that_only_the_neighbour_of_its_0_side_had_obeyed() {
+    let (mut past, zero, one) = (Past::new(), prefix("0"), prefix("1"));
+    past.split(ROOT);
+    let order = past.clone().refound(one, 1);
+    let proposal =
+        RefoundingProposal { stopped: vec![], neighbour: order.refounded(), ..past.proposal(zero) };
+    let entry = proposal.approve(past.network(), past.cast.root(), 2).unwrap();
+    past.sections.insert(zero, entry.refounded().unwrap());
+    past.steps.push(entry.certified);
+    past.merge(ROOT);
+    let mut map = past.map();
+    assert_eq!(offer(&past, &mut map, order.certified), Err(Rejected::Fork));
+    assert!(map.bypassed_refounding(&one.first()).is_some());
+}
+
+/// The map cannot obey the first order any more, as it is past that for the 1-half.
+#[test]
+fn the_rest_of_a_re_founded_prefix_stops_if_a_higher_order_for_a_part_came_first() {
+    let (mut past, zero, one) = (Past::new(), prefix("0"), prefix("1"));
+    let mut apart = past.clone();
+    let order = apart.refound(ROOT, 1).certified;
+    [&mut past, &mut apart].into_iter().for_each(|history| history.split(ROOT));
+    for mut history in [past.clone(), apart.clone()] {
+        let mut map = past.map();
+        offer(&past, &mut map, history.refound(one, 2).certified).unwrap();
+        let mut forged = Certified::clone(&order);
+        forged.header.parent = past.sections[&one].head();
+        offer(&past, &mut map, forged.into()).ok();
+        assert_eq!(map.bypassed_refounding(&zero.first()), None);
+
+        offer(&past, &mut map, order.clone()).unwrap();
+        assert_eq!(map.bypassed_refounding(&zero.first()), Some(&order), "two sections own /0");
+        assert_eq!((map.bypassed_refounding(&one.first()), map.forks().count()), (None, 0));
+        offer(&past, &mut map, history.refound(zero, 3).certified).unwrap();
+        assert_eq!(map.bypassed_refounding(&zero.first()), None);
+    }
+
+    // Had the two halves merged instead, the higher order would not stand for the whole.
+    past.refound(one, 2);
+    past.merge(ROOT);
+    assert_eq!(offer(&past, &mut past.map(), order), Err(Rejected::Fork));
+}
+
+/// Open: journal/bug-refound-after-a-merge.md. A state whose list is full takes every older order for obeyed.
+#[test]
+#[should_panic(expected = "stops after 15 and after 16 later orders: [true, false]")]
+fn a_merged_section_stops_although_it_remembers_only_later_re_foundings() {
+    let stops = [Refounding::KEPT - 1, Refounding::KEPT].map(|later| {
+        let mut past = Past::new();
+        past.split(ROOT);
+        let order = past.clone().refound(prefix("1"), 1).certified;
+        (2..).take(later).for_each(|number| _ = past.refound(prefix("0"), number));
+        past.merge(ROOT);
+        let mut map = past.map();
+        offer(&past, &mut map, order).ok();
+        map.bypassed_refounding(&ROOT.last()).is_some()
+    });
+    assert!(stops == [true; 2], "stops after 15 and after 16 later orders: {stops:?}");
 }
 
 /// A map keeps only the first alarm for each prefix. So one that outlasts its cause may stand for a real fork.
