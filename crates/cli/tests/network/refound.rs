@@ -16,7 +16,7 @@ use crate::start;
 
 /// Kills two of the four elders.
 fn behead(network: &Network) -> Result<Vec<Node>> {
-    let elders = network.settle()?.elders().into_iter().take(2);
+    let elders = network.settle_seats()?.elders().into_iter().take(2);
     let dead = elders.map(|elder| network.node(&elder)).collect::<Result<Vec<_>>>()?;
     dead.iter().try_for_each(|node| network.kill(node))?;
     Ok(dead)
@@ -263,7 +263,7 @@ fn a_merged_section_stops_after_a_side_is_wrongly_re_founded() -> Result<()> {
     let few = plain.take(5).map(|adult| network.node(adult)).collect::<Result<Vec<_>>>()?;
     few.iter().try_for_each(|node| network.kill(node))?;
     wait_until("the merge", || Ok(network.map()?.sections.len() == 1))?;
-    let merged = network.settle()?;
+    let merged = network.settle_seats()?;
     let (rest, their_ticket) = (network.nodes()?, network.dev()?.ticket);
     rest.iter().try_for_each(|node| network.kill(node))?;
     network.restart(&few)?;

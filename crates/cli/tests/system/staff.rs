@@ -65,7 +65,7 @@ fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Res
     take_keys_back(&mut guide, &office)?;
 
     assert!(office.run(&guide.take("--version"))?.contains("protocol"));
-    let Host { job, machine } = nodes.pop().unwrap();
+    let (seated, Host { job, machine }) = (seven_elders(&office)?, nodes.pop().unwrap());
     assert!(job.end(Signal::TERM)?.success());
     let again = format!("{IMPATIENT} sectionstore node --dir node");
     nodes.push(Host { job: machine.spawn(&again, "log"), machine });
@@ -73,7 +73,7 @@ fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Res
 
     let refound = guide.take("refound");
     assert!(office.run(&refound).is_err(), "it has a quorum");
-    kill_three_elders(&office, &mut nodes)?;
+    kill_three_elders(&office, &seated, &mut nodes)?;
     wait_for("the adults' consent", || office.run(&refound))?;
     let refounded = Instant::now();
     office.run("date > scans/new")?;
@@ -173,13 +173,19 @@ fn serve_behind_https(guide: &mut Guide, office: &Machine, server: &Machine) -> 
     Ok(())
 }
 
-fn kill_three_elders(office: &Machine, nodes: &mut Vec<Host>) -> Result<()> {
-    let elders = wait_for("seven elders", || {
+fn seven_elders(office: &Machine) -> Result<Vec<Value>> {
+    wait_for("seven elders", || {
         let map: Value =
             serde_json::from_str(&office.run("sectionstore status --ticket ticket --json")?)?;
         let elders = map["sections"][0]["elders"].as_array().cloned();
         elders.filter(|elders| elders.len() == 7).context("there are fewer")
-    })?;
+    })
+}
+
+/// They were `seated` before a node's restart too. One that has stood in for it may be about to give way.
+fn kill_three_elders(office: &Machine, seated: &[Value], nodes: &mut Vec<Host>) -> Result<()> {
+    let mut elders = seven_elders(office)?;
+    elders.retain(|elder| seated.contains(elder));
     let is_doomed = |node: &Host| node.status().is_ok_and(|s| elders[..4].contains(&s["address"]));
     let doomed = Vec::from_iter((1..nodes.len()).rev().filter(|index| is_doomed(&nodes[*index])));
     doomed.into_iter().take(3).for_each(|index| drop(nodes.remove(index)));
