@@ -6,13 +6,13 @@ use sectionstore_lab::{Address, wait_for, wait_until};
 use serde_json::{Value, json};
 
 use crate::shell::Shell;
-use crate::start;
 use crate::transfer::{destroy, random, rot};
+use crate::{start, start_split};
 
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn audit_replays_every_section_and_counts_the_copies_that_are_on_disk() -> Result<()> {
-    let network = start("--nodes 32 --elders 4 --split-at 7 --chunk-kib 4");
+    let network = start_split("--chunk-kib 4");
     let shell = Shell::of(&network);
     shell.write("scan", Vec::from_iter((0..30_000u32).flat_map(u32::to_le_bytes)));
     let sample = network.census()?.chunks().len();
@@ -108,7 +108,7 @@ fn the_fixity_report_names_each_damaged_file_and_its_checksums_match_the_origina
 
 #[test]
 fn status_shows_what_it_can_reach_and_names_the_rest() -> Result<()> {
-    let network = start("--nodes 32 --elders 4 --split-at 7");
+    let network = start_split("");
     let (shell, map) = (Shell::of(&network), network.settle()?);
     shell.run("status")?;
     let (dead, living) = map.sections.split_last().unwrap();

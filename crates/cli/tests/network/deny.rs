@@ -9,7 +9,7 @@ use sectionstore_lab::wait_until;
 
 use crate::shell::Shell;
 use crate::start;
-use crate::transfer::random;
+use crate::transfer::{destroy, random};
 
 #[test]
 #[ignore = "slow: .ci/run runs it"]
@@ -95,8 +95,9 @@ fn a_restarted_gateway_refuses_a_denied_folders_files_although_it_cannot_read_th
     drop(gateway);
 
     let manifest = folder.parse::<sectionstore_client::Link>()?.top()[0];
-    let dir = network.dir().display();
-    assert_ne!(shell.script(&format!("find {dir}/ -name {manifest} -print -delete"))?, "");
+    let manifest = [manifest.into()].into();
+    network.await_copies(&manifest, 5)?;
+    destroy(&network, &manifest)?;
     let gateway = shell.spawn(line, "second.log");
     let url = gateway.says("http://")?;
     assert_eq!(status(&url)?, "451");

@@ -73,7 +73,8 @@ fn read_page(shell: &Shell, gateway: &Job) -> Result<()> {
 fn start_node(shell: &Shell) -> Result<Job> {
     // It has been unpacked, and is the only node of its network.
     shell.run("node vouch --dir node")?;
-    let key = Store::open(&shell.path("node"), None)?.identity.key.public();
+    // From another copy: a process that another test is just starting would share this one's lock.
+    let key = Store::open(&unpack()?.path("node"), None)?.identity.key.public();
     let socket = ([127, 0, 0, 1], free_port()).into();
     let mut ticket: Ticket = fs::read_to_string(shell.path("ticket"))?.parse()?;
     ticket.peers =

@@ -50,3 +50,15 @@ fn start(options: &str) -> Network {
     let spares = if options.contains("--spares") { "" } else { " --spares 2" };
     Network::start(BINARY, &format!("{options}{spares}")).unwrap()
 }
+
+/// The same with 32 nodes, in sections that split at seven. One draw of their addresses in 1,900 leaves a
+/// half too small for that, and is made again.
+fn start_split(options: &str) -> Network {
+    loop {
+        let network = start(&format!("--nodes 32 --elders 4 --split-at 7 {options}"));
+        let ones = network.addresses().unwrap().iter().filter(|it| it.starts_with("1")).count();
+        if ones.min(32 - ones) >= 7 {
+            return network;
+        }
+    }
+}

@@ -17,7 +17,8 @@ use serde_json::Value;
 
 use crate::by_hand::{await_adults, join};
 use crate::shell::{Job, Shell, free_port, is_private};
-use crate::start;
+use crate::transfer::destroy;
+use crate::{start, start_split};
 
 /// All that a command which must fail prints on standard error.
 fn failure(shell: &Shell, line: &str) -> String {
@@ -169,11 +170,16 @@ fn a_thief_who_surrounds_a_record_and_then_vanishes_destroys_nothing() -> Result
     let network = start("--nodes 7 --elders 4 --spares 0");
     let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
     let (ticket, honest) = (network.dev()?.ticket, network.nodes()?);
-    shell.write("scan", "a page of the census");
-    let (link, record) = (shell.run("put scan")?, Address::of(b"a page of the census"));
+    // An honest node that is as near to the record as the thieves would stay among its holders.
+    let near =
+        |text: &str| Prefix::of(&sectionstore_protocol::Address::of_chunk(text.as_ref()), 12);
+    let is_free =
+        |text: &String| !honest.iter().any(|it| it.address.starts_with(&near(text).to_string()));
+    let text = (1..).map(|page| format!("page {page} of the census")).find(is_free).unwrap();
+    shell.write("scan", &text);
+    let (link, record, around) = (shell.run("put scan")?, Address::of(text.as_ref()), near(&text));
     network.await_copies(&[record].into(), 5)?;
 
-    let around = Prefix::of(&record.to_string().parse()?, 12);
     let invites = format!("steward invite --count 5 --section /{around} --ticket {ticket}");
     let invites = shell.run(&format!("{invites} --dir {}", steward.display()))?;
     let names = ["thief1", "thief2", "thief3", "thief4", "thief5"];
@@ -189,7 +195,7 @@ fn a_thief_who_surrounds_a_record_and_then_vanishes_destroys_nothing() -> Result
 
     drop(thieves);
     let read = wait_for("the record", || shell.run(&format!("get {link} -o -")))?;
-    assert_eq!(read, "a page of the census");
+    assert_eq!(read, text);
     Ok(())
 }
 
@@ -345,7 +351,7 @@ fn reads_go_on_while_an_adopted_list_of_withdrawals_is_nowhere() -> Result<()> {
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn a_withdrawal_that_one_node_is_given_reaches_every_section() -> Result<()> {
-    let network = start("--nodes 32 --elders 4 --split-at 7 --gateways 0");
+    let network = start_split("--gateways 0");
     let (shell, ticket) = (Shell::of(&network), network.dev()?.ticket.parse::<Ticket>()?);
     shell.script(&format!("ln -s {}/steward steward", network.dir().display()))?;
     let key: StewardKey = codec::from_word("stewardkey", &shell.script("cat steward/key")?)?;
@@ -437,7 +443,10 @@ fn a_withdrawal_is_refused_while_a_collection_cannot_be_read_unless_it_is_forced
     shell.script("echo shared | tee a/bagit.txt > b/bagit.txt; echo private > a/scan")?;
     let (bad, good) = (shell.run("put a")?, shell.run("put b")?);
     let manifest = good.parse::<sectionstore_client::Link>()?.top()[0];
-    assert_ne!(shell.script(&format!("find {dir}/ -name {manifest} -print -delete"))?, "");
+    // `put` ends with four copies, and repair would spread a fifth that came late.
+    let manifest = [manifest.into()].into();
+    network.await_copies(&manifest, 5)?;
+    destroy(&network, &manifest)?;
     let withdraw = format!("steward withdraw {bad} --spare {good} --yes");
     shell.refuses(&withdraw, "add --force");
     assert_eq!(shell.run("steward withdraw --list")?, "Nothing is withdrawn.");

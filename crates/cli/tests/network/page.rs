@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
-use sectionstore_lab::{wait_for, wait_until};
+use sectionstore_lab::{Network, Node, wait_for, wait_until};
 use sectionstore_node::{Limit, Rest, Status, is_paused};
 use sectionstore_protocol::node::Standing;
 
@@ -57,11 +57,23 @@ impl Page {
     }
 }
 
+/// The system may give a port of its own choosing to another test while the node is paused.
+fn move_to_a_free_port(network: &Network, index: usize) -> Result<Node> {
+    let node = network.nodes()?.remove(index);
+    network.kill(&node)?;
+    wait_until("its end", || Ok(network.dev()?.nodes[index].state == "killed"))?;
+    let line = format!("node --dir {} --listen 127.0.0.1:{}", node.dir.display(), free_port());
+    Shell::new().spawn(&line, "log").says("driver: starting")?;
+    network.restart(&[node])?;
+    let node = network.nodes()?.remove(index);
+    await_status(&node, "its start", is_adult).map(|_| node)
+}
+
 #[test]
 fn the_page_changes_limits_pauses_and_leaves_all_in_one_process() -> Result<()> {
     let (network, shell) = (start("--nodes 7 --elders 4"), Shell::new());
     let (_, chunks) = network.fill(2, 1 << 20, 7)?;
-    let node = network.nodes()?.remove(2);
+    let node = move_to_a_free_port(&network, 2)?;
     let (page, sockets) = (Page::of(&shell, &node.dir)?, Status::read(&node.dir)?.sockets);
     page.shows("All is well")?;
 
