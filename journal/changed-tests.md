@@ -803,3 +803,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_thief_who_surrounds_a_record…` | In about one run in 700 an honest node shared the thieves' twelve bits, and stayed a holder. The record's text is now chosen so that none does. | not yet reviewed |
 | `the_page_changes_limits_pauses_and_leaves_all_in_one_process` | It demands the same port after a pause, during which the system could give that port to another test. The node is first moved to a port that the system gives to nobody. All steps and assertions after that are the same. | not yet reviewed |
 | The two tests of `formats.rs` that start the committed node | They opened its folder to read its key, just before its start. A child that another test had forked meanwhile shared that lock until its `exec`, and the node waits only 50 ms for it. The key is now read from a second copy. Found by reading. | not yet reviewed |
+| `drained`, in `testing/promises` | At seed 1101 its set-up broke off before any fault, as its 30 keys had made more than two sections. It now takes two siblings among the deepest. Of two sections those are the same as before. The faults and the judge are the same. | not yet reviewed |
