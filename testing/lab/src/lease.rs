@@ -10,6 +10,7 @@ use anyhow::Result;
 use tempfile::TempDir;
 
 use crate::lock;
+use crate::wait::HAS_GIVEN_UP;
 
 /// A test's network mostly waits: on average it keeps a third of a core busy.
 const NETWORKS_PER_CORE: usize = 2;
@@ -61,7 +62,7 @@ impl Drop for Lease {
         if !stopped {
             eprintln!("`dev down` has failed");
         }
-        if !stopped || thread::panicking() {
+        if !stopped || thread::panicking() || HAS_GIVEN_UP.get() {
             self.keep_logs();
         }
         *lock(&RUNNING) -= 1;

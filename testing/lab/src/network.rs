@@ -78,7 +78,7 @@ impl Node {
 }
 
 /// A running network. If it was started here, dropping it ends its processes and deletes its
-/// folder, but the folder stays, with the logs, if the thread is panicking.
+/// folder, but the folder stays, with the logs, if the thread is panicking or has given up a wait.
 pub struct Network {
     binary: PathBuf,
     dir: PathBuf,

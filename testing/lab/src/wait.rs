@@ -1,5 +1,6 @@
 //! Waiting, for a condition or for a moment in a schedule.
 
+use std::cell::Cell;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,12 @@ const PATIENCE: Duration = Duration::from_secs(360);
 /// Checks start processes and walk folders, so they must leave the machine to the nodes.
 const PAUSE: Duration = Duration::from_millis(200);
 
+thread_local! {
+    /// Whether a wait of this thread has failed. A test then returns an error and does not panic,
+    /// but its network's logs are needed no less.
+    pub(crate) static HAS_GIVEN_UP: Cell<bool> = const { Cell::new(false) };
+}
+
 /// Repeats `attempt` until it succeeds. If it never does, the error is its last.
 pub fn wait_for<T>(what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
     let start = Instant::now();
@@ -19,6 +26,7 @@ pub fn wait_for<T>(what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result
         match attempt() {
             Ok(value) => return Ok(value),
             Err(error) if start.elapsed() > PATIENCE => {
+                HAS_GIVEN_UP.set(true);
                 return Err(error.context(format!("waited {PATIENCE:?} for {what}")));
             }
             Err(_) => sleep(PAUSE),
@@ -36,6 +44,7 @@ pub fn wait_for_repair<T>(
     loop {
         let (result, waited) = (attempt(), churn_ended.elapsed());
         if waited > REPAIR {
+            HAS_GIVEN_UP.set(true);
             let error = result.err().unwrap_or_else(|| anyhow!("it was seen only now"));
             return Err(error.context(format!("promise 5 is broken: {waited:.0?} for {what}")));
         }

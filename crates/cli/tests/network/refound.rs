@@ -94,7 +94,7 @@ fn refound_keeps_every_chunk_and_old_elders_who_return_yield() -> Result<()> {
 
     // And once more, in one command.
     behead(&network)?;
-    wait_until("a second one", || Ok(shell.run(&with_key(&network, "--yes")).is_ok()))?;
+    wait_for("a second one", || shell.run(&with_key(&network, "--yes")))?;
     network.settle()?;
     saved.extend(gateway.save_all(&Content::series(3, 5, 1000))?);
     network.await_copies(&saved.iter().map(|r| r.content.address()).collect(), 5)?;
