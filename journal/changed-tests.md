@@ -804,3 +804,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `the_page_changes_limits_pauses_and_leaves_all_in_one_process` | It demands the same port after a pause, during which the system could give that port to another test. The node is first moved to a port that the system gives to nobody. All steps and assertions after that are the same. | not yet reviewed |
 | The two tests of `formats.rs` that start the committed node | They opened its folder to read its key, just before its start. A child that another test had forked meanwhile shared that lock until its `exec`, and the node waits only 50 ms for it. The key is now read from a second copy. Found by reading. | not yet reviewed |
 | `drained`, in `testing/promises` | At seed 1101 its set-up broke off before any fault, as its 30 keys had made more than two sections. It now takes two siblings among the deepest. Of two sections those are the same as before. The faults and the judge are the same. | not yet reviewed |
+| `s03_a_split_happens_amid_handovers_and_a_death_every_second`, again | The mend above counts only the dead who sit. While fewer than f of those are down, a successor can still be killed after its "ready", and then a sitting elder, so that the new set begins with three of seven dead. The draw now leaves out those whom a sitting or a due set needs, and takes another node. So no second passes without a death any more. Found by reading. | not yet reviewed |

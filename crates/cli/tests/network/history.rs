@@ -1,9 +1,16 @@
 //! Scenarios of membership, on real processes.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use sectionstore_lab::{Content, Load, Network, Victims, Workload, sleep_until, wait_until};
+use sectionstore_client::Client;
+use sectionstore_lab::{
+    Address, Content, Load, Network, Victims, Workload, sleep_until, wait_until,
+};
+use sectionstore_protocol::Params;
+use sectionstore_protocol::history::Section;
+use tokio::runtime::Runtime;
 
 use crate::start;
 
@@ -36,6 +43,17 @@ fn grow(network: &Network, sections: usize) -> Result<()> {
     Ok(())
 }
 
+/// The nodes of which one more death would take the quorum from elders who sit, or are due to. A successor
+/// that has said "ready" is seated even if it dies before the entry is decided.
+fn needed_elders(sections: &[Section], params: &Params, up: &BTreeSet<Address>) -> Vec<Address> {
+    let sets = sections.iter().flat_map(|section| {
+        let halves = section.due_split(params).into_iter().flatten().map(|(_, seats)| seats);
+        halves.chain(section.due_handover(params)).chain([section.authority.seats.clone()])
+    });
+    let sets = sets.map(|seats| BTreeSet::from_iter(seats.iter().map(|seat| seat.address.into())));
+    sets.filter(|set| set.difference(up).count() >= (set.len() - 1) / 3).flatten().collect()
+}
+
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn s03_a_split_happens_amid_handovers_and_a_death_every_second() {
@@ -43,13 +61,17 @@ fn s03_a_split_happens_amid_handovers_and_a_death_every_second() {
     let network = start("--nodes 13 --elders 7 --split-at 9 --merge-at 7");
     let (mut victims, first) = (Victims::new(&network, 3), network.settle().unwrap());
     victims.kill(&first, |node| first.elders().contains(node)).unwrap().unwrap();
+    let (runtime, ticket) = (Runtime::new().unwrap(), network.dev().unwrap().ticket);
+    let client = runtime.block_on(Client::connect(&ticket.parse().unwrap(), None)).unwrap();
     let mut due = Instant::now();
     wait_until("a split", || {
         due += Duration::from_secs(1);
         sleep_until(due);
         network.add(40usize.saturating_sub(network.nodes()?.len()).clamp(1, 3))?;
         let map = network.map()?;
-        victims.kill(&map, |_| true)?;
+        let (up, sections) = (network.addresses()?, runtime.block_on(client.sections())?);
+        let needed = needed_elders(&sections, client.network().params(), &up);
+        victims.kill(&map, |node| !needed.contains(node))?;
         Ok(map.sections.len() > 1)
     })
     .unwrap();
