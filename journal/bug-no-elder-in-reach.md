@@ -55,3 +55,14 @@ What comes back is not signed, and counts for nothing: the operation ends on a c
 **Tests.** `a_publisher_that_cannot_reach_the_elders_publishes_through_other_members`, which was the expected failure, `liars_neither_swallow_nor_refuse_a_version_that_goes_round_the_elders` and `a_member_passes_on_only_a_names_next_version_and_only_to_an_elder`.
 
 **Cost.** A new kind of forwarded request, `Forwarded::Publish`. It may take a handshake with each try, which is every 2 s in the end.
+
+## The second attack
+
+Neither of these two fixes was broken. The cases were run in the simulator, and not kept.
+
+- Two publishers raced for a name, 144 times on 24 seeds. They reached no elder, or two that lied. Six of the 13 plain adults said "noted", "not next" or "purged" and passed nothing on, and on half of the seeds an elder was killed. All 288 calls ended with the true head, and no number was decided twice.
+- A stranger sent one member a valid version 4,000 times in 40 s. It passed 1,029 on, which is the quota, and one for each request.
+- Three forwarders served a write's first look and held up its second. None of 24 writes failed.
+- Patient writes on uplinks of 20 to 200 KB/s took no forwarder, so a full link did not make holders seem out of reach.
+
+By reading: an elder counts as having answered a version even if it said that it is starting or busy, and for the whole minute. A publisher that loses the elders just after such answers does not go round them, and is told that the version is not known to be published.

@@ -788,9 +788,9 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The recorder's `leave`, in `testing/promises` | In `smoke` 1001 it ran `node leave` 22 ms after it had started that node, and the command ended before the node's first line of log. It said that no node runs, so the node was never asked. The recorder now waits until the node's `status.json` names the new process, but only until that is 5 s old, and then runs the command once, as before. The judge and the plan of faults are the same. Of six leaves straight after a start, five failed before, and none now. | not yet reviewed |
 | The set-up of `an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up` and `a_map_from_an_old_disk_is_never_shown_as_current`; `grow_halves` in `refound.rs`, and `grow` in `history.rs` | The first failed in CI, and then in 9 of 96 runs: it waited six minutes for a confirmation from a node that had no seat. It chose its elder as soon as the eighth node was an adult, and in all nine the next entry was the handover that gave that node the chosen one's seat. These set-ups now wait until no handover or split is due (`Network::settle_seats`), as `dev` does at its start. Faults, limits and demands are the same. It then passed 96 of 96. | not yet reviewed |
 | The end of a fleet's plan, where one process plays several shares | On overloaded cores all three of the fleets' tests failed: reads were "unavailable" and writes found no elders, all after the plan's last second. Each host killed its nodes once its own work was done, and recorded no fault, while another share's last reads and writes were still under way. The nodes now run until every share has finished. The phases, the load, each request's own time limit and the judge are the same. Nine runs on crowded cores then passed. | not yet reviewed |
-| `a_publisher_that_cannot_reach_the_elders_saves_through_other_members` | Before it was first committed, it failed and was eased: the nodes were cut off before any write, and no longer after one. It stays as it is. The harder case is now `a_publisher_that_loses_the_elders_after_it_has_written_saves_through_other_members`, and [the system is fixed](bug-no-elder-in-reach.md#nodes-that-have-just-dropped-out-of-reach) for it. | not yet reviewed |
-| `a_publisher_that_cannot_reach_the_elders_publishes_through_other_members`, and `returns_to_a_section_without_names` | The first was P31's expected failure, and is now a regression test with the same body. The second can now let records rot, and its two old callers ask for none. | not yet reviewed |
-| `forge_a_version`, in `every_signature_check_refuses_something` | It failed, as it should, once a forwarder checked a version's signature and no forger reached that check. The same forged version now also goes to a forwarder. | not yet reviewed |
+| `a_publisher_that_cannot_reach_the_elders_saves_through_other_members` | Before it was first committed, it failed and was eased: the nodes were cut off before any write, and no longer after one. It stays as it is. The harder case is now `a_publisher_that_loses_the_elders_after_it_has_written_saves_through_other_members`, and [the system is fixed](bug-no-elder-in-reach.md#nodes-that-have-just-dropped-out-of-reach) for it. | Stricter. The new test has the same seeds, cuts and demands, with writes before the cut, and the eased one stays. The test as first written was never committed, so it could not be compared. |
+| `a_publisher_that_cannot_reach_the_elders_publishes_through_other_members`, and `returns_to_a_section_without_names` | The first was P31's expected failure, and is now a regression test with the same body. The second can now let records rot, and its two old callers ask for none. | As strict. The first has lost only its mark and its comment. With no rotten record the second does what it did. |
+| `forge_a_version`, in `every_signature_check_refuses_something` | It failed, as it should, once a forwarder checked a version's signature and no forger reached that check. The same forged version now also goes to a forwarder. | Stricter. The elder gets the same forgery and must give the same refusal, and now the forwarder must too. |
 | `without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_is_lost`, `without_a_quorum_a_notice_gets_through_and_the_command_says_what_it_could_not_check` | The first was [W11](bug-withdrawal-reported-but-lost.md)'s expected failure, and is now a regression test with the same set-up. Both demand an error where there was a warning. `sign_at_once` takes the command to hold up. Tests' shells give a steward's command 360 s for its confirmation. | not yet reviewed |
 | `revoked_grant_without_quorum`, `the_services_key_is_replaced_while_a_thief_has_the_stewards`, `refound_seats_revoked_nodes`, `nothing_is_published_that_was_withdrawn_while_its_version_waited_to_be_saved`, `written_by_one_answer`, and four tests in `years.rs` | They run a steward's command where the first section may be unable to confirm it. They took its warning, and now take the error that has replaced that, and no other (`Shell::delivers`). So do the lab's load of notices and the recorder of promises, which still demand that the notice takes effect. | not yet reviewed |
 | `section_with_notices` in `scenarios/sizes.rs` | It needs a notice that the section has not adopted. Sections now adopt every notice (W11), so the running members are not told of that one. The assertions are unchanged. | not yet reviewed |

@@ -132,7 +132,7 @@ impl Inquiries {
         }
     }
 
-    fn sent_at(&self, (chunk, key): Case) -> Option<Time> {
+    pub fn sent_at(&self, (chunk, key): Case) -> Option<Time> {
         self.sent.get(&chunk)?.get(&key).copied()
     }
 

@@ -73,6 +73,15 @@ pub enum HeldUp {
     OtherSection,
 }
 
+/// The wait for the stamps of a withdrawn chunk of another section. Each such chunk has its own, or
+/// the progress of others could put it off for good.
+#[derive(Clone, Debug)]
+struct StampWait {
+    since: Time,
+    /// Those who have answered without a stamp.
+    lacking: BTreeSet<PublicKey>,
+}
+
 /// A leaver's chunks, on their way to the next holders.
 #[derive(Clone, Debug, Default)]
 pub struct Leave {
@@ -101,6 +110,7 @@ pub struct Leave {
     stalled_since: Option<Time>,
     /// Since when it has owed chunks, and none has got its proofs without being sent.
     waiting_since: Option<Time>,
+    stamp_waits: BTreeMap<Address, StampWait>,
     /// What the last whole pass over the owed chunks has met, and what this one has.
     held_up: (Option<HeldUp>, Option<HeldUp>),
 }
@@ -114,6 +124,7 @@ impl Leave {
         // After a merge, those who have proved a chunk to a stranger may count on a member.
         if self.prefix.replace(prefix) != Some(prefix) {
             (self.proved, self.doubted, self.stalled_since) = Default::default();
+            self.stamp_waits.clear();
             self.proofs.cancel(cx);
             is_unsafe = true;
         }
@@ -332,10 +343,10 @@ impl Leave {
             !cx.section.prefix().covers(&chunk) && storage.catalog.takedowns.of(&chunk).is_some();
         // But four of those may lie while the holders lack the chunk, so a copy that can be sent is sent first.
         let has_waited =
-            self.waiting_since.is_some_and(|since| cx.now - since >= SPARES_COUNT_AFTER);
+            is_withheld && self.wait_for_stamps(cx, storage, (chunk, tip), &staying[..next]);
         let next =
             if is_withheld && (aside.is_some() || has_waited) { next.max(keepers) } else { next };
-        if is_withheld && has_waited {
+        if has_waited {
             staying[..next].sort_by_key(|adult| self.doubted.contains(&adult.1));
         }
         staying.truncate(MOST_ASKED.max(next));
@@ -345,6 +356,30 @@ impl Leave {
         let asked = staying.into_iter().map(|(_, key)| key).filter(|key| !provers.contains(key));
         let candidates = asked.collect();
         Some(Attempt { chunk, len, tip, candidates, tries, needed: RECEIPTS, provers, is_withheld })
+    }
+
+    /// Whether the holders have had their time. Its last minute begins only once all that answer
+    /// without a stamp have been sent the chunk, however many other chunks are ahead of it.
+    fn wait_for_stamps(
+        &mut self,
+        cx: &mut Context,
+        storage: &mut Storage,
+        (chunk, tip): (Address, Tip),
+        holders: &[(Address, PublicKey)],
+    ) -> bool {
+        let new = StampWait { since: cx.now, lacking: BTreeSet::new() };
+        let wait = self.stamp_waits.entry(chunk).or_insert(new);
+        let is_unsent = |key: &PublicKey| {
+            wait.lacking.contains(key) && self.inquiries.sent_at((chunk, *key)).is_none()
+        };
+        if cx.now - wait.since >= SENDS_AFTER
+            && storage.catalog.holds(&chunk)
+            && let Some(key) = holders.iter().map(|(_, key)| *key).find(is_unsent)
+        {
+            self.inquiries.send(cx, storage, ((chunk, key), tip));
+            wait.since = Time(cx.now.0 - SENDS_AFTER);
+        }
+        cx.now - wait.since >= SPARES_COUNT_AFTER
     }
 
     /// The disk has read, or failed to read, a chunk that may be one to send.
@@ -370,10 +405,11 @@ impl Leave {
         (id, result): (CallId, CallResult),
     ) {
         if self.inquiries.awaits(id) {
-            let is_stuck = self.is_stuck(cx.now);
+            let (is_stuck, now) = (self.is_stuck(cx.now), cx.now);
+            let is_late = |wait: &StampWait| now - wait.since >= SENDS_AFTER;
             let circumstances = |chunk: &_| Circumstances {
                 is_extra: neighbours.is_some_and(|all| !all.is_keeper(chunk)),
-                is_stuck,
+                is_stuck: is_stuck || self.stamp_waits.get(chunk).is_some_and(is_late),
             };
             return self.inquiries.handle_reply(cx, (storage, peers), circumstances, (id, result));
         }
@@ -387,6 +423,7 @@ impl Leave {
                 // A timeout is no such sign, and more questions would only fill the link further.
                 if result.is_ok() {
                     storage.catalog.set_confirmed(&chunk, 0);
+                    self.stamp_waits.entry(chunk).and_modify(|wait| _ = wait.lacking.insert(key));
                 }
             } else {
                 self.inquiries.close((chunk, key));
@@ -444,6 +481,7 @@ impl Leave {
         self.proved.insert(chunk, provers);
         if self.is_proved(&chunk) {
             self.owed.iter_mut().for_each(|owed| _ = owed.remove(&chunk));
+            self.stamp_waits.remove(&chunk);
             self.stalled_since = self.stalled_since.filter(|_| self.is_overdue(cx.now));
             self.waiting_since.take_if(|_| !self.inquiries.was_sent(&chunk));
         }

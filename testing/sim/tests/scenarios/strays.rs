@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 
+use sectionstore_protocol::disk::DiskOp;
 use sectionstore_protocol::wire::{Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Prefix, PublicKey};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Envelope, FilterId, HostId, Kind, Message, World, secs};
 
+use crate::names::{name_under, publish};
 use crate::revocation::revoke;
 use crate::takedowns::withdrawing;
 use crate::words::*;
@@ -359,4 +361,68 @@ fn three_silent_holders_do_not_keep_a_leaver_with_a_sound_copy_of_a_withdrawn_ch
     world.run_for(secs(20));
     world.leave(leaver);
     world.run_until("it has left", secs(360), |world| !world.is_member(leaver));
+}
+
+/// A node has copies of `count` withdrawn chunks of the other half, which have the same holders.
+/// Gives it with their keepers, the closest first.
+fn with_withdrawn_strays(count: usize) -> (World, Vec<Address>, HostId, Vec<HostId>) {
+    let (mut world, away) = lopsided(26);
+    fill(&mut world, away, 7);
+    world.run_until("the split", secs(60), |w| w.sections().len() == 2);
+    world.calm_down();
+    let (client, first) = (world.add_client(), chunk_under(&mut world, away).0);
+    let leaver = world.plain_adults(world.history().section(&away.sibling().unwrap().first()))[0];
+    let (mut disk, mut chunks) = (world.disk(leaver).clone(), Vec::new());
+    while chunks.len() < count {
+        let (address, chunk) = chunk_under(&mut world, away);
+        if world.holders(&address) == world.holders(&first) {
+            world.write(client, (address, chunk.clone())).unwrap();
+            disk.execute(DiskOp::Put { address, chunk }).unwrap();
+            chunks.push(address);
+        }
+    }
+    world.announce(&withdrawing(&world, world.notices().clone(), &chunks));
+    world.run_for(secs(20));
+    world.restart_from(leaver, disk);
+    world.run_for(secs(60));
+    assert!(chunks.iter().all(|chunk| world.disk(leaver).has(chunk)));
+    let keepers = world.history().section(&first).closest(&first, 7);
+    let keepers = keepers.iter().map(|(adult, _)| world.node_at(adult)).collect();
+    (world, chunks, leaver, keepers)
+}
+
+/// Each entry makes it owe the chunks that have been written since, and those get their proofs.
+#[test]
+fn new_writes_do_not_keep_a_leaver_that_waits_for_silent_holders_of_a_withdrawn_chunk() {
+    let (mut world, _, leaver, keepers) = with_withdrawn_strays(1);
+    world.drop_messages(move |e| {
+        e.kind == Kind::Custody && e.to == leaver && keepers[..2].contains(&e.from)
+    });
+    let name = name_under(&world, world.section_of(leaver).prefix());
+    let (client, mut chain) = (world.add_client(), Vec::new());
+    world.leave(leaver);
+    for _ in 0..6 {
+        world.save(client, 10);
+        publish(&mut world, client, &name, &mut chain);
+        world.run_for(secs(60));
+    }
+    assert!(!world.is_member(leaver), "it is still waiting");
+}
+
+/// The transfers to the silent holder take up the turns, so a minute is not enough for all chunks.
+#[test]
+fn lying_spares_do_not_let_a_leaver_go_before_it_has_sent_each_of_many_withdrawn_chunks() {
+    let (mut world, chunks, leaver, keepers) = with_withdrawn_strays(100);
+    let ask = custody::Request::Stamp { address: chunks[0] };
+    let stamp = world.ask(leaver, ask.into()).unwrap().response;
+    keepers[3..].iter().for_each(|liar| world.corrupt(*liar, Boaster(Some(stamp.clone()))));
+    for node in world.nodes().into_iter().filter(|node| *node != leaver) {
+        chunks.iter().for_each(|chunk| world.damage(node, *chunk));
+    }
+    world.drop_messages(move |e| e.kind == Kind::Custody && e.from == leaver && e.to == keepers[0]);
+    world.leave(leaver);
+    world.run_until("it has left", secs(1800), |world| !world.is_member(leaver));
+    world.kill(leaver);
+    let is_lost = |chunk: &&Address| world.keepers(chunk).iter().all(|node| world.is_liar(*node));
+    assert_eq!(chunks.iter().filter(is_lost).count(), 0, "it has taken last copies with it");
 }
