@@ -71,11 +71,21 @@ impl Index {
 
     /// Adds the stamp of a chunk that is listed without one. A start lists files so, as to open them all
     /// could take hours. It is for reads, and so leaves it to a later one if the index is busy.
+    ///
+    /// It writes in place, as the disk may be full. If a crash tears the record, the next start lists the file anew.
     pub fn complete(&self, address: Address, stamp: Stamp) {
+        let fill_in = |&Listed { at, len, .. }: &Listed| {
+            let mut file = File::options().read(true).write(true).open(&self.path)?;
+            if Record::read(&mut file, at, address)?.is_some_and(|it| it.len == len) {
+                file.seek(SeekFrom::Start(at * RECORD as u64))?;
+                file.write_all(&Record { address, len, stamp: Some(stamp) }.bytes())?;
+            }
+            Ok(())
+        };
         if let Ok(mut log) = self.log.try_lock()
-            && let Some(&Listed { len, has_stamp: false, .. }) = log.chunks.get(&address)
+            && let Some(listed) = log.chunks.get_mut(&address).filter(|it| !it.has_stamp)
         {
-            self.or_warn(self.write(&mut log, [Record { address, len, stamp: Some(stamp) }]));
+            listed.has_stamp = self.or_warn(fill_in(listed)).is_some();
         }
     }
 
@@ -89,12 +99,9 @@ impl Index {
 
     /// The stamp with which a chunk is listed.
     pub fn stamp(&self, address: Address) -> io::Result<Option<Stamp>> {
-        let (log, mut bytes) = (self.lock(), [0; RECORD]);
+        let log = self.lock();
         let Some(listed) = log.chunks.get(&address) else { return Ok(None) };
-        let mut file = File::open(&self.path)?;
-        file.seek(SeekFrom::Start(listed.at * RECORD as u64))?;
-        file.read_exact(&mut bytes)?;
-        Ok(Record::parse(&bytes).filter(|it| it.address == address).and_then(|it| it.stamp))
+        Ok(Record::read(&mut File::open(&self.path)?, listed.at, address)?.and_then(|it| it.stamp))
     }
 
     /// Gives the listed chunks that are not among those `found`, and lists all that are.
@@ -156,10 +163,6 @@ impl Index {
         {
             log.failed_at = count;
         }
-        self.write(log, records)
-    }
-
-    fn write(&self, log: &mut Log, records: impl IntoIterator<Item = Record>) -> io::Result<File> {
         let mut file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
         // A record that a crash or a full disk has cut short is written over.
         let count = file.metadata()?.len() / RECORD as u64;
@@ -213,6 +216,14 @@ impl Record {
         let mut bytes = [&self.address.0[..], &self.len.to_le_bytes(), &stamp].concat();
         bytes.extend(checksum(&bytes));
         bytes
+    }
+
+    /// The one with the number `at`, if it is sound and for `address`. The file may have been made anew.
+    fn read(file: &mut File, at: u64, address: Address) -> io::Result<Option<Self>> {
+        let mut bytes = [0; RECORD];
+        file.seek(SeekFrom::Start(at * RECORD as u64))?;
+        file.read_exact(&mut bytes)?;
+        Ok(Self::parse(&bytes).filter(|it| it.address == address))
     }
 
     fn parse(bytes: &[u8; RECORD]) -> Option<Self> {

@@ -119,6 +119,34 @@ fn a_stamp_outlasts_its_file_and_a_restart_and_is_listed_again_by_a_read() {
     assert_eq!(start().listed_stamp(address), Err(DiskError::Missing));
 }
 
+/// Nothing holds reads back on a full disk, so they would use up the room that is kept for the journal.
+#[test]
+fn a_read_that_lists_a_stamp_again_takes_no_room() {
+    let ((dir, Store { chunks, .. }), records) = (fresh(), [10, 20, 30].map(chunk));
+    let index = dir.path().join("index");
+    records.iter().for_each(|(address, chunk)| chunks.put(*address, chunk).unwrap());
+    let before = fs::metadata(&index).unwrap().len();
+    fs::remove_file(&index).unwrap();
+    chunks.list_lost([&chunks.list().unwrap(), &[]]);
+    records.iter().for_each(|(address, _)| drop(chunks.get(*address).unwrap()));
+    assert_eq!(fs::metadata(&index).unwrap().len(), before);
+    assert_eq!(chunks.list_lost([&[], &[]]).len(), 3);
+    assert!(records.iter().all(|(at, chunk)| chunks.listed_stamp(*at) == Ok(chunk.stamp)));
+}
+
+#[test]
+fn a_read_writes_over_no_other_record_although_the_index_was_deleted_meanwhile() {
+    let ((dir, Store { chunks, .. }), [old, new]) = (fresh(), [10, 20].map(chunk));
+    let index = dir.path().join("index");
+    chunks.put(old.0, &old.1).unwrap();
+    fs::remove_file(&index).unwrap();
+    chunks.list_lost([&chunks.list().unwrap(), &[]]);
+    fs::remove_file(&index).unwrap();
+    chunks.put(new.0, &new.1).unwrap();
+    chunks.get(old.0).unwrap();
+    assert_eq!(chunks.listed_stamp(new.0), Ok(new.1.stamp));
+}
+
 #[test]
 fn an_index_that_cannot_be_read_is_made_anew() {
     let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(10));
