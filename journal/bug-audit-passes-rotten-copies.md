@@ -101,3 +101,14 @@ A file that a start finds unlisted, as after a loss of the index, gets its stamp
 
 **What is open has no fix left to try.** With no keeper left, the [argument above](#why-no-fix-is-possible) holds. To fail every audit of a network that has ever lost or replaced that many nodes would be true to what it knows,
 and would fail nearly all networks for good. A node could notice that its index is gone, which would turn the expected failure green, but a lost disk takes that knowledge with it.
+
+### The attack on that fix
+
+**One break, mended.** A read that gave a listed file its stamp appended a second record. So after the loss of an index the scrub doubled the new one, and nothing holds that back on a full disk.
+From about 220,000 chunks on, it would have taken all 64 MiB that are kept for the journal. The stamp is now written in place. If a crash tears that record, the next start lists the file anew.
+Tests: `a_read_that_lists_a_stamp_again_takes_no_room`, which failed before, and `a_read_writes_over_no_other_record_although_the_index_was_deleted_meanwhile`.
+
+**What held.** 6,000 random puts, deletions, vanished files, torn tails and starts, with eight rewrites and a full disk for some others, agreed with a model on every loss and stamp.
+By reading, a liar gains no way to fail an audit but the one under "Cost", and cannot hide a loss that another remembers.
+
+**More cost.** With 500,000 chunks, on a badly overloaded machine, a start spent 4 to 5 s on the index. A rewrite took 17 s, for which the node's writes wait. It needs room for a second index, so on a full disk it takes the last bytes for a moment, and fails.

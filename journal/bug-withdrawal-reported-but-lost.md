@@ -63,3 +63,13 @@ end well. Only a quorum is sure to be met by both. So without one, a command can
 The same holds while a thief's list is nowhere, as no notice is adopted then, and for `replace-key service` while new clients get no map. Each notice costs every section an entry. `steward announce` must be able to write beside its file.
 
 **What it does not cover,** as designed: a notice replaces the last in full. One that was signed offline and is announced later is compared by what it revokes and withdraws, and by its keys, so it sets relays, zones and contacts to what its own folder has.
+
+## The attack on that fix
+
+It was not broken. These ran once each, on real processes.
+
+- **A split, and a merge, between the look and the check.** The winner was killed after its delivery. `steward announce` then named the lost withdrawal, once with three sections and, from a copy of that folder, once they had merged again.
+- **Endless entries.** Seven notices of five kinds took seven entries. A rival's key, an old notice and a repeated one took none, and neither did 20 s of rest.
+- **No quorum, and then a re-founding.** `reissue` and `withdraw` failed as delivered, and the record was refused. After the re-founding the next command failed once, as the entries could not be read, and the one after it printed the invite.
+
+By reading, no test that CI runs demands a good end of such a command where the first section may have lost its quorum for good. Where it is only slow, tests wait 360 s.
