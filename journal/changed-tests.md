@@ -800,7 +800,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `forge_a_version`, in `every_signature_check_refuses_something` | It failed, as it should, once a forwarder checked a version's signature and no forger reached that check. The same forged version now also goes to a forwarder. | not yet reviewed |
 | `without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_is_lost`, `without_a_quorum_a_notice_gets_through_and_the_command_says_what_it_could_not_check` | The first was [W11](bug-withdrawal-reported-but-lost.md)'s expected failure, and is now a regression test with the same set-up. Both demand an error where there was a warning. `sign_at_once` takes the command to hold up. Tests' shells give a steward's command 360 s for its confirmation. | Stricter, by reading. The set-up is the same, and both now demand a failure with its text, the first also that the advice finds the lost withdrawal. The 360 s bound only a wait that used to end in a pass after 20 s. |
 | `revoked_grant_without_quorum`, `the_services_key_is_replaced_while_a_thief_has_the_stewards`, `refound_seats_revoked_nodes`, `nothing_is_published_that_was_withdrawn_while_its_version_waited_to_be_saved`, `written_by_one_answer`, and four tests in `years.rs` | They run a steward's command where the first section may be unable to confirm it. They took its warning, and now take the error that has replaced that, and no other (`Shell::delivers`). So do the lab's load of notices and the recorder of promises, which still demand that the notice takes effect. | As strict, by reading. They take two errors, for no confirmation and for entries that cannot be read, and each was that warning before. An undone notice still fails them. The recorder counts such a command as done, so the judge demands its effect as before. Neither then nor now does it judge a command that goes unconfirmed although there is a quorum. |
-| `section_with_notices` in `scenarios/sizes.rs` | It needs a notice that the section has not adopted. Sections now adopt every notice (W11), so the running members are not told of that one. The assertions are unchanged. | As strict, by reading. That world has no stable contact, so no member hears of the notice, and the padded entry would be valid but for its padding, as before. |
+| `section_with_notices` in `scenarios/sizes.rs` | It needs a notice that the section has not adopted. Sections now adopt every notice (W11), so the running members are not told of that one. The assertions are unchanged. | As strict, while no member asks the stable contact for that notice. If one did, both tests would pass with no padding tried, so the set-up now asserts that the section has not adopted it. |
 | `passes_without_a_forgotten_record`, the made-up nodes in `audit::tests::liars`, and the tests in `store/src/index.rs` | The first takes the number of nodes that keep their index, and does not judge a report that fails with no short chunk. Honest made-up nodes answer that they have lost nothing. The index's tests give stamps ([W5](bug-audit-passes-rotten-copies.md)). | Stricter, by reading. An audit that fails for another reason no longer counts as having noticed the loss. The index's tests keep their assertions, and one also checks the stamps. |
 | The lab's `Victims::draw`, and `s03_a_split_happens_amid_handovers_and_a_death_every_second` | It failed once in five runs on busy cores, with four of seven elders alive. The harness is to leave every section a quorum. Two elders were dead, and it killed a node that by its map had no seat, within a quarter of a second of the handover that seated it. While f elders are down, a hit that falls on a node without a seat now goes to the one that ranks last for one. The test also looks at the map after its joins, and not before. As many nodes die, as often, and elders die by the same rule. | not yet reviewed |
 | `a_half_stops_although_its_map_has_only_the_steps_of_a_0_half_that_is_past_the_order`, its last assertion; the simulator's check of an order's signature | It demanded that a half go on if a higher order has replaced the new elders of the 0-side. That left two owners (W1): `a_half_stops_although_its_map_has_obeyed_a_later_order_for_the_0_side_first` has such a history. It now demands that the half stop. The root's signature now also covers the order's list of re-foundings, and the simulator checks it so. | not yet reviewed |

@@ -56,6 +56,7 @@ fn section_with_notices(elders: u8) -> World {
     notices.amend_steward(&network, &steward, |_| {}).unwrap();
     world.announce_quietly(&notices);
     world.run_for(secs(10));
+    assert_ne!(root(&world).notices, notices.brief(), "no entry could adopt them, padded or not");
     world
 }
 
