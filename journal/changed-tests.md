@@ -791,13 +791,6 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_publisher_that_cannot_reach_the_elders_saves_through_other_members` | Before it was first committed, it failed and was eased: the nodes were cut off before any write, and no longer after one. It stays as it is. The harder case is now `a_publisher_that_loses_the_elders_after_it_has_written_saves_through_other_members`, and [the system is fixed](bug-no-elder-in-reach.md#nodes-that-have-just-dropped-out-of-reach) for it. | Stricter. The new test has the same seeds, cuts and demands, with writes before the cut, and the eased one stays. The test as first written was never committed, so it could not be compared. |
 | `a_publisher_that_cannot_reach_the_elders_publishes_through_other_members`, and `returns_to_a_section_without_names` | The first was P31's expected failure, and is now a regression test with the same body. The second can now let records rot, and its two old callers ask for none. | As strict. The first has lost only its mark and its comment. With no rotten record the second does what it did. |
 | `forge_a_version`, in `every_signature_check_refuses_something` | It failed, as it should, once a forwarder checked a version's signature and no forger reached that check. The same forged version now also goes to a forwarder. | Stricter. The elder gets the same forgery and must give the same refusal, and now the forwarder must too. |
-| `without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_is_lost`, `without_a_quorum_a_notice_gets_through_and_the_command_says_what_it_could_not_check` | The first was [W11](bug-withdrawal-reported-but-lost.md)'s expected failure, and is now a regression test with the same set-up. Both demand an error where there was a warning. `sign_at_once` takes the command to hold up. Tests' shells give a steward's command 360 s for its confirmation. | not yet reviewed |
-| `revoked_grant_without_quorum`, `the_services_key_is_replaced_while_a_thief_has_the_stewards`, `refound_seats_revoked_nodes`, `nothing_is_published_that_was_withdrawn_while_its_version_waited_to_be_saved`, `written_by_one_answer`, and four tests in `years.rs` | They run a steward's command where the first section may be unable to confirm it. They took its warning, and now take the error that has replaced that, and no other (`Shell::delivers`). So do the lab's load of notices and the recorder of promises, which still demand that the notice takes effect. | not yet reviewed |
-| `section_with_notices` in `scenarios/sizes.rs` | It needs a notice that the section has not adopted. Sections now adopt every notice (W11), so the running members are not told of that one. The assertions are unchanged. | not yet reviewed |
-| `passes_without_a_forgotten_record`, the made-up nodes in `audit::tests::liars`, and the tests in `store/src/index.rs` | The first takes the number of nodes that keep their index, and does not judge a report that fails with no short chunk. Honest made-up nodes answer that they have lost nothing. The index's tests give stamps ([W5](bug-audit-passes-rotten-copies.md)). | not yet reviewed |
-| `a_publisher_that_cannot_reach_the_elders_saves_through_other_members` | Before it was first committed, it failed and was eased: the nodes were cut off before any write, and no longer after one. It stays as it is. The harder case is now `a_publisher_that_loses_the_elders_after_it_has_written_saves_through_other_members`, and [the system is fixed](bug-no-elder-in-reach.md#nodes-that-have-just-dropped-out-of-reach) for it. | not yet reviewed |
-| `a_publisher_that_cannot_reach_the_elders_publishes_through_other_members`, and `returns_to_a_section_without_names` | The first was P31's expected failure, and is now a regression test with the same body. The second can now let records rot, and its two old callers ask for none. | not yet reviewed |
-| `forge_a_version`, in `every_signature_check_refuses_something` | It failed, as it should, once a forwarder checked a version's signature and no forger reached that check. The same forged version now also goes to a forwarder. | not yet reviewed |
 | `without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_is_lost`, `without_a_quorum_a_notice_gets_through_and_the_command_says_what_it_could_not_check` | The first was [W11](bug-withdrawal-reported-but-lost.md)'s expected failure, and is now a regression test with the same set-up. Both demand an error where there was a warning. `sign_at_once` takes the command to hold up. Tests' shells give a steward's command 360 s for its confirmation. | Stricter, by reading. The set-up is the same, and both now demand a failure with its text, the first also that the advice finds the lost withdrawal. The 360 s bound only a wait that used to end in a pass after 20 s. |
 | `revoked_grant_without_quorum`, `the_services_key_is_replaced_while_a_thief_has_the_stewards`, `refound_seats_revoked_nodes`, `nothing_is_published_that_was_withdrawn_while_its_version_waited_to_be_saved`, `written_by_one_answer`, and four tests in `years.rs` | They run a steward's command where the first section may be unable to confirm it. They took its warning, and now take the error that has replaced that, and no other (`Shell::delivers`). So do the lab's load of notices and the recorder of promises, which still demand that the notice takes effect. | As strict, by reading. They take two errors, for no confirmation and for entries that cannot be read, and each was that warning before. An undone notice still fails them. The recorder counts such a command as done, so the judge demands its effect as before. Neither then nor now does it judge a command that goes unconfirmed although there is a quorum. |
 | `section_with_notices` in `scenarios/sizes.rs` | It needs a notice that the section has not adopted. Sections now adopt every notice (W11), so the running members are not told of that one. The assertions are unchanged. | As strict, while no member asks the stable contact for that notice. If one did, both tests would pass with no padding tried, so the set-up now asserts that the section has not adopted it. |
