@@ -121,7 +121,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | L6 | ["Saved" was said of chunks that had no sound copy](bug-saved-without-receipts.md) | fixed |
 | L7 | [In a network of one section, leavers left a single copy](bug-last-stayers.md) | fixed |
 | L8 | [Leavers drained a section to four adults](bug-drained-section.md) | fixed |
-| L9 | [A leaver skipped the copies that it could not read](bug-leaver-skips-unreadable-copies.md) | fixed |
+| L9 | [A leaver skipped the copies that it could not read](bug-leaver-skips-unreadable-copies.md) | partly fixed |
 | L10 | [Elders with old disks forked the history](bug-old-disks-fork-the-history.md) | partly fixed |
 | L11 | [A slow `put --into` undid what another had published meanwhile](bug-overlapping-puts.md) | fixed |
 | L12 | [A re-founding dropped acknowledged versions](bug-refounding-drops-versions.md) | partly fixed |
@@ -132,6 +132,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | L17 | [A revoked node could not hand over a last copy under a revoked grant](bug-revoked-node-with-a-last-copy.md) | partly fixed |
 | L18 | [A thief of the steward's key destroys a record by surrounding it](bug-surrounded-record.md) | open |
 | L23 | [The store trusted a second sync after a failed one](bug-second-sync-trusted.md) | fixed |
+| L24 | [Lying spares let a leaver go with a last copy](bug-lying-spares-let-a-leaver-go.md) | partly fixed |
 | W1 | [Two sections owned the same addresses after a re-founding](bug-refound-after-a-merge.md) | partly fixed |
 | W2 | [One child's elders confirmed an address of the other](bug-confirmation-across-a-split.md) | fixed |
 | W3 | [A node with an old disk answered before it had caught up](bug-old-disk-answers.md) | fixed |
@@ -143,7 +144,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | W9 | [`put` gave a link to bytes that the file never had](bug-torn-file.md) | fixed |
 | W10 | [A gateway that was cut off served withdrawn records](bug-cut-off-gateway.md) | fixed |
 | W10 | [Nodes served withdrawn and purged records](bug-nodes-serve-what-is-taken-down.md) | partly fixed |
-| W11 | [`withdraw` reported a notice that the network had discarded](bug-withdrawal-reported-but-lost.md) | partly fixed |
+| W11 | [`withdraw` reported a notice that the network had discarded](bug-withdrawal-reported-but-lost.md) | fixed |
 | W12 | [A revoked grant went on writing](bug-revoked-grant-writes.md) | partly fixed |
 | W13 | [A denied folder's files were served by their own links](bug-denied-files.md) | fixed |
 | W14 | [A resumed download was half of each version, and five smaller wrong answers](bug-small-wrong-answers.md) | fixed |
@@ -171,7 +172,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | S11 | [A publisher made takedowns run for ever, or take a gigabyte](bug-crafted-folders-stop-takedowns.md) | fixed |
 | S12 | [One elder removed a healthy member by adding up old reports](bug-stale-reports.md) | fixed |
 | S13 | [A re-founding seated revoked nodes](bug-refounding-seats-revoked-nodes.md) | fixed |
-| S14 | [Two lying holders block a write for ever](bug-two-refusers.md) | fixed |
+| S14 | [Two lying holders block a write for ever](bug-two-refusers.md) | partly fixed |
 | S14 | [One lying elder undid a demotion](bug-undone-demotion.md) | fixed |
 | S15 | [A publisher takes the room that is kept for repair](bug-room-for-repair.md) | partly fixed |
 | S16 | [The founder's retired key stops a client's writes](bug-retired-founder.md) | partly fixed |
@@ -200,9 +201,10 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | H20 | [Elders that had just restarted kept a dead one in its seat](bug-dead-elder-after-a-restart.md) | fixed |
 | H21 | [Many leavers on slow links starved their own proofs](bug-leavers-starve-their-proofs.md) | fixed |
 | H22 | [Late answers stopped the elders](bug-late-answers-stop-the-elders.md) | fixed |
-| H23 | [A node that had slept never asked its fresh ticket](bug-fresh-ticket-is-never-asked.md) | fixed |
+| H23 | [A node that had slept never asked its fresh ticket](bug-fresh-ticket-is-never-asked.md) | partly fixed |
 | H24 | [A leaver waited for proofs that nobody may give](bug-leaver-with-a-rotten-withdrawn-copy.md) | fixed |
 | H25 | [Leavers wait for room that only the sibling has](bug-leavers-wait-for-a-siblings-room.md) | open |
+| H26 | [One liar keeps a client with an old map out](bug-one-liar-keeps-an-old-map-out.md) | open |
 | P1 | [News of full neighbours was up to 20 minutes old](bug-old-news-of-full-disks.md) | fixed |
 | P2 | [Dead adults kept full disks from deleting](bug-dead-provers.md) | fixed |
 | P3 | [A full section deadlocks although it has room](bug-full-section-deadlock.md) | partly fixed |
@@ -229,6 +231,11 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | P30 | [A holder that answers only challenges is not stood in for](bug-holder-answers-only-challenges.md) | open |
 | P31 | [A publisher that reached no elder saved nothing](bug-no-elder-in-reach.md) | partly fixed |
 | P32 | [Proofs that could no longer count kept a full node from deleting](bug-stale-attempts-to-delete.md) | fixed |
+| P33 | [Uploads that were given up took a node past its download limit](bug-abandoned-uploads-pass-the-limit.md) | partly fixed |
+| P34 | [Many leavers can get a starved elder removed](bug-leavers-overload-a-starved-elder.md) | open |
+| P35 | [Three liars keep a chunk from its holders](bug-liars-keep-a-chunk-from-its-holders.md) | open |
+| P36 | [An elder that is alone in a height repeats itself](bug-lone-elder-repeats-itself.md) | open |
+| P37 | [`audit` failed on a sound history, as its pages were too long for slow links](bug-audit-pages-too-long.md) | fixed |
 | J1 | [The sweep passed even if leavers handed nothing over](bug-blind-sweep.md) | fixed |
 | J2 | [The simulator carried messages of any size](bug-simulator-carried-any-size.md) | fixed |
 | J3 | [The checker excused disks that were at their capacity](bug-checker-excused-crammed-disks.md) | fixed |
