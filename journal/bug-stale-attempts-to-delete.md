@@ -1,6 +1,8 @@
 # Proofs that could no longer count kept a full node from deleting
 
-**P32. Fixed.** While entries came every few seconds and messages were lost, a full node spent its few attempts to delete on generations that had passed, and lacked chunks after three minutes.
+**P32. Partly fixed.** While entries came every few seconds and messages were lost, a full node spent its few attempts to delete on generations that had passed, and lacked chunks after three minutes.
+
+Still open: while entries keep coming seconds apart, several neighbours that withhold their proofs can keep a full node from deleting what it could. Expected to fail: `three_silent_provers_do_not_keep_a_full_node_from_deleting_while_entries_come_quickly`.
 
 **How it showed.** `sim cramped --seed 993008` at 8f69daeb, with 5% of all messages lost. Five large disks were leaving, and radii changed in entry after entry. After 180 s a holder lacked a chunk, although a fifth of its disk was not needed.
 It had deleted one file in the 30 s before its last ten. At generation 136 it was still asking for proofs of generations 129 and 130.
@@ -16,3 +18,18 @@ It had deleted one file in the 30 s before its last ten. At generation 136 it wa
 
 **Attacked by a second developer, by reading only.** Nothing broke. An attempt and its calls go together, so a late proof finds neither. The node proves the chunk to others again, which is safe as it no longer means to delete it.
 What is cancelled is exactly what could not have deleted. A cancelled call never times out, so while entries come faster than every ten seconds, a silent prover is not moved to the end of those who are asked.
+
+## The second attack
+
+A third developer ran that case, and **the fix had made a new bug.** One of twelve adults had its capacity lowered by 30%. One to three others sent no proofs, and an entry came every 3 or 8 s.
+In 12 of 18 runs the node was still above its capacity after 180 s, and in four it had deleted nothing. With the fix undone, all 18 were done within 12 s.
+
+**Fix.** The time that cancelled calls have waited for an adult is added up, until a call to it ends. Ten seconds of that count as a timeout, and move it to the end. Those 18 runs now take at most 17 s. No message has changed.
+The test is `a_silent_prover_does_not_keep_a_full_node_from_deleting_while_entries_come_quickly`, which fails without that.
+
+A first version left one call to each adult open. It worked too, but changed the timing wherever one message was lost, and seed 8 of `a_few_lost_messages_do_not_keep_a_full_node_from_making_room` then failed.
+That node had lacked nothing from 20 s on, and wanted 19 more chunks from 175 s to 194 s, with no entry. It looks like the brief standing in that [seed 12 had met](bug-full-section-deadlock.md#the-mornings). That test looks only once, at 180 s.
+
+**What is left** is older, and shows with both fixes undone too. One seed of six failed with three silent adults. By reading, its farthest copies cannot get five proofs. A pass gives up on a rank after 64 failures, which takes 40 s,
+and each entry begins it anew. So it never comes to the nearer copies that could go. Without the entries that run was done after 140 s. No copy is at risk.
+A pass could keep its place across entries, but an entry can change the ranks. That has not been tried.

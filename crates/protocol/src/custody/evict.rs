@@ -53,9 +53,9 @@ pub struct Evictor {
 impl Evictor {
     /// The order of chunks has changed. Attempts of an earlier generation can delete nothing now, and
     /// each lost message would keep one of the few places for another timeout.
-    pub fn restart(&mut self, cx: &mut Context) {
+    pub fn restart(&mut self, cx: &mut Context, peers: &mut Provers) {
         let section = cx.section;
-        self.proofs.cancel_if(cx, |attempt| !is_current(section, attempt));
+        self.proofs.cancel_if(cx, peers, |attempt| !is_current(section, attempt));
         self.todo.clear();
         (self.fruitless, self.rests_until) = (0, Time::default());
     }

@@ -163,7 +163,7 @@ impl Custody {
         }
         self.refusers.handle_section(cx);
         self.handoff.handle_section(cx, &mut self.storage);
-        self.evictor.restart(cx);
+        self.evictor.restart(cx, &mut self.peers);
         self.has_section = true;
         self.drive(cx);
     }

@@ -62,6 +62,12 @@ impl Provers {
         Some((tip, ahead.map(|(_, key)| key).collect()))
     }
 
+    /// Passes over an adult that has failed a call, for a while.
+    pub fn avoid(&mut self, now: Time, key: PublicKey) {
+        self.avoided.retain(|_, until| *until > now);
+        self.avoided.insert(key, now + MEMORY);
+    }
+
     pub fn is_avoided(&self, now: Time, key: &PublicKey) -> bool {
         self.avoided.get(key).is_some_and(|until| *until > now)
     }
@@ -81,8 +87,7 @@ impl Provers {
     /// Learns from the end of such a call.
     pub fn note(&mut self, cx: &Context, (key, tip): (PublicKey, Tip), result: &CallResult) {
         if matches!(result, Err(_) | Ok(Reply { response: Response::Refused(_), .. })) {
-            self.avoided.retain(|_, until| *until > cx.now);
-            self.avoided.insert(key, cx.now + MEMORY);
+            self.avoid(cx.now, key);
         }
         // A member follows its own section by other means.
         let is_followed = cx.member().is_some() && tip.prefix.overlaps(cx.section.prefix());

@@ -62,6 +62,8 @@ impl Attempt {
 pub struct CopyProofs {
     attempts: BTreeMap<Address, Attempt>,
     calls: BTreeMap<CallId, (Address, PublicKey, Range<u32>, Time)>,
+    /// How long each adult has been waited for in cancelled calls, since a call to it last ended.
+    waited: BTreeMap<PublicKey, Duration>,
     /// The timeout for those whose proofs have been late.
     patience: BTreeMap<PublicKey, Duration>,
 }
@@ -100,11 +102,28 @@ impl CopyProofs {
         std::mem::take(self).calls.into_keys().for_each(|id| cx.out.cancel(id));
     }
 
-    /// Gives up those that are `useless`.
-    pub fn cancel_if(&mut self, cx: &mut Context, useless: impl Fn(&Attempt) -> bool) {
+    /// Gives up those that are `useless`. Their calls will not time out, so the waits are added up. Or else
+    /// a silent adult would be asked first for as long as this comes more often than the timeout.
+    pub fn cancel_if(
+        &mut self,
+        cx: &mut Context,
+        peers: &mut Provers,
+        useless: impl Fn(&Attempt) -> bool,
+    ) {
         self.attempts.retain(|_, attempt| !useless(attempt));
         let calls = self.calls.extract_if(.., |_, (chunk, ..)| !self.attempts.contains_key(chunk));
-        calls.for_each(|(id, _)| cx.out.cancel(id));
+        let mut oldest = BTreeMap::new();
+        for (id, (_, key, _, began)) in calls {
+            cx.out.cancel(id);
+            oldest.entry(key).or_insert(began);
+        }
+        for (key, began) in oldest {
+            *self.waited.entry(key).or_default() += cx.now - began;
+        }
+        self.waited.retain(|key, _| cx.section.knows(key));
+        for (key, _) in self.waited.extract_if(.., |_, waited| *waited >= TIMEOUT) {
+            peers.avoid(cx.now, key);
+        }
     }
 
     /// Asks for the proofs that are lacking. Gives the attempt back once no answer is awaited.
@@ -146,6 +165,7 @@ impl CopyProofs {
     ) -> Option<Attempt> {
         let (chunk, key, range, _) = self.calls.remove(&id)?;
         let mut attempt = self.attempts.remove(&chunk).expect("it lasts as long as its calls");
+        self.waited.remove(&key);
         peers.note(cx, (key, attempt.tip), &result);
         match result.map(|reply| (reply.tip, reply.response)) {
             Ok((tip, wire::Response::Custody(Response::Proof(slice)))) => {
