@@ -109,3 +109,7 @@ One adult had no limit, and nineteen had room for 5.2 or 5.6 more copies. Five o
 
 The elders' meter was attacked by reading. A liar gets no more entries in a day, but it gets them sooner, and can choose fewer and larger ones: at the steady rate, 15 halvings and doublings of its radius in a day.
 Each moves chunks among its neighbours, and none lets a copy be deleted without proofs. It cannot spend another member's steps, as only that member asks for its radius.
+
+**That mend was then attacked in the simulator, and held.** Of 20 adults, one to five had no limit, and the rest had room for what was left of 6.4 copies (once of 8). In two shapes, three or four had room for three chunks only, in the place of liars that shrink.
+Seven shapes on three seeds each had three nights. All 63 mornings had every chunk on its holders, also beside four or five large disks, where there is no relief. Ten quiet minutes afterwards had at most one entry and no fetch, and every chunk could be read.
+No liar that covers everything and stores nothing was run.

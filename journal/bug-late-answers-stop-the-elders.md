@@ -23,3 +23,7 @@ Probes do not show a slow disk or a large proposal on a slow uplink, so there ea
 [another bug](bug-revoked-grant-writes.md), in what elders propose in late rounds.
 
 With both fixes undone, both tests fail.
+
+**A second attack, in the simulator, broke nothing.** It had ten cases, with 7 and 13 elders on six seeds each. Every message was late by 2.5 s or by up to 3.8 s at random, or half of the elders' by 3.5 s. Meanwhile f elders were dead, silent or equivocating,
+elders restarted in the middle of decisions, also from old disks, all nodes restarted, or 20 joined. In the last case f elders sent no votes, and all else 7 s late. Each run decided its three entries, and no checker objected.
+The slowest entry took 98 s, with two equivocators among seven. With dead elders it was 28 s.

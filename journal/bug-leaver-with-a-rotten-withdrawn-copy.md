@@ -30,3 +30,10 @@ By reading only. With three liars or fewer it found no way to lose a chunk, and 
   So it goes only when four others have proved the chunk. But the four that the asker counts need not be four that stay.
 - **Four liars among the eleven keepers are enough, where for any other chunk they must be among the next five holders.** If no honest keeper has a sound copy, the leaver asks the spares as soon as the holders have said so.
   Four lying spares can then let it go before it has handed the chunk over. They could before this fix too, by their yes to `Has`. That is [L24](bug-lying-spares-let-a-leaver-go.md).
+
+## The attack in the simulator
+
+Another developer ran 21 cases on three seeds each, with a0b8485d's rule and before the spares had to wait. In most the leaver had the last sound copy. The keepers' copies or stamps were rotten, deleted or had yet to cross; keepers left, restarted, were full or slow;
+three refused, pretended or sent wrong bytes; 15% of messages were lost; the chunk was purged, its grant revoked, or its withdrawal began or ended during the leave. **Nothing broke.** Every leaver went within 110 s, and unless the chunk was purged, four or more honest nodes had it then.
+
+Each case also ran without the withdrawal. There, three holders in the other section that refused every request about chunks kept the leaver for all 20 minutes of the run, on each seed. It kept its copy. That is the open case of [liars that keep a leaver](bug-liars-keep-a-leaver.md).

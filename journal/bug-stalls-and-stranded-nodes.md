@@ -25,7 +25,7 @@ A second developer has read this, and found no smaller way.
 Growth on a full machine stalled for minutes, four times ([churn-cost.md](churn-cost.md#what-failed-and-what-is-left)). A section of 99 decided nothing for two minutes ([fleets.md](fleets.md)). In the run `homes`, one decided nothing for 64 and 80 s
 after the last fault, while its nodes took live relays for dead ([checker.md](checker.md)). Every elder was alive each time.
 
-Late messages alone cause two such stalls, which are [fixed](bug-late-answers-stop-the-elders.md). A third is open. In the model of `starved.rs`, 60 nodes join a section of 30 at once, and each dials all 13 elders.
+Late messages alone cause two such stalls, which are [fixed](bug-late-answers-stop-the-elders.md), and held under [two attacks](bug-late-answers-stop-the-elders.md#the-attack). A third is open. In the model of `starved.rs`, 60 nodes join a section of 30 at once, and each dials all 13 elders.
 Votes wait in one queue behind those handshakes. The longest time without an entry was 9 s with 2% of a core for each node, 29 s with 0.8% and 59 s with 0.5%. With 0.3%, which an idle node needs, 42 of 90 were adults after four minutes.
 The relays that were taken for dead have no test.
 

@@ -785,9 +785,9 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `lab run --notices`, the turns of the orders | Each storm began again with a purge, and revoked a grant only as its third order. Orders now wait for quorums, so `notices` (seed 179513, at 153dc39) broke no promise, but failed for want of a revocation. The turns now go on from storm to storm. The demand for all three is the same. | As strict, by reading: no judge or demand has changed. Each turn adds one withdrawal, so their count is the right place to go on from. |
 | `scattered`, in `testing/promises` | Its set-up gave up once, before any fault, as 130 addresses had made only nine sections. It now adds nodes until there are ten, and still demands that. Nothing else has changed. | As strict, by reading. It only adds nodes before any fault, and ten sections are still demanded. |
 | The recorder's packet filter, in `testing/promises` | In `liars` 1001 an upload had no answer in 100 s. The recorder's own connection could inherit the mark of a cut-off node's failed call to the same gateway, and was then dropped as that node's. A side experiment shows this, and that it ends once the recorder's packets set their own mark. No party's packets, and no rule of the judge, have changed. | As strict, by reading: it changes only the mark of connections that the recorder itself opens, and those were never to be cut. That this caused the failure is likely, and not proved. |
-| The recorder's `leave`, in `testing/promises` | In `smoke` 1001 it ran `node leave` 22 ms after it had started that node, and the command ended before the node's first line of log. It said that no node runs, so the node was never asked. The recorder now waits until the node's `status.json` names the new process, but only until that is 5 s old, and then runs the command once, as before. The judge and the plan of faults are the same. Of six leaves straight after a start, five failed before, and none now. | not yet reviewed |
-| The set-up of `an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up` and `a_map_from_an_old_disk_is_never_shown_as_current`; `grow_halves` in `refound.rs`, and `grow` in `history.rs` | The first failed in CI, and then in 9 of 96 runs: it waited six minutes for a confirmation from a node that had no seat. It chose its elder as soon as the eighth node was an adult, and in all nine the next entry was the handover that gave that node the chosen one's seat. These set-ups now wait until no handover or split is due (`Network::settle_seats`), as `dev` does at its start. Faults, limits and demands are the same. It then passed 96 of 96. | not yet reviewed |
-| The end of a fleet's plan, where one process plays several shares | On overloaded cores all three of the fleets' tests failed: reads were "unavailable" and writes found no elders, all after the plan's last second. Each host killed its nodes once its own work was done, and recorded no fault, while another share's last reads and writes were still under way. The nodes now run until every share has finished. The phases, the load, each request's own time limit and the judge are the same. Nine runs on crowded cores then passed. | not yet reviewed |
+| The recorder's `leave`, in `testing/promises` | In `smoke` 1001 it ran `node leave` 22 ms after it had started that node, and the command ended before the node's first line of log. It said that no node runs, so the node was never asked. The recorder now waits until the node's `status.json` names the new process, but only until that is 5 s old, and then runs the command once, as before. The judge and the plan of faults are the same. Of six leaves straight after a start, five failed before, and none now. | As strict, by reading. No node runs before its status is written, so the command was right. It still runs once, and a node that is not found 5 s after its start still fails. |
+| The set-up of `an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up` and `a_map_from_an_old_disk_is_never_shown_as_current`; `grow_halves` in `refound.rs`, and `grow` in `history.rs` | The first failed in CI, and then in 9 of 96 runs: it waited six minutes for a confirmation from a node that had no seat. It chose its elder as soon as the eighth node was an adult, and in all nine the next entry was the handover that gave that node the chosen one's seat. These set-ups now wait until no handover or split is due (`Network::settle_seats`), as `dev` does at its start. Faults, limits and demands are the same. It then passed 96 of 96. | As strict, by reading. The diagnosis fits: a promotion and its handover are two entries. The wait asks the signed state what is due, at the very hash that the map shows, so a handover that never comes now fails the test too. The elder still gets its old disk, and the same demands follow. |
+| The end of a fleet's plan, where one process plays several shares | On overloaded cores all three of the fleets' tests failed: reads were "unavailable" and writes found no elders, all after the plan's last second. Each host killed its nodes once its own work was done, and recorded no fault, while another share's last reads and writes were still under way. The nodes now run until every share has finished. The phases, the load, each request's own time limit and the judge are the same. Nine runs on crowded cores then passed. | As strict, by reading. The deaths were the harness's own and in no record. No request gets more time, and a share that fails or panics does not hold the others. Shares in separate processes still end by themselves, so a real fleet can still meet this. |
 | `a_publisher_that_cannot_reach_the_elders_saves_through_other_members` | Before it was first committed, it failed and was eased: the nodes were cut off before any write, and no longer after one. It stays as it is. The harder case is now `a_publisher_that_loses_the_elders_after_it_has_written_saves_through_other_members`, and [the system is fixed](bug-no-elder-in-reach.md#nodes-that-have-just-dropped-out-of-reach) for it. | Stricter. The new test has the same seeds, cuts and demands, with writes before the cut, and the eased one stays. The test as first written was never committed, so it could not be compared. |
 | `a_publisher_that_cannot_reach_the_elders_publishes_through_other_members`, and `returns_to_a_section_without_names` | The first was P31's expected failure, and is now a regression test with the same body. The second can now let records rot, and its two old callers ask for none. | As strict. The first has lost only its mark and its comment. With no rotten record the second does what it did. |
 | `forge_a_version`, in `every_signature_check_refuses_something` | It failed, as it should, once a forwarder checked a version's signature and no forger reached that check. The same forged version now also goes to a forwarder. | Stricter. The elder gets the same forgery and must give the same refusal, and now the forwarder must too. |
@@ -795,13 +795,14 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `revoked_grant_without_quorum`, `the_services_key_is_replaced_while_a_thief_has_the_stewards`, `refound_seats_revoked_nodes`, `nothing_is_published_that_was_withdrawn_while_its_version_waited_to_be_saved`, `written_by_one_answer`, and four tests in `years.rs` | They run a steward's command where the first section may be unable to confirm it. They took its warning, and now take the error that has replaced that, and no other (`Shell::delivers`). So do the lab's load of notices and the recorder of promises, which still demand that the notice takes effect. | As strict, by reading. They take two errors, for no confirmation and for entries that cannot be read, and each was that warning before. An undone notice still fails them. The recorder counts such a command as done, so the judge demands its effect as before. Neither then nor now does it judge a command that goes unconfirmed although there is a quorum. |
 | `section_with_notices` in `scenarios/sizes.rs` | It needs a notice that the section has not adopted. Sections now adopt every notice (W11), so the running members are not told of that one. The assertions are unchanged. | As strict, while no member asks the stable contact for that notice. If one did, both tests would pass with no padding tried, so the set-up now asserts that the section has not adopted it. |
 | `passes_without_a_forgotten_record`, the made-up nodes in `audit::tests::liars`, and the tests in `store/src/index.rs` | The first takes the number of nodes that keep their index, and does not judge a report that fails with no short chunk. Honest made-up nodes answer that they have lost nothing. The index's tests give stamps ([W5](bug-audit-passes-rotten-copies.md)). | Stricter, by reading. An audit that fails for another reason no longer counts as having noticed the loss. The index's tests keep their assertions, and one also checks the stamps. |
-| The lab's `Victims::draw`, and `s03_a_split_happens_amid_handovers_and_a_death_every_second` | It failed once in five runs on busy cores, with four of seven elders alive. The harness is to leave every section a quorum. Two elders were dead, and it killed a node that by its map had no seat, within a quarter of a second of the handover that seated it. While f elders are down, a hit that falls on a node without a seat now goes to the one that ranks last for one. The test also looks at the map after its joins, and not before. As many nodes die, as often, and elders die by the same rule. | not yet reviewed |
-| `a_half_stops_although_its_map_has_only_the_steps_of_a_0_half_that_is_past_the_order`, its last assertion; the simulator's check of an order's signature | It demanded that a half go on if a higher order has replaced the new elders of the 0-side. That left two owners (W1): `a_half_stops_although_its_map_has_obeyed_a_later_order_for_the_0_side_first` has such a history. It now demands that the half stop. The root's signature now also covers the order's list of re-foundings, and the simulator checks it so. | not yet reviewed |
-| `behead` and `a_merged_section_stops…` in `refound.rs`; `the_guide_leads_from_nothing_to_an_archive…` | They chose elders just after a node's return or a merge, when a handover is due. A victim that was unseated meanwhile left the quorum in place. The first two now wait for the handover. The guide's test kills three who also sat before the restart. The numbers of victims and the assertions are the same. Found by reading. | not yet reviewed |
-| `a_withdrawal_is_refused_while_a_collection_cannot_be_read…`, `a_restarted_gateway_refuses_a_denied_folders_files…` | They deleted a manifest's copies without waiting for the fifth, from which repair could bring it back. They now wait for all five, and delete until none is left. Found by reading. | not yet reviewed |
-| The three tests that start 32 nodes and need a split | One draw of addresses in 1,900 leaves a half with under seven. Such a network is now started anew before the test begins. That depends on the addresses alone, so a split that is due and does not come still fails. | not yet reviewed |
-| `a_thief_who_surrounds_a_record…` | In about one run in 700 an honest node shared the thieves' twelve bits, and stayed a holder. The record's text is now chosen so that none does. | not yet reviewed |
-| `the_page_changes_limits_pauses_and_leaves_all_in_one_process` | It demands the same port after a pause, during which the system could give that port to another test. The node is first moved to a port that the system gives to nobody. All steps and assertions after that are the same. | not yet reviewed |
-| The two tests of `formats.rs` that start the committed node | They opened its folder to read its key, just before its start. A child that another test had forked meanwhile shared that lock until its `exec`, and the node waits only 50 ms for it. The key is now read from a second copy. Found by reading. | not yet reviewed |
-| `drained`, in `testing/promises` | At seed 1101 its set-up broke off before any fault, as its 30 keys had made more than two sections. It now takes two siblings among the deepest. Of two sections those are the same as before. The faults and the judge are the same. | not yet reviewed |
-| `s03_a_split_happens_amid_handovers_and_a_death_every_second`, again | The mend above counts only the dead who sit. While fewer than f of those are down, a successor can still be killed after its "ready", and then a sitting elder, so that the new set begins with three of seven dead. The draw now leaves out those whom a sitting or a due set needs, and takes another node. So no second passes without a death any more. Found by reading. | not yet reviewed |
+| The lab's `Victims::draw`, and `s03_a_split_happens_amid_handovers_and_a_death_every_second` | It failed once in five runs on busy cores, with four of seven elders alive. The harness is to leave every section a quorum. Two elders were dead, and it killed a node that by its map had no seat, within a quarter of a second of the handover that seated it. While f elders are down, a hit that falls on a node without a seat now goes to the one that ranks last for one. The test also looks at the map after its joins, and not before. As many nodes die, as often, and elders die by the same rule. | The old harness broke its own rule, by reading, and no promise holds without a quorum. As many die, and an elder is passed over exactly as before. It is a little narrower: while f are down, no successor dies any more, also where the quorum would have stayed. With fewer down one still can. |
+| `a_half_stops_although_its_map_has_only_the_steps_of_a_0_half_that_is_past_the_order`, its last assertion; the simulator's check of an order's signature | It demanded that a half go on if a higher order has replaced the new elders of the 0-side. That left two owners (W1): `a_half_stops_although_its_map_has_obeyed_a_later_order_for_the_0_side_first` has such a history. It now demands that the half stop. The root's signature now also covers the order's list of re-foundings, and the simulator checks it so. | Stricter for safety, by reading: one case that had to go on must now stop, and the checks that a forged order stops nobody are unchanged. It costs that half its writes until the root re-founds it. The simulator's check follows the new format, and covers more. |
+| `behead` and `a_merged_section_stops…` in `refound.rs`; `the_guide_leads_from_nothing_to_an_archive…` | They chose elders just after a node's return or a merge, when a handover is due. A victim that was unseated meanwhile left the quorum in place. The first two now wait for the handover. The guide's test kills three who also sat before the restart. The numbers of victims and the assertions are the same. Found by reading. | As strict, by reading: the same number die, and they now surely sit. The guide's test has at least six to choose its four from. `refound_keeps_every_chunk…` hung once without this change, straight after its second `behead`, which fits. |
+| `a_withdrawal_is_refused_while_a_collection_cannot_be_read…`, `a_restarted_gateway_refuses_a_denied_folders_files…` | They deleted a manifest's copies without waiting for the fifth, from which repair could bring it back. They now wait for all five, and delete until none is left. Found by reading. | As strict, by reading. Both networks have five nodes, so no later copy can come. The wait for five takes the place of the check that something was deleted, and demands more. |
+| The three tests that start 32 nodes and need a split | One draw of addresses in 1,900 leaves a half with under seven. Such a network is now started anew before the test begins. That depends on the addresses alone, so a split that is due and does not come still fails. | As strict, by reading. The odds are right (1 in 1,869), and only the addresses decide a new start, so no failure of the system is tried again. |
+| `a_thief_who_surrounds_a_record…` | In about one run in 700 an honest node shared the thieves' twelve bits, and stayed a holder. The record's text is now chosen so that none does. | As strict, by reading. The thieves must still be all five holders, and the record must still be read afterwards. |
+| `the_page_changes_limits_pauses_and_leaves_all_in_one_process` | It demands the same port after a pause, during which the system could give that port to another test. The node is first moved to a port that the system gives to nobody. All steps and assertions after that are the same. | As strict, by reading. The port is saved before the line that is waited for, and the status is taken only from the new process. The node still listens on port 0, so it must find its old port by itself. |
+| The two tests of `formats.rs` that start the committed node | They opened its folder to read its key, just before its start. A child that another test had forked meanwhile shared that lock until its `exec`, and the node waits only 50 ms for it. The key is now read from a second copy. Found by reading. | As strict, by reading. The key is the same, and the node now meets a folder that the test has not opened. |
+| `drained`, in `testing/promises` | At seed 1101 its set-up broke off before any fault, as its 30 keys had made more than two sections. It now takes two siblings among the deepest. Of two sections those are the same as before. The faults and the judge are the same. | As strict, by reading. A deepest section's sibling is as deep, so the first two are siblings. With two sections nothing changes. With more, the merge that is staged is no longer one into the root. |
+| `s03_a_split_happens_amid_handovers_and_a_death_every_second`, again | The mend above counts only the dead who sit. While fewer than f of those are down, a successor can still be killed after its "ready", and then a sitting elder, so that the new set begins with three of seven dead. The draw now leaves out those whom a sitting or a due set needs, and takes another node. So no second passes without a death any more. Found by reading. | As strict, by reading. It spares only a node whose death would be beyond f in a sitting or a due set, where nothing is promised, and more seconds now have a death. The demands are the same. A second in which the sections cannot be read still has none. |
+| `one_owner_is_left_if_a_stopped_half_is_re_founded_alone…`, and the second wait of `refound_keeps_every_chunk…` | These had no row. The first was W1's expected failure, and has lost that mark. The second now tells the command's last error when it gives up. | As strict, by reading: the first has the same body, and the second the same command and limit. |
