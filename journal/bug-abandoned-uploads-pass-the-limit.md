@@ -26,6 +26,16 @@ Each figure is one run. The scenario had passed before, so the first row says mo
 **Cost.** Under a download limit, what is given up now takes time from what is not. QUIC does not say how much it has thrown away, so a sender that was slower than the limit is charged too much, by up to an eighth of a second.
 `many_puts_at_once_on_slow_nodes_all_finish` took 172 to 178 s in three runs, and 165 to 176 s without the fix. Nothing changes without a download limit, and no format has changed.
 
+## The attack
+
+The fix let a stranger use up the download cheaply. A header of nine bytes was charged a whole window, in any priority that it named. Nine a second from one address made another's upload 5 times slower and urgent repair 14 times,
+in a run of the pacer with paused time. Before the fix, that many cost a tenth. On a real connection, 40 headers took up 5.1 s of the limit.
+
+Now a caller is charged, over all its uploads, no more than its connection has brought (`Conn::take_unread`). The same 40 headers take 0.08 s. `uploads_that_are_only_announced_cost_what_has_arrived` tests the pacer's part.
+The cost is that an upload which is refused on a new connection, before its window has arrived, is charged too little. The runs on real processes above were not repeated.
+
+As before the fix, a header is still granted its first piece, a hundredth of a second, before that has come. So 120 headers a second made the upload 2 times slower and the repair 7 times. Votes did not wait in any of these runs.
+
 ## What is left
 
 - **More than eight windows a second are over the limit by themselves.** A stream's first window is sent before the node can say anything, and QUIC has one size for all streams. A smaller one would hold far senders under the limit.

@@ -13,3 +13,6 @@ Entries so old that nodes may have dropped them are still asked for once, and a 
 **The test.** `members_that_are_too_slow_for_a_whole_page_still_give_the_history`.
 
 **What it cost.** After a round in vain, the rest of that section's history comes in smaller pages.
+
+**The attack.** Another developer found no wrong verdict, but the cost can be large, as the size never grows again. With 1,003 entries and 0.2 s for each request, an audit took 2 s.
+If no member answered for the first 3 s it took 21 s, and after 7 s it took 210 s, at one entry a page. A liar can cause that only while it alone has an entry. Members with 300 B/s to spare still failed the audit, after 42 minutes.

@@ -136,7 +136,17 @@ The last row of the table showed in fewer than one seed in a thousand, so rarer 
 makes it harmless. A section that stops for a late order raises no alarm, and does not yield until it can skip to a checkpoint or is re-founded.
 
 **What the search does not show.** It hands every order to every section, so it says nothing of how soon one gets there. No test with running nodes has these five cases. A late order is not stored: a node that restarts goes on until it is shown that again,
-as its stopped fellows do every ten seconds. Nobody else has attacked these fixes yet.
+as its stopped fellows do every ten seconds.
 
 **What is open.** A state keeps 16 re-foundings, and takes any older order for obeyed, or a replay of one could stop a sound section. The expected failure shows the price. For the same reason, an order with no state of its own still copies a neighbour's list if that is full.
 No fix was tried. One idea is for a state to keep, for each part of its prefix, the highest number that it has forgotten. That changes the format of every state. Re-founding the parent ends the conflict.
+
+## The sixth attack: false stops
+
+Another developer looked for sound sections that these fixes stop, and found none. Two more searches ran 650 seeds each, with prefixes of up to three bits and no limit of four orders. They are not in CI.
+
+- Ten disorderly steps, an order for the whole network, and twelve orderly steps. That order cleared every map, and no replay of an earlier one stopped a section or raised an alarm.
+- Orderly histories in which an order is signed and never delivered, and another follows for the same prefix or its parent, from any subset of the stopped states. The first stopped nothing afterwards, and alarmed no lagging map.
+
+By reading, every new way to stop comes after the root's signature is verified, and that covers the list. Neither search used running nodes or aimed at full lists.
+One doubt was not run: an order from an old state, beside a neighbour whose list is full, may get a list that is short and yet lacks a forgotten order. A replay of that could alarm a lagging map.

@@ -10,7 +10,7 @@
 //!
 //! A download is slowed by reading it slowly, so its sender is one window ahead. If it is given up,
 //! that window has arrived and is never read. It then takes its turns afterwards, on the account of
-//! whoever began the transfer.
+//! whoever began the transfer. A caller is charged no more than its connection has brought.
 //!
 //! With or without a limit, repair also keeps to the rate of the uplink's [`UplinkEstimator`]. There readers
 //! do not wait either, so a wrong rate never holds them back. But their bytes take their turns
@@ -177,7 +177,7 @@ impl Pacer {
 
     /// Starts a transfer of `len` bytes.
     pub fn transfer(&self, by: Initiator, priority: Priority, len: usize) -> Transfer<'_> {
-        Transfer { pacer: self, by, priority, len, left: len }
+        Transfer { pacer: self, by, priority, len, left: len, backing: &|bytes| bytes }
     }
 }
 
@@ -188,12 +188,20 @@ pub struct Transfer<'a> {
     priority: Priority,
     len: usize,
     left: usize,
+    backing: &'a (dyn Fn(usize) -> usize + Sync),
 }
 
-impl Transfer<'_> {
+impl<'a> Transfer<'a> {
+    /// If it is given up, `backing` says how many of its unread bytes can have arrived. Otherwise a header
+    /// alone would cost a whole window.
+    pub fn backed_by(mut self, backing: &'a (dyn Fn(usize) -> usize + Sync)) -> Self {
+        self.backing = backing;
+        self
+    }
+
     /// Waits for its turn, and says how many of `wanted` bytes may move now.
     pub async fn piece(&mut self, wanted: usize) -> usize {
-        let Self { pacer, by, priority, len, left } = *self;
+        let Self { pacer, by, priority, len, left, .. } = *self;
         let class = |limit: &RateLimit| limit.rate.class(by, priority, len);
         let limits = pacer.limits.iter().filter(|limit| class(limit).is_some());
         let bytes = limits.map(|limit| limit.rate.piece_bytes()).fold(wanted, usize::min);
@@ -225,6 +233,7 @@ impl Drop for Transfer<'_> {
         let bytes @ 1.. = self.left.min(self.pacer.window) else { return };
         for limit in &self.pacer.limits {
             if let Some(class) = limit.rate.class(self.by, self.priority, self.len) {
+                let bytes = (self.backing)(bytes);
                 limit.asks.send(PacerMessage::Unread(class, self.by, bytes)).ok();
             }
         }
@@ -599,6 +608,16 @@ mod tests {
         }
         sleep(MAX_UNREAD + Duration::from_secs(1)).await;
         assert!(millis(pass_for(&pacer, stranger(1, 0), Priority::Reader, RATE)).await < 1100);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn uploads_that_are_only_announced_cost_what_has_arrived() {
+        let pacer = download();
+        for priority in [Priority::Agreement, Priority::Reader, Priority::Urgent].repeat(32) {
+            drop(pacer.transfer(stranger(1, 0), priority, 1_000_000).backed_by(&|_| 50));
+        }
+        let took = millis(pass(&pacer, Priority::Urgent, RATE)).await;
+        assert!(took < 1200, "{took} ms");
     }
 
     #[tokio::test(start_paused = true)]

@@ -62,6 +62,8 @@ pub struct Conn {
     failed_calls: AtomicUsize,
     /// The bytes and the packets that the meter has been told of.
     metered: [AtomicU64; 2],
+    /// The bytes that the peer has been charged for, as they may have arrived unread.
+    unread: AtomicU64,
     /// Of a peer's connections, the one with the latest rank is used.
     pub rank: Instant,
     /// The exchanges on it now, and when the last one ended.
@@ -112,6 +114,7 @@ impl Conn {
             for_custody: false.into(),
             failed_calls: 0.into(),
             metered: Default::default(),
+            unread: 0.into(),
             rank,
             usage,
         }
@@ -148,6 +151,15 @@ impl Conn {
         let header = if self.is_relayed() { HEADER_BYTES.1 } else { HEADER_BYTES.0 };
         new(0, stats.udp_tx.bytes + stats.udp_rx.bytes)
             + new(1, stats.udp_tx.datagrams + stats.udp_rx.datagrams) * header
+    }
+
+    /// How many of these `bytes` can have arrived unread. Over all calls, that is no more than has arrived.
+    pub fn take_unread(&self, bytes: usize) -> usize {
+        let arrived = self.connection.stats().udp_rx.bytes;
+        let share = |taken| arrived.saturating_sub(taken).min(bytes as u64);
+        let (Ok(taken) | Err(taken)) =
+            self.unread.fetch_update(Relaxed, Relaxed, |taken| Some(taken + share(taken)));
+        share(taken) as usize
     }
 
     pub fn is_wide(&self) -> bool {

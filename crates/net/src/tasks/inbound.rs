@@ -274,6 +274,8 @@ impl Caller {
         // This comes first, as a message that finds no room has had its window too.
         let by = self.shared.initiator(&self.conn, &self.shared.messages, purpose, header);
         let transfer = self.shared.download.transfer(by, header.priority, header.len());
+        let backing = |bytes| self.conn.take_unread(bytes);
+        let transfer = transfer.backed_by(&backing);
         let (peers, is_publishers) = (&self.shared.peers, self.is_publishers(header));
         let room = if is_publishers && header.len() > SMALL_BYTES {
             let common = || self.claim_common(header);

@@ -51,17 +51,22 @@ async fn both_limits_hold_for_requests_and_for_replies() {
     );
 }
 
-/// The node cannot see how much of each had arrived, so these need not send it.
+/// The node sees only what the whole connection has brought, so the first sends the bytes for all.
 #[tokio::test]
 async fn uploads_that_break_off_are_charged_their_window() {
     let node = Party::new(Config { download: Some(RATE), ..config(0) }).await;
     let rogue = rogue_with(config(2)).await;
-    let (connection, start) = (dial(&rogue, &node.peer, PROTOCOL).await.unwrap(), Instant::now());
-    for _ in 0..10 {
+    let connection = dial(&rogue, &node.peer, PROTOCOL).await.unwrap();
+    let break_off = async |sent: &[u8]| {
         let (mut to, mut from) = connection.open_bi().await.unwrap();
-        to.write_all(&frame(Priority::Reader as u8, 100, MIB, &[])).await.unwrap();
+        to.write_all(&frame(Priority::Reader as u8, 100, MIB, sent)).await.unwrap();
         to.finish().unwrap();
         from.read_to_end(100).await.unwrap_err();
+    };
+    break_off(&vec![0; RATE as usize / 8 * 11]).await;
+    let start = Instant::now();
+    for _ in 0..10 {
+        break_off(&[]).await;
     }
     // Each has waited for the window before it, which is an eighth of a second.
     assert!(start.elapsed() > Duration::from_secs(1), "{:?}", start.elapsed());
