@@ -806,14 +806,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `drained`, in `testing/promises` | At seed 1101 its set-up broke off before any fault, as its 30 keys had made more than two sections. It now takes two siblings among the deepest. Of two sections those are the same as before. The faults and the judge are the same. | As strict, by reading. A deepest section's sibling is as deep, so the first two are siblings. With two sections nothing changes. With more, the merge that is staged is no longer one into the root. |
 | `s03_a_split_happens_amid_handovers_and_a_death_every_second`, again | The mend above counts only the dead who sit. While fewer than f of those are down, a successor can still be killed after its "ready", and then a sitting elder, so that the new set begins with three of seven dead. The draw now leaves out those whom a sitting or a due set needs, and takes another node. So no second passes without a death any more. Found by reading. | As strict, by reading. It spares only a node whose death would be beyond f in a sitting or a due set, where nothing is promised, and more seconds now have a death. The demands are the same. A second in which the sections cannot be read still has none. |
 | `one_owner_is_left_if_a_stopped_half_is_re_founded_alone…`, and the second wait of `refound_keeps_every_chunk…` | These had no row. The first was W1's expected failure, and has lost that mark. The second now tells the command's last error when it gives up. | As strict, by reading: the first has the same body, and the second the same command and limit. |
-| The lab's `Victims::draw`, and `s03_a_split_happens_amid_handovers_and_a_death_every_second` | It failed once in five runs on busy cores, with four of seven elders alive. The harness is to leave every section a quorum. Two elders were dead, and it killed a node that by its map had no seat, within a quarter of a second of the handover that seated it. While f elders are down, a hit that falls on a node without a seat now goes to the one that ranks last for one. The test also looks at the map after its joins, and not before. As many nodes die, as often, and elders die by the same rule. | not yet reviewed |
-| `a_half_stops_although_its_map_has_only_the_steps_of_a_0_half_that_is_past_the_order`, its last assertion; the simulator's check of an order's signature | It demanded that a half go on if a higher order has replaced the new elders of the 0-side. That left two owners (W1): `a_half_stops_although_its_map_has_obeyed_a_later_order_for_the_0_side_first` has such a history. It now demands that the half stop. The root's signature now also covers the order's list of re-foundings, and the simulator checks it so. | Sound, by reading. The half cannot tell whether the replaced elders had absorbed its seal and split, so it must stop. The assertions that an obeyed or forged order stops nothing are unchanged, and the simulator's check covers more. |
-| `behead` and `a_merged_section_stops…` in `refound.rs`; `the_guide_leads_from_nothing_to_an_archive…` | They chose elders just after a node's return or a merge, when a handover is due. A victim that was unseated meanwhile left the quorum in place. The first two now wait for the handover. The guide's test kills three who also sat before the restart. The numbers of victims and the assertions are the same. Found by reading. | not yet reviewed |
-| `a_withdrawal_is_refused_while_a_collection_cannot_be_read…`, `a_restarted_gateway_refuses_a_denied_folders_files…` | They deleted a manifest's copies without waiting for the fifth, from which repair could bring it back. They now wait for all five, and delete until none is left. Found by reading. | not yet reviewed |
-| The three tests that start 32 nodes and need a split | One draw of addresses in 1,900 leaves a half with under seven. Such a network is now started anew before the test begins. That depends on the addresses alone, so a split that is due and does not come still fails. | not yet reviewed |
-| `a_thief_who_surrounds_a_record…` | In about one run in 700 an honest node shared the thieves' twelve bits, and stayed a holder. The record's text is now chosen so that none does. | not yet reviewed |
-| `the_page_changes_limits_pauses_and_leaves_all_in_one_process` | It demands the same port after a pause, during which the system could give that port to another test. The node is first moved to a port that the system gives to nobody. All steps and assertions after that are the same. | not yet reviewed |
-| The two tests of `formats.rs` that start the committed node | They opened its folder to read its key, just before its start. A child that another test had forked meanwhile shared that lock until its `exec`, and the node waits only 50 ms for it. The key is now read from a second copy. Found by reading. | not yet reviewed |
-| `drained`, in `testing/promises` | At seed 1101 its set-up broke off before any fault, as its 30 keys had made more than two sections. It now takes two siblings among the deepest. Of two sections those are the same as before. The faults and the judge are the same. | not yet reviewed |
-| `s03_a_split_happens_amid_handovers_and_a_death_every_second`, again | The mend above counts only the dead who sit. While fewer than f of those are down, a successor can still be killed after its "ready", and then a sitting elder, so that the new set begins with three of seven dead. The draw now leaves out those whom a sitting or a due set needs, and takes another node. So no second passes without a death any more. Found by reading. | not yet reviewed |
 | `uploads_that_break_off_are_charged_their_window` | It demanded that headers alone be charged a window each, which let a stranger use up a limited node's download for next to nothing ([P33](bug-abandoned-uploads-pass-the-limit.md#the-attack)). One upload now first brings the bytes, before the clock starts. The ten that follow and the bound are unchanged. | not yet reviewed |
