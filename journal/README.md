@@ -230,7 +230,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | P29 | [Repair all but stalls when a few slow nodes have the only copies](bug-repair-stalls-on-slow-uplinks.md) | partly fixed |
 | P30 | [A holder that answers only challenges is not stood in for](bug-holder-answers-only-challenges.md) | open |
 | P31 | [A publisher that reached no elder saved nothing](bug-no-elder-in-reach.md) | partly fixed |
-| P32 | [Proofs that could no longer count kept a full node from deleting](bug-stale-attempts-to-delete.md) | fixed |
+| P32 | [Proofs that could no longer count kept a full node from deleting](bug-stale-attempts-to-delete.md) | partly fixed |
 | P33 | [Uploads that were given up took a node past its download limit](bug-abandoned-uploads-pass-the-limit.md) | partly fixed |
 | P34 | [Many leavers can get a starved elder removed](bug-leavers-overload-a-starved-elder.md) | open |
 | P35 | [Three liars keep a chunk from its holders](bug-liars-keep-a-chunk-from-its-holders.md) | open |
