@@ -35,5 +35,6 @@ By reading only. With three liars or fewer it found no way to lose a chunk, and 
 
 Another developer ran 21 cases on three seeds each, with a0b8485d's rule and before the spares had to wait. In most the leaver had the last sound copy. The keepers' copies or stamps were rotten, deleted or had yet to cross; keepers left, restarted, were full or slow;
 three refused, pretended or sent wrong bytes; 15% of messages were lost; the chunk was purged, its grant revoked, or its withdrawal began or ended during the leave. **Nothing broke.** Every leaver went within 110 s, and unless the chunk was purged, four or more honest nodes had it then.
+The same held when they were run again on 586c5155, with L24's wait. Three refusing holders then kept a leaver for up to 249 s.
 
 Each case also ran without the withdrawal. There, three holders in the other section that refused every request about chunks kept the leaver for all 20 minutes of the run, on each seed. It kept its copy. That is the open case of [liars that keep a leaver](bug-liars-keep-a-leaver.md).

@@ -12,6 +12,7 @@ or was cut off at that moment. Until a fix for W10, any reader that had a list p
 Each such connection lasts only a few seconds, so one peer in a round would seldom have been that one. The node now compares with eight peers at once, and asks those that do not lack the piece too.
 
 **Tests.** `a_list_is_fetched_from_a_node_of_another_section`, which fails without the fix, and on real processes `a_withdrawal_that_one_node_is_given_reaches_every_section`. `scattered` now passes at its seed.
+Another developer undid the cause's fix, so that `sources` gave only members, and ran each test once. Both failed: the one on real processes waited its 360 s in vain for every section to adopt the list.
 
 **Cost.** Up to eight small calls before each piece, where there was at most one, and half a second for each piece while one of those peers is silent. While a list is nowhere, that is eight calls in 30 s for good,
 which can keep unused connections to members open. A piece that goes to another section counts there as a stranger's. No format has changed.

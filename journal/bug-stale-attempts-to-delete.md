@@ -24,7 +24,7 @@ What is cancelled is exactly what could not have deleted. A cancelled call never
 A third developer ran that case, and **the fix had made a new bug.** One of twelve adults had its capacity lowered by 30%. One to three others sent no proofs, and an entry came every 3 or 8 s.
 In 12 of 18 runs the node was still above its capacity after 180 s, and in four it had deleted nothing. With the fix undone, all 18 were done within 12 s.
 
-**Fix.** The time that cancelled calls have waited for an adult is added up, until a call to it ends. Ten seconds of that count as a timeout, and move it to the end. Those 18 runs now take at most 17 s. No message has changed.
+**Fix.** The time that cancelled calls have waited for an adult is added up, until a call to it ends. Ten seconds of that count as a timeout, and move it to the end. Those 18 runs now take at most 17 s. No message has changed, and nobody else has attacked this.
 The test is `a_silent_prover_does_not_keep_a_full_node_from_deleting_while_entries_come_quickly`, which fails without that.
 
 A first version left one call to each adult open. It worked too, but changed the timing wherever one message was lost, and seed 8 of `a_few_lost_messages_do_not_keep_a_full_node_from_making_room` then failed.

@@ -10,6 +10,7 @@
 as one that went by it without decoding it would save a wrong name.
 
 **Test.** `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection` has three such names now. It failed without the fix, and without `--no-iri`.
+Another developer ran it again with the long name in it, and the gateway's header switched off. It failed at the `diff` of wget's copy, on each of the three names with an encoded sign.
 
 **Cost.** Answers for such names have `Vary: User-Agent`. Only wget 1.21.3 was tried, and a command without the two flags is as wrong as before.
 

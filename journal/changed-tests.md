@@ -806,4 +806,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `drained`, in `testing/promises` | At seed 1101 its set-up broke off before any fault, as its 30 keys had made more than two sections. It now takes two siblings among the deepest. Of two sections those are the same as before. The faults and the judge are the same. | As strict, by reading. A deepest section's sibling is as deep, so the first two are siblings. With two sections nothing changes. With more, the merge that is staged is no longer one into the root. |
 | `s03_a_split_happens_amid_handovers_and_a_death_every_second`, again | The mend above counts only the dead who sit. While fewer than f of those are down, a successor can still be killed after its "ready", and then a sitting elder, so that the new set begins with three of seven dead. The draw now leaves out those whom a sitting or a due set needs, and takes another node. So no second passes without a death any more. Found by reading. | As strict, by reading. It spares only a node whose death would be beyond f in a sitting or a due set, where nothing is promised, and more seconds now have a death. The demands are the same. A second in which the sections cannot be read still has none. |
 | `one_owner_is_left_if_a_stopped_half_is_re_founded_alone…`, and the second wait of `refound_keeps_every_chunk…` | These had no row. The first was W1's expected failure, and has lost that mark. The second now tells the command's last error when it gives up. | As strict, by reading: the first has the same body, and the second the same command and limit. |
-| `uploads_that_break_off_are_charged_their_window` | It demanded that headers alone be charged a window each, which let a stranger use up a limited node's download for next to nothing ([P33](bug-abandoned-uploads-pass-the-limit.md#the-attack)). One upload now first brings the bytes, before the clock starts. The ten that follow and the bound are unchanged. | not yet reviewed |
+| `uploads_that_break_off_are_charged_their_window` | It demanded that headers alone be charged a window each, which let a stranger use up a limited node's download for next to nothing ([P33](bug-abandoned-uploads-pass-the-limit.md#the-attack)). One upload now first brings the bytes, before the clock starts. The ten that follow and the bound are unchanged. | As strict, by reading. The old test demanded the abuse. The first upload brings enough for all eleven charges, and is over before the clock starts, so only the charges can fill that second. A slow machine can only lengthen it. |
