@@ -36,6 +36,9 @@ The cost is that an upload which is refused on a new connection, before its wind
 
 As before the fix, a header is still granted its first piece, a hundredth of a second, before that has come. So 120 headers a second made the upload 2 times slower and the repair 7 times. Votes did not wait in any of these runs.
 
+**That mend was attacked by another developer, by reading only.** No lost data, panic or endless wait was found. The bound also counts bytes that were read and paid for, so a caller can have each byte charged twice,
+and can save that up on a long connection. What waits to be made up for is still at most four seconds for each priority. A reply that breaks off after its header is still charged a window, but only once for each call that the node itself makes.
+
 ## What is left
 
 - **More than eight windows a second are over the limit by themselves.** A stream's first window is sent before the node can say anything, and QUIC has one size for all streams. A smaller one would hold far senders under the limit.

@@ -112,3 +112,6 @@ Tests: `a_read_that_lists_a_stamp_again_takes_no_room`, which failed before, and
 By reading, a liar gains no way to fail an audit but the one under "Cost", and cannot hide a loss that another remembers.
 
 **More cost.** With 500,000 chunks, on a badly overloaded machine, a start spent 4 to 5 s on the index. A rewrite took 17 s, for which the node's writes wait. It needs room for a second index, so on a full disk it takes the last bytes for a moment, and fails.
+
+**The writing in place was attacked by another developer, by reading only.** Nothing broke. It holds the index's lock, and writes only over a sound record with the same address and length, so it cannot bring back a deleted chunk or hit another's record.
+If the index is deleted while the node runs, reads of chunks that are listed without a stamp can each log a warning until the next start.

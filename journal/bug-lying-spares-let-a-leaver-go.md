@@ -31,3 +31,7 @@ To send from the first attempt, with a plain wait for each chunk, still lost 6 o
 **Tests.** `new_writes_do_not_keep_a_leaver_that_waits_for_silent_holders_of_a_withdrawn_chunk` and `lying_spares_do_not_let_a_leaver_go_before_it_has_sent_each_of_many_withdrawn_chunks`. Both fail with the first fix.
 
 **Cost.** With two silent holders, 100 such chunks take a leaver 20 minutes. They took 30 with the first fix, and 12 before it.
+
+**The second fix was attacked by another developer, by reading only.** Nothing broke. Each holder sets a chunk's wait back only until it has been sent that chunk once, and the time that is subtracted has always passed.
+Chunks that are sent again to silent holders compete for the four places, which delays the first sendings but undoes none.
+A holder that the leaver cannot reach during the four minutes is not waited for, and a sending counts even if the disk then fails to read the chunk. Both belong to what is still open.

@@ -33,3 +33,11 @@ That node had lacked nothing from 20 s on, and wanted 19 more chunks from 175 s 
 **What is left** is older, and shows with both fixes undone too. One seed of six failed with three silent adults. By reading, its farthest copies cannot get five proofs. A pass gives up on a rank after 64 failures, which takes 40 s,
 and each entry begins it anew. So it never comes to the nearer copies that could go. Without the entries that run was done after 140 s. No copy is at risk.
 A pass could keep its place across entries, but an entry can change the ranks. That has not been tried.
+
+## The third attack
+
+A fourth developer attacked the added waits, by reading only. They can delete no copy, as they only change whom the node asks, and no panic was found.
+
+**One neighbour can still slow the deleting.** Any call that ends clears the sum for its adult. So one that answers a single call in each generation, and sits on the rest, is never moved to the end while entries come under ten seconds apart.
+Its open calls fill the 16 places, and the node deletes only a few chunks for each entry. Before the first fix its other calls timed out. This ends with the first ten seconds without an entry.
+It has not been run, and has no test of its own. Left to try is to clear the sum only if no other call to that adult is open.
