@@ -38,6 +38,6 @@ A pass could keep its place across entries, but an entry can change the ranks. T
 
 A fourth developer attacked the added waits, by reading only. They can delete no copy, as they only change whom the node asks, and no panic was found.
 
-**One neighbour can still slow the deleting.** Any call that ends clears the sum for its adult. So one that answers a single call in each generation, and sits on the rest, is never moved to the end while entries come under ten seconds apart.
-Its open calls fill the 16 places, and the node deletes only a few chunks for each entry. Before the first fix its other calls timed out. This ends with the first ten seconds without an entry.
-It has not been run, and has no test of its own. Left to try is to clear the sum only if no other call to that adult is open.
+**One neighbour could still hold the deleting up.** Any call that ended cleared the sum for its adult. So one that answered a single call in each generation, and sat on the rest, was never moved to the end while entries came under ten seconds apart.
+Its open calls filled the 16 places. The sum is now cleared only if no other call to that adult is open.
+`a_prover_that_seldom_answers_does_not_keep_a_full_node_from_deleting_while_entries_come_quickly` failed without that.

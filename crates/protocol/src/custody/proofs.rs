@@ -62,7 +62,7 @@ impl Attempt {
 pub struct CopyProofs {
     attempts: BTreeMap<Address, Attempt>,
     calls: BTreeMap<CallId, (Address, PublicKey, Range<u32>, Time)>,
-    /// How long each adult has been waited for in cancelled calls, since a call to it last ended.
+    /// How long each adult has been waited for in cancelled calls, since it last had no call open.
     waited: BTreeMap<PublicKey, Duration>,
     /// The timeout for those whose proofs have been late.
     patience: BTreeMap<PublicKey, Duration>,
@@ -165,7 +165,9 @@ impl CopyProofs {
     ) -> Option<Attempt> {
         let (chunk, key, range, _) = self.calls.remove(&id)?;
         let mut attempt = self.attempts.remove(&chunk).expect("it lasts as long as its calls");
-        self.waited.remove(&key);
+        if self.calls.values().all(|(_, other, ..)| *other != key) {
+            self.waited.remove(&key);
+        }
         peers.note(cx, (key, attempt.tip), &result);
         match result.map(|reply| (reply.tip, reply.response)) {
             Ok((tip, wire::Response::Custody(Response::Proof(slice)))) => {

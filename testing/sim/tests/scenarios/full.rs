@@ -114,15 +114,20 @@ fn proofs_that_were_lost_in_an_earlier_generation_do_not_hold_deleting_up() {
     );
 }
 
-/// One adult's capacity is lowered, `silent` others never send a proof, and there is an entry every eight seconds.
-fn assert_deletes_amid_entries(seed: u32, silent: usize) {
+/// One adult's capacity is lowered, and there is an entry every eight seconds. In each such stretch,
+/// `silent` others send only so many `proofs`.
+fn assert_deletes_amid_entries(seed: u32, silent: usize, proofs: u32) {
     let mut setup = Setup::new(seed).one_section(4);
     setup.params.spares = 6;
     let mut world = World::grown(setup, 12);
     world.stock(600, LEN);
     world.run_for(secs(60));
     let (node, silent) = (adults(&world)[0], adults(&world)[1..=silent].to_vec());
-    world.drop_messages(move |e| is_proof(e) && silent.contains(&e.from));
+    let sent = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = sent.clone();
+    world.drop_messages(move |e| {
+        is_proof(e) && silent.contains(&e.from) && count.replace(count.get() + 1) >= proofs
+    });
     // The newcomers get no chunks, so their admissions change no chunk's order.
     let old = world.nodes();
     world.drop_messages(move |e| e.kind == Kind::Custody && !old.contains(&e.from));
@@ -132,19 +137,26 @@ fn assert_deletes_amid_entries(seed: u32, silent: usize) {
         assert!(world.now() - start < World::REPAIR_TIME, "it is still above its capacity");
         world.add_node();
         world.run_for(secs(8));
+        sent.set(0);
     }
 }
 
 #[test]
 fn a_silent_prover_does_not_keep_a_full_node_from_deleting_while_entries_come_quickly() {
-    (0..2).for_each(|seed| assert_deletes_amid_entries(seed, 1));
+    (0..2).for_each(|seed| assert_deletes_amid_entries(seed, 1, 0));
+}
+
+#[test]
+fn a_prover_that_seldom_answers_does_not_keep_a_full_node_from_deleting_while_entries_come_quickly()
+{
+    (0..6).for_each(|seed| assert_deletes_amid_entries(seed, 1, 1));
 }
 
 /// Open: journal/bug-stale-attempts-to-delete.md. Each entry begins the pass anew, with the copies that cannot go.
 #[test]
 #[should_panic(expected = "it is still above its capacity")]
 fn three_silent_provers_do_not_keep_a_full_node_from_deleting_while_entries_come_quickly() {
-    (5..32).for_each(|seed| assert_deletes_amid_entries(seed, 3));
+    (5..32).for_each(|seed| assert_deletes_amid_entries(seed, 3, 0));
 }
 
 /// Of 60 adults, 24 die together with the quorum. Thirty of the others have disks at 84%, and six
