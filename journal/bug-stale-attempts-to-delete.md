@@ -2,7 +2,7 @@
 
 **P32. Partly fixed.** While entries came every few seconds and messages were lost, a full node spent its few attempts to delete on generations that had passed, and lacked chunks after three minutes.
 
-Still open: while entries keep coming seconds apart, several neighbours that withhold their proofs can keep a full node from deleting what it could. Expected to fail: `three_silent_provers_do_not_keep_a_full_node_from_deleting_while_entries_come_quickly`.
+Still open: one neighbour that sends each proof just before the timeout can keep a node above its capacity for minutes, and so can several that withhold theirs while entries keep coming seconds apart. Expected to fail: `a_prover_that_answers_just_in_time_does_not_keep_a_full_node_from_deleting`, `three_silent_provers_do_not_keep_a_full_node_from_deleting_while_entries_come_quickly`.
 
 **How it showed.** `sim cramped --seed 993008` at 8f69daeb, with 5% of all messages lost. Five large disks were leaving, and radii changed in entry after entry. After 180 s a holder lacked a chunk, although a fifth of its disk was not needed.
 It had deleted one file in the 30 s before its last ten. At generation 136 it was still asking for proofs of generations 129 and 130.
@@ -41,3 +41,12 @@ A fourth developer attacked the added waits, by reading only. They can delete no
 **One neighbour could still hold the deleting up.** Any call that ended cleared the sum for its adult. So one that answered a single call in each generation, and sat on the rest, was never moved to the end while entries came under ten seconds apart.
 Its open calls filled the 16 places. The sum is now cleared only if no other call to that adult is open.
 `a_prover_that_seldom_answers_does_not_keep_a_full_node_from_deleting_while_entries_come_quickly` failed without that.
+
+## The fourth attack
+
+A fifth developer ran cases with and without that change, four seeds each. With 3 to 11 honest provers that took 0.7 to 5 s, and an entry every 3 or 8 s, deleting was never slower, and often faster.
+A full node's leaving was slower in 3 runs of 20, by 1, 3 and 10 s. A liar that sent 16 or 20 proofs in each generation, or each one after 7 s, held a node up for at most 91 s. Before, it could for over 180 s.
+
+**One liar still wins, with no entry at all.** It sends each proof after 9 s. No call times out or is cancelled, so it is still asked first, and the node deletes about 16 chunks in 9 s.
+With 2,000 chunks and a capacity lowered by 30%, one seed of four was still above it after 180 s, and another took 147 s. A wholly silent prover cost those two 13 s. It is the same without the change, and no copy is at risk.
+Left to try is to ask last whoever has made an attempt late.

@@ -7,7 +7,7 @@ use sectionstore_protocol::client::{WriteError, WriteOptions};
 use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Hash, PublicKey};
 use sectionstore_sim::liar::{Liar, Lies};
-use sectionstore_sim::{Bandwidth, HostId, Kind, Message, Setup, World, millis, secs};
+use sectionstore_sim::{Bandwidth, Fate, HostId, Kind, Message, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -157,6 +157,27 @@ fn a_prover_that_seldom_answers_does_not_keep_a_full_node_from_deleting_while_en
 #[should_panic(expected = "it is still above its capacity")]
 fn three_silent_provers_do_not_keep_a_full_node_from_deleting_while_entries_come_quickly() {
     (5..32).for_each(|seed| assert_deletes_amid_entries(seed, 3, 0));
+}
+
+/// Open: journal/bug-stale-attempts-to-delete.md. Its calls never time out, so it is still asked first.
+#[test]
+#[should_panic(expected = "it is still above its capacity")]
+fn a_prover_that_answers_just_in_time_does_not_keep_a_full_node_from_deleting() {
+    for seed in 0..8 {
+        let mut setup = Setup::new(seed).one_section(4);
+        setup.params.spares = 6;
+        let mut world = World::grown(setup, 12);
+        world.stock(2000, LEN);
+        world.run_for(secs(60));
+        let (node, slow) = (adults(&world)[0], adults(&world)[1]);
+        world.filter(move |e| {
+            if is_proof(e) && e.from == slow { Fate::Delay(secs(9)) } else { Fate::Deliver }
+        });
+        let capacity = world.disk(node).used_bytes() * 7 / 10;
+        world.set_capacity(node, capacity);
+        world.run_for(World::REPAIR_TIME);
+        assert!(world.disk(node).used_bytes() <= capacity, "it is still above its capacity");
+    }
 }
 
 /// Of 60 adults, 24 die together with the quorum. Thirty of the others have disks at 84%, and six
