@@ -762,6 +762,47 @@ fn many_leavers_on_slow_links_get_their_proofs() {
     read_all(&mut world, reader, &chunks);
 }
 
+/// Twelve of 15 adults leave while 24 nodes join, so the leavers need newcomers to become adults. At 30 KB/s the
+/// 15 uplinks carry seven copies of every chunk in 153 s. The outside check allows 200 s.
+fn replace_most_of_a_section(up: u64) {
+    let mut setup = Setup::new(1002).one_section(7);
+    (setup.params.spares, setup.params.chunk_kib) = (2, 16);
+    setup.limits.upload = Some(up);
+    let mut world = World::grown(setup, 15);
+    world.stock(600, 16 << 10);
+    world.run_for(secs(30));
+    let (mut leavers, before) = (world.nodes()[3..].to_vec(), world.fetched_chunks());
+    let mut newcomers = Vec::from_iter((0..24).map(|_| world.add_node()));
+    for node in world.nodes() {
+        world.set_bandwidth(node, Bandwidth { up, ..Bandwidth::HOME });
+    }
+    leavers.iter().for_each(|node| world.leave(*node));
+    for _ in 0..200 {
+        world.run_for(secs(1));
+        world.stop_departed(&mut leavers);
+    }
+    assert!(newcomers.iter().all(|node| world.is_member(*node)), "some have not been admitted");
+    newcomers.retain(|node| !world.is_adult(*node));
+    let (newcomers, leavers) = (newcomers.len(), leavers.len());
+    let fetched = world.fetched_chunks() - before;
+    assert!(
+        newcomers + leavers == 0,
+        "{newcomers} newcomers and {leavers} leavers still wait, after {fetched} fetches"
+    );
+}
+
+#[test]
+fn many_newcomers_take_over_from_leavers_on_fast_links() {
+    replace_most_of_a_section(Bandwidth::HOME.up);
+}
+
+/// Open: journal/bug-newcomers-hold-each-other-up.md.
+#[test]
+#[should_panic(expected = "leavers still wait")]
+fn many_newcomers_take_over_from_leavers_on_slow_links() {
+    replace_most_of_a_section(30_000);
+}
+
 /// Only three honest adults stay, so the two leavers wait for good. Nobody else can take the liars' places.
 #[test]
 fn waiting_leavers_stand_in_for_lying_holders() {
