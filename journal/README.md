@@ -243,6 +243,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | J4 | [The checker failed two runs for the wrong reasons](bug-checker-failed-sound-runs.md) | fixed |
 | J4 | [The simulator judged a removal too late](bug-removal-judged-late.md) | fixed |
 | J5 | [The judges excuse what the promises do not](bug-judges-excuse-too-much.md) | fixed |
+| J6 | [Some tests on real processes failed now and then](bug-tests-that-failed-now-and-then.md) | fixed |
 
 ## Old words
 

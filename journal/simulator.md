@@ -245,3 +245,6 @@ Three more seeds at 8f69daeb passed the limit of 300 s of real time while they g
 
 **Calm takes longer than it did.** For every 100 seeds of the sweep, 4.0 runs waited over two minutes for it, against 0.8 at feaf36e. That is not traced, and the judge has changed too. None waited over four.
 Only 0.3 waited over a minute for repair, against 0.9, and none over two. One entry ended up on no running node.
+
+After the last fixes, at 2b60f8bb, **1,200 more new seeds all passed:** 900 of the sweep (200 from 928000000, and 700 from 928001000), and 100 each of `names` (from 928100000), `takedowns` (928200000) and `exodus` (928300000).
+`cramped`, `defaults` and the harsh mix were not run again.
