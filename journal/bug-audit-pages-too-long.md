@@ -1,14 +1,15 @@
-# `audit` failed on a sound history, as its pages were too long for slow links
+# On slow links `audit` failed a sound history, and passed a broken one
 
-**P37. Fixed.** An audit said that no member gives an entry, although six elders had it and were running.
+**P37. Fixed, at the second attempt.** An audit said that no member gives an entry, although six elders had it and were running. Worse, it took such silence about an old entry for a sign
+that nodes had dropped it, and passed. This file said "fixed" after the first attempt, [which was not true](#the-first-fix-was-not-enough-and-its-test-was-eased).
 
 **How it showed.** In the outside check's `slow-wild` (seed 1002, at 2eb75a7), during a wave of leavers. Only elders on uplinks of 60 KB/s had the entry, and those links were full. The next audit, 25 s later, passed.
 
 **The cause.** The audit always asked for the longest page, 128 KiB, and gave each member 15 s. A page goes last on a member's link, so a member with under 9 KB/s to spare could never give one, however often it was asked.
 The record of that run does not show the requests, so it is an inference that this was its cause. A member that can spare nothing at all looks the same, and for that the audit's "audit again" is the right answer.
 
-**The fix** (`audit/fetch.rs`). Each round in vain leaves a quarter of the size, down to one entry, and the walk keeps the size that got through. A round is in vain only if no member at all has given the page, so a liar cannot shrink it.
-Entries so old that nodes may have dropped them are still asked for once, and a miss there is reported as a gap.
+**The first fix** (`audit/fetch.rs`). Each round in vain leaves a quarter of the size, down to one entry, and the walk keeps the size that got through. A round is in vain only if no member at all has given the page, so a liar cannot shrink it.
+Entries so old that nodes may have dropped them were still asked for once, and a miss there was reported as a gap.
 
 **The test.** `members_that_are_too_slow_for_a_whole_page_still_give_the_history`.
 
@@ -16,3 +17,23 @@ Entries so old that nodes may have dropped them are still asked for once, and a 
 
 **The attack.** Another developer found no wrong verdict, but the cost can be large, as the size never grows again. With 1,003 entries and 0.2 s for each request, an audit took 2 s.
 If no member answered for the first 3 s it took 21 s, and after 7 s it took 210 s, at one entry a page. A liar can cause that only while it alone has an entry. Members with 300 B/s to spare still failed the audit, after 42 minutes.
+
+
+## The first fix was not enough, and its test was eased
+
+**How it showed.** The test at first counted all but the last 16 entries as old, and failed at 1,000 B/s with the fix. Its author changed it to the default retention, under which none of its entries is old, and it passed.
+That is against the rule for fault tests. A later review found that the draft was right. With the default retention, 2,540 entries and one invalid among the old, an audit at 1,000 B/s said `INCOMPLETE`, said that nodes had
+dropped the entries, and exited with 0. Before the first fix it had refused. A link that slowed down midway did the same with or without that fix. The bookmark moved on, so no later audit read the entry either.
+
+**The cause.** The audit could not tell "I lack it" from no answer. For an old entry it asked only 16 members, once, and took any miss for a drop. A miss on an absorbed side was excused in the same way.
+
+**The fix.** A gap is excused only if two thirds of the members have said that they lack the entry. Otherwise the audit fails with "no member gives entry", unless it finds a worse fault, and leaves its bookmark where it was.
+Old entries are asked of all members, and in all rounds, with smaller pages in each. To demand every member's word would let one dead node or one liar fail every audit that reaches the dropped entries.
+
+**The tests.** `members_that_are_too_slow_for_a_whole_page_still_give_the_history` has its first set-up again, beside the eased one. It fails without this fix, as do `no_link_is_so_slow_that_an_old_invalid_entry_passes`,
+`an_audit_that_is_cut_off_among_old_entries_fails_and_the_next_reads_them`, `an_old_entry_is_read_whichever_member_alone_has_it` and `a_gap_is_excused_only_if_two_thirds_of_the_members_say_that_they_lack_the_entry`.
+`silence_about_old_entries_hides_no_fork` guards against a side effect, and passed before.
+
+**What it cost.** An audit that meets a gap fails while over a third of that section's members are silent. Each true gap costs a request to every member, and up to 83 s if one is silent, where it cost 16 requests and one timeout.
+
+**The limits.** A link on which one entry takes over 15 s still fails the audit, which says to try again. An old entry that two thirds lack is reported as a gap, even if one of the silent rest has it.

@@ -1,7 +1,8 @@
 //! Gathering the entries that lead up to the verified heads.
 //!
 //! The walk goes back by hash, so no member can alter or leave out an entry. It can only
-//! withhold one, and then another member is asked.
+//! withhold one, and then another member is asked. Silence is no sign that an entry is gone: the
+//! member may be down, or its link or the auditor's may be slow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -14,7 +15,7 @@ use sectionstore_protocol::{Hash, Network, Notices, Prefix, PublicKey};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::replay::{Bookmark, parents};
+use super::replay::{Ancestors, Bookmark, parents};
 use super::{NODES_AT_ONCE, Nodes};
 
 /// How long a member has before the next is asked as well.
@@ -25,8 +26,6 @@ const ROUNDS: u32 = 5;
 /// quarter, as a page goes last on a member's link, and may have been too long to arrive in time.
 const FIRST_PAGE_BYTES: u32 = 128 * 1024;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(2);
-/// How many members are asked, once, for an entry that they may have dropped for its age.
-const ASKS_FOR_OLD: usize = 16;
 /// After so many pages another member is asked first. One that gives an entry at a time, and always just
 /// within its head start, would otherwise set the pace to the end.
 const PAGES_IN_A_TURN: usize = 8;
@@ -45,21 +44,31 @@ struct Wanted {
     max_bytes: u32,
 }
 
-/// Fetches the ancestors of `head`, those on sealed branches too, and gives them by their hashes.
-/// It stops at the `junctions`, or where no member of the `heads` has any more. It does not insist
-/// on entries that lie `old` entries back or further, which nodes may have dropped.
+/// Why no member has given an entry.
+#[derive(PartialEq)]
+enum Miss {
+    /// Two thirds of them say that they lack it. To demand all would let one that is down, or one
+    /// liar, fail every audit of a history whose oldest entries have been dropped.
+    Lacking,
+    /// Too few say so, and the others may have it.
+    Unanswered,
+}
+
+/// Fetches the ancestors of `head`, those on sealed branches too. It stops at the `junctions`, or where
+/// no member of the `heads` gives any more. Nodes may have dropped the entries that lie `old` entries
+/// back or further, so one that says it lacks such an entry is not asked again.
 pub(super) async fn entries(
     nodes: &impl Nodes,
     network: &Network,
     (heads, head): (&[Section], &Section),
     (start, junctions): (&Bookmark, &Mutex<BTreeSet<Hash>>),
     old: u32,
-) -> BTreeMap<Hash, Entry> {
+) -> Ancestors {
     let is_junction =
         |hash: &Hash| junctions.lock().expect("nothing panics under it").contains(hash);
     let is_last = |header: &Header| is_junction(&header.parent) || start.is_past(header);
     let (mut entries, mut wanted) = (BTreeMap::new(), vec![last_of(head, old)]);
-    let mut pages = 0;
+    let (mut unanswered, mut pages) = (BTreeSet::new(), 0);
     while let Some(want) = wanted.pop() {
         if entries.contains_key(&want.hash) || is_junction(&want.hash) {
             continue;
@@ -67,7 +76,10 @@ pub(super) async fn entries(
         pages += 1;
         let turn = (pages % PAGES_IN_A_TURN == 0).then_some(pages / PAGES_IN_A_TURN);
         let page = page(nodes, network, heads, (want, turn), &is_last).await;
-        let Some((source, max_bytes, page)) = page else { continue };
+        if page.as_ref().is_err_and(|miss| *miss == Miss::Unanswered) {
+            unanswered.insert(want.hash);
+        }
+        let Ok((source, max_bytes, page)) = page else { continue };
         for (taken, entry) in (1..).zip(page) {
             let due = want.due.saturating_sub(taken);
             let ask_first = Some(source);
@@ -76,7 +88,7 @@ pub(super) async fn entries(
             entries.insert(entry.header().hash(), entry);
         }
     }
-    entries
+    Ancestors { entries, unanswered }
 }
 
 /// The last entry of `section` and some before it, newest first.
@@ -86,7 +98,7 @@ pub(super) async fn latest(
     section: &Section,
 ) -> Option<Vec<Entry>> {
     let heads = std::slice::from_ref(section);
-    Some(page(nodes, network, heads, (last_of(section, 1), None), &|_| false).await?.2)
+    Some(page(nodes, network, heads, (last_of(section, 1), None), &|_| false).await.ok()?.2)
 }
 
 /// The notices that have come into `section` since it was `before`, newest first. None if its members do
@@ -101,7 +113,8 @@ pub(super) async fn adopted_since(
     let (heads, end) = (std::slice::from_ref(section), before.head());
     let is_last = |header: &Header| header.parent == end;
     while want.hash != end && section.notices != before.notices {
-        let (_, max_bytes, page) = page(nodes, network, heads, (want, None), &is_last).await?;
+        let (_, max_bytes, page) =
+            page(nodes, network, heads, (want, None), &is_last).await.ok()?;
         want.max_bytes = max_bytes;
         for entry in page {
             want.hash = entry.header().parent;
@@ -129,44 +142,51 @@ async fn page(
     heads: &[Section],
     (want, turn): (Wanted, Option<usize>),
     is_last: &impl Fn(&Header) -> bool,
-) -> Option<(PublicKey, u32, Vec<Entry>)> {
+) -> Result<(PublicKey, u32, Vec<Entry>), Miss> {
     let heirs = heads.iter().filter(|head| head.prefix().overlaps(want.prefix));
     let mut members: Vec<_> =
         heirs.flat_map(|head| head.members.values().map(move |member| (head, member))).collect();
     members.sort_by_key(|(_, member)| (Some(member.key) != want.ask_first, member.since));
-    let is_old = want.due == 0;
-    if is_old {
-        members.truncate(ASKS_FOR_OLD);
-    }
     if let Some(next) = turn.and_then(|turn| turn.checked_rem(members.len())) {
         members[..=next].rotate_right(1);
     }
+    // The page is empty only if the member says that it lacks the entry.
     let ask = async |section, key, max_bytes| {
         let request = Request::Entries { last: want.hash, max_bytes };
         let Response::Entries(mut page) = nodes.ask(section, key, request).await? else {
             return None;
         };
+        if page.is_empty() {
+            return Some((key, page));
+        }
         let last = page.iter().position(|entry| is_last(entry.header()));
         page.truncate(last.map_or(page.len(), |last| last + 1));
         let network = network.clone();
         let page = spawn_blocking(move || genuine(&network, want.hash, page)).await.ok()?;
-        (!page.is_empty()).then_some((key, max_bytes, page))
+        (!page.is_empty()).then_some((key, page))
     };
-    for round in 0..if is_old { 1 } else { ROUNDS } {
+    let mut lacking = BTreeSet::new();
+    for round in 0..ROUNDS {
+        let mut unasked = members.clone();
+        unasked.retain(|(_, member)| want.due > 0 || !lacking.contains(&member.key));
+        if unasked.is_empty() {
+            break;
+        }
         sleep(BETWEEN_ROUNDS * round.min(1)).await;
         let max_bytes = (want.max_bytes >> (2 * round)).max(1);
-        let (mut unasked, mut answers) = (members.iter(), FuturesUnordered::new());
+        let (mut unasked, mut answers) = (unasked.into_iter(), FuturesUnordered::new());
         loop {
             let next = unasked.next();
             answers.extend(next.map(|(section, member)| ask(section, member.key, max_bytes)));
             match tokio::time::timeout(HEAD_START, answers.next()).await {
-                Ok(Some(Some(page))) => return Some(page),
+                Ok(Some(Some((key, page)))) if page.is_empty() => drop(lacking.insert(key)),
+                Ok(Some(Some((key, page)))) => return Ok((key, max_bytes, page)),
                 Ok(None) => break,
                 Ok(Some(None)) | Err(_) => {}
             }
         }
     }
-    None
+    Err(if 3 * lacking.len() >= 2 * members.len() { Miss::Lacking } else { Miss::Unanswered })
 }
 
 /// The part of `page` that is a certified chain ending in `last`. An entry's hash does not cover

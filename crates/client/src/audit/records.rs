@@ -3,7 +3,6 @@
 //! Kept entries are in one file for each audit, in the order in which they were replayed. So the
 //! files can be replayed again one section at a time, long after all nodes have dropped the entries.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
@@ -16,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tracing::warn;
 
-use super::replay::{Bookmark, Replay};
+use super::replay::{Ancestors, Bookmark, Replay};
 use crate::Error;
 use crate::error::blocking;
 
@@ -97,14 +96,15 @@ fn entries_path(dir: &Path, network: &Network, start: &Bookmark) -> PathBuf {
 /// Verifies and replays the entries that the audit after `start` has kept.
 fn replay_file(path: &Path, network: &Network, start: &Bookmark, old: u32) -> io::Result<Bookmark> {
     let mut file = BufReader::new(File::open(path)?);
-    let (mut replay, mut entries) = (Replay::new(network, start, old, Vec::new()), BTreeMap::new());
+    let (mut replay, mut kept) =
+        (Replay::new(network, start, old, Vec::new()), Ancestors::default());
     while !file.fill_buf()?.is_empty() {
         match read_item(&mut file)? {
             RecordItem::Entry(entry) => {
                 entry.verify(network).map_err(io::Error::other)?;
-                entries.insert(entry.header().hash(), entry);
+                kept.entries.insert(entry.header().hash(), entry);
             }
-            RecordItem::Head(head) => drop(replay.follow(&head, std::mem::take(&mut entries))),
+            RecordItem::Head(head) => drop(replay.follow(&head, std::mem::take(&mut kept))),
         }
     }
     replay.finish().1.map_err(io::Error::other)

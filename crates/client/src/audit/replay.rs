@@ -7,7 +7,8 @@
 //!
 //! An entry that nobody gives makes a [`Gap`]. What follows a gap has no state to be judged by, but
 //! must be certified, and none may conflict with it. A gap is no fault if nodes may have dropped the entry for its
-//! age, or if it ended a side that has dwindled and been absorbed or re-founded.
+//! age, or if it ended a side that has dwindled and been absorbed or re-founded. But either excuse takes the
+//! members' word that they lack it. No later audit would look there again, so their silence is a fault.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -56,7 +57,7 @@ pub struct Gap {
     pub prefix: Prefix,
     /// Its hash.
     pub entry: Hash,
-    /// Whether it is so old that nodes may have dropped it.
+    /// Whether the members lack it, and it is so old that they may have dropped it.
     pub dropped: bool,
 }
 
@@ -64,7 +65,9 @@ pub struct Gap {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum HistoryFault {
-    #[error("no member gives entry {entry} of section /{prefix}: audit again when more are up")]
+    #[error(
+        "no member gives entry {entry} of section /{prefix}: audit again when more are in reach"
+    )]
     Withheld { prefix: Prefix, entry: Hash },
     #[error("entry {entry} of section /{prefix} breaks the rules ({why}): tell the steward")]
     Invalid { prefix: Prefix, entry: Hash, why: Invalid },
@@ -139,6 +142,15 @@ fn check_signers(entries: &[Entry]) -> Result<(), HistoryFault> {
     usurper.map_or(Ok(()), |header| Err(fork(header)))
 }
 
+/// What could be had of the entries that lead to a head.
+#[derive(Default)]
+pub(super) struct Ancestors {
+    /// By their hashes. Their certificates have been verified.
+    pub entries: BTreeMap<Hash, Entry>,
+    /// Those that nobody gave, although too few members said that they lack them.
+    pub unanswered: BTreeSet<Hash>,
+}
+
 pub(super) struct Replay<'a> {
     network: &'a Network,
     start: &'a Bookmark,
@@ -153,6 +165,8 @@ pub(super) struct Replay<'a> {
     unjudged: BTreeMap<Hash, Option<HistoryFault>>,
     /// What members stand at, by its hash, until the replay meets it.
     shown: BTreeMap<Hash, Vec<Arc<Certified>>>,
+    /// For the first gap that may be none. The replay goes on, as it may yet find a worse fault.
+    unanswered: Option<HistoryFault>,
     heads: Vec<Section>,
     found: Histories,
 }
@@ -179,6 +193,7 @@ impl<'a> Replay<'a> {
             terms,
             unjudged,
             shown: BTreeMap::new(),
+            unanswered: None,
             heads,
             found: Histories {
                 resumed: start.audits > 0,
@@ -203,8 +218,8 @@ impl<'a> Replay<'a> {
     }
 
     /// Replays those of `entries` that lead to `head` and are new, and gives them, oldest first.
-    /// Their certificates must have been verified. After a fault it does nothing.
-    pub fn follow(&mut self, head: &Section, entries: BTreeMap<Hash, Entry>) -> Vec<Entry> {
+    /// After a fault it does nothing.
+    pub fn follow(&mut self, head: &Section, entries: Ancestors) -> Vec<Entry> {
         self.heads.push(head.clone());
         self.found.refoundings.extend(&head.refoundings);
         if self.found.fault.is_some() {
@@ -250,8 +265,8 @@ impl<'a> Replay<'a> {
             self.found.alarm =
                 head.map(|head| Fork { prefix, accepted: head.head(), conflicting: seen.clone() });
         }
-        self.found.fault =
-            untiled.or(self.found.fault).or(conflicting.map(|seen| fork(&seen.header)));
+        let forked = conflicting.map(|seen| fork(&seen.header));
+        self.found.fault = untiled.or(self.found.fault).or(forked).or(self.unanswered);
         self.found.sections = self.heads.len();
         let bookmark = Bookmark {
             audits: self.start.audits + 1,
@@ -264,7 +279,8 @@ impl<'a> Replay<'a> {
     }
 
     /// Picks the ancestors of `head` back to the junctions, and notes the gaps.
-    fn ancestors(&mut self, head: &Section, mut entries: BTreeMap<Hash, Entry>) -> Vec<Entry> {
+    fn ancestors(&mut self, head: &Section, fetched: Ancestors) -> Vec<Entry> {
+        let Ancestors { mut entries, unanswered } = fetched;
         let (mut picked, mut seen) = (Vec::new(), BTreeSet::new());
         let mut wanted = vec![(head.head(), head.prefix(), 0)];
         while let Some((hash, prefix, depth)) = wanted.pop() {
@@ -275,10 +291,11 @@ impl<'a> Replay<'a> {
                 wanted.extend(parents(&entry).map(|(hash, of)| (hash, of, depth + 1)));
                 picked.push(entry);
             } else {
-                let dropped = depth >= self.old;
+                let (is_old, is_lacking) = (depth >= self.old, !unanswered.contains(&hash));
                 let fault = HistoryFault::Withheld { prefix, entry: hash };
-                self.unjudged.insert(hash, (!dropped).then_some(fault));
-                self.found.gaps.push(Gap { prefix, entry: hash, dropped });
+                self.unjudged.insert(hash, (!is_old).then_some(fault));
+                self.unanswered = self.unanswered.or((!is_lacking).then_some(fault));
+                self.found.gaps.push(Gap { prefix, entry: hash, dropped: is_old && is_lacking });
             }
         }
         picked

@@ -81,6 +81,20 @@ impl Story {
         self.cast.find(section, &[Observation::Unreachable(*victim)])
     }
 
+    /// An entry that is certified, but invalid.
+    fn remove_without_evidence(&mut self, section: &Section) -> Vec<Section> {
+        let (cast, network) = (&self.cast, &self.cast.network);
+        let Change::Batch(batch) = self.removal(section) else { unreachable!() };
+        let mut header =
+            section.draft(network, Change::Batch(batch.clone()).into()).unwrap().header;
+        let change = Change::Batch(Batch { reports: BTreeMap::new(), ..batch });
+        header.change = change.hash();
+        let entry = cast.certify(Draft { header, change: change.into() });
+        let next = section.advance(network, &entry).unwrap();
+        self.entries.push(entry);
+        next
+    }
+
     /// The last two entries up to `last`, so that every walk takes several pages.
     fn page(&self, last: sectionstore_protocol::Hash) -> Vec<Entry> {
         let find = |hash| self.entries.iter().find(|entry| entry.header().hash() == hash).cloned();
@@ -192,10 +206,12 @@ impl Nodes for OnSlowLinks<'_> {
 async fn members_that_are_too_slow_for_a_whole_page_still_give_the_history() {
     let (mut story, root) = Story::begin();
     let heads = [(0..400).fold(root, |head, _| story.decide(&head, Change::empty()).remove(0))];
-    for speed in [4000, 1000] {
-        let found =
-            story.audit_with(&OnSlowLinks(&story, speed), &heads, &Records::default()).await;
-        assert_eq!((found.fault, found.entries), (None, story.entries.len()), "at {speed} B/s");
+    // With the first, most of the entries are so old that nodes might have dropped them.
+    for records in [unrecorded(), Records::default()] {
+        for speed in [4000, 1000] {
+            let found = story.audit_with(&OnSlowLinks(&story, speed), &heads, &records).await;
+            assert_eq!((found.fault, found.entries), (None, story.entries.len()), "at {speed} B/s");
+        }
     }
 }
 
@@ -246,14 +262,7 @@ async fn a_conflicting_entry_is_a_fork_whichever_entry_is_withheld() {
 #[tokio::test(start_paused = true)]
 async fn a_certified_removal_without_evidence_is_invalid() {
     let (mut story, root) = Story::begin();
-    let (cast, network) = (&story.cast, &story.cast.network);
-    let Change::Batch(batch) = story.removal(&root) else { unreachable!() };
-    let mut header = root.draft(network, Change::Batch(batch.clone()).into()).unwrap().header;
-    let change = Change::Batch(Batch { reports: BTreeMap::new(), ..batch });
-    header.change = change.hash();
-    let entry = cast.certify(Draft { header, change: change.into() });
-    let heads = root.advance(network, &entry).unwrap();
-    story.entries.push(entry);
+    let heads = story.remove_without_evidence(&root);
     let fault = story.audit(&heads).await.fault;
     assert!(
         matches!(fault, Some(HistoryFault::Invalid { why: Invalid::NoEvidence, .. })),

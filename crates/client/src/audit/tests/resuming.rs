@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 
+use sectionstore_protocol::Hash;
+
 use super::*;
 
 fn records(dir: &tempfile::TempDir, keep: bool) -> Records {
@@ -90,6 +92,98 @@ async fn a_missing_entry_is_a_fault_unless_it_is_old() {
         story.forget(keep as usize);
         assert_eq!(story.audit(&heads).await.fault.is_none(), is_old);
     }
+}
+
+/// A history whose one invalid entry is old, and that entry.
+fn with_an_old_invalid_entry() -> (Story, [Section; 1], Hash) {
+    let (mut story, root) = Story::begin();
+    let invalid = story.remove_without_evidence(&root).remove(0);
+    let heads = [story.idle(&invalid, 400)];
+    (story, heads, invalid.head())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_link_is_so_slow_that_an_old_invalid_entry_passes() {
+    let (story, heads, _) = with_an_old_invalid_entry();
+    for speed in [4000, 1000, 600, 300, 100, 30] {
+        let found = story.audit_with(&OnSlowLinks(&story, speed), &heads, &unrecorded()).await;
+        assert!(found.fault.is_some(), "passed at {speed} B/s");
+        assert!(found.gaps.iter().all(|gap| !gap.dropped), "at {speed} B/s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_that_is_cut_off_among_old_entries_fails_and_the_next_reads_them() {
+    let (dir, (story, heads, invalid)) =
+        (tempfile::tempdir().unwrap(), with_an_old_invalid_entry());
+    for keep in [false, true] {
+        let (records, pages) = (records(&dir, keep), Cell::new(0));
+        let members = |section: &Section, _, request: Request| {
+            pages.set(pages.get() + u32::from(matches!(request, Request::Entries { .. })));
+            story.answer(section, &request).filter(|_| pages.get() < KEEP)
+        };
+        let fault = story.audit_with(&members, &heads, &records).await.fault;
+        assert!(matches!(fault, Some(HistoryFault::Withheld { .. })), "{fault:?}");
+        let fault = story.audit_into(&heads, &records).await.fault;
+        assert!(matches!(fault, Some(HistoryFault::Invalid { entry, .. }) if entry == invalid));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_entry_is_read_whichever_member_alone_has_it() {
+    let (mut story, root) = Story::begin();
+    let heads = [story.idle(&root, KEEP)];
+    for only in root.members.values() {
+        let members = |section: &Section, key, request: Request| match request {
+            Request::Entries { last, .. } => {
+                let mut page = story.page(last);
+                let has = key == only.key || last != story.entries[0].header().hash();
+                page.truncate(usize::from(has));
+                Some(Response::Entries(page))
+            }
+            _ => story.answer(section, &request),
+        };
+        let found = story.audit_with(&members, &heads, &unrecorded()).await;
+        assert_eq!((found.fault, found.entries), (None, story.entries.len()));
+    }
+}
+
+/// The first story has dropped its old entries, and the second has lost one of an absorbed side.
+#[tokio::test(start_paused = true)]
+async fn a_gap_is_excused_only_if_two_thirds_of_the_members_say_that_they_lack_the_entry() {
+    let (mut aged, root) = Story::begin();
+    let idle = vec![aged.idle(&root, 2 * KEEP)];
+    aged.forget(KEEP as usize);
+    let (mut merged, halves) = Story::eventful();
+    merged.entries.remove(5);
+    for (story, heads) in [(aged, idle), (merged, halves)] {
+        let keys = Vec::from_iter(heads.last().unwrap().members.values().map(|it| it.key));
+        for silent in 0..=keys.len() {
+            let members = |section: &Section, key, request: Request| {
+                let answer = story.answer(section, &request)?;
+                let lacks = matches!(&answer, Response::Entries(page) if page.is_empty());
+                (!lacks || !keys[..silent].contains(&key)).then_some(answer)
+            };
+            let found = story.audit_with(&members, &heads, &unrecorded()).await;
+            let is_excused = 3 * silent <= keys.len();
+            assert_eq!((found.gaps.len(), found.fault.is_none()), (1, is_excused), "{silent}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn silence_about_old_entries_hides_no_fork() {
+    let (mut story, root) = Story::begin();
+    let parent = story.idle(&root, 2 * KEEP);
+    let heads = story.decide(&parent, Change::empty());
+    let conflicting = story.cast.decide(&parent, story.removal(&parent)).1.remove(0);
+    story.forget(KEEP as usize);
+    let members = |_: &Section, _, request: Request| {
+        let answer = story.answer(&conflicting, &request);
+        answer.filter(|it| !matches!(it, Response::Entries(page) if page.is_empty()))
+    };
+    let found = story.audit_with(&members, &heads, &unrecorded()).await;
+    assert!(matches!(found.fault, Some(HistoryFault::Fork { .. })) && found.alarm.is_some());
 }
 
 #[tokio::test(start_paused = true)]
