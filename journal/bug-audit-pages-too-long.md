@@ -1,6 +1,6 @@
 # On slow links `audit` failed a sound history, and passed a broken one
 
-**P37. Fixed, at the second attempt.** An audit said that no member gives an entry, although six elders had it and were running. Worse, it took such silence about an old entry for a sign
+**P37. Partly fixed, at the second attempt: [four cases are open](#the-second-attack).** An audit said that no member gives an entry, although six elders had it and were running. Worse, it took such silence about an old entry for a sign
 that nodes had dropped it, and passed. This file said "fixed" after the first attempt, [which was not true](#the-first-fix-was-not-enough-and-its-test-was-eased).
 
 **How it showed.** In the outside check's `slow-wild` (seed 1002, at 2eb75a7), during a wave of leavers. Only elders on uplinks of 60 KB/s had the entry, and those links were full. The next audit, 25 s later, passed.
@@ -34,6 +34,34 @@ Old entries are asked of all members, and in all rounds, with smaller pages in e
 `an_audit_that_is_cut_off_among_old_entries_fails_and_the_next_reads_them`, `an_old_entry_is_read_whichever_member_alone_has_it` and `a_gap_is_excused_only_if_two_thirds_of_the_members_say_that_they_lack_the_entry`.
 `silence_about_old_entries_hides_no_fork` guards against a side effect, and passed before.
 
-**What it cost.** An audit that meets a gap fails while over a third of that section's members are silent. Each true gap costs a request to every member, and up to 83 s if one is silent, where it cost 16 requests and one timeout.
+**What it cost.** An audit that meets a gap fails while over a third of that section's members are silent. Each true gap costs a request to every member, and up to 83 s if one is silent (158 s if it lies), where it cost 16 requests and one timeout.
 
 **The limits.** A link on which one entry takes over 15 s still fails the audit, which says to try again. An old entry that two thirds lack is reported as a gap, even if one of the silent rest has it.
+
+## The second attack
+
+Another developer attacked the second fix. The tests are in `audit/tests/silence.rs`, on made-up members and a paused clock.
+
+**What held.** The case that first showed it now finds the invalid entry: the default retention and 2,540 entries, at 1,000 B/s, and on a link that slows to 4,000 B/s at three points on the way
+(`an_old_invalid_entry_is_found_with_the_default_retention_whenever_the_link_slows_down`). No way was found for one liar to fail the histories of a section of three or more.
+
+**Mended: the count of copies took silence for an empty list.** Without a link, a chunk that no name leads to is counted only if some member lists it. If all that had it were silent, or the auditor's link failed after the histories,
+the audit passed, with "0 of 0 chunks" at worst. It now fails if five adults of one section are silent, or all of a smaller one, as fewer cannot be all the holders of a saved chunk
+(`a_count_does_not_pass_if_all_holders_of_a_chunk_are_silent`, `an_audit_that_could_not_list_a_sections_chunks_fails`). The cost is that it then fails even if those five hold nothing.
+
+**Mended: the fix let one liar hold each gap up for 21 minutes.** It took just under 15 s to say that it was busy, 16 times in each of five rounds. A member now has 30 s in a round
+(`a_member_that_is_always_busy_does_not_hold_an_audit_up_at_a_gap`, which took 1,268 s). One that is truly busy on a slow link may need another round for that.
+
+**Open.** Each has an expected failure. No fix was built; the reasons below are by reading.
+
+- **An old entry that only silent members have is never read,** if they are a third or fewer and the rest lack it, as after a wave of newcomers. With six of 30 silent once, the audit passes with a gap and moves its bookmark, so the next passes
+  too (`an_old_invalid_entry_is_found_although_the_few_that_have_it_were_silent_once`). `--from-start` would read it. By reading, the same holds for an absorbed side. To wait for all lets one dead node fail every audit, and to leave the bookmark
+  behind a true gap stops all replay for good. A fix needs a bookmark that keeps such gaps, with the state before them, for later audits to try again.
+- **A member's conflicting entry is missed on a slow link.** All members are asked for their latest entry at once, and once only. If the auditor's link has 4,000 B/s for 30 members, all those answers time out together, while the history still gets through
+  (`a_member_on_a_conflicting_entry_is_heard_although_the_auditors_link_is_slow`). To fail would also fail every audit of a section that is mostly down, and to ask again in turn costs 15 s for each dead node.
+- **A sound history still fails if it is the auditor's own link that is slow.** Another member is asked every half second, and their answers crowd each other out. At 4,000 B/s every round fails, although the largest entry would take 3 s alone
+  (`a_sound_history_passes_although_the_auditors_link_is_slow`). At 16,000 B/s it passes. The fixes' tests give each answer a link of its own, and so could not show this. A longer head start in later rounds should help, but each dead member then costs that too.
+- **A liar that alone has kept old entries sets the pace.** It gives one at a time, just before the timeout: 371 entries took 92 minutes (`a_member_that_alone_has_kept_old_entries_does_not_set_the_pace`). Only an audit that reaches back beyond what the others keep
+  meets this. Before the second fix only the 16 members that were asked could do it. It looks just like an honest member on a slow link, so a limit would leave more entries unread.
+
+By reading, `steward withdraw --written-by` gets its chunks from the same lists (`audit::stored`), and leaves out without a word a chunk whose keepers are all silent. That was not run, and is unchanged.

@@ -163,6 +163,12 @@ fn judge(
         };
         bail!("{} of {} not on all five holders: {advice}", short.len(), count(*chunks, "chunk"));
     }
+    if let Some(prefix) = copies.and_then(|copies| copies.unheard.first()) {
+        bail!(
+            "cannot tell which chunks section /{prefix} has, as too many of its members are silent: \
+             audit again when more are in reach"
+        );
+    }
     if let Some(name) = copies.and_then(|copies| copies.unwalked.first()) {
         bail!(
             "cannot tell whether all of {name} is there, as no node has given a part of it, or it is too \
@@ -276,4 +282,18 @@ fn copies_text(copies: &Copies) -> String {
         lines.push(format!("  no answer from {:?}", copies.silent));
     }
     lines.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::Prefix;
+
+    use super::*;
+
+    #[test]
+    fn an_audit_that_could_not_list_a_sections_chunks_fails() {
+        let copies = Copies { unheard: vec![Prefix::ROOT], ..Copies::default() };
+        let error = judge(None, Some(&copies), None).unwrap_err().to_string();
+        assert!(error.contains("too many of its members are silent"), "{error}");
+    }
 }

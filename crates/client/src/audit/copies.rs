@@ -63,6 +63,9 @@ pub struct Copies {
     pub surplus: usize,
     /// The members that stopped answering, or took far too long. Their copies do not count.
     pub silent: Vec<Address>,
+    /// The sections in which the silent are enough to be all the holders of a chunk, which then nobody
+    /// may have listed. None if the scope names the chunks.
+    pub unheard: Vec<Prefix>,
     /// The holders that lack chunks, and say that they have no room for them.
     pub full: Vec<Address>,
     /// The names whose versions are too vast, or could not all be read, so that a loss in them may have been missed.
@@ -163,7 +166,13 @@ pub(super) async fn count(
         .buffered(NODES_AT_ONCE);
     let full = full.collect::<Vec<_>>().await.into_iter().flatten().collect();
     let silent = members.into_keys().filter(|member| !holdings.contains_key(member)).collect();
-    Copies { silent, full, ..found }
+    let unheard = sections.iter().filter(|it| scope.chunks.is_none() && is_unheard(it, &holdings));
+    Copies { silent, unheard: unheard.map(|it| it.prefix()).collect(), full, ..found }
+}
+
+fn is_unheard(section: &Section, holdings: &Holdings) -> bool {
+    let silent = section.adults().filter(|(adult, _)| !holdings.contains_key(adult)).count();
+    silent >= section.adults().count().clamp(1, HOLDERS)
 }
 
 /// This is only the member's word, and changes no verdict.

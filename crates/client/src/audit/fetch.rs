@@ -13,13 +13,16 @@ use sectionstore_protocol::history::{Certified, Change, Entry, Header, Section};
 use sectionstore_protocol::wire::{Request, Response};
 use sectionstore_protocol::{Hash, Network, Notices, Prefix, PublicKey};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::replay::{Ancestors, Bookmark, parents};
-use super::{NODES_AT_ONCE, Nodes};
+use super::{NODES_AT_ONCE, Nodes, TIMEOUT};
 
 /// How long a member has before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(500);
+/// How long it has in one round: to be busy, and then to send. One that is slow to say that it is busy
+/// would otherwise take minutes.
+const TIME_IN_A_ROUND: Duration = TIMEOUT.saturating_mul(2);
 /// How often all members are asked for an entry. Young ones may still be fetching it themselves.
 const ROUNDS: u32 = 5;
 /// What is asked for at first, which is as much as a member gives. Each round in vain leaves a
@@ -153,9 +156,8 @@ async fn page(
     // The page is empty only if the member says that it lacks the entry.
     let ask = async |section, key, max_bytes| {
         let request = Request::Entries { last: want.hash, max_bytes };
-        let Response::Entries(mut page) = nodes.ask(section, key, request).await? else {
-            return None;
-        };
+        let answer = timeout(TIME_IN_A_ROUND, nodes.ask(section, key, request)).await.ok()??;
+        let Response::Entries(mut page) = answer else { return None };
         if page.is_empty() {
             return Some((key, page));
         }
@@ -178,7 +180,7 @@ async fn page(
         loop {
             let next = unasked.next();
             answers.extend(next.map(|(section, member)| ask(section, member.key, max_bytes)));
-            match tokio::time::timeout(HEAD_START, answers.next()).await {
+            match timeout(HEAD_START, answers.next()).await {
                 Ok(Some(Some((key, page)))) if page.is_empty() => drop(lacking.insert(key)),
                 Ok(Some(Some((key, page)))) => return Ok((key, max_bytes, page)),
                 Ok(None) => break,

@@ -11,6 +11,7 @@ use super::*;
 
 mod liars;
 mod resuming;
+mod silence;
 
 /// How many entries nodes keep.
 const KEEP: u32 = 32;

@@ -11,7 +11,7 @@ fn records(dir: &tempfile::TempDir, keep: bool) -> Records {
 }
 
 impl Story {
-    fn idle(&mut self, section: &Section, entries: u32) -> Section {
+    pub(super) fn idle(&mut self, section: &Section, entries: u32) -> Section {
         (0..entries).fold(section.clone(), |s, _| self.decide(&s, Change::empty()).remove(0))
     }
 
