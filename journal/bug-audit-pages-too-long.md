@@ -60,7 +60,7 @@ the audit passed, with "0 of 0 chunks" at worst. It now fails if five adults of 
 - **A member's conflicting entry is missed on a slow link.** All members are asked for their latest entry at once, and once only. If the auditor's link has 4,000 B/s for 30 members, all those answers time out together, while the history still gets through
   (`a_member_on_a_conflicting_entry_is_heard_although_the_auditors_link_is_slow`). To fail would also fail every audit of a section that is mostly down, and to ask again in turn costs 15 s for each dead node.
 - **A sound history still fails if it is the auditor's own link that is slow.** Another member is asked every half second, and their answers crowd each other out. At 4,000 B/s every round fails, although the largest entry would take 3 s alone
-  (`a_sound_history_passes_although_the_auditors_link_is_slow`). At 16,000 B/s it passes. The fixes' tests give each answer a link of its own, and so could not show this. A longer head start in later rounds should help, but each dead member then costs that too.
+  (`a_sound_history_passes_although_the_auditors_link_is_slow`). At 16,000 B/s it passes. Before the second fix this test's audit passed, as its entries are old and silence excused them. The fixes' tests give each answer a link of its own, and so could not show this. A longer head start in later rounds should help, but each dead member then costs that too.
 - **A liar that alone has kept old entries sets the pace.** It gives one at a time, just before the timeout: 371 entries took 92 minutes (`a_member_that_alone_has_kept_old_entries_does_not_set_the_pace`). Only an audit that reaches back beyond what the others keep
   meets this. Before the second fix only the 16 members that were asked could do it. It looks just like an honest member on a slow link, so a limit would leave more entries unread.
 

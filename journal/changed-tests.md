@@ -807,3 +807,5 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `s03_a_split_happens_amid_handovers_and_a_death_every_second`, again | The mend above counts only the dead who sit. While fewer than f of those are down, a successor can still be killed after its "ready", and then a sitting elder, so that the new set begins with three of seven dead. The draw now leaves out those whom a sitting or a due set needs, and takes another node. So no second passes without a death any more. Found by reading. | As strict, by reading. It spares only a node whose death would be beyond f in a sitting or a due set, where nothing is promised, and more seconds now have a death. The demands are the same. A second in which the sections cannot be read still has none. |
 | `one_owner_is_left_if_a_stopped_half_is_re_founded_alone…`, and the second wait of `refound_keeps_every_chunk…` | These had no row. The first was W1's expected failure, and has lost that mark. The second now tells the command's last error when it gives up. | As strict, by reading: the first has the same body, and the second the same command and limit. |
 | `uploads_that_break_off_are_charged_their_window` | It demanded that headers alone be charged a window each, which let a stranger use up a limited node's download for next to nothing ([P33](bug-abandoned-uploads-pass-the-limit.md#the-attack)). One upload now first brings the bytes, before the clock starts. The ten that follow and the bound are unchanged. | As strict, by reading. The old test demanded the abuse. The first upload brings enough for all eleven charges, and is over before the clock starts, so only the charges can fill that second. A slow machine can only lengthen it. |
+| `members_that_are_too_slow_for_a_whole_page_still_give_the_history` | Before it was first committed (c700d747), it failed and was eased from `unrecorded()` to `Records::default()`, under which none of its entries is old. That hid [a wrong answer](bug-audit-pages-too-long.md#the-first-fix-was-not-enough-and-its-test-was-eased). It now runs with both. | The easing broke the rule, and is undone. Stricter, by running it: on the code before the second fix it fails at 1,000 B/s, with no fault and 0 of 403 entries, and now it passes. The story, speeds and assertion are the same. The draft was never committed, so it could not be compared. It gives each answer a link of its own, and so misses [a slow link of the auditor's](bug-audit-pages-too-long.md#the-second-attack). |
+| `a_certified_removal_without_evidence_is_invalid` | Its set-up has moved into `Story::remove_without_evidence`, which new tests share. | As strict: the same steps and the same assertion. It passes before and after the fix. |
