@@ -1,6 +1,6 @@
 # On slow links `audit` failed a sound history, and passed a broken one
 
-**P37. Partly fixed, at the second attempt: [four cases are open](#the-second-attack).** An audit said that no member gives an entry, although six elders had it and were running. Worse, it took such silence about an old entry for a sign
+**P37. The wrong verdicts are fixed, at the third attempt. [One liar can still make an audit slow](#the-third-fix).** An audit said that no member gives an entry, although six elders had it and were running. Worse, it took such silence about an old entry for a sign
 that nodes had dropped it, and passed. This file said "fixed" after the first attempt, [which was not true](#the-first-fix-was-not-enough-and-its-test-was-eased).
 
 **How it showed.** In the outside check's `slow-wild` (seed 1002, at 2eb75a7), during a wave of leavers. Only elders on uplinks of 60 KB/s had the entry, and those links were full. The next audit, 25 s later, passed.
@@ -52,7 +52,7 @@ the audit passed, with "0 of 0 chunks" at worst. It now fails if five adults of 
 **Mended: the fix let one liar hold each gap up for 21 minutes.** It took just under 15 s to say that it was busy, 16 times in each of five rounds. A member now has 30 s in a round
 (`a_member_that_is_always_busy_does_not_hold_an_audit_up_at_a_gap`, which took 1,268 s). One that is truly busy on a slow link may need another round for that.
 
-**Open.** Each has an expected failure. No fix was built; the reasons below are by reading.
+**Left open then,** each with an expected failure. The third fix ends all but the last.
 
 - **An old entry that only silent members have is never read,** if they are a third or fewer and the rest lack it, as after a wave of newcomers. With six of 30 silent once, the audit passes with a gap and moves its bookmark, so the next passes
   too (`an_old_invalid_entry_is_found_although_the_few_that_have_it_were_silent_once`). `--from-start` would read it. By reading, the same holds for an absorbed side. To wait for all lets one dead node fail every audit, and to leave the bookmark
@@ -64,4 +64,20 @@ the audit passed, with "0 of 0 chunks" at worst. It now fails if five adults of 
 - **A liar that alone has kept old entries sets the pace.** It gives one at a time, just before the timeout: 371 entries took 92 minutes (`a_member_that_alone_has_kept_old_entries_does_not_set_the_pace`). Only an audit that reaches back beyond what the others keep
   meets this. Before the second fix only the 16 members that were asked could do it. It looks just like an honest member on a slow link, so a limit would leave more entries unread.
 
-By reading, `steward withdraw --written-by` gets its chunks from the same lists (`audit::stored`), and leaves out without a word a chunk whose keepers are all silent. That was not run, and is unchanged.
+By reading, `steward withdraw --written-by` gets its chunks from the same lists (`audit::stored`), and leaves out without a word a chunk whose keepers are all silent. That too is mended below.
+
+## The third fix
+
+- **A gap stays open until every member has denied having the entry.** The bookmark moves on, so that new entries are replayed. A file beside it keeps the gap, the state before it, and the heads behind it.
+  Each later audit asks for that entry, and if it gets it, replays the whole stretch. The report says how many gaps are open (`open_gaps`).
+- **If the members' latest entries come late or not at all, the silent are asked again,** a quarter as many at a time, down to one. If they come quickly, dead nodes cost one timeout, as before. If no member answers at all, the audit fails.
+- **The head start doubles whenever the pages shrink,** up to 8 s, so that answers no longer crowd each other out.
+- **`withdraw --written-by` names each section whose lists it could not get,** as it does for chunks whose stamps it could not get, and says to run it again. It still withdraws what it has found, as that may be urgent.
+
+**The tests.** The first three expected failures above pass, unchanged. New are `a_gap_stays_open_until_each_member_has_answered_and_new_entries_are_replayed_meanwhile`,
+`an_audit_that_hears_no_member_fails_although_it_has_no_new_entry_to_read` and `a_list_of_all_chunks_names_the_sections_whose_members_are_silent`. The first and last use what the fix adds, so they do not build without it.
+
+**What it cost.** One more file, with a copy of the bookmark for each audit that has left a gap open. Each open gap costs every audit a request to each member, and 83 s if one is silent; a liar can keep it open for good.
+If all of 30 members are silent, the audit takes about eight minutes to fail. Entries that fill a gap late are judged, but `--keep` does not keep them.
+
+**What is left.** The liar that sets the pace. And as [the command's description](../docs/commands.md) says, only members that answer are compared: a link that fails for good while they are being asked hides the rest from that audit.

@@ -183,6 +183,7 @@ fn histories_json(histories: &Histories) -> Value {
         sections,
         resumed,
         earlier_gaps,
+        open_gaps,
         entries,
         handovers,
         splits,
@@ -202,7 +203,7 @@ fn histories_json(histories: &Histories) -> Value {
         "sections": sections, "entries": entries, "handovers": handovers, "splits": splits,
         "merges": merges, "fault": fault.as_ref().map(ToString::to_string),
         "gaps": Vec::from_iter(gaps.iter().map(gap)), "unreplayed": unreplayed,
-        "resumed": resumed, "earlier_gaps": earlier_gaps,
+        "resumed": resumed, "earlier_gaps": earlier_gaps, "open_gaps": open_gaps,
         "refoundings": Vec::from_iter(refoundings.iter().map(refounding)),
     })
 }
@@ -229,6 +230,12 @@ fn histories_text(histories: &Histories) -> String {
         remarks += &format!(
             "  GAP: nodes have dropped the older entries in {}; audit at least monthly to see all\n",
             count(dropped, "place")
+        );
+    }
+    if let open @ 1.. = histories.open_gaps {
+        remarks += &format!(
+            "  silent members may yet fill {}, so the next audit will ask them again\n",
+            count(open, "gap")
         );
     }
     if let earlier @ 1.. = histories.earlier_gaps {

@@ -170,7 +170,7 @@ pub(super) async fn count(
     Copies { silent, unheard: unheard.map(|it| it.prefix()).collect(), full, ..found }
 }
 
-fn is_unheard(section: &Section, holdings: &Holdings) -> bool {
+fn is_unheard<T>(section: &Section, holdings: &BTreeMap<Address, T>) -> bool {
     let silent = section.adults().filter(|(adult, _)| !holdings.contains_key(adult)).count();
     silent >= section.adults().count().clamp(1, HOLDERS)
 }
@@ -181,16 +181,21 @@ async fn lacks_room(nodes: &impl Nodes, (section, key): (&Section, PublicKey)) -
     matches!(answer, Some(Response::Custody(custody::Response::Stock(stats))) if stats.lacks_room)
 }
 
-pub(super) async fn stored(nodes: &impl Nodes, sections: &[Section]) -> Vec<Address> {
-    let (all, mut stored) = (&CountScope { chunks: None, proved: false }, Vec::new());
+pub(super) async fn stored(
+    nodes: &impl Nodes,
+    sections: &[Section],
+) -> (Vec<Address>, Vec<Prefix>) {
+    let all = &CountScope { chunks: None, proved: false };
+    let (mut stored, mut unheard) = (Vec::new(), Vec::new());
     for section in sections {
         let members = section.members.iter();
         let lists = members.map(|(at, member)| (*at, 0, list(nodes, section, member.key, all)));
         let lists = Pace::default().finish(lists.collect()).await;
+        unheard.extend(is_unheard(section, &lists).then(|| section.prefix()));
         let own = BTreeSet::from_iter(lists.into_values().flatten());
         stored.extend(own.range(section.prefix().range()));
     }
-    stored
+    (stored, unheard)
 }
 
 /// The chunks that two members have, or have `lost`, and for each member those that it alone does.

@@ -13,12 +13,13 @@ use sectionstore_protocol::history::{Certified, Change, Entry, Header, Section};
 use sectionstore_protocol::wire::{Request, Response};
 use sectionstore_protocol::{Hash, Network, Notices, Prefix, PublicKey};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::replay::{Ancestors, Bookmark, parents};
+use super::replay::{Ancestors, Bookmark, Miss, parents};
 use super::{NODES_AT_ONCE, Nodes, TIMEOUT};
 
-/// How long a member has before the next is asked as well.
+/// How long a member has before the next is asked as well. It doubles whenever the pages shrink, as it may
+/// be the auditor's link that is slow, and the answers then crowd each other out.
 const HEAD_START: Duration = Duration::from_millis(500);
 /// How long it has in one round: to be busy, and then to send. One that is slow to say that it is busy
 /// would otherwise take minutes.
@@ -32,6 +33,10 @@ const BETWEEN_ROUNDS: Duration = Duration::from_secs(2);
 /// After so many pages another member is asked first. One that gives an entry at a time, and always just
 /// within its head start, would otherwise set the pace to the end.
 const PAGES_IN_A_TURN: usize = 8;
+/// If a quarter of the answers take longer, others may have been lost for the same reason.
+const LATE: Duration = Duration::from_secs(4);
+/// After so many timeouts in a row, members that are asked again are taken to be down, or the link to be.
+const SILENT_IN_A_ROW: usize = 8;
 
 /// An entry that is known to exist.
 #[derive(Clone, Copy)]
@@ -45,16 +50,6 @@ struct Wanted {
     due: u32,
     /// The size of page that last got through.
     max_bytes: u32,
-}
-
-/// Why no member has given an entry.
-#[derive(PartialEq)]
-enum Miss {
-    /// Two thirds of them say that they lack it. To demand all would let one that is down, or one
-    /// liar, fail every audit of a history whose oldest entries have been dropped.
-    Lacking,
-    /// Too few say so, and the others may have it.
-    Unanswered,
 }
 
 /// Fetches the ancestors of `head`, those on sealed branches too. It stops at the `junctions`, or where
@@ -71,7 +66,7 @@ pub(super) async fn entries(
         |hash: &Hash| junctions.lock().expect("nothing panics under it").contains(hash);
     let is_last = |header: &Header| is_junction(&header.parent) || start.is_past(header);
     let (mut entries, mut wanted) = (BTreeMap::new(), vec![last_of(head, old)]);
-    let (mut unanswered, mut pages) = (BTreeSet::new(), 0);
+    let (mut missed, mut pages) = (BTreeMap::new(), 0);
     while let Some(want) = wanted.pop() {
         if entries.contains_key(&want.hash) || is_junction(&want.hash) {
             continue;
@@ -79,9 +74,7 @@ pub(super) async fn entries(
         pages += 1;
         let turn = (pages % PAGES_IN_A_TURN == 0).then_some(pages / PAGES_IN_A_TURN);
         let page = page(nodes, network, heads, (want, turn), &is_last).await;
-        if page.as_ref().is_err_and(|miss| *miss == Miss::Unanswered) {
-            unanswered.insert(want.hash);
-        }
+        missed.extend(page.as_ref().err().map(|miss| (want.hash, *miss)));
         let Ok((source, max_bytes, page)) = page else { continue };
         for (taken, entry) in (1..).zip(page) {
             let due = want.due.saturating_sub(taken);
@@ -91,7 +84,7 @@ pub(super) async fn entries(
             entries.insert(entry.header().hash(), entry);
         }
     }
-    Ancestors { entries, unanswered }
+    Ancestors { entries, missed }
 }
 
 /// The last entry of `section` and some before it, newest first.
@@ -176,11 +169,12 @@ async fn page(
         }
         sleep(BETWEEN_ROUNDS * round.min(1)).await;
         let max_bytes = (want.max_bytes >> (2 * round)).max(1);
+        let shrunk = (FIRST_PAGE_BYTES / max_bytes).ilog(4).min(ROUNDS - 1);
         let (mut unasked, mut answers) = (unasked.into_iter(), FuturesUnordered::new());
         loop {
             let next = unasked.next();
             answers.extend(next.map(|(section, member)| ask(section, member.key, max_bytes)));
-            match timeout(HEAD_START, answers.next()).await {
+            match timeout(HEAD_START * (1 << shrunk), answers.next()).await {
                 Ok(Some(Some((key, page)))) if page.is_empty() => drop(lacking.insert(key)),
                 Ok(Some(Some((key, page)))) => return Ok((key, max_bytes, page)),
                 Ok(None) => break,
@@ -188,7 +182,11 @@ async fn page(
             }
         }
     }
-    Err(if 3 * lacking.len() >= 2 * members.len() { Miss::Lacking } else { Miss::Unanswered })
+    Err(match members.len() - lacking.len() {
+        0 => Miss::AllLack,
+        silent if 3 * silent <= members.len() => Miss::MostLack,
+        _ => Miss::Unanswered,
+    })
 }
 
 /// The part of `page` that is a certified chain ending in `last`. An entry's hash does not cover
@@ -202,25 +200,56 @@ fn genuine(network: &Network, mut last: Hash, page: Vec<Entry>) -> Vec<Entry> {
     page.into_iter().take_while(follows).collect()
 }
 
+/// Asks again for an entry that an earlier audit has missed.
+pub(super) async fn retry(
+    nodes: &impl Nodes,
+    network: &Network,
+    heads: &[Section],
+    (hash, prefix): (Hash, Prefix),
+) -> Result<(), Miss> {
+    let want = Wanted { hash, prefix, ask_first: None, due: 0, max_bytes: FIRST_PAGE_BYTES };
+    page(nodes, network, heads, (want, None), &|_| true).await.map(drop)
+}
+
 /// The latest entries that the members themselves have accepted, unverified. Each head came from
-/// one member, so only this shows a member that has followed another history.
-pub(super) async fn shown(nodes: &impl Nodes, heads: &[Section]) -> Vec<Arc<Certified>> {
+/// one member, so only this shows a member that has followed another history. None if no member answers.
+///
+/// On a slow link of the auditor's own, the answers crowd each other out. So if they come late or not at all,
+/// the silent are asked again, fewer at a time. If they come quickly, the silent are down, and cost one timeout.
+pub(super) async fn shown(nodes: &impl Nodes, heads: &[Section]) -> Option<Vec<Arc<Certified>>> {
     let members = heads.iter().flat_map(|head| head.members.iter().map(move |m| (head, m)));
-    let mut answers = stream::iter(members)
-        .map(|(head, (address, member))| {
-            let request = Request::Map { address: *address, since: head.authority.since };
-            nodes.ask(head, member.key, request)
-        })
-        .buffer_unordered(NODES_AT_ONCE);
-    let mut seen: BTreeMap<Hash, Arc<Certified>> = BTreeMap::new();
-    while let Some(answer) = answers.next().await {
-        if let Some(Response::Map(correction)) = answer {
+    let mut silent = BTreeMap::from_iter(members.enumerate());
+    let (all, mut seen) = (silent.len(), BTreeMap::<Hash, Arc<Certified>>::new());
+    let mut at_once = NODES_AT_ONCE.min(all);
+    // A pass ends after so many are silent in a row. The first asks all.
+    let mut patience = all;
+    while at_once > 0 {
+        let mut answers = stream::iter(silent.clone())
+            .map(async |(index, (head, (address, member)))| {
+                let request = Request::Map { address: *address, since: head.authority.since };
+                let asked = Instant::now();
+                (index, nodes.ask(head, member.key, request).await, asked.elapsed())
+            })
+            .buffer_unordered(at_once);
+        let (mut heard, mut late, mut in_a_row) = (0, 0, 0);
+        while in_a_row < patience
+            && let Some((index, answer, took)) = answers.next().await
+        {
+            in_a_row += 1;
+            let Some(Response::Map(correction)) = answer else { continue };
+            silent.remove(&index);
+            (heard, late, in_a_row) = (heard + 1, late + u32::from(took > LATE), 0);
             let last = correction.section.and_then(|section| section.certified);
             // The first step is the only one that a term in the known history can have signed.
             for certified in correction.steps.into_iter().take(1).chain(last) {
                 seen.insert(Hash::of("witnessed", &certified), certified);
             }
         }
+        if 4 * late < heard || at_once == 1 {
+            break;
+        }
+        at_once = at_once.div_ceil(4);
+        patience = SILENT_IN_A_ROW * at_once;
     }
-    seen.into_values().collect()
+    (silent.len() < all).then(|| seen.into_values().collect())
 }

@@ -20,13 +20,13 @@ pub use copies::{Copies, CountScope, UnderReplicated};
 pub use fixity::{Fixity, Inventory, InventoryItem};
 use futures_util::{StreamExt, stream};
 pub use records::Records;
-use replay::Replay;
+use replay::{Bookmark, Miss, Replay};
 pub use replay::{Gap, Histories, HistoryFault};
-use sectionstore_protocol::history::Section;
+use sectionstore_protocol::history::{Entry, Section};
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::map::Map;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
-use sectionstore_protocol::{Address, Network, Notices, PublicKey};
+use sectionstore_protocol::{Address, Network, Notices, Prefix, PublicKey};
 
 use crate::{Client, Error};
 
@@ -79,8 +79,8 @@ pub async fn copies(client: &Client, scope: &CountScope) -> Result<Copies, Error
     Ok(Copies { unwalked, ..found.await })
 }
 
-/// Every chunk that some member says it has.
-pub async fn stored(client: &Client) -> Result<Vec<Address>, Error> {
+/// Every chunk that some member says it has, and the sections in which so many are silent that some may be missing.
+pub async fn stored(client: &Client) -> Result<(Vec<Address>, Vec<Prefix>), Error> {
     Ok(copies::stored(client, &client.sections().await?).await)
 }
 
@@ -97,23 +97,59 @@ pub async fn check_histories(
     }
     let old = records.old();
     let mut writer = records.begin(network, start)?;
-    let mut shown = fetch::shown(nodes, heads).await;
+    let mut shown = fetch::shown(nodes, heads).await.ok_or(Error::Lookup(LookupError::NoAnswer))?;
     shown.retain(|seen| !map.is_retired(&seen.header));
     let mut replay = Replay::new(network, start, old, shown);
+    let keep = |head: &Section, entries: &[Entry]| writer.append(head, entries);
+    follow((nodes, network, heads), &mut replay, (start, heads, old), keep).await?;
+    let mut unread = Vec::from_iter(replay.take_unread());
+    let (mut found, end) = replay.finish();
+    let Ok(end) = end else { return Ok(found) };
+
+    for mut earlier in records.unread(network)? {
+        let retries = stream::iter(std::mem::take(&mut earlier.gaps))
+            .map(async |gap| (gap, fetch::retry(nodes, network, heads, gap).await))
+            .buffered(SECTIONS_AT_ONCE);
+        let retries = retries.collect::<Vec<_>>().await;
+        let open = retries.iter().filter(|(_, result)| *result != Err(Miss::AllLack));
+        earlier.gaps.extend(open.map(|(gap, _)| gap));
+        if retries.iter().all(|(_, result)| result.is_err()) {
+            unread.extend((!earlier.gaps.is_empty()).then_some(earlier));
+            continue;
+        }
+        // By now, any of these entries may have been dropped.
+        let mut replay = Replay::new(network, &earlier.start, 0, Vec::new());
+        let walk = (&earlier.start, &earlier.heads[..], 0);
+        follow((nodes, network, heads), &mut replay, walk, |_, _| Ok(())).await?;
+        if let Histories { fault: Some(fault), alarm, .. } = replay.found().clone() {
+            return Ok(Histories { fault: Some(fault), alarm, ..found });
+        }
+        unread.extend(replay.take_unread());
+    }
+    found.open_gaps = unread.iter().map(|it| it.gaps.len()).sum();
+    writer.finish(&end, &unread)?;
+    Ok(found)
+}
+
+/// Fetches the entries between `start` and the `ends` from the members of the `heads`, and replays them.
+async fn follow(
+    (nodes, network, heads): (&impl Nodes, &Network, &[Section]),
+    replay: &mut Replay<'_>,
+    (start, ends, old): (&Bookmark, &[Section], u32),
+    mut keep: impl FnMut(&Section, &[Entry]) -> Result<(), Error>,
+) -> Result<(), Error> {
     let junctions = &Mutex::new(start.heads());
-    let mut fetched = stream::iter(heads)
-        .map(async |head| {
-            fetch::entries(nodes, network, (heads, head), (start, junctions), old).await
+    let mut fetched = stream::iter(ends)
+        .map(async |end| {
+            fetch::entries(nodes, network, (heads, end), (start, junctions), old).await
         })
         .buffered(SECTIONS_AT_ONCE);
-    for head in heads {
-        let entries = if replay.has_failed() { None } else { fetched.next().await };
-        writer.append(head, &replay.follow(head, entries.unwrap_or_default()))?;
+    for end in ends {
+        let entries = if replay.found().fault.is_some() { None } else { fetched.next().await };
+        keep(end, &replay.follow(end, entries.unwrap_or_default()))?;
         junctions.lock().expect("nothing panics under it").clone_from(replay.junctions());
     }
-    let (found, end) = replay.finish();
-    end.map_or(Ok(()), |end| writer.finish(&end))?;
-    Ok(found)
+    Ok(())
 }
 
 /// The notices that the verified `section` has adopted since it was `before`, newest first. None if its

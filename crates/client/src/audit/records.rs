@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tracing::warn;
 
-use super::replay::{Ancestors, Bookmark, Replay};
+use super::replay::{Ancestors, Bookmark, Replay, Unread};
 use crate::Error;
 use crate::error::blocking;
 
@@ -71,6 +71,18 @@ impl Records {
         Ok(bookmark)
     }
 
+    /// What earlier audits have left unread.
+    pub(super) fn unread(&self, network: &Network) -> Result<Vec<Unread>, Error> {
+        let path = self.dir.as_ref().map(|dir| self.unread_path(dir, network));
+        let Some(path) = path.filter(|path| path.exists()) else { return Ok(Vec::new()) };
+        let read = File::open(&path).and_then(|file| read_item(&mut BufReader::new(file)));
+        read.map_err(Error::at(&path))
+    }
+
+    fn unread_path(&self, dir: &Path, network: &Network) -> PathBuf {
+        self.bookmark_path(dir, network).with_added_extension("gaps")
+    }
+
     /// An audit that keeps nothing must not move the bookmark of one that does.
     fn bookmark_path(&self, dir: &Path, network: &Network) -> PathBuf {
         dir.join(format!("{}.{}", network.id(), if self.keep { "kept" } else { "audit" }))
@@ -78,13 +90,14 @@ impl Records {
 
     /// Opens the record of the audit that begins at `start`.
     pub(super) fn begin(&self, network: &Network, start: &Bookmark) -> Result<Writer, Error> {
-        let Some(dir) = &self.dir else { return Ok(Writer { bookmark: None, entries: None }) };
+        let Some(dir) = &self.dir else { return Ok(Writer::default()) };
         let open = |path| {
             let file = fs::create_dir_all(dir).and_then(|()| NamedTempFile::new_in(dir));
             Ok(Pending { file: BufWriter::new(file.map_err(Error::at(dir))?), path })
         };
         let entries = self.keep.then(|| open(entries_path(dir, network, start))).transpose()?;
-        Ok(Writer { bookmark: Some(open(self.bookmark_path(dir, network))?), entries })
+        let unread = Some(open(self.unread_path(dir, network))?);
+        Ok(Writer { bookmark: Some(open(self.bookmark_path(dir, network))?), unread, entries })
     }
 }
 
@@ -111,8 +124,10 @@ fn replay_file(path: &Path, network: &Network, start: &Bookmark, old: u32) -> io
 }
 
 /// The record of one audit. Nothing of it is kept unless it is finished.
+#[derive(Default)]
 pub(super) struct Writer {
     bookmark: Option<Pending>,
+    unread: Option<Pending>,
     entries: Option<Pending>,
 }
 
@@ -123,8 +138,12 @@ impl Writer {
         items.chain([RecordItem::Head(head.clone())]).try_for_each(|item| file.write(&item))
     }
 
-    /// The entries go first. After a crash in between, the next audit fetches and writes them again.
-    pub fn finish(self, end: &Bookmark) -> Result<(), Error> {
+    /// The bookmark goes last. After a crash before that, the next audit fetches and writes the rest again.
+    pub fn finish(self, end: &Bookmark, unread: &[Unread]) -> Result<(), Error> {
+        if let Some(mut file) = self.unread.filter(|it| !unread.is_empty() || it.path.exists()) {
+            file.write(&unread)?;
+            file.persist()?;
+        }
         self.entries.map_or(Ok(()), Pending::persist)?;
         let Some(mut file) = self.bookmark else { return Ok(()) };
         file.write(end)?;

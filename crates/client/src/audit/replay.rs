@@ -8,7 +8,7 @@
 //! An entry that nobody gives makes a [`Gap`]. What follows a gap has no state to be judged by, but
 //! must be certified, and none may conflict with it. A gap is no fault if nodes may have dropped the entry for its
 //! age, or if it ended a side that has dwindled and been absorbed or re-founded. But either excuse takes the
-//! members' word that they lack it. No later audit would look there again, so their silence is a fault.
+//! members' word that they lack it: see [`Miss`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -42,6 +42,8 @@ pub struct Histories {
     pub gaps: Vec<Gap>,
     /// How many gaps the earlier audits have found.
     pub earlier_gaps: usize,
+    /// The gaps, of this audit or earlier ones, that a silent member may yet fill. Each audit asks again.
+    pub open_gaps: usize,
     /// Entries that follow a gap, and so could not be replayed. They are not among `entries`.
     pub unreplayed: usize,
     /// The first thing found wrong.
@@ -142,13 +144,37 @@ fn check_signers(entries: &[Entry]) -> Result<(), HistoryFault> {
     usurper.map_or(Ok(()), |header| Err(fork(header)))
 }
 
+/// Why no member has given an entry.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Miss {
+    /// Each says that it lacks it.
+    AllLack,
+    /// Two thirds say so. The audit goes on, or one dead node or one liar could fail every audit of a
+    /// history whose oldest entries have been dropped. But the gap stays open.
+    MostLack,
+    /// Too few say so, which is a fault.
+    Unanswered,
+}
+
+/// What an audit could not replay, and a later one may. The bookmark cannot wait for that: behind a gap
+/// that is never filled, no entry would be replayed again.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Unread {
+    /// Where that audit began.
+    pub start: Bookmark,
+    /// Its heads that have entries behind a gap.
+    pub heads: Vec<Section>,
+    /// The missing entries that some member has not denied having.
+    pub gaps: Vec<(Hash, Prefix)>,
+}
+
 /// What could be had of the entries that lead to a head.
 #[derive(Default)]
 pub(super) struct Ancestors {
     /// By their hashes. Their certificates have been verified.
     pub entries: BTreeMap<Hash, Entry>,
-    /// Those that nobody gave, although too few members said that they lack them.
-    pub unanswered: BTreeSet<Hash>,
+    /// Those that were asked for in vain.
+    pub missed: BTreeMap<Hash, Miss>,
 }
 
 pub(super) struct Replay<'a> {
@@ -167,6 +193,9 @@ pub(super) struct Replay<'a> {
     shown: BTreeMap<Hash, Vec<Arc<Certified>>>,
     /// For the first gap that may be none. The replay goes on, as it may yet find a worse fault.
     unanswered: Option<HistoryFault>,
+    /// These two become the [`Unread`].
+    incomplete: Vec<Section>,
+    open: Vec<(Hash, Prefix)>,
     heads: Vec<Section>,
     found: Histories,
 }
@@ -194,6 +223,8 @@ impl<'a> Replay<'a> {
             unjudged,
             shown: BTreeMap::new(),
             unanswered: None,
+            incomplete: Vec::new(),
+            open: Vec::new(),
             heads,
             found: Histories {
                 resumed: start.audits > 0,
@@ -225,6 +256,8 @@ impl<'a> Replay<'a> {
         if self.found.fault.is_some() {
             return Vec::new();
         }
+        let incomplete = |found: &Histories| found.gaps.len() + found.unreplayed;
+        let before = incomplete(&self.found);
         let mut ordered = self.ancestors(head, entries);
         // An entry's generation is above that of all that it continues.
         ordered.sort_by_key(|entry| entry.header().generation);
@@ -236,6 +269,7 @@ impl<'a> Replay<'a> {
             let conflicting = all.into_iter().find(|it| it.header.hash() == entry);
             self.found.alarm = conflicting.and_then(|it| self.alarm_for(head, it));
         }
+        self.incomplete.extend((incomplete(&self.found) > before).then(|| head.clone()));
         self.unjudged.retain(|hash, _| self.junctions.contains(hash));
         ordered
     }
@@ -250,8 +284,15 @@ impl<'a> Replay<'a> {
         Some(Fork { prefix, accepted: accepted.head(), conflicting: conflicting.clone() })
     }
 
-    pub fn has_failed(&self) -> bool {
-        self.found.fault.is_some()
+    /// What has been found so far.
+    pub fn found(&self) -> &Histories {
+        &self.found
+    }
+
+    /// What is left for later audits, if any gap is open.
+    pub fn take_unread(&mut self) -> Option<Unread> {
+        let (heads, gaps) = (std::mem::take(&mut self.incomplete), std::mem::take(&mut self.open));
+        (!gaps.is_empty()).then(|| Unread { start: self.start.clone(), heads, gaps })
     }
 
     /// What has been found, and if there is no fault, where the next audit can begin.
@@ -280,7 +321,7 @@ impl<'a> Replay<'a> {
 
     /// Picks the ancestors of `head` back to the junctions, and notes the gaps.
     fn ancestors(&mut self, head: &Section, fetched: Ancestors) -> Vec<Entry> {
-        let Ancestors { mut entries, unanswered } = fetched;
+        let Ancestors { mut entries, missed } = fetched;
         let (mut picked, mut seen) = (Vec::new(), BTreeSet::new());
         let mut wanted = vec![(head.head(), head.prefix(), 0)];
         while let Some((hash, prefix, depth)) = wanted.pop() {
@@ -291,7 +332,9 @@ impl<'a> Replay<'a> {
                 wanted.extend(parents(&entry).map(|(hash, of)| (hash, of, depth + 1)));
                 picked.push(entry);
             } else {
-                let (is_old, is_lacking) = (depth >= self.old, !unanswered.contains(&hash));
+                let miss = missed.get(&hash).copied().unwrap_or(Miss::AllLack);
+                let (is_old, is_lacking) = (depth >= self.old, miss != Miss::Unanswered);
+                self.open.extend((miss != Miss::AllLack).then_some((hash, prefix)));
                 let fault = HistoryFault::Withheld { prefix, entry: hash };
                 self.unjudged.insert(hash, (!is_old).then_some(fault));
                 self.unanswered = self.unanswered.or((!is_lacking).then_some(fault));

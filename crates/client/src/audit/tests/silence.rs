@@ -38,7 +38,6 @@ async fn an_old_invalid_entry_is_found_with_the_default_retention_whenever_the_l
 /// As when most members are new, or have come from the other side of a merge. Only the six oldest have
 /// the first entries, and their links are full.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no audit has read the invalid entry")]
 async fn an_old_invalid_entry_is_found_although_the_few_that_have_it_were_silent_once() {
     let (dir, (mut story, root)) = (tempfile::tempdir().unwrap(), Story::begin());
     let records = Records { dir: Some(dir.path().to_owned()), ..unrecorded() };
@@ -56,6 +55,53 @@ async fn an_old_invalid_entry_is_found_although_the_few_that_have_it_were_silent
     story.audit_with(&members, &heads, &records).await;
     let fault = story.audit_into(&heads, &records).await.fault;
     assert!(fault.is_some(), "no audit has read the invalid entry");
+}
+
+/// The gap lies before a split, and the invalid entry after it, in the second half.
+#[tokio::test(start_paused = true)]
+async fn a_gap_stays_open_until_each_member_has_answered_and_new_entries_are_replayed_meanwhile() {
+    for (has_it, is_invalid) in [(false, true), (true, false), (true, true)] {
+        let (dir, (mut story, root)) = (tempfile::tempdir().unwrap(), Story::begin());
+        let records = Records { dir: Some(dir.path().to_owned()), ..unrecorded() };
+        let (parent, mut heads) = (story.idle(&root, KEEP), Vec::new());
+        heads.extend(story.split(&parent));
+        if is_invalid {
+            heads[1] = story.remove_without_evidence(&heads[1]).remove(0);
+        }
+        let only = any_member(&heads[0]);
+        for audit in 0..4 {
+            let members = |section: &Section, key, request: Request| {
+                let mut answer = story.answer(section, &request)?;
+                if let (Response::Entries(page), false) = (&mut answer, key == only && has_it) {
+                    page.retain(|entry| entry.header().generation > root.generation);
+                }
+                (key != only || audit == 3).then_some(answer)
+            };
+            let found = story.audit_with(&members, &heads, &records).await;
+            assert_eq!((found.open_gaps, found.entries), (usize::from(audit < 3), audit.min(1)));
+            assert_eq!(found.fault.is_some(), audit == 3 && has_it && is_invalid, "{found:?}");
+            heads[0] = story.idle(&heads[0], 1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_that_hears_no_member_fails_although_it_has_no_new_entry_to_read() {
+    let (dir, (story, heads)) = (tempfile::tempdir().unwrap(), Story::eventful());
+    let records = Records { dir: Some(dir.path().to_owned()), ..unrecorded() };
+    story.audit_into(&heads, &records).await;
+    let result = story.try_audit(&|_: &Section, _, _| None, &heads, &records).await;
+    assert!(matches!(result, Err(Error::Lookup(LookupError::NoAnswer))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_of_all_chunks_names_the_sections_whose_members_are_silent() {
+    let (_, heads) = Story::eventful();
+    let empty = custody::Response::List { chunks: vec![], more: false };
+    let members = |section: &Section, _, _| {
+        (section.prefix() == heads[0].prefix()).then(|| Response::Custody(empty.clone()))
+    };
+    assert_eq!(copies::stored(&members, &heads).await.1, [heads[1].prefix()]);
 }
 
 /// All have dropped the entries up to generation `dropped`. One liar is slow to say that it is busy, and
@@ -139,7 +185,6 @@ impl Drop for Share<'_> {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the fork is missed")]
 async fn a_member_on_a_conflicting_entry_is_heard_although_the_auditors_link_is_slow() {
     let (mut story, root) = Story::begin();
     let heads = story.decide(&root, Change::empty());
@@ -158,7 +203,6 @@ async fn a_member_on_a_conflicting_entry_is_heard_although_the_auditors_link_is_
 
 /// Another member is asked every half second, so that their answers crowd each other out.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a sound history fails")]
 async fn a_sound_history_passes_although_the_auditors_link_is_slow() {
     let (mut story, root) = Story::begin();
     let heads = [story.idle(&root, KEEP)];
