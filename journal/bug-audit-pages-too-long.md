@@ -1,6 +1,6 @@
 # On slow links `audit` failed a sound history, and passed a broken one
 
-**P37. The wrong verdicts are fixed, at the third attempt. [One liar can still make an audit slow](#the-third-fix).** An audit said that no member gives an entry, although six elders had it and were running. Worse, it took such silence about an old entry for a sign
+**P37. The wrong verdicts are fixed, at the third attempt and by [the attack on it](#the-third-attack). [One liar can still make an audit slow](#the-third-fix).** An audit said that no member gives an entry, although six elders had it and were running. Worse, it took such silence about an old entry for a sign
 that nodes had dropped it, and passed. This file said "fixed" after the first attempt, [which was not true](#the-first-fix-was-not-enough-and-its-test-was-eased).
 
 **How it showed.** In the outside check's `slow-wild` (seed 1002, at 2eb75a7), during a wave of leavers. Only elders on uplinks of 60 KB/s had the entry, and those links were full. The next audit, 25 s later, passed.
@@ -81,3 +81,28 @@ By reading, `steward withdraw --written-by` gets its chunks from the same lists 
 If all of 30 members are silent, the audit takes about eight minutes to fail. Entries that fill a gap late are judged, but `--keep` does not keep them.
 
 **What is left.** The liar that sets the pace. And as [the command's description](../docs/commands.md) says, only members that answer are compared: a link that fails for good while they are being asked hides the rest from that audit.
+
+## The third attack
+
+A third developer attacked the third fix. The tests are in `audit/tests/open_gaps.rs` and `silence.rs`. Each one that is named under "Mended" failed before its mend.
+
+**Mended: a false `FORK`, with an alarm, after a merge, a split and a re-founding of the first half,** if all three came between two audits. This is older than P37, and needs no gap. Heads are replayed in the order of their prefixes.
+The re-founding threw away the bookmark's section of its prefix, through which the other half's history still led. Now it ends only sections that are no older than the split that made its prefix, and sections are kept by prefix and head
+(`two_audits_of_a_sound_history_pass_wherever_the_first_ends`). A section that was re-founded beside its merge is still a fork (`a_section_that_was_both_refounded_and_merged_is_a_fork`, which passed before too).
+It was found by `no_stretch_of_a_sound_history_is_faulted_when_it_is_replayed_late`, in which entries come and go at random, with `--keep`, `--from-start` and crashes before the bookmark is written.
+
+**Mended: a damaged file of gaps failed every later audit,** with `--from-start` too. The audit now warns, keeps its bookmark, and reads all that lies before it once more
+(`a_damaged_file_of_gaps_neither_fails_every_audit_nor_hides_an_entry`).
+
+**Mended: one silent member made each `--from-start` 83 s slower than the last,** as each left a gap, and they were asked for in turn. Each gap is now asked for once and counted once, 32 at a time
+(`a_silent_member_does_not_make_each_audit_from_the_start_slower_than_the_last`, `a_gap_that_several_audits_have_found_is_counted_once`). The file still grows with each such audit, and each 32 gaps cost 83 s, until that member answers or goes.
+
+**Mended: one liar hid a conflicting entry on a slow link.** Its empty answer was the only one to arrive, and came quickly, so the silent were taken to be down. That now takes answers from over a third of the members
+(`one_quick_liar_does_not_make_a_slow_link_look_fast`). The cost is some minutes more for an audit of a network of which two thirds are down.
+
+**Mended: a liar that was too busy to show its latest entry held each audit up for 252 s.** It now has 30 s, as it has for a page (`a_member_that_is_too_busy_to_show_its_latest_entry_does_not_hold_an_audit_up`).
+
+**What held.** No way was found for one liar to fail an audit. Nine dead members of 30 hide no conflicting entry on a slow link (`members_that_are_down_hide_no_conflicting_entry_on_a_slow_link`).
+By reading, no test on real processes needs an audit to pass at once while five adults of a section are down: they wait until the dead are removed, or ask again.
+
+**A limit, by reading.** A late replay walks back from the old heads, as any audit does. If all members lack a later entry by then, it stops there, and the gap is closed unread like any other that all deny.

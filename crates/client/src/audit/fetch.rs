@@ -228,7 +228,8 @@ pub(super) async fn shown(nodes: &impl Nodes, heads: &[Section]) -> Option<Vec<A
             .map(async |(index, (head, (address, member)))| {
                 let request = Request::Map { address: *address, since: head.authority.since };
                 let asked = Instant::now();
-                (index, nodes.ask(head, member.key, request).await, asked.elapsed())
+                let answer = timeout(TIME_IN_A_ROUND, nodes.ask(head, member.key, request)).await;
+                (index, answer.ok().flatten(), asked.elapsed())
             })
             .buffer_unordered(at_once);
         let (mut heard, mut late, mut in_a_row) = (0, 0, 0);
@@ -245,7 +246,8 @@ pub(super) async fn shown(nodes: &impl Nodes, heads: &[Section]) -> Option<Vec<A
                 seen.insert(Hash::of("witnessed", &certified), certified);
             }
         }
-        if 4 * late < heard || at_once == 1 {
+        // A third may be liars, whose answers can be short enough for any link.
+        if (4 * late < heard && 3 * silent.len() < 2 * all) || at_once == 1 {
             break;
         }
         at_once = at_once.div_ceil(4);

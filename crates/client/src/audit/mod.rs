@@ -13,6 +13,7 @@ mod replay;
 #[cfg(test)]
 mod tests;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -20,13 +21,13 @@ pub use copies::{Copies, CountScope, UnderReplicated};
 pub use fixity::{Fixity, Inventory, InventoryItem};
 use futures_util::{StreamExt, stream};
 pub use records::Records;
-use replay::{Bookmark, Miss, Replay};
+use replay::{Bookmark, Miss, Replay, Unread};
 pub use replay::{Gap, Histories, HistoryFault};
 use sectionstore_protocol::history::{Entry, Section};
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::map::Map;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
-use sectionstore_protocol::{Address, Network, Notices, Prefix, PublicKey};
+use sectionstore_protocol::{Address, Hash, Network, Notices, Prefix, PublicKey};
 
 use crate::{Client, Error};
 
@@ -40,6 +41,8 @@ const PAUSE: Duration = Duration::from_millis(100);
 const NODES_AT_ONCE: usize = 256;
 /// Sections whose entries are fetched at once. A month of one takes some 15 MB of memory.
 const SECTIONS_AT_ONCE: usize = 8;
+/// Open gaps that are asked for at once. Nearly all answers are empty, or never come.
+const GAPS_AT_ONCE: usize = 32;
 /// Names whose versions are walked at once.
 const NAMES_AT_ONCE: usize = 4;
 
@@ -106,14 +109,14 @@ pub async fn check_histories(
     let (mut found, end) = replay.finish();
     let Ok(end) = end else { return Ok(found) };
 
-    for mut earlier in records.unread(network)? {
-        let retries = stream::iter(std::mem::take(&mut earlier.gaps))
-            .map(async |gap| (gap, fetch::retry(nodes, network, heads, gap).await))
-            .buffered(SECTIONS_AT_ONCE);
-        let retries = retries.collect::<Vec<_>>().await;
-        let open = retries.iter().filter(|(_, result)| *result != Err(Miss::AllLack));
-        earlier.gaps.extend(open.map(|(gap, _)| gap));
-        if retries.iter().all(|(_, result)| result.is_err()) {
+    let earlier = records.unread(network, start);
+    let retries = stream::iter(gaps_of(&earlier))
+        .map(async |gap| (gap, fetch::retry(nodes, network, heads, gap).await))
+        .buffer_unordered(GAPS_AT_ONCE);
+    let retries = retries.collect::<BTreeMap<_, _>>().await;
+    for mut earlier in earlier {
+        earlier.gaps.retain(|gap| retries[gap] != Err(Miss::AllLack));
+        if earlier.gaps.iter().all(|gap| retries[gap].is_err()) {
             unread.extend((!earlier.gaps.is_empty()).then_some(earlier));
             continue;
         }
@@ -126,9 +129,14 @@ pub async fn check_histories(
         }
         unread.extend(replay.take_unread());
     }
-    found.open_gaps = unread.iter().map(|it| it.gaps.len()).sum();
+    found.open_gaps = gaps_of(&unread).len();
     writer.finish(&end, &unread)?;
     Ok(found)
+}
+
+/// Audits from the start may each have found the same gap.
+fn gaps_of(unread: &[Unread]) -> BTreeSet<(Hash, Prefix)> {
+    unread.iter().flat_map(|it| &it.gaps).copied().collect()
 }
 
 /// Fetches the entries between `start` and the `ends` from the members of the `heads`, and replays them.

@@ -71,12 +71,15 @@ impl Records {
         Ok(bookmark)
     }
 
-    /// What earlier audits have left unread.
-    pub(super) fn unread(&self, network: &Network) -> Result<Vec<Unread>, Error> {
+    /// What the audits before `start` have left unread.
+    pub(super) fn unread(&self, network: &Network, start: &Bookmark) -> Vec<Unread> {
         let path = self.dir.as_ref().map(|dir| self.unread_path(dir, network));
-        let Some(path) = path.filter(|path| path.exists()) else { return Ok(Vec::new()) };
+        let Some(path) = path.filter(|path| path.exists()) else { return Vec::new() };
         let read = File::open(&path).and_then(|file| read_item(&mut BufReader::new(file)));
-        read.map_err(Error::at(&path))
+        read.unwrap_or_else(|error| {
+            warn!("reading the earlier entries again, as {path:?} cannot be used: {error}");
+            Vec::from_iter((start.audits > 0).then(|| Unread::all(network, start)))
+        })
     }
 
     fn unread_path(&self, dir: &Path, network: &Network) -> PathBuf {

@@ -87,6 +87,10 @@ fn fork(header: &Header) -> HistoryFault {
     HistoryFault::Fork { prefix: header.authority.prefix, entry: header.hash() }
 }
 
+fn keyed(section: Section) -> ((Prefix, Hash), Section) {
+    ((section.prefix(), section.head()), section)
+}
+
 /// Where an audit has ended, and the next one begins.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Bookmark {
@@ -168,6 +172,14 @@ pub(super) struct Unread {
     pub gaps: Vec<(Hash, Prefix)>,
 }
 
+impl Unread {
+    /// All that leads to `end`, for when it is not known what has been left unread.
+    pub fn all(network: &Network, end: &Bookmark) -> Self {
+        let gaps = end.sections.iter().map(|head| (head.head(), head.prefix())).collect();
+        Self { start: Bookmark::genesis(network), heads: end.sections.clone(), gaps }
+    }
+}
+
 /// What could be had of the entries that lead to a head.
 #[derive(Default)]
 pub(super) struct Ancestors {
@@ -182,7 +194,8 @@ pub(super) struct Replay<'a> {
     start: &'a Bookmark,
     /// An entry with this many after it may be gone for its age.
     old: u32,
-    owners: BTreeMap<Prefix, Section>,
+    /// By prefix and head. A re-founded section may be replayed before an earlier one of its prefix.
+    owners: BTreeMap<(Prefix, Hash), Section>,
     /// The entries that several heads can descend from: the bookmark's, and the splits so far.
     junctions: BTreeSet<Hash>,
     /// For each authority that has signed, the generations in which all its entries are known.
@@ -213,11 +226,7 @@ impl<'a> Replay<'a> {
             network,
             start,
             old,
-            owners: start
-                .sections
-                .iter()
-                .map(|section| (section.prefix(), section.clone()))
-                .collect(),
+            owners: start.sections.iter().cloned().map(keyed).collect(),
             junctions: start.heads(),
             terms,
             unjudged,
@@ -376,8 +385,10 @@ impl<'a> Replay<'a> {
         if let Some(section) = entry.refounded() {
             self.found.entries += 1;
             self.found.refoundings.extend(&section.refoundings);
-            self.owners.retain(|owned, _| !prefix.contains(*owned));
-            self.owners.insert(prefix, section);
+            // What is older than the split that made the prefix may still lead to the sibling, by a merge.
+            let split_at = header.authority.since;
+            self.owners.retain(|_, it| !prefix.contains(it.prefix()) || it.generation < split_at);
+            self.owners.extend([keyed(section)]);
             return Ok(());
         }
         match &*entry.change {
@@ -411,7 +422,7 @@ impl<'a> Replay<'a> {
             | Change::Refound(_) => {}
         }
         self.found.entries += 1;
-        self.owners.extend(next.into_iter().map(|section| (section.prefix(), section)));
+        self.owners.extend(next.into_iter().map(keyed));
         Ok(())
     }
 
@@ -425,13 +436,13 @@ impl<'a> Replay<'a> {
             self.place(seal)?;
             self.place_seal(&seal.header);
         }
-        self.owners.retain(|owned, _| !sealed.prefix().contains(*owned));
+        self.owners.retain(|(owned, _), _| !sealed.prefix().contains(*owned));
         Ok(())
     }
 
     /// The owner of `prefix`, if its chain still ends in `head`.
     fn take(&mut self, prefix: Prefix, head: Hash) -> Option<Section> {
-        self.owners.remove(&prefix).filter(|section| section.head() == head)
+        self.owners.remove(&(prefix, head))
     }
 
     fn ends_in(&mut self, head: &Section) -> Result<(), HistoryFault> {

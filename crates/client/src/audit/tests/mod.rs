@@ -10,6 +10,7 @@ use sectionstore_protocol::{Address, Params, Prefix};
 use super::*;
 
 mod liars;
+mod open_gaps;
 mod resuming;
 mod silence;
 

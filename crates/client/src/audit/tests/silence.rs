@@ -201,6 +201,72 @@ async fn a_member_on_a_conflicting_entry_is_heard_although_the_auditors_link_is_
     }
 }
 
+/// One liar answers each request for its latest entry with this, after so long.
+struct ShowsNothing<N>(N, Duration, Response);
+
+impl<N: Nodes> Nodes for ShowsNothing<N> {
+    async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
+        let liar = section.members.values().next()?.key;
+        if node != liar || !matches!(request, Request::Map { .. }) {
+            return self.0.call(section, node, request).await;
+        }
+        sleep(self.1).await;
+        Some(self.2.clone())
+    }
+}
+
+/// An empty answer is so short that it gets through at once.
+#[tokio::test(start_paused = true)]
+async fn one_quick_liar_does_not_make_a_slow_link_look_fast() {
+    let (dir, (mut story, root)) = (tempfile::tempdir().unwrap(), Story::begin());
+    let records = Records { dir: Some(dir.path().to_owned()), ..unrecorded() };
+    let heads = story.decide(&root, Change::empty());
+    let conflicting = story.cast.decide(&root, story.removal(&root)).1.remove(0);
+    story.audit_into(std::slice::from_ref(&root), &records).await;
+    let (story, conflicting) = (&story, Some(&conflicting));
+    let link = OnOneLink { story, conflicting, speed: 4000, under_way: 0.into() };
+    let empty = Response::Map(Correction { steps: vec![], section: None, contacts: vec![] });
+    let fault = story.audit_with(&ShowsNothing(link, PAUSE, empty), &heads, &records).await.fault;
+    assert!(matches!(fault, Some(HistoryFault::Fork { .. })), "{fault:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_is_too_busy_to_show_its_latest_entry_does_not_hold_an_audit_up() {
+    let (story, heads) = Story::eventful();
+    let honest = |section: &Section, _, request: Request| story.answer(section, &request);
+    let nodes = ShowsNothing(honest, TIMEOUT - PAUSE, Response::Refused(Refusal::Busy));
+    let began = Instant::now();
+    assert_eq!(story.audit_with(&nodes, &heads, &unrecorded()).await.fault, None);
+    assert!(began.elapsed() < Duration::from_secs(60), "{:?}", began.elapsed());
+}
+
+/// Those that are down stay first in the line of the silent, however often it is asked.
+#[tokio::test(start_paused = true)]
+async fn members_that_are_down_hide_no_conflicting_entry_on_a_slow_link() {
+    struct NineDown<'a>(OnOneLink<'a>);
+    impl Nodes for NineDown<'_> {
+        async fn call(&self, at: &Section, node: PublicKey, request: Request) -> Option<Response> {
+            if at.members.values().take(9).any(|member| member.key == node) {
+                sleep(TIMEOUT).await;
+                return None;
+            }
+            self.0.call(at, node, request).await
+        }
+    }
+    let (mut story, root) = Story::begin();
+    let heads = story.decide(&root, Change::empty());
+    let conflicting = story.cast.decide(&root, story.removal(&root)).1.remove(0);
+    let (story, conflicting) = (&story, Some(&conflicting));
+    for speed in [4000, 1000, 500] {
+        let dir = tempfile::tempdir().unwrap();
+        let records = Records { dir: Some(dir.path().to_owned()), ..unrecorded() };
+        story.audit_into(std::slice::from_ref(&root), &records).await;
+        let link = NineDown(OnOneLink { story, conflicting, speed, under_way: 0.into() });
+        let found = story.try_audit(&link, &heads, &records).await;
+        assert!(!found.is_ok_and(|it| it.fault.is_none()), "the fork is missed at {speed} B/s");
+    }
+}
+
 /// Another member is asked every half second, so that their answers crowd each other out.
 #[tokio::test(start_paused = true)]
 async fn a_sound_history_passes_although_the_auditors_link_is_slow() {

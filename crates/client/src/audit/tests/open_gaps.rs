@@ -1,0 +1,189 @@
+//! Gaps that one audit leaves open, and a later one comes back to.
+
+use std::cell::{Cell, RefCell};
+
+use sectionstore_protocol::Hash;
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+fn records(dir: &tempfile::TempDir, keep: bool) -> Records {
+    Records { dir: Some(dir.path().to_owned()), keep, ..unrecorded() }
+}
+
+impl Story {
+    /// What a member answers that has only some entries.
+    fn answer_with(
+        &self,
+        has: impl Fn(&Entry) -> bool,
+        section: &Section,
+        request: &Request,
+    ) -> Option<Response> {
+        Some(match self.answer(section, request)? {
+            Response::Entries(page) => {
+                Response::Entries(page.into_iter().take_while(has).collect())
+            }
+            answer => answer,
+        })
+    }
+
+    fn refound(&mut self, stopped: &Section) -> Section {
+        let fresh = (1000..).filter(|number| stopped.prefix().covers(&self.cast.address(*number)));
+        let fresh = Vec::from_iter(fresh.take(4));
+        let proposal = self.cast.proposal(stopped, fresh);
+        let entry = proposal.approve(&self.cast.network, self.cast.root(), 1).unwrap();
+        self.entries.push(entry.clone());
+        entry.refounded().unwrap()
+    }
+
+    /// The heads at each step of a split, a merge, a split again, and a re-founding of one half.
+    fn in_stages() -> (Self, Vec<Vec<Section>>) {
+        let (mut story, root) = Self::begin();
+        let mut stages = vec![vec![root.clone()]];
+        let halves = story.split(&root);
+        let (zero, one) = (story.prepare_merge(&halves[0]), story.prepare_merge(&halves[1]));
+        let sealed = story.seal(&one);
+        let merged = story.absorb(&zero, sealed.clone());
+        stages.extend([halves, vec![zero.clone(), one], vec![zero, sealed], vec![merged.clone()]]);
+        let halves = story.split(&merged);
+        let (zero, one) = (story.idle(&halves[0], 2), story.idle(&halves[1], 2));
+        let refounded = story.refound(&zero);
+        let last = vec![story.idle(&refounded, 1), story.idle(&one, 1)];
+        stages.extend([halves, vec![zero, one.clone()], vec![refounded, one], last]);
+        (story, stages)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_audits_of_a_sound_history_pass_wherever_the_first_ends() {
+    let (story, stages) = Story::in_stages();
+    for (stage, first) in stages.iter().enumerate() {
+        let dir = tempfile::tempdir().unwrap();
+        for heads in [first, stages.last().unwrap()] {
+            let found = story.audit_into(heads, &records(&dir, false)).await;
+            assert_eq!(found.fault, None, "after stage {stage}");
+        }
+    }
+}
+
+/// Here the re-founding has not come after the merge, but beside it.
+#[tokio::test(start_paused = true)]
+async fn a_section_that_was_both_refounded_and_merged_is_a_fork() {
+    let (dir, (mut story, root)) = (tempfile::tempdir().unwrap(), Story::begin());
+    let (records, halves) = (records(&dir, false), story.split(&root));
+    story.audit_into(&halves, &records).await;
+    let (zero, one) = (story.prepare_merge(&halves[0]), story.prepare_merge(&halves[1]));
+    let sealed = story.seal(&one);
+    let merged = story.absorb(&zero, sealed);
+    let heads = [story.refound(&halves[0]), story.split(&merged).remove(1)];
+    let fault = story.audit_into(&heads, &records).await.fault;
+    assert!(matches!(fault, Some(HistoryFault::Fork { .. })), "{fault:?}");
+}
+
+/// Each entry comes and goes from one request to the next, and some audits crash before the bookmark.
+#[tokio::test(start_paused = true)]
+async fn no_stretch_of_a_sound_history_is_faulted_when_it_is_replayed_late() {
+    let ((story, stages), mut left_open) = (Story::in_stages(), 0);
+    for seed in 0..60 {
+        let (dir, dice) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
+        let (dice, lacked) = (RefCell::new(dice), RefCell::new(BTreeSet::<Hash>::new()));
+        let one_in = |n| dice.borrow_mut().u8(..n) == 0;
+        let members = |section: &Section, key, request: Request| {
+            if key != any_member(section) {
+                let has = |entry: &Entry| !lacked.borrow().contains(&entry.header().hash());
+                return story.answer_with(has, section, &request);
+            }
+            // Silent in all five rounds half of the time.
+            one_in(8).then(|| story.answer_with(|_| !one_in(6), section, &request))?
+        };
+        let keep = seed % 2 == 0;
+        let name = format!("{}.{}", story.cast.network.id(), if keep { "kept" } else { "audit" });
+        let bookmark = dir.path().join(name);
+        for heads in stages.iter().filter(|_| !one_in(2)) {
+            let hashes = story.entries.iter().map(|entry| entry.header().hash());
+            lacked.replace(hashes.filter(|_| one_in(4)).collect());
+            let records =
+                Records { from_start: one_in(4), nodes_keep: Some(0), ..records(&dir, keep) };
+            let before = std::fs::read(&bookmark);
+            let found = story.audit_with(&members, heads, &records).await;
+            assert_eq!((found.fault, found.alarm), (None, None), "seed {seed}");
+            left_open += found.open_gaps;
+            if let (Ok(before), true) = (before, one_in(4)) {
+                std::fs::write(&bookmark, before).unwrap();
+            }
+        }
+        let records = Records { nodes_keep: Some(0), ..records(&dir, keep) };
+        let found = story.audit_into(stages.last().unwrap(), &records).await;
+        assert_eq!((found.fault, found.open_gaps), (None, 0), "seed {seed}");
+    }
+    assert!(left_open > 60, "{left_open}");
+}
+
+/// A history whose old entries, one of them perhaps invalid, only one silent member has.
+struct BehindGap {
+    story: Story,
+    heads: [Section; 1],
+    dropped: Cell<u64>,
+}
+
+impl BehindGap {
+    fn new(is_invalid: bool) -> Self {
+        let (mut story, mut old) = Story::begin();
+        if is_invalid {
+            old = story.remove_without_evidence(&old).remove(0);
+        }
+        let heads = [story.idle(&old, KEEP)];
+        Self { story, heads, dropped: old.generation.into() }
+    }
+}
+
+impl Nodes for BehindGap {
+    async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
+        if node == any_member(section) {
+            sleep(TIMEOUT).await;
+            return None;
+        }
+        let has = |entry: &Entry| entry.header().generation > self.dropped.get();
+        self.story.answer_with(has, section, &request)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_file_of_gaps_neither_fails_every_audit_nor_hides_an_entry() {
+    for (keep, is_invalid) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (dir, nodes) = (tempfile::tempdir().unwrap(), BehindGap::new(is_invalid));
+        let (BehindGap { story, heads, .. }, records) = (&nodes, records(&dir, keep));
+        assert_eq!(story.audit_with(&nodes, heads, &records).await.open_gaps, 1);
+        let mut files = std::fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().path());
+        let gaps = files.find(|path| path.extension().is_some_and(|it| it == "gaps"));
+        std::fs::write(gaps.unwrap(), "rot").unwrap();
+
+        let found = story.audit_with(&nodes, heads, &records).await;
+        assert_eq!((found.fault, found.open_gaps), (None, 1));
+        let found = story.audit_into(heads, &records).await;
+        assert_eq!(found.fault.is_some(), is_invalid, "{found:?}");
+    }
+}
+
+/// The others drop one more entry each day, so that each audit finds another gap.
+#[tokio::test(start_paused = true)]
+async fn a_silent_member_does_not_make_each_audit_from_the_start_slower_than_the_last() {
+    let (dir, nodes) = (tempfile::tempdir().unwrap(), BehindGap::new(false));
+    let records = Records { from_start: true, ..records(&dir, false) };
+    for day in 0..12 {
+        let began = Instant::now();
+        nodes.dropped.update(|generation| generation + 1);
+        let found = nodes.story.audit_with(&nodes, &nodes.heads, &records).await;
+        assert_eq!((found.fault, found.open_gaps), (None, day + 1));
+        assert!(began.elapsed() < Duration::from_secs(240), "day {day}: {:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_that_several_audits_have_found_is_counted_once() {
+    let (dir, nodes) = (tempfile::tempdir().unwrap(), BehindGap::new(false));
+    let records = Records { from_start: true, ..records(&dir, false) };
+    for _ in 0..3 {
+        assert_eq!(nodes.story.audit_with(&nodes, &nodes.heads, &records).await.open_gaps, 1);
+    }
+}
