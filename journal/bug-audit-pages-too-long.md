@@ -91,6 +91,9 @@ The re-founding threw away the bookmark's section of its prefix, through which t
 (`two_audits_of_a_sound_history_pass_wherever_the_first_ends`). A section that was re-founded beside its merge is still a fork (`a_section_that_was_both_refounded_and_merged_is_a_fork`, which passed before too).
 It was found by `no_stretch_of_a_sound_history_is_faulted_when_it_is_replayed_late`, in which entries come and go at random, with `--keep`, `--from-start` and crashes before the bookmark is written.
 
+**Mended: `--keep --from-start` said `FORK` of its own files,** after two audits in a row had crashed before the bookmark. The next wrote the first of their files again, and the second then followed nothing.
+An audit now replays the kept files that lie beyond its bookmark, and so writes none twice (`kept_entries_still_replay_after_two_audits_have_crashed_before_the_bookmark`). This too is older than P37, and the random test found it, with 900 seeds.
+
 **Mended: a damaged file of gaps failed every later audit,** with `--from-start` too. The audit now warns, keeps its bookmark, and reads all that lies before it once more
 (`a_damaged_file_of_gaps_neither_fails_every_audit_nor_hides_an_entry`).
 

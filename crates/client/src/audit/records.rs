@@ -59,7 +59,7 @@ impl Records {
         let path = self.bookmark_path(dir, network);
         if !self.from_start && path.exists() {
             match File::open(&path).and_then(|file| read_item(&mut BufReader::new(file))) {
-                Ok(saved) => return Ok(saved),
+                Ok(saved) => bookmark = saved,
                 Err(error) => warn!("beginning again, as {path:?} cannot be used: {error}"),
             }
         }
@@ -141,7 +141,8 @@ impl Writer {
         items.chain([RecordItem::Head(head.clone())]).try_for_each(|item| file.write(&item))
     }
 
-    /// The bookmark goes last. After a crash before that, the next audit fetches and writes the rest again.
+    /// The bookmark goes last. After a crash before that, the next audit replays the kept entries, or
+    /// fetches them again if none are kept.
     pub fn finish(self, end: &Bookmark, unread: &[Unread]) -> Result<(), Error> {
         if let Some(mut file) = self.unread.filter(|it| !unread.is_empty() || it.path.exists()) {
             file.write(&unread)?;

@@ -80,6 +80,23 @@ async fn a_section_that_was_both_refounded_and_merged_is_a_fork() {
     assert!(matches!(fault, Some(HistoryFault::Fork { .. })), "{fault:?}");
 }
 
+/// An audit that wrote the first of their files again would leave the second to follow nothing.
+#[tokio::test(start_paused = true)]
+async fn kept_entries_still_replay_after_two_audits_have_crashed_before_the_bookmark() {
+    let (dir, (story, stages)) = (tempfile::tempdir().unwrap(), Story::in_stages());
+    let bookmark = dir.path().join(format!("{}.kept", story.cast.network.id()));
+    let records = |from_start| Records { from_start, ..records(&dir, true) };
+    story.audit_into(&stages[0], &records(false)).await;
+    let before = std::fs::read(&bookmark).unwrap();
+    for heads in &stages[1..3] {
+        story.audit_into(heads, &records(true)).await;
+        std::fs::write(&bookmark, &before).unwrap();
+    }
+    for from_start in [false, true] {
+        assert_eq!(story.audit_into(&stages[4], &records(from_start)).await.fault, None);
+    }
+}
+
 /// Each entry comes and goes from one request to the next, and some audits crash before the bookmark.
 #[tokio::test(start_paused = true)]
 async fn no_stretch_of_a_sound_history_is_faulted_when_it_is_replayed_late() {
