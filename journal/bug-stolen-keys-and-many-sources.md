@@ -2,7 +2,7 @@
 
 **S20. Partly fixed.** Strangers at many addresses could stop reads and writes, a used invite lets its thief take a volunteer's place, and the thieves of the service's and the steward's keys do harm that a new key does not undo.
 
-Still open: a stolen invite takes a sleeping volunteer's place, a stolen service's key misleads new parties and loses their writes, and a section that the steward's thief has captured needs a re-founding. Expected to fail: `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_false_checkpoint_misleads_no_new_party`, `a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes`, `replacing_the_key_wins_back_a_captured_section`.
+Still open: a stolen invite takes a sleeping volunteer's place, whoever has both of the checkpoint's keys misleads new parties and loses their writes, and a section that the steward's thief has captured needs a re-founding. Expected to fail: `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_checkpoint_by_both_stolen_keys_misleads_no_new_party`, `replacing_the_key_wins_back_a_captured_section`.
 
 [SECURITY.md](../SECURITY.md) has each in full. Three of them had tests that asserted the bug as if it were right, and those assertions are now the expected failures.
 
@@ -10,7 +10,7 @@ Still open: a stolen invite takes a sleeping volunteer's place, a stolen service
 |---|---|---|
 | many sources | A reply or an upload holds its room until it has all moved. | It is fixed, for [readers](#the-flood) and for [writers](#slow-writers). |
 | a used invite | An address that is free goes to any key that has the invite, as a volunteer with a new disk has a new key. | Invites that name their node, which exist, as the only kind. |
-| the service's key | A party without a map has nothing else to trust. | A second signature, or a proof from the genesis beside each checkpoint. |
+| the service's key | A party without a map has nothing else to trust. | It is fixed for one stolen key, by [a second signature](#a-second-signature). |
 | a captured section | A removal is an entry, and the thief's elders decide none. | A re-founding is the cure, and works. |
 
 ## The flood
@@ -42,9 +42,30 @@ common room. And they go on with a narrow window if no wide one is to be had.
 
 **Limits.** Whoever has a live grant can flood as before, until it is revoked. Another section's repair shows no pass. The simulator has no such room, and no passes.
 
+## A second signature
+
+One online key signed the checkpoint, and every party without a map started from whatever it said. Its thief could lead them into a network of its own, even if they also reached honest nodes.
+
+**Fix** (`notice/service.rs`, `client/checkpoint.rs`). The service now only *proposes* a checkpoint. The same command runs on another machine with `second-key`, and a map of its own. It countersigns a proposal only if each point in it is
+the last checkpoint's, or is in the history of a section that a quorum has just confirmed: no more than 512 entries back, and not before the last checkpoint. It fetches those entries by hash. Maps go by countersigned checkpoints alone.
+
+- **Both steps are notices of the service's series,** so the two machines need no way to each other. The upper half of the number is that of the countersigned checkpoint, which both keys have signed. So one key can neither take that checkpoint away nor bring an earlier one back.
+  Either would have sent new parties to a past that retired keys can sign.
+- **The root vouches for the second key** in that key's file, and each checkpoint carries that word. So the genesis, tickets and entries are as they were. `replace-key service` replaces both keys.
+
+**Tests.** `a_false_checkpoint_misleads_no_new_party` was an expected failure, and is otherwise unchanged. `a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes` now has a true checkpoint before the false one. Without that,
+the founder's key alone loses about every second write, whatever the service's key does. That is its old set-up less the service's key, and is now [an expected failure of its own](bug-retired-founder.md#a-new-party-that-hears-of-no-checkpoint).
+`the_second_key_refuses_a_thiefs_checkpoint_and_the_service_notices_it` runs both signers against the thief. `neither_key_alone_alters_a_checkpoint…` tries each key with each number. `audit/tests/checkpoints.rs` tries every moment of a
+history with splits and a merge, and each field of a point.
+
+**Cost.** The staff run a second process, on a second machine. If either stops, there is no new checkpoint, and proofs grow. A checkpoint counts up to ten minutes later, and the second signer looks up every section each ten minutes. A notice holds two checkpoints
+while a proposal waits, so it has room for about 2,700 sections, and not 5,500. Nodes fetch two notices a day. The notice's format has changed, and an earlier checkpoint counts for nothing: a folder without `second-key` gets one from `replace-key service --trust-map`.
+
+**Limits.** The thief of one key can keep new checkpoints from coming, until the root replaces the keys. The thief of both can do all that the thief of one could, and the steward's folder has both. No number of signatures ends that, as the next section shows.
+
 ## Why no fix is possible
 
-This is for the three stolen keys. [The next section](#attempts-that-failed) has the code that was tried. Each argument holds only under the promise that it names, and says what could still be narrowed.
+This is for the three stolen keys. From here on, "the service's key" stands for all keys that a checkpoint needs, and the attempts are from the time when that was one. [The next section](#attempts-that-failed) has the code that was tried. Each argument holds only under the promise that it names, and says what could still be narrowed.
 
 **A used invite.** Take two runs in which a volunteer's node goes silent and is removed, and a node with a new key then brings its invite. In one the volunteer has lost his disk, and in the other a thief has the invite. The invite is all
 that the volunteer still has, so the messages are the same. A wiped node must be admitted again, so the thief is too. A secret that the thief lacks ends that, and the invite that names its node is that.
@@ -56,7 +77,7 @@ finds a volunteer's old disk, or starts a backup of it, as that run is the same 
 depends only on who held the key when it signed, and no message shows that. It must accept the true one, or no new party gets in, so it accepts the false one. A proof from the genesis would not help: the founder's retired key can
 sign one for the false network, as in the test, and that is why there are checkpoints. A second signature only changes how many keys must be stolen.
 
-The expected failure shows less than that: the party reaches only true nodes, and is kept out. It could fall back on an earlier checkpoint or on the genesis. But the false network's nodes can equally fail to connect with a true checkpoint,
+The expected failure, now `a_checkpoint_by_both_stolen_keys_misleads_no_new_party`, shows less than that: the party reaches only true nodes, and is kept out. It could fall back on an earlier checkpoint or on the genesis. But the false network's nodes can equally fail to connect with a true checkpoint,
 and the party would then fall back on a past that retired keys can sign. That turns a refusal that needs the service's key into lost writes that do not.
 
 **A captured section.** The thief's elders are over a third, and vote for nothing. By promise 3, every entry needs a quorum of the sitting elders, so none removes them. Nor may the others go on alone once the key is replaced: that run
@@ -149,13 +170,11 @@ today because it needs only one honest path. Counting only what the ticket's nod
 
 ## What is left to try
 
-None of these is shown to be impossible. None has been built.
+These would narrow what the thief of both keys can do. None of them is shown to be impossible, and none has been built.
 
 - **An anchor in the ticket or the grant.** It was only imitated in the simulator, by a saved map. While proofs reach back to it, one honest member protects the client (`s48_a_false_checkpoint_moves_no_node`). With one from before the proofs that nodes keep,
   a ticket of two thieves and one honest node was **misled**. And under a true checkpoint, one liar beside one honest node **kept the client out**, as it does today any client whose map is that old and whose members have all gone.
   So an old anchor would have to count for nothing, and the fix would last a month. It must name every section, or the thief takes another: 70 bytes each, or 45,000 characters for 400, which is no word to paste.
-- **A second signature on checkpoints.** No counterexample is known, and it is the only idea that would end both expected failures, whatever the ticket. It needs a fourth key in the genesis, and a second service on another machine, with a map of
-  its own. That is a new part for the staff to run, and it was not begun for that reason and for lack of time to test it.
 - **The service signs that its key is stolen.** By reading, that saves no write of the first ten minutes, and none under a checkpoint that is shown only to its victims. So the expected failure would stay.
 - **A dispute that needs proof.** Each node would keep the last checkpoint that its history has passed through. A publisher would refuse if it is shown that one, a proof from it, and a quorum that confirms a state which contradicts the newest. Homemade keys
   cannot do that, and one honest path would be enough. But a quorum of retired elders can, so it gives up "retired elders stop no writes". It does nothing before the first true checkpoint, which is the expected failure's case.

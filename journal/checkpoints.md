@@ -1,7 +1,7 @@
 # Forgetting history
 
 A node keeps its section's last 3,072 entries, and the proof since a daily checkpoint, but at least 512 steps of it.
-The checkpoint is signed by an online key, so it moves only a party that no proof can bring to the present.
+The checkpoint is signed by [two online keys](bug-stolen-keys-and-many-sources.md#a-second-signature), at first by one, so it moves only a party that no proof can bring to the present.
 A rival past by elders who retired before it is logged, and stops nothing.
 
 ## The problem

@@ -232,8 +232,9 @@ class Run:
         return result
 
     def serve_checkpoints(self):
-        self.service = self.spawn("service", "checkpoint", "--ticket", "ticket", "--key", "steward/service-key",
-                                  "--every", 10, "--map-dir", "service")
+        self.signers = [self.spawn(who, "checkpoint", "--ticket", "ticket", "--key", f"steward/{who}-key",
+                                   "--every", every, "--map-dir", who)
+                        for who, every in [("service", 10), ("second", 2)]]
 
     def staff(self, storm):
         links, numbers = [link for link, _ in self.cases], {}
@@ -252,11 +253,13 @@ class Run:
             self.note("change", start, subject=links[4], state="served")
 
         def replace_service():
-            self.end(self.service)
+            for signer in self.signers:
+                self.end(signer)
             self.steward("replace-key", "service")
-            while self.command("checkpoint", "--once", "--trust-map", "--key", "steward/service-key",
-                               map_dir="service").returncode:
-                assert not self.calm.wait(1), "the new service key signs no checkpoint"
+            for who in ["service", "second"]:
+                while self.command("checkpoint", "--once", "--trust-map", "--key", f"steward/{who}-key",
+                                   map_dir=who).returncode:
+                    assert not self.calm.wait(1), f"the new {who} key signs no checkpoint"
             self.serve_checkpoints()
 
         steps = [lambda: withdraw(0), lambda: withdraw(1), lambda: withdraw(2),

@@ -362,6 +362,7 @@ def provinces(net):
     at_once(*[lambda k=k: net.add_name(f'name{k}') for k in range(6)])
     shutil.copytree(net.work + '/steward', net.work + '/thief', ignore=shutil.ignore_patterns('root-key'))
     net.serve('service', 'checkpoint', '--ticket', 'ticket', '--key', 'steward/service-key', '--every', 10, '--map-dir', 'service')
+    net.serve('second', 'checkpoint', '--ticket', 'ticket', '--key', 'steward/second-key', '--every', 10, '--map-dir', 'second')
     hidden = list({owner(net.sections, w['chunks'][0])['prefix']: w for w in records}.values())
     files = [w['file'] for w in hidden]
 

@@ -579,7 +579,8 @@ def checkpoints(net):
     net.kill(sleeper)
 
     def service():
-        return net.serve('service', 'checkpoint', '--ticket', 'ticket', '--key', 'steward/service-key', '--every', 10, '--map-dir', 'service')
+        return [net.serve(who, 'checkpoint', '--ticket', 'ticket', '--key', f'steward/{who}-key', '--every', every, '--map-dir', who)
+                for who, every in [('service', 10), ('second', 1)]]
 
     def read(who):
         net.get(who, record['link'], '--ticket', net.first_ticket, files=record['files'], due='D59')
@@ -603,9 +604,11 @@ def checkpoints(net):
         net.wake(sleeper)
         net.add(2)
         net.phase("the service's key is replaced")
-        net.kill(running, kind='service stopped')
+        for signer in running:
+            net.kill(signer, kind='service stopped')
         surely(lambda: net.steward('service', 'replace-key', 'service'))
-        surely(lambda: net.command('steward', 'checkpoint', '--once', '--trust-map', '--key', 'steward/service-key', '--map-dir', 'service')[0])
+        for who in ['service', 'second']:
+            surely(lambda: net.command('steward', 'checkpoint', '--once', '--trust-map', '--key', f'steward/{who}-key', '--map-dir', who)[0])
         service()
         time.sleep(21)
         read('new reader 2')

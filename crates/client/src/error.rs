@@ -83,10 +83,15 @@ pub enum Error {
     #[error("{0}")]
     NoteBody(BadNotice),
     #[error(
-        "someone else has signed a checkpoint with the service key: unless that was a second copy \
-         of this command, the key is stolen, so have the root replace it"
+        "someone else has signed a checkpoint with this key: unless that was another copy of this \
+         command, the key is stolen, so have the root replace it"
     )]
     ForeignCheckpoint,
+    #[error(
+        "the service's checkpoint is not countersigned, as section /{0} does not bear it out: see \
+         `status`. If that section is well, the service's key may be stolen"
+    )]
+    UnfoundedCheckpoint(Prefix),
     #[error(
         "no first checkpoint can be made, as section /{0} has a fork alarm or may be out of date: \
          see `status`. If no proof leads to it, give --map-dir a copy of a gateway's map"

@@ -15,7 +15,9 @@ use crate::history::{
     VoteKind,
 };
 use crate::names::{StampedVersion, Version};
-use crate::notice::{self, Epoch, Notices, StewardKey, StewardNotice};
+use crate::notice::{
+    self, BadNotice, Checkpoint, Epoch, Notices, SecondKey, StewardKey, StewardNotice,
+};
 use crate::{
     Address, Genesis, Grant, Hash, Invite, Network, Params, PublicKey, Radius, SecretKey,
     Signature, Ticket, Zone, codec,
@@ -116,6 +118,23 @@ impl Cast {
     /// The service's first key.
     pub fn service(&self) -> &SecretKey {
         self.secret(&self.network.genesis().service)
+    }
+
+    /// The second key that goes with the service's key in `notices`.
+    pub fn second_key(&self, notices: &Notices) -> SecondKey {
+        let service = notices.service_key(&self.network);
+        SecondKey::new(&self.network, self.root(), service, key("second", service.epoch))
+    }
+
+    /// Signs `checkpoint` with the `service`'s key, and with the second key that goes with it.
+    pub fn sign_checkpoint(
+        &self,
+        notices: &mut Notices,
+        service: &SecretKey,
+        checkpoint: Checkpoint,
+    ) -> Result<(), BadNotice> {
+        let proposal = notices.propose(&self.network, service, checkpoint)?;
+        notices.countersign(&self.network, &self.second_key(notices), proposal)
     }
 
     /// Another network with the same steward and founder, so that only its id tells it apart.

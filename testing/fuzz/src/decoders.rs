@@ -148,9 +148,7 @@ fn checkpoint(input: &[u8]) -> Option<()> {
     checkpoint.point(&Prefix::ROOT.last());
     static CAST: LazyLock<Cast> = LazyLock::new(|| Cast::new(Default::default()));
     let (mut notices, mut map) = (Notices::default(), Map::new(&CAST.network));
-    notices
-        .amend_service(&CAST.network, CAST.service(), |n| n.checkpoint = Some(checkpoint))
-        .ok()?;
+    CAST.sign_checkpoint(&mut notices, CAST.service(), checkpoint).ok()?;
     map.handle_notices(&notices);
     assert!(sectionstore_protocol::map::tiles(Prefix::ROOT, map.anchors().keys().copied()));
     Some(())

@@ -10,7 +10,6 @@ use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::{OpOutcome, WriteProof};
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::history::{Entry, Section};
-use sectionstore_protocol::notice::ServiceNotice;
 use sectionstore_protocol::wire::Request;
 use sectionstore_protocol::{Address, Hash, Network, PublicKey, SecretKey, Signature, Ticket};
 use sectionstore_sim::{Disk, HostId, Kind, Message, Setup, World, millis, secs};
@@ -131,9 +130,8 @@ impl Stage {
 
     fn record_clients(&mut self, world: &mut World) {
         let (plain, mut checkpointed) = (world.ticket(), world.ticket());
-        let (key, checkpoint) = (world.cast().service(), Some(world.checkpoint()));
-        let sign = |service: &mut ServiceNotice| service.checkpoint = checkpoint;
-        checkpointed.notices.amend_service(world.network(), key, sign).unwrap();
+        let (cast, checkpoint) = (world.cast(), world.checkpoint());
+        cast.sign_checkpoint(&mut checkpointed.notices, cast.service(), checkpoint).unwrap();
         let (address, chunk) = world.new_chunk(40);
         for (ticket, task) in [
             (&plain, Task::Read(None)),

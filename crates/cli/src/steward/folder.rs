@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::history::Section;
-use sectionstore_protocol::notice::{List, StewardKey, Versions};
+use sectionstore_protocol::notice::{List, SecondKey, StewardKey, Versions};
 use sectionstore_protocol::{
     Genesis, Grant, Invite, Name, Network, Notices, Params, Peer, Prefix, PublicKey, Reach,
     SecretKey, Ticket, Zone, codec,
@@ -25,6 +25,7 @@ pub const KEY_FILE: &str = "key";
 /// Where `dev` has the root key, in the folder. `init` puts it beside that, with this as its extension.
 pub const ROOT_KEY_FILE: &str = "root-key";
 pub const SERVICE_KEY_FILE: &str = "service-key";
+pub const SECOND_KEY_FILE: &str = "second-key";
 pub const NOTICE_FILE: &str = "notice";
 pub const TICKET_FILE: &str = "ticket";
 /// The kinds of word in the key files.
@@ -32,6 +33,7 @@ pub const KEY_WORD: &str = "stewardkey";
 const NOTICE_WORD: &str = "notice";
 const ROOT_KEY_WORD: &str = "rootkey";
 pub const SERVICE_KEY_WORD: &str = "servicekey";
+pub const SECOND_KEY_WORD: &str = "secondkey";
 
 #[derive(clap::Args)]
 pub struct StewardDir {
@@ -159,6 +161,7 @@ impl Steward {
         notices.amend_root(&network, &root, |notice| notice.contacts = founder.contacts)?;
         let ticket = Ticket { genesis, peers, notices: notices.clone() };
         let key = StewardKey::new(&network, &root, 0, key);
+        let second = SecondKey::new(&network, &root, notices.service_key(&network), fresh_key()?);
         let invite = Invite::issue(&network, &key, ticket.clone(), invite_key, founder.zone);
 
         secret::create_dir(dir)?;
@@ -168,6 +171,7 @@ impl Steward {
         Store::create(founder.dir, &identity)?.remember_port(founder.socket.port())?;
         secret::create(&dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &key))?;
         secret::create(&dir.join(SERVICE_KEY_FILE), &codec::to_word(SERVICE_KEY_WORD, &service))?;
+        secret::create(&dir.join(SECOND_KEY_FILE), &codec::to_word(SECOND_KEY_WORD, &second))?;
         secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
         secret::create(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, &notices))?;
         ledger::create(dir, &Issued::of_invite(&network, &invite, Some("founder".into())))?;

@@ -27,7 +27,7 @@ use serde_json::json;
 use self::announce::Announcement;
 #[cfg(unix)]
 pub use self::folder::ROOT_KEY_FILE;
-pub use self::folder::{Founder, SERVICE_KEY_WORD, Steward, Terms};
+pub use self::folder::{Founder, SECOND_KEY_WORD, SERVICE_KEY_WORD, Steward, Terms};
 use self::folder::{RootKey, StewardDir, TICKET_FILE};
 use crate::console::{Console, note, program, quoted};
 use crate::{params, words};

@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
 use sectionstore_client::checkpoint::Service;
-use sectionstore_protocol::notice::{List, Piece, RoleKey, StewardKey, StewardNotice};
+use sectionstore_protocol::notice::{List, Piece, RoleKey, SecondKey, StewardKey, StewardNotice};
 use sectionstore_protocol::{Notices, SecretKey, codec};
 
 use super::announce::Announcement;
 use super::folder::{
-    KEY_FILE, KEY_WORD, RootKey, SERVICE_KEY_FILE, SERVICE_KEY_WORD, Steward, lock,
+    KEY_FILE, KEY_WORD, RootKey, SECOND_KEY_FILE, SECOND_KEY_WORD, SERVICE_KEY_FILE,
+    SERVICE_KEY_WORD, Steward, lock,
 };
 use super::ledger::{self, Issued};
 use super::revoke::sign_revocations;
@@ -184,20 +185,23 @@ impl ReplaceKey {
         steward.take_roots(theirs);
         let Steward { dir, notices, network, .. } = steward;
         let (path, key) = (dir.join(SERVICE_KEY_FILE), fresh_key()?);
+        let second_path = dir.join(SECOND_KEY_FILE);
         note(format_args!(
-            "The old key's checkpoints become void, and the new one is in {}.",
-            quoted(&path)
+            "The old keys' checkpoints become void, and the new keys are in {} and {}.",
+            quoted(&path),
+            quoted(&second_path)
         ));
         if !self.trust_map {
             note(
-                "New readers and nodes may not get in until that has signed one. If this user has a map from \
+                "New readers and nodes may not get in until both have signed one. If this user has a map from \
                  before the theft, --trust-map does that at once. Otherwise run `checkpoint --once \
-                 --trust-map` next, where there is one.",
+                 --trust-map` with each next, where there is one.",
             );
         }
         ensure!(self.yes, "nothing is replaced yet: add --yes");
         let named = RoleKey { epoch: notices.service_key(network).epoch + 1, key: key.public() };
         notices.amend_root(network, root, |notice| notice.service = Some(named))?;
+        let second = SecondKey::new(network, root, named, fresh_key()?);
         Undone::by(&notices.root_alone(), theirs, network).refuse(self.announcement.lift)?;
         if let Some(ticket) = self.announcement.ticket.clone().filter(|_| self.trust_map) {
             // This client knows of the new key, so no checkpoint of the old one can move its map.
@@ -206,9 +210,12 @@ impl ReplaceKey {
             let sign = async |client: &Client| {
                 Ok(Service { client, key: key.clone(), dir, trusts_map: true }.sign().await?.0)
             };
-            let signed = access.run(sign).await.context("nothing is replaced")?;
+            let mut signed = access.run(sign).await.context("nothing is replaced")?;
+            let proposal = signed.service().proposal.clone().expect("it has just been signed");
+            signed.countersign(network, &second, proposal)?;
             notices.merge(network, &signed.root_and_service());
         }
+        secret::replace(&second_path, &codec::to_word(SECOND_KEY_WORD, &second))?;
         secret::replace(&path, &codec::to_word(SERVICE_KEY_WORD, &key))
     }
 }

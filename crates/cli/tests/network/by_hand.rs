@@ -58,6 +58,7 @@ fn a_network_is_founded_joined_and_outlives_its_founder() -> Result<()> {
 
     let reader = Shell::new();
     steward.run(&format!("checkpoint --once --key steward/service-key --ticket {fresh}"))?;
+    steward.run(&format!("checkpoint --once --key steward/second-key --ticket {fresh}"))?;
     reader.run(&format!("get {link} -o scan --ticket {fresh}"))?;
     assert_eq!(fs::read(reader.path("scan"))?, fs::read(publisher.path("scan"))?);
     assert_eq!(reader.run(&format!("get {link} -o - --ticket {fresh}"))?, "a page of the census");

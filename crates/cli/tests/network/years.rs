@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use sectionstore_lab::{Network, wait_for};
-use sectionstore_protocol::Ticket;
+use sectionstore_protocol::{Notices, Ticket, codec};
 use serde_json::{Value, json};
 
 use crate::by_hand::{await_adults, join};
@@ -74,6 +74,10 @@ fn a_running_service_lets_readers_and_nodes_in_after_the_first_proofs_have_been_
     let key = network.dir().join("steward/service-key");
     let service = staff.spawn(&format!("checkpoint --every 1 --key {}", key.display()), "log");
     service.says("Signed checkpoint 1,")?;
+    let (other, second_key) = (Shell::of(&network), key.with_file_name("second-key"));
+    let countersign = format!("checkpoint --key {}", second_key.display());
+    let second = other.spawn(&format!("{countersign} --every 1"), "log");
+    second.says("Countersigned checkpoint")?;
     // The first node stays, as the ticket names it.
     let mut terms = std::collections::BTreeSet::new();
     while terms.len() < 7 {
@@ -100,6 +104,8 @@ fn a_running_service_lets_readers_and_nodes_in_after_the_first_proofs_have_been_
         assert_eq!(reader.json("status")?["sections"][0]["from_checkpoint"], true);
     }
 
+    assert_eq!(service.count("stolen") + second.count("the key is stolen"), 0);
+
     // Someone else signs with the same key.
     wait_for("the service to notice", || {
         Shell::of(&network).run(&format!("checkpoint --once --key {}", key.display()))?;
@@ -115,7 +121,9 @@ fn a_running_service_lets_readers_and_nodes_in_after_the_first_proofs_have_been_
         ensure!(error.contains("a copy of a gateway's map"), "{error}");
         Ok(())
     })?;
+    second.says("the root has replaced it")?;
     away.run(&format!("{sign} --trust-map"))?;
+    wait_for("the second key", || other.run(&format!("{countersign} --once --trust-map")))?;
     let read = wait_for("a new reader", || Shell::of(&network).run(&format!("get {link} -o -")))?;
     assert_eq!(read, "a scan");
     Ok(())
@@ -128,6 +136,8 @@ fn a_replaced_services_key_comes_with_its_first_checkpoint() -> Result<()> {
     let (staff, steward) = (Shell::of(&network), network.dir().join("steward"));
     let checkpoint = format!("checkpoint --once --key {}/service-key", steward.display());
     Shell::of(&network).run(&checkpoint)?;
+    let countersign = checkpoint.replace("service-key", "second-key");
+    wait_for("the second key", || Shell::of(&network).run(&countersign))?;
     let starts_from_it = |shell: &Shell| {
         ensure!(shell.json("status")?["sections"][0]["from_checkpoint"] == true, "it has none");
         Ok(())
@@ -143,8 +153,14 @@ fn a_replaced_services_key_comes_with_its_first_checkpoint() -> Result<()> {
     // This ticket voids the old checkpoint.
     let signed = Shell::of(&network).json(&format!("{checkpoint} --ticket {ticket}"))?;
     assert_eq!(signed["number"], 2, "the new key had no checkpoint");
+    starts_from_it(&Shell::of(&network))?;
+    wait_for("the new second key", || Shell::of(&network).run(&countersign))?;
     Ok(())
 }
+
+/// The least numbers of a service's notice whose checkpoint has one signature, and both.
+const PROPOSED: u64 = 1;
+const COUNTERSIGNED: u64 = 1 << 32;
 
 /// Two networks with one genesis: the true one, and one that a copy of the founder's key has grown.
 struct Twins {
@@ -199,12 +215,15 @@ impl Twins {
         Ok(String::from_utf8(output.stderr)?)
     }
 
-    /// Waits until every true node has a checkpoint by the key of this `epoch`.
-    fn await_checkpoint(&self, epoch: u32) -> Result<()> {
+    /// Waits until every true node has a notice by the service's key of this `epoch`, with at least this number.
+    fn await_checkpoint(&self, epoch: u32, least: u64) -> Result<()> {
         let has_one = |number| {
             let status = std::fs::read(self.shell.path(&format!("founder{number}/status.json")))?;
             let service = &serde_json::from_slice::<Value>(&status)?["notices"]["service"];
-            ensure!(service["epoch"] == epoch && service["number"] != 0, "{service}");
+            ensure!(
+                service["epoch"] == epoch && service["number"].as_u64() >= Some(least),
+                "{service}"
+            );
             Ok(())
         };
         wait_for("a checkpoint", || (1..=5).try_for_each(has_one))
@@ -216,13 +235,52 @@ impl Twins {
         format!("checkpoint --once --key {} --ticket {ticket}", key.display())
     }
 
-    /// The `thief` signs for its own network. Its client brings that to the true one.
+    /// The same with the second key.
+    fn countersign(&self, folder: &str, ticket: &str) -> String {
+        self.checkpoint(folder, ticket).replace("service-key", "second-key")
+    }
+
+    /// The `thief` signs for its own network, with the service's key. Its client brings that to the true one.
     fn plant_false_checkpoint(&self, thief: &Shell) -> Result<()> {
-        let [ticket, false_ticket] = &self.tickets;
+        wait_for("the false checkpoint", || {
+            thief.run(&self.checkpoint("thief", &self.tickets[1]))
+        })?;
+        self.visit(thief, PROPOSED)
+    }
+
+    /// The same for a `thief` with both keys.
+    fn plant_countersigned_false_checkpoint(&self, thief: &Shell) -> Result<()> {
+        let false_ticket = &self.tickets[1];
         wait_for("the false checkpoint", || thief.run(&self.checkpoint("thief", false_ticket)))?;
+        wait_for("its second signature", || thief.run(&self.countersign("thief", false_ticket)))?;
+        self.visit(thief, COUNTERSIGNED)
+    }
+
+    /// The staff sign a checkpoint on their two machines, and the thief of the service's key the next.
+    fn plant_false_checkpoint_after_a_true_one(&self, staff: &[Shell; 2]) -> Result<()> {
+        let ([ticket, false_ticket], [service, second]) = (&self.tickets, staff);
+        let thief = Shell::new();
+        await_adults(&thief, false_ticket, 8)?;
+        wait_for("a checkpoint", || service.run(&self.checkpoint("steward", ticket)))?;
+        wait_for("its second signature", || second.run(&self.countersign("steward", ticket)))?;
+        let stored = second.path(&second.script("find . -name '*.countersigned'")?);
+        let notices: Notices = codec::decode(&std::fs::read(stored)?)?;
+        let next = notices.versions().service.number + 1;
+        let informed = Ticket { notices, ..false_ticket.parse()? }.to_string();
+        wait_for("the false checkpoint", || {
+            let signed = thief.json(&self.checkpoint("thief", &informed))?;
+            ensure!(signed["repeated"] == json!([]), "it has repeated the true one");
+            Ok(())
+        })?;
+        self.visit(&thief, next)
+    }
+
+    /// The `thief` visits the true network, until that has a service's notice with at least this number.
+    fn visit(&self, thief: &Shell, least: u64) -> Result<()> {
+        let ticket = &self.tickets[0];
         self.nodes[..8].iter().try_for_each(|node| node.signal(Signal::STOP))?;
         let visit = thief.spawn(&format!("gateway --listen 127.0.0.1:0 --ticket {ticket}"), "log");
-        self.await_checkpoint(0)?;
+        self.await_checkpoint(0, least)?;
         drop(visit);
         self.nodes[..8].iter().try_for_each(|node| node.signal(Signal::CONT))
     }
@@ -261,6 +319,7 @@ fn s46_the_founders_forked_past_stops_nothing_after_a_checkpoint_and_only_the_ro
     wait_for("the alarm to be cleared", || early.run(&format!("status --ticket {ticket}")))?;
     twins.put(&early, "saved")?;
     wait_for("a checkpoint", || staff.run(&checkpoint))?;
+    wait_for("its second signature", || staff.run(&twins.countersign("steward", ticket)))?;
 
     late.run(&format!("status --ticket {ticket}"))?;
     let warnings = twins.show_fork(&late)?;
@@ -284,9 +343,8 @@ fn the_root_retires_the_founders_key_before_it_has_raised_any_alarm() -> Result<
     wait_for("a write", || twins.put(&publisher, "saved too")).map(drop)
 }
 
-/// A party without a map trusts the service's key alone.
+/// The thief has the service's key, and not the second.
 #[test]
-#[should_panic(expected = "a new party does not find the true network")]
 fn a_false_checkpoint_misleads_no_new_party() {
     let twins = Twins::grow().unwrap();
     twins.plant_false_checkpoint(&Shell::new()).unwrap();
@@ -294,12 +352,11 @@ fn a_false_checkpoint_misleads_no_new_party() {
     assert!(status.is_ok(), "a new party does not find the true network");
 }
 
-/// Its ticket names nodes of both networks.
+/// Its ticket names nodes of both networks. Without a true checkpoint, the founder's key would be enough: see below.
 #[test]
-#[should_panic(expected = "an acknowledged write is not in the true network")]
 fn a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes() {
     let (twins, publisher) = (Twins::grow().unwrap(), Shell::new());
-    twins.plant_false_checkpoint(&Shell::new()).unwrap();
+    twins.plant_false_checkpoint_after_a_true_one(&[Shell::new(), Shell::new()]).unwrap();
     let [mut ticket, false_ticket] = twins.tickets.clone().map(|it| it.parse::<Ticket>().unwrap());
     ticket.peers.truncate(3);
     ticket.peers.extend(false_ticket.peers.into_iter().take(3));
@@ -317,6 +374,51 @@ fn a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes() {
 }
 
 #[test]
+fn the_second_key_refuses_a_thiefs_checkpoint_and_the_service_notices_it() -> Result<()> {
+    let (twins, staff) = (Twins::grow()?, [Shell::new(), Shell::new()]);
+    let ([service, second], ticket) = (&staff, &twins.tickets[0]);
+    let countersign = twins.countersign("steward", ticket);
+    second.refuses(&countersign, "no checkpoint waits");
+    twins.plant_false_checkpoint_after_a_true_one(&staff)?;
+    second.refuses(&countersign, "does not bear it out");
+    service.refuses(&twins.checkpoint("steward", ticket), "the key is stolen");
+    let status = Shell::new().json(&format!("status --ticket {ticket}"))?;
+    assert_eq!(status["sections"][0]["from_checkpoint"], true);
+    Ok(())
+}
+
+/// Open: journal/bug-stolen-keys-and-many-sources.md.
+#[test]
+#[should_panic(expected = "a new party does not find the true network")]
+fn a_checkpoint_by_both_stolen_keys_misleads_no_new_party() {
+    let twins = Twins::grow().unwrap();
+    twins.plant_countersigned_false_checkpoint(&Shell::new()).unwrap();
+    let status = Shell::new().run(&format!("status --ticket {}", twins.tickets[0]));
+    assert!(status.is_ok(), "a new party does not find the true network");
+}
+
+/// Open: journal/bug-retired-founder.md. Each publisher follows the network that it happens to ask first.
+#[test]
+#[should_panic(expected = "an acknowledged write is not in the true network")]
+fn the_founders_key_loses_no_write_of_a_new_publisher_before_the_first_checkpoint() {
+    let twins = Twins::grow().unwrap();
+    let [mut ticket, false_ticket] = twins.tickets.clone().map(|it| it.parse::<Ticket>().unwrap());
+    ticket.peers.truncate(3);
+    ticket.peers.extend(false_ticket.peers.into_iter().take(3));
+    let chunks = || twins.shell.script("find founder?/chunks -type f -printf '%f\\n' | sort -u");
+    let put = format!("put scan --ticket {ticket} --grant {}", twins.shell.path("grant").display());
+    for number in 0..40 {
+        let (publisher, before) = (Shell::new(), chunks().unwrap());
+        publisher.write("scan", format!("scan {number}"));
+        let is_refused = publisher.run(&put).is_err();
+        assert!(
+            is_refused || chunks().unwrap() != before,
+            "an acknowledged write is not in the true network"
+        );
+    }
+}
+
+#[test]
 fn s48_a_false_checkpoint_misleads_only_those_without_a_map_and_the_root_brings_them_back()
 -> Result<()> {
     let mut twins = Twins::grow()?;
@@ -326,13 +428,13 @@ fn s48_a_false_checkpoint_misleads_only_those_without_a_map_and_the_root_brings_
     let adults = await_adults(&publisher, ticket, 5)?.adults();
     let link = twins.put(&publisher, "saved")?;
 
-    twins.plant_false_checkpoint(&thief)?;
+    twins.plant_countersigned_false_checkpoint(&thief)?;
 
     twins.nodes.pop();
     twins.nodes.push(twins.shell.spawn("node --dir founder5", "founder5.log"));
     wait_for("a write", || twins.put(&publisher, "saved under a false checkpoint"))?;
     assert_eq!(await_adults(&publisher, ticket, 5)?.adults(), adults);
-    // What follows undoes the bug of `a_false_checkpoint_misleads_no_new_party`, and so needs it.
+    // What follows undoes the bug of `a_checkpoint_by_both_stolen_keys_misleads_no_new_party`, and so needs it.
     assert!(await_adults(&reader, false_ticket, 8)?.adults().is_disjoint(&adults));
     let misled = twins.join("steward", "misled", &format!("--ticket {false_ticket}"))?;
     await_adults(&reader, false_ticket, 9)?;
@@ -342,7 +444,8 @@ fn s48_a_false_checkpoint_misleads_only_those_without_a_map_and_the_root_brings_
     reader.delivers(&format!("{announce} --ticket {false_ticket}"))?;
     reader.refuses(&true_checkpoint, "--trust-map");
     wait_for("a true checkpoint", || publisher.run(&true_checkpoint))?;
-    twins.await_checkpoint(1)?;
+    wait_for("its second signature", || publisher.run(&twins.countersign("steward", ticket)))?;
+    twins.await_checkpoint(1, COUNTERSIGNED)?;
 
     // A thief would not pass that on, so the misled hear of it from a stable contact.
     let contact = format!("127.0.0.1:{}", free_port());

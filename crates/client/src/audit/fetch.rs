@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
-use sectionstore_protocol::history::{Certified, Change, Entry, Header, Section};
+use sectionstore_protocol::history::{Certified, Change, Entry, Header, Outcome, Section};
+use sectionstore_protocol::notice::Point;
 use sectionstore_protocol::wire::{Request, Response};
 use sectionstore_protocol::{Hash, Network, Notices, Prefix, PublicKey};
 use tokio::task::spawn_blocking;
@@ -123,6 +124,41 @@ pub(super) async fn adopted_since(
         }
     }
     Some(adopted)
+}
+
+/// Whether the section of `prefix` has stood at `point`, at most `within` entries before `section`, and
+/// not before any of the entries in `floor`. Also false if the members do not give the entries between.
+pub(super) async fn has_stood_at(
+    nodes: &impl Nodes,
+    network: &Network,
+    section: &Section,
+    (prefix, point): (Prefix, Point),
+    (floor, within): (&BTreeSet<Hash>, usize),
+) -> bool {
+    if section.prefix() == prefix && Point::from(section) == point {
+        return true;
+    }
+    let (heads, mut want) = (std::slice::from_ref(section), last_of(section, 1));
+    let is_last = |header: &Header| header.generation <= point.generation;
+    let mut fetched = Vec::new().into_iter();
+    for _ in 0..=within {
+        // A page follows the parents, and so leaves our way at a merge that has absorbed `prefix`.
+        if fetched.as_slice().first().is_none_or(|it: &Entry| it.header().hash() != want.hash) {
+            let page = page(nodes, network, heads, (want, None), &is_last).await;
+            fetched = page.map(|(.., page)| page).unwrap_or_default().into_iter();
+        }
+        let Some(entry) = fetched.next() else { break };
+        let header = entry.header();
+        if is_last(header) {
+            let is_named = |it: &Outcome| (it.prefix, it.authority) == (prefix, point.authority);
+            return (want.hash, header.generation) == (point.head, point.generation)
+                && header.outcomes.iter().any(is_named);
+        }
+        let parent = parents(&entry).find(|(_, scope)| scope.covers(&prefix.first()));
+        let Some((hash, _)) = parent.filter(|_| !floor.contains(&want.hash)) else { break };
+        want.hash = hash;
+    }
+    false
 }
 
 fn last_of(section: &Section, due: u32) -> Wanted {

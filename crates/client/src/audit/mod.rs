@@ -26,6 +26,7 @@ pub use replay::{Gap, Histories, HistoryFault};
 use sectionstore_protocol::history::{Entry, Section};
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::map::Map;
+use sectionstore_protocol::notice::{Checkpoint, Point};
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Hash, Network, Notices, Prefix, PublicKey};
 
@@ -168,6 +169,38 @@ pub async fn adopted_since(
     section: &Section,
 ) -> Option<Vec<Notices>> {
     fetch::adopted_since(client, client.network(), before, section).await
+}
+
+/// The first section of `proposed` that is neither as in the `last` checkpoint, nor at a recent point
+/// since then in the history of the `confirmed` sections.
+pub(crate) async fn first_unfounded(
+    nodes: &impl Nodes,
+    network: &Network,
+    confirmed: &[Section],
+    last: Option<&Checkpoint>,
+    proposed: &Checkpoint,
+) -> Option<Prefix> {
+    /// About four days' entries. A proposal is checked within minutes.
+    const RECENT: usize = 512;
+    let last = last.map(Checkpoint::points);
+    let floor = &BTreeSet::from_iter(last.iter().flat_map(|it| it.values()).map(|it| it.head));
+    let is_founded = async |prefix: Prefix, point: Point| {
+        if last.is_some_and(|last| last.get(&prefix) == Some(&point)) {
+            return true;
+        }
+        let heir = confirmed.iter().find(|section| section.prefix().covers(&prefix.first()));
+        let Some(heir) = heir else { return false };
+        fetch::has_stood_at(nodes, network, heir, (prefix, point), (floor, RECENT)).await
+    };
+    let mut verdicts = stream::iter(proposed.points())
+        .map(async |(prefix, point)| (*prefix, is_founded(*prefix, *point).await))
+        .buffered(SECTIONS_AT_ONCE);
+    while let Some((prefix, is_founded)) = verdicts.next().await {
+        if !is_founded {
+            return Some(prefix);
+        }
+    }
+    None
 }
 
 /// The members, as an audit reaches them.

@@ -139,7 +139,7 @@ async fn ask_for_checkpoint(shared: &Arc<Shared>, peers: Vec<Peer>) {
         }
     };
     let mut changes = shared.relays.changes();
-    let has_one = async { drop(changes.wait_for(|n| n.service().checkpoint.is_some()).await) };
+    let has_one = async { drop(changes.wait_for(|n| n.service().checkpoint().is_some()).await) };
     tokio::select! { biased; () = has_one => {}, () = all_lack_one => {} }
 }
 

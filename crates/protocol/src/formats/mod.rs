@@ -128,8 +128,9 @@ fn notices(cast: &Cast, section: &Section) -> Notices {
     };
     notices.amend_steward_slightly(network, &steward, |notice| *notice = stewards).unwrap();
     let point = Point { authority: section.authority.id(), generation: 9, head: section.head() };
-    let checkpoint = Checkpoint::new([(Prefix::ROOT, point)].into());
-    notices.amend_service(network, &service, |notice| notice.checkpoint = checkpoint).unwrap();
+    let checkpoint = Checkpoint::new([(Prefix::ROOT, point)].into()).unwrap();
+    cast.sign_checkpoint(&mut notices, &service, checkpoint.clone()).unwrap();
+    notices.propose(network, &service, checkpoint).unwrap();
     assert!(notices.add_pieces(&pieces));
     notices
 }

@@ -2,8 +2,8 @@
 //! key.
 //!
 //! Nodes drop old proofs, so a party that is new, or has been away for a month, cannot reach the
-//! present by proofs. It must take the service's word. That key is online and may be stolen, so a
-//! checkpoint moves a map in three cases only:
+//! present by proofs. It must take the service's word. Both of its keys are online and may be
+//! stolen, so a checkpoint moves a map in three cases only:
 //!
 //! 1. The map is blank. The founder alone could sign any past from the genesis, or from a first
 //!    checkpoint that it hands out again.
@@ -46,7 +46,7 @@ impl Map {
     pub fn handle_notices(&mut self, notices: &Notices) {
         let epoch = notices.versions().service.epoch;
         self.from_notices.checkpoint =
-            notices.service().checkpoint.clone().map(|points| (epoch, points));
+            notices.service().checkpoint().cloned().map(|points| (epoch, points));
         self.from_notices.cleared = notices.root().cleared.iter().copied().collect();
         let mut forks = std::mem::take(&mut self.forks);
         forks.retain(|_, fork| !self.is_cleared(&fork.conflicting.header));

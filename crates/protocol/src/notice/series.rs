@@ -1,4 +1,4 @@
-//! What each of the three keys says.
+//! What the root's and the steward's keys say. The service's series is in `service.rs`.
 //!
 //! These formats only ever grow at the end, by fields whose default encodes as zero bytes. A release
 //! that lacks a field ignores it and still passes it on, and one that misses it takes the default.
@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{BadNotice, Checkpoint, Epoch, List, RoleKey};
-use crate::Hash;
+use super::{BadNotice, Epoch, List, RoleKey};
 use crate::relays::Relay;
+use crate::{Hash, Network, PublicKey};
 
 /// The content of one key's notices. Each notice replaces the one before in full.
 pub trait Series: Clone + Default + Serialize + DeserializeOwned {
@@ -22,6 +22,12 @@ pub trait Series: Clone + Default + Serialize + DeserializeOwned {
     /// Refuses what would cost those who take it too much.
     fn check(&self) -> Result<(), BadNotice> {
         Ok(())
+    }
+
+    /// Who must have signed it under this `number`, if the root has `named` that key for the series.
+    /// None if signatures inside it are wrong.
+    fn signer(&self, _network: &Network, named: RoleKey, _number: u64) -> Option<PublicKey> {
+        Some(named.key)
     }
 
     /// What orders its notices before their numbers, if that is not the epoch of their key.
@@ -123,17 +129,4 @@ impl Series for StewardNotice {
     fn lists(&self) -> Vec<&List> {
         vec![&self.withdrawn, &self.revoked, &self.zones]
     }
-}
-
-/// What the service's key says.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ServiceNotice {
-    /// Where the sections stood when it was signed.
-    pub checkpoint: Option<Checkpoint>,
-}
-
-impl Series for ServiceNotice {
-    const SIGNER: &'static str = "service";
-    /// With the other two it still fits one message.
-    const MAX_BYTES: usize = 384 * 1024;
 }

@@ -250,3 +250,87 @@ fn no_run_of_slight_amendments_changes_which_of_two_copies_wins() {
         assert!(!copies[at + 1].clone().merge(network, &old));
     }
 }
+
+fn checkpoint(generation: u64) -> Checkpoint {
+    let point = Point { authority: Hash([1; 32]), generation, head: Hash([2; 32]) };
+    Checkpoint::new([(crate::Prefix::ROOT, point)].into()).unwrap()
+}
+
+#[test]
+fn a_checkpoint_counts_only_with_both_signatures() {
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (network, second) = (&cast.network, cast.second_key(&notices));
+    let proposal = notices.propose(network, cast.service(), checkpoint(1)).unwrap();
+    assert_eq!(notices.service().checkpoint(), None);
+
+    let (service, forged) = (notices.service_key(network), Err(BadNotice::Forged("service")));
+    let homemade = SecondKey::new(network, cast.service(), service, cast.service().clone());
+    let later = RoleKey { epoch: 1, ..service };
+    let anothers = SecondKey::new(network, cast.root(), later, second.secret.clone());
+    for key in [homemade, anothers] {
+        assert!(!key.verify(network, service));
+        assert_eq!(notices.countersign(network, &key, proposal.clone()), forged);
+    }
+    for unproposed in [
+        Proposal { checkpoint: checkpoint(2), ..proposal.clone() },
+        Proposal { number: 2, ..proposal.clone() },
+    ] {
+        assert_eq!(notices.countersign(network, &second, unproposed), forged);
+    }
+
+    notices.countersign(network, &second, proposal).unwrap();
+    assert_tamper_proof(&notices, |shown| {
+        Notices::newest(network, [shown]) == *shown && shown.service().checkpoint().is_some()
+    });
+    notices.propose(network, cast.service(), checkpoint(2)).unwrap();
+    assert_eq!(notices.service().checkpoint(), Some(&checkpoint(1)));
+}
+
+#[test]
+fn neither_key_alone_alters_a_checkpoint_takes_it_away_or_brings_an_earlier_one_back() {
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (network, mut contents) = (&cast.network, vec![ServiceNotice::default()]);
+    for generation in [1, 2] {
+        cast.sign_checkpoint(&mut notices, cast.service(), checkpoint(generation)).unwrap();
+        contents.push(notices.service().clone());
+    }
+    // A proposal that a thief of either key has made, beside the signatures of the true checkpoint.
+    let own = notices.clone().propose(network, cast.service(), checkpoint(3)).unwrap();
+    for number in [2, 3] {
+        let mut altered = notices.service().clone();
+        altered.countersigned.as_mut().unwrap().proposal = Proposal { number, ..own.clone() };
+        contents.push(altered);
+    }
+    let numbers = [0, 1, 2, 3, u32::MAX.into()];
+    let numbers = numbers.map(|high: u64| numbers.map(|low| high << 32 | low)).concat();
+    for key in [cast.service(), &cast.second_key(&notices).secret] {
+        for (content, number) in contents.iter().flat_map(|c| numbers.iter().map(move |n| (c, n))) {
+            let service = Signed::new(network, key, 0, *number, content);
+            let theft = Notices { service, ..Notices::default() };
+            for order in [[&notices, &theft], [&theft, &notices]] {
+                let taken = Notices::newest(network, order);
+                assert_eq!(taken.service().checkpoint(), Some(&checkpoint(2)), "{number:x}");
+                // Nor can the second key use up the service's numbers.
+                assert!(key == cast.service() || taken == notices, "{number:x}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_proposal_can_be_countersigned_after_later_ones_and_a_new_key_voids_it() {
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (network, second) = (&cast.network, cast.second_key(&notices));
+    let [first, _] =
+        [1, 2].map(|at| notices.propose(network, cast.service(), checkpoint(at)).unwrap());
+    notices.countersign(network, &second, first.clone()).unwrap();
+    assert_eq!(notices.service().checkpoint(), Some(&checkpoint(1)));
+
+    let new = key("service", 1);
+    let named = Some(RoleKey { epoch: 1, key: new.public() });
+    notices.amend_root(network, cast.root(), |n| n.service = named).unwrap();
+    assert_eq!(notices.service().checkpoint(), None);
+    assert!(notices.countersign(network, &cast.second_key(&notices), first).is_err());
+    let proposal = notices.propose(network, &new, checkpoint(3)).unwrap();
+    assert!(notices.countersign(network, &second, proposal).is_err());
+}

@@ -84,9 +84,8 @@ impl Scale {
 
     fn churn(&self, run: &mut Run, prepare: fn(&mut World)) {
         // Only one gateway is shown it, in its ticket, so that another must start from the genesis.
-        let (mut notices, checkpoint) = (Notices::default(), Some(run.world.checkpoint()));
-        let (network, key) = (run.world.network(), run.world.cast().service());
-        let signed = notices.amend_service(network, key, |notice| notice.checkpoint = checkpoint);
+        let (mut notices, cast) = (Notices::default(), run.world.cast());
+        let signed = cast.sign_checkpoint(&mut notices, cast.service(), run.world.checkpoint());
         signed.expect("it is the service's key");
         let gateways = run.warm_gateways();
         let old_map = run.world.client(gateways[0]).saved();

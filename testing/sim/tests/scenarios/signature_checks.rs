@@ -21,13 +21,14 @@ use sectionstore_protocol::disk::DiskOp;
 use sectionstore_protocol::history::{
     Authority, Certified, Invalid, Join, Refounding, SignedVote, Slot, Tip, Vote, VoteKind,
 };
-use sectionstore_protocol::notice::StewardKey;
+use sectionstore_protocol::notice::{Checkpoint, Point, SecondKey, StewardKey};
 use sectionstore_protocol::testing::{impostor, key, steward_notice};
 use sectionstore_protocol::wire::{
     Forwarded, Note, NoteBody, Receipt, Refusal, Reply, Request, Response, custody,
 };
 use sectionstore_protocol::{
-    Address, Grant, Hash, Invite, Notices, PublicKey, SecretKey, Signature, Zone, consensus,
+    Address, Grant, Hash, Invite, Notices, Prefix, PublicKey, SecretKey, Signature, Zone, codec,
+    consensus,
 };
 use sectionstore_sim::liar::{Liar, Lies, NeverReady};
 use sectionstore_sim::{Batch, Detail, Direction, Fate, Message, Setup, World, chaos, secs};
@@ -277,6 +278,29 @@ fn forge_for_the_steward() {
     assert!(!Notices::default().merge(network, &forged));
 }
 
+/// Notices are passed on by the transport. The thief has one of a checkpoint's two keys.
+fn forge_a_checkpoint() {
+    let (world, mut notices) = (world(), Notices::default());
+    let (network, cast) = (world.network(), world.cast());
+    let (second, service) = (cast.second_key(&notices), notices.service_key(network));
+    let proposal = notices.propose(network, cast.service(), world.checkpoint()).unwrap();
+    let homemade = SecondKey::new(network, cast.service(), service, key("thief", 0));
+    assert!(notices.countersign(network, &homemade, proposal.clone()).is_err());
+    let mut unproposed = proposal.clone();
+    unproposed.number += 1;
+    assert!(notices.countersign(network, &second, unproposed).is_err());
+
+    // The service's thief puts its own checkpoint under the second key's signature.
+    let mut honest = notices.clone();
+    honest.countersign(network, &second, proposal.clone()).unwrap();
+    let point = Point { generation: 1, ..Point::from(&root(&world)) };
+    let lie = Checkpoint::new([(Prefix::ROOT, point)].into()).unwrap();
+    let lie = Notices::default().propose(network, cast.service(), lie).unwrap();
+    let signatures = &codec::encode(honest.service())[2 + codec::encode(&proposal).len()..];
+    let spliced = codec::decode(&[&[0, 1], &codec::encode(&lie)[..], signatures].concat()).unwrap();
+    assert!(honest.amend_service(network, cast.service(), |it| *it = spliced).is_err());
+}
+
 /// A publisher has a true grant for the name, and alters what it has signed. Or it names its own name.
 fn forge_a_version() {
     let mut world = world();
@@ -352,6 +376,7 @@ fn every_signature_check_refuses_something() {
     forge_a_version();
     forge_an_undone_record();
     forge_for_the_steward();
+    forge_a_checkpoint();
     // Some checks are reached in few runs, so it goes on until all have been.
     let batch = Batch { arguments: "forgery".into(), jobs: None, patience: secs(1800) };
     for first in (100..292).step_by(8) {

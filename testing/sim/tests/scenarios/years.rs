@@ -305,11 +305,11 @@ fn s48_a_false_checkpoint_moves_no_node_and_no_client_with_a_map_and_the_root_un
     let (running, saved) = (world.add_client(), saved_map(&mut world));
     let chunks = world.save(running, 5);
 
-    // The thief has two nodes, which bear its checkpoint out.
+    // The thief has both keys, and two nodes, which bear its checkpoint out.
     let (section, liars) = (invent(&world).1, adults(&world)[..2].to_vec());
     let (mut notices, cast) = (world.notices().clone(), world.cast().clone());
-    let checkpoint = Checkpoint::new([(Prefix::ROOT, (&section).into())].into());
-    notices.amend_service(&cast.network, cast.service(), |n| n.checkpoint = checkpoint).unwrap();
+    let checkpoint = Checkpoint::new([(Prefix::ROOT, (&section).into())].into()).unwrap();
+    cast.sign_checkpoint(&mut notices, cast.service(), checkpoint).unwrap();
     world.announce(&notices);
     let proof = Correction { steps: Vec::new(), section: Some(section.clone()), contacts: vec![] };
     liars.iter().for_each(|liar| world.corrupt(*liar, Impostor(proof.clone())));
@@ -332,10 +332,10 @@ fn s48_a_false_checkpoint_moves_no_node_and_no_client_with_a_map_and_the_root_un
     world.run_for(secs(1));
     assert_eq!(world.client(misled).map().anchor(&ANYWHERE).1.head, section.head());
 
-    let (new, checkpoint) = (key("service", 99), Some(world.checkpoint()));
+    let (new, checkpoint) = (key("service", 99), world.checkpoint());
     let replace = |n: &mut RootNotice| n.service = Some(RoleKey { epoch: 1, key: new.public() });
     notices.amend_root(&cast.network, cast.root(), replace).unwrap();
-    notices.amend_service(&cast.network, &new, |n| n.checkpoint = checkpoint).unwrap();
+    cast.sign_checkpoint(&mut notices, &new, checkpoint).unwrap();
     world.announce(&notices);
     read_all(&mut world, misled, &chunks);
     world.save(misled, 1);
@@ -432,7 +432,7 @@ fn a_new_client_gets_in_just_after_the_services_key_is_replaced() {
     let (mut notices, new) = (world.notices().clone(), key("service", 99));
     let (network, root, key) = (world.network(), world.cast().root(), new.public());
     notices.amend_root(network, root, |n| n.service = Some(RoleKey { epoch: 1, key })).unwrap();
-    notices.amend_service(network, &new, |n| n.checkpoint = Some(world.checkpoint())).unwrap();
+    world.cast().sign_checkpoint(&mut notices, &new, world.checkpoint()).unwrap();
     world.announce(&notices);
     world.run_for(secs(60));
     let client = world.add_client();

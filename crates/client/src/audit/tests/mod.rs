@@ -9,6 +9,7 @@ use sectionstore_protocol::{Address, Params, Prefix};
 
 use super::*;
 
+mod checkpoints;
 mod liars;
 mod open_gaps;
 mod resuming;

@@ -151,8 +151,7 @@ impl Past {
         let name =
             |root: &mut RootNotice| root.service = Some(RoleKey { epoch, key: service.public() });
         notices.amend_root(self.network(), self.cast.root(), name).unwrap();
-        let checkpoint = Some(self.checkpoint());
-        notices.amend_service(self.network(), service, |n| n.checkpoint = checkpoint).unwrap();
+        self.cast.sign_checkpoint(&mut notices, service, self.checkpoint()).unwrap();
         notices
     }
 

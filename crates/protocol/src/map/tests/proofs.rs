@@ -206,7 +206,7 @@ fn a_checkpoint_is_for_one_network_and_whole() {
     let mut past = aged(0);
     past.split(ROOT);
     let other = Cast::with_scheme(SMALL, 1, &crate::crypto::Ed25519).network;
-    assert_eq!(Notices::newest(&other, [&past.notices(0)]).service().checkpoint, None);
+    assert_eq!(Notices::newest(&other, [&past.notices(0)]).service().checkpoint(), None);
     let bytes = crate::codec::encode(&past.checkpoint());
     assert!((0..bytes.len()).all(|len| crate::codec::decode::<Checkpoint>(&bytes[..len]).is_err()));
     let mut points = past.checkpoint().points().clone();

@@ -305,9 +305,8 @@ fn sign_checkpoint<'a>(
     sections: impl IntoIterator<Item = &'a Section>,
 ) {
     let points = BTreeMap::from_iter(sections.into_iter().map(|it| (it.prefix(), it.into())));
-    let checkpoint = Checkpoint::new(points);
-    let signed =
-        notices.amend_service(&cast.network, cast.service(), |it| it.checkpoint = checkpoint);
+    let checkpoint = Checkpoint::new(points).expect("the sections tile the space");
+    let signed = cast.sign_checkpoint(notices, cast.service(), checkpoint);
     signed.expect("it is the service's key");
 }
 

@@ -1,0 +1,150 @@
+//! A checkpoint counts only with two signatures, so that one stolen key misleads nobody.
+//!
+//! The service *proposes* a checkpoint. Another machine, with the *second key* and a map of its own,
+//! checks it against the sections and *countersigns* it. Both steps are notices of the service's series.
+//!
+//! The upper half of such a notice's number is that of the countersigned checkpoint in it, which both
+//! keys have signed. So neither key alone can take that checkpoint away, or bring an earlier one back.
+//! The lower half counts the proposals.
+
+use serde::{Deserialize, Serialize};
+
+use super::signed::Signed;
+use super::{BadNotice, Checkpoint, Epoch, Notices, RoleKey, Series};
+use crate::crypto::Statement;
+use crate::{Network, PublicKey, SecretKey, Signature};
+
+/// What the service's two keys say.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceNotice {
+    /// What waits for the second key. Nobody else goes by it.
+    pub proposal: Option<Proposal>,
+    pub(super) countersigned: Option<Countersigned>,
+}
+
+/// A checkpoint with the first of its signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// Where the sections stood when it was signed.
+    pub checkpoint: Checkpoint,
+    /// Grows from 1 in each epoch.
+    pub number: u32,
+    pub(super) signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Countersigned {
+    pub proposal: Proposal,
+    pub key: PublicKey,
+    /// The root's word for `key`.
+    pub vouched: Signature,
+    pub signature: Signature,
+}
+
+/// What countersigns the proposals of one service's key, and is replaced with that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SecondKey {
+    pub(super) secret: SecretKey,
+    pub(super) vouched: Signature,
+}
+
+#[derive(Serialize)]
+struct Paired(RoleKey, PublicKey);
+
+impl Statement for Paired {
+    const PURPOSE: &'static str = "second key";
+}
+
+#[derive(Serialize)]
+struct Standing<'a>(Epoch, u32, &'a Checkpoint);
+
+impl Statement for Standing<'_> {
+    const PURPOSE: &'static str = "checkpoint";
+}
+
+impl SecondKey {
+    /// Has `root` vouch for `secret` as the second key beside the `service`'s.
+    pub fn new(network: &Network, root: &SecretKey, service: RoleKey, secret: SecretKey) -> Self {
+        Self { vouched: network.sign(root, &Paired(service, secret.public())), secret }
+    }
+
+    /// Whether it goes with this key of the `service`.
+    #[track_caller]
+    pub fn verify(&self, network: &Network, service: RoleKey) -> bool {
+        let statement = Paired(service, self.secret.public());
+        network.verify(&network.genesis().root, &statement, &self.vouched)
+    }
+}
+
+impl ServiceNotice {
+    /// The last proposal that has been countersigned.
+    pub fn countersigned(&self) -> Option<&Proposal> {
+        self.countersigned.as_ref().map(|it| &it.proposal)
+    }
+
+    /// The checkpoint that counts.
+    pub fn checkpoint(&self) -> Option<&Checkpoint> {
+        self.countersigned().map(|proposal| &proposal.checkpoint)
+    }
+}
+
+impl Series for ServiceNotice {
+    const SIGNER: &'static str = "service";
+    /// With the other two it still fits one message.
+    const MAX_BYTES: usize = 384 * 1024;
+
+    fn signer(&self, network: &Network, service: RoleKey, number: u64) -> Option<PublicKey> {
+        if number >> u32::BITS != self.countersigned().map_or(0, |it| it.number.into()) {
+            return None;
+        }
+        let Some(Countersigned { proposal, key, vouched, signature }) = &self.countersigned else {
+            return Some(service.key);
+        };
+        let standing = Standing(service.epoch, proposal.number, &proposal.checkpoint);
+        let is_genuine = network.verify(&network.genesis().root, &Paired(service, *key), vouched)
+            && network.verify(&service.key, &standing, &proposal.signature)
+            && network.verify(key, &standing, signature);
+        let is_seconds = number == countersigning(proposal) && self.proposal.is_none();
+        is_genuine.then_some(if is_seconds { *key } else { service.key })
+    }
+}
+
+/// The number of the one notice that the second key signs for `proposal`.
+fn countersigning(proposal: &Proposal) -> u64 {
+    u64::from(proposal.number) << u32::BITS | u64::from(proposal.number)
+}
+
+impl Notices {
+    /// Signs the service's next notice, which proposes `checkpoint`.
+    pub fn propose(
+        &mut self,
+        network: &Network,
+        key: &SecretKey,
+        checkpoint: Checkpoint,
+    ) -> Result<Proposal, BadNotice> {
+        let number = (self.service.version.number as u32).checked_add(1);
+        let number = number.ok_or(BadNotice::Exhausted(ServiceNotice::SIGNER))?;
+        let standing = Standing(self.service_key(network).epoch, number, &checkpoint);
+        let proposal = Proposal { signature: network.sign(key, &standing), number, checkpoint };
+        self.amend_service(network, key, |notice| notice.proposal = Some(proposal.clone()))?;
+        Ok(proposal)
+    }
+
+    /// Makes `proposal` the checkpoint, unless a later one is. The caller has checked that it is true.
+    pub fn countersign(
+        &mut self,
+        network: &Network,
+        key: &SecondKey,
+        proposal: Proposal,
+    ) -> Result<(), BadNotice> {
+        let (epoch, number) = (self.service_key(network).epoch, countersigning(&proposal));
+        let SecondKey { secret, vouched } = key;
+        let signature =
+            network.sign(secret, &Standing(epoch, proposal.number, &proposal.checkpoint));
+        let countersigned =
+            Some(Countersigned { proposal, key: secret.public(), vouched: *vouched, signature });
+        let content = ServiceNotice { proposal: None, countersigned };
+        let service = Signed::new(network, secret, epoch, number, &content);
+        self.merge_checked(network, &Self { service, ..Self::default() }).1.map_or(Ok(()), Err)
+    }
+}
