@@ -2,7 +2,7 @@
 
 **S20. Partly fixed.** Strangers at many addresses could stop reads and writes, a used invite lets its thief take a volunteer's place, and the thieves of the service's and the steward's keys do harm that a new key does not undo.
 
-Still open: a stolen invite takes a sleeping volunteer's place, whoever has both of the checkpoint's keys misleads new parties and loses their writes, and a section that the steward's thief has captured needs a re-founding. Expected to fail: `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_checkpoint_by_both_stolen_keys_misleads_no_new_party`, `replacing_the_key_wins_back_a_captured_section`.
+Still open: a stolen invite takes a sleeping volunteer's place, whoever has both of the checkpoint's keys misleads new parties and loses their writes, and a section that the steward's thief has captured needs a re-founding. A checkpoint that repeats a section without a quorum can keep new parties out of it, after a merge and a split. Expected to fail: `no_mix_of_true_points_is_countersigned_while_one_section_is_unconfirmed`, `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_checkpoint_by_both_stolen_keys_misleads_no_new_party`, `replacing_the_key_wins_back_a_captured_section`.
 
 [SECURITY.md](../SECURITY.md) has each in full. Three of them had tests that asserted the bug as if it were right, and those assertions are now the expected failures.
 
@@ -47,7 +47,7 @@ common room. And they go on with a narrow window if no wide one is to be had.
 One online key signed the checkpoint, and every party without a map started from whatever it said. Its thief could lead them into a network of its own, even if they also reached honest nodes.
 
 **Fix** (`notice/service.rs`, `client/checkpoint.rs`). The service now only *proposes* a checkpoint. The same command runs on another machine with `second-key`, and a map of its own. It countersigns a proposal only if each point in it is
-the last checkpoint's, or is in the history of a section that a quorum has just confirmed: no more than 512 entries back, and not before the last checkpoint. It fetches those entries by hash. Maps go by countersigned checkpoints alone.
+in the history of every section that has its addresses and that a quorum has just confirmed: no more than 512 entries back, and not before the last checkpoint. Where no quorum confirms, the point must be the last checkpoint's. It fetches those entries by hash. Maps go by countersigned checkpoints alone.
 
 - **Both steps are notices of the service's series,** so the two machines need no way to each other. The upper half of the number is that of the countersigned checkpoint, which both keys have signed. So one key can neither take that checkpoint away nor bring an earlier one back.
   Either would have sent new parties to a past that retired keys can sign.
@@ -62,6 +62,24 @@ history with splits and a merge, and each field of a point.
 while a proposal waits, so it has room for about 2,700 sections, and not 5,500. Nodes fetch two notices a day. The notice's format has changed, and an earlier checkpoint counts for nothing: a folder without `second-key` gets one from `replace-key service --trust-map`.
 
 **Limits.** The thief of one key can keep new checkpoints from coming, until the root replaces the keys. The thief of both can do all that the thief of one could, and the steward's folder has both. No number of signatures ends that, as the next section shows.
+
+### The attack on it
+
+Another developer broke it in three ways, by running. Each is mended, and its test fails without that.
+
+- **The service's key alone had a checkpoint countersigned that kept new parties out.** Each point was true, but one half was from before a merge, and the other from after the next split. No proof then gets past that merge. The thief could wait for such
+  a day, as a last point could be repeated for ever. Now no point may come after an entry that follows another point, and a repeated point is checked like any other if its section is confirmed
+  (`no_mix_of_true_points_is_countersigned_that_keeps_new_parties_out`).
+- **With one captured section, the service's key had a false point for all addresses countersigned.** Only the section with a point's first address was asked, and captured elders can give their entry any parent. Now each section
+  speaks for its own addresses (`a_captured_section_bears_out_no_point_for_the_addresses_of_another`).
+- **The second key alone brought an earlier checkpoint back.** Its thief let proposals pile up and countersigned the first. The service then used the later numbers again, so an old proposal could outbid a new one. The service now counts on from the last number
+  in its folder (`the_second_keys_thief_brings_no_earlier_proposal_back`). By reading, one that has lost that folder can still use a number twice.
+
+**Still open.** The first of these still works while the half that is repeated has no quorum, as the second signer then has no history to check it by. An honest service can sign the same. It loses nothing, and the next checkpoint
+with that section ends it. A point does not say which split made its prefix, so a fix needs another format. None was tried.
+
+**By reading.** A captured section can now stop all new checkpoints until it is re-founded, by confirming one state to the service and another to the second signer. The steward's key signs no part of a checkpoint, but the steward's *folder* has both keys.
+No unit in `dist/` runs a signer. The fuzzer's crate compiles, and its seeds were not run. Nor was `upkeep.py`.
 
 ## Why no fix is possible
 

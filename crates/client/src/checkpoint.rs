@@ -74,7 +74,10 @@ impl Service<'_> {
         let previous = notices.service().countersigned().or(own).map(|it| &it.checkpoint);
         let checkpoint = Checkpoint::renew(previous, &fresh)
             .ok_or(Error::NoCheckpoint(repeated.first().copied().unwrap_or_default()))?;
-        let proposal = notices.propose(network, &self.key, checkpoint).map_err(Error::NoteBody)?;
+        let is_same_key = |last: &Notices| last.service_key(network).key == self.key.public();
+        let used = own.filter(|_| last.as_ref().is_some_and(is_same_key)).map_or(0, |it| it.number);
+        let proposal = notices.propose_after(network, &self.key, used, checkpoint);
+        let proposal = proposal.map_err(Error::NoteBody)?;
         Ok((notices, Renewed::new(&proposal, repeated)))
     }
 

@@ -158,6 +158,33 @@ fn a_replaced_services_key_comes_with_its_first_checkpoint() -> Result<()> {
     Ok(())
 }
 
+/// The thief keeps the proposals that nobody has countersigned, and signs them out of order.
+#[test]
+fn the_second_keys_thief_brings_no_earlier_proposal_back() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (service, steward) = (Shell::of(&network), network.dir().join("steward"));
+    let stolen =
+        codec::from_word("secondkey", &std::fs::read_to_string(steward.join("second-key"))?)?;
+    let mut ticket: Ticket = service.run("status --fresh-ticket")?.parse()?;
+    let genesis = sectionstore_protocol::Network::new(ticket.genesis.clone())?;
+    let propose = |ticket: &Ticket| -> Result<_> {
+        let key = steward.join("service-key");
+        let sign = format!("checkpoint --once --key {} --ticket {ticket}", key.display());
+        wait_for("a proposal", || service.run(&sign))?;
+        let stored = service.path(&service.script("find . -name '*.checkpoint'")?);
+        let notices: Notices = codec::decode(&std::fs::read(stored)?)?;
+        notices.service().proposal.clone().context("it has proposed nothing")
+    };
+    let (first, _, third) = (propose(&ticket)?, propose(&ticket)?, propose(&ticket)?);
+    ticket.notices.countersign(&genesis, &stolen, first)?;
+    let latest = propose(&ticket)?;
+    for proposal in [latest.clone(), third] {
+        ticket.notices.countersign(&genesis, &stolen, proposal)?;
+    }
+    assert_eq!(ticket.notices.service().countersigned(), Some(&latest));
+    Ok(())
+}
+
 /// The least numbers of a service's notice whose checkpoint has one signature, and both.
 const PROPOSED: u64 = 1;
 const COUNTERSIGNED: u64 = 1 << 32;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use sectionstore_protocol::history::{Certified, Change, Entry, Header, Outcome, Section};
-use sectionstore_protocol::notice::Point;
+use sectionstore_protocol::notice::{Checkpoint, Point};
 use sectionstore_protocol::wire::{Request, Response};
 use sectionstore_protocol::{Hash, Network, Notices, Prefix, PublicKey};
 use tokio::task::spawn_blocking;
@@ -127,12 +127,13 @@ pub(super) async fn adopted_since(
 }
 
 /// Whether the section of `prefix` has stood at `point`, at most `within` entries before `section`, and
-/// not before any of the entries in `floor`. Also false if the members do not give the entries between.
+/// not before any of the entries in `floor`. Also false if the members do not give the entries between, or if
+/// another point of `proposed` comes after one of those: no proof would then get past the merge that they share.
 pub(super) async fn has_stood_at(
     nodes: &impl Nodes,
     network: &Network,
     section: &Section,
-    (prefix, point): (Prefix, Point),
+    (proposed, prefix, point): (&Checkpoint, Prefix, Point),
     (floor, within): (&BTreeSet<Hash>, usize),
 ) -> bool {
     if section.prefix() == prefix && Point::from(section) == point {
@@ -140,6 +141,7 @@ pub(super) async fn has_stood_at(
     }
     let (heads, mut want) = (std::slice::from_ref(section), last_of(section, 1));
     let is_last = |header: &Header| header.generation <= point.generation;
+    let shared = prefix.first().max(section.prefix().first());
     let mut fetched = Vec::new().into_iter();
     for _ in 0..=within {
         // A page follows the parents, and so leaves our way at a merge that has absorbed `prefix`.
@@ -154,7 +156,10 @@ pub(super) async fn has_stood_at(
             return (want.hash, header.generation) == (point.head, point.generation)
                 && header.outcomes.iter().any(is_named);
         }
-        let parent = parents(&entry).find(|(_, scope)| scope.covers(&prefix.first()));
+        if proposed.overlapping(header.scope()).any(|(_, it)| it.generation >= header.generation) {
+            break;
+        }
+        let parent = parents(&entry).find(|(_, scope)| scope.covers(&shared));
         let Some((hash, _)) = parent.filter(|_| !floor.contains(&want.hash)) else { break };
         want.hash = hash;
     }

@@ -25,7 +25,7 @@ use replay::{Bookmark, Miss, Replay, Unread};
 pub use replay::{Gap, Histories, HistoryFault};
 use sectionstore_protocol::history::{Entry, Section};
 use sectionstore_protocol::lookup::LookupError;
-use sectionstore_protocol::map::Map;
+use sectionstore_protocol::map::{Map, tiles};
 use sectionstore_protocol::notice::{Checkpoint, Point};
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Hash, Network, Notices, Prefix, PublicKey};
@@ -171,8 +171,8 @@ pub async fn adopted_since(
     fetch::adopted_since(client, client.network(), before, section).await
 }
 
-/// The first section of `proposed` that is neither as in the `last` checkpoint, nor at a recent point
-/// since then in the history of the `confirmed` sections.
+/// The first section of `proposed` that is not at a recent point, since the `last` checkpoint, in the history
+/// of each `confirmed` section that has addresses of it. One that has others too can only be as in `last`.
 pub(crate) async fn first_unfounded(
     nodes: &impl Nodes,
     network: &Network,
@@ -185,12 +185,17 @@ pub(crate) async fn first_unfounded(
     let last = last.map(Checkpoint::points);
     let floor = &BTreeSet::from_iter(last.iter().flat_map(|it| it.values()).map(|it| it.head));
     let is_founded = async |prefix: Prefix, point: Point| {
-        if last.is_some_and(|last| last.get(&prefix) == Some(&point)) {
-            return true;
+        let heirs = || confirmed.iter().filter(move |section| section.prefix().overlaps(prefix));
+        // Captured elders can invent their past, so each section speaks only for its own addresses.
+        for heir in heirs() {
+            let claim = (proposed, prefix, point);
+            if !fetch::has_stood_at(nodes, network, heir, claim, (floor, RECENT)).await {
+                return false;
+            }
         }
-        let heir = confirmed.iter().find(|section| section.prefix().covers(&prefix.first()));
-        let Some(heir) = heir else { return false };
-        fetch::has_stood_at(nodes, network, heir, (prefix, point), (floor, RECENT)).await
+        heirs().any(|heir| heir.prefix().contains(prefix))
+            || tiles(prefix, heirs().map(|heir| heir.prefix()))
+            || last.is_some_and(|last| last.get(&prefix) == Some(&point))
     };
     let mut verdicts = stream::iter(proposed.points())
         .map(async |(prefix, point)| (*prefix, is_founded(*prefix, *point).await))

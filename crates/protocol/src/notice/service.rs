@@ -9,8 +9,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::signed::Signed;
-use super::{BadNotice, Checkpoint, Epoch, Notices, RoleKey, Series};
+use super::signed::{Signed, Step};
+use super::{BadNotice, Checkpoint, Epoch, Notices, RoleKey, Series, amended};
 use crate::crypto::Statement;
 use crate::{Network, PublicKey, SecretKey, Signature};
 
@@ -122,12 +122,28 @@ impl Notices {
         key: &SecretKey,
         checkpoint: Checkpoint,
     ) -> Result<Proposal, BadNotice> {
-        let number = (self.service.version.number as u32).checked_add(1);
+        self.propose_after(network, key, 0, checkpoint)
+    }
+
+    /// The same for a service whose `own` last proposal may have been outbid by the countersigning of an
+    /// earlier one. If it used a number again, the second key could put an old proposal above a new one.
+    pub fn propose_after(
+        &mut self,
+        network: &Network,
+        key: &SecretKey,
+        own: u32,
+        checkpoint: Checkpoint,
+    ) -> Result<Proposal, BadNotice> {
+        let (signer, mut last) = (self.service_key(network), self.service.clone());
+        last.version.number += u64::from(own.saturating_sub(last.version.number as u32));
+        let number = (last.version.number as u32).checked_add(1);
         let number = number.ok_or(BadNotice::Exhausted(ServiceNotice::SIGNER))?;
-        let standing = Standing(self.service_key(network).epoch, number, &checkpoint);
+        let standing = Standing(signer.epoch, number, &checkpoint);
         let proposal = Proposal { signature: network.sign(key, &standing), number, checkpoint };
-        self.amend_service(network, key, |notice| notice.proposal = Some(proposal.clone()))?;
-        Ok(proposal)
+        let change = |notice: &mut ServiceNotice| notice.proposal = Some(proposal.clone());
+        let service = amended(network, &last, signer, key, Step::Minor, change)?;
+        let fault = self.merge_checked(network, &Self { service, ..Self::default() }).1;
+        fault.map_or(Ok(proposal), Err)
     }
 
     /// Makes `proposal` the checkpoint, unless a later one is. The caller has checked that it is true.

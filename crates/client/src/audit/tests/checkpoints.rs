@@ -1,6 +1,7 @@
 //! What the second key signs.
 
 use sectionstore_protocol::Hash;
+use sectionstore_protocol::lookup::ProofChain;
 
 use super::*;
 
@@ -84,4 +85,54 @@ async fn a_true_point_from_long_ago_is_not_countersigned() {
         now = story.decide(&now[0], Change::empty());
     }
     assert!(!story.bears_out(&now, None, &proposed).await);
+}
+
+/// Whether a party that has nothing but `checkpoint` accepts the proofs of the sections of `now`.
+fn lets_in(story: &Story, checkpoint: &Checkpoint, now: &[Section]) -> bool {
+    let (cast, mut notices, mut steps) = (&story.cast, Notices::default(), ProofChain::default());
+    cast.sign_checkpoint(&mut notices, cast.service(), checkpoint.clone()).unwrap();
+    let mut map = Map::new(&cast.network);
+    map.handle_notices(&notices);
+    let entries = story.entries.iter().filter(|entry| entry.header().is_step());
+    entries.for_each(|entry| _ = steps.insert(&entry.certified));
+    now.iter().all(|it| map.correct(&cast.network, &steps.correction(it, 0, Vec::new)).is_ok())
+}
+
+/// One half is from before a merge, and the other from after the next split. Each point is true.
+#[tokio::test(start_paused = true)]
+async fn no_mix_of_true_points_is_countersigned_that_keeps_new_parties_out() {
+    let (story, moments) = moments();
+    let (now, halved) = (moments.last().unwrap(), || moments.iter().filter(|it| it.len() == 2));
+    for last in [None, Some(checkpoint(&moments[1]))] {
+        for (zero, one) in halved().flat_map(|zero| halved().map(move |one| (&zero[0], &one[1]))) {
+            let mixed = checkpoint(&[zero.clone(), one.clone()]);
+            let is_signed = story.bears_out(now, last.as_ref(), &mixed).await;
+            let at = (zero.generation, one.generation);
+            assert_eq!(is_signed, lets_in(&story, &mixed, now), "{at:?}");
+        }
+    }
+}
+
+/// A map does not follow each entry, so captured elders can give theirs any parent.
+#[tokio::test(start_paused = true)]
+async fn a_captured_section_bears_out_no_point_for_the_addresses_of_another() {
+    let (mut story, root) = Story::begin();
+    let [mut zero, one] = <[Section; 2]>::try_from(story.split(&root)).unwrap();
+    let invented = story.decide(&root, Change::empty());
+    zero.certified.clone_from(&invented[0].certified);
+    let now = [story.decide(&zero, Change::empty()).remove(0), one];
+    for confirmed in [&now[..], &now[..1]] {
+        assert!(!story.bears_out(confirmed, None, &checkpoint(&invented)).await);
+    }
+}
+
+/// Open: journal/bug-stolen-keys-and-many-sources.md. The half that keeps its last point has no quorum just then.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it keeps new parties out")]
+async fn no_mix_of_true_points_is_countersigned_while_one_section_is_unconfirmed() {
+    let (story, moments) = moments();
+    let (last, now) = (&moments[1], moments.last().unwrap());
+    let mixed = checkpoint(&[last[0].clone(), now[1].clone()]);
+    let is_signed = story.bears_out(&now[1..], Some(&checkpoint(last)), &mixed).await;
+    assert!(!is_signed || lets_in(&story, &mixed, now), "it keeps new parties out");
 }
