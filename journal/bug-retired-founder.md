@@ -2,7 +2,7 @@
 
 **S16. Partly fixed.** The founder's key alone can sign another first handover, which raises the fork alarm for the whole network in any client that is shown it.
 
-Still open: until the staff have run `steward clear-alarm` once after the founding, or there is a checkpoint, whoever has the founding node's key can stop a client's writes to every section. That key can also lead a new party that hears of no checkpoint into another network, where its writes are lost. Expected to fail: `the_founders_key_alone_stops_no_writes_once_its_term_has_ended`, `the_founders_key_loses_no_write_of_a_new_publisher_before_the_first_checkpoint`.
+Still open: until the staff have run `steward clear-alarm` once after the founding, or there is a checkpoint, whoever has the founding node's key can stop a client's writes to every section. That key can also lead a new client that no honest node answers in time, or a new node that hears of no checkpoint, into another network, where writes are lost. Expected to fail: `the_founders_key_alone_stops_no_writes_once_its_term_has_ended`, `the_founders_key_loses_no_write_of_a_new_publisher_that_no_honest_node_answers`.
 
 **How it showed.** An outside review built it in the simulator. It is outside the assumptions only because the first term, with one elder, tolerates no liar.
 
@@ -27,17 +27,26 @@ of this bug, and must stop in the second, or it saves to a false network with no
 
 ## A new party that hears of no checkpoint
 
-It starts from the genesis, and follows the first proof that it is shown. If that is the founder's other past, its writes are acknowledged there and lost, with no alarm. [SECURITY.md](../SECURITY.md) has always put this outside the
-assumptions. It came to light as a failing test once [a false checkpoint needed two keys](bug-stolen-keys-and-many-sources.md#a-second-signature): with a ticket of three nodes of each network, it is a matter of whom the publisher asks first.
+It started from the genesis, and followed the first proof that it was shown. If that was the founder's other past, its writes were acknowledged there and lost, with no alarm. [SECURITY.md](../SECURITY.md) has always put this outside the
+assumptions. It came to light as a failing test once [a false checkpoint needed two keys](bug-stolen-keys-and-many-sources.md#a-second-signature): with a ticket of three nodes of each network, it was a matter of whom the publisher asked first.
 
-The cure is a checkpoint, so the staff's guide now has both signers start with the network. By reading, that still misses a party that no stable contact answers, if the first three of its ticket's nodes to answer are the thief's and keep the checkpoint back.
+The cure is a checkpoint, so the staff's guide now has both signers start with the network. That still missed a party that no stable contact answers, if the first of its ticket's nodes to answer kept the checkpoint back, or showed an early one.
 
-**No fix was built.** For a party that reaches only the false network there is none, by the argument above. Two narrowings are left for one that also reaches honest nodes:
+**Fix,** for a party that one honest node answers. For one that reaches only the false network there is none, by the argument above.
 
-- *Ask all of the ticket's nodes for a proof before the first write, and raise the alarm if two conflict.* The founder can make its past 4,096 generations long, and a conflict that old is only logged. To alarm on that too would let a retired founder stop the writes of
-  an old network that has no service, which scenario 46 forbids. So it would stop only a careless thief.
-- *Wait for all of the ticket's nodes, and not three, before believing that there is no checkpoint.* That would end the case that was found by reading. In a network without checkpoints, it costs every new party a second if one of those nodes is dead.
+- **It waits for all of its ticket's nodes,** for up to a second after the first, and takes the newest checkpoint (`net/tasks/gossip.rs`). It used to stop at the first checkpoint, or after three nodes without one.
+- **If there is none, a client asks each of those that answered for its proof from the genesis,** or else two that a stable contact names. It follows them side by side, through the terms that tolerate no liar (`Map::begin_with`). A conflict raises the alarm, and the write is refused.
+  If the root has named the true entry, that goes first, and the write is saved. To compare whole proofs would stop only a careless thief: the founder can make its past 4,096 generations long, and the true one would then only be logged.
+
+**Tests.** `the_founders_key_loses_no_write_of_a_new_publisher_before_the_first_checkpoint` was the expected failure, and is otherwise unchanged. `a_new_party_gets_the_newest_checkpoint_from_the_last_of_its_tickets_nodes` fails without the first part.
+`a_new_map_that_is_shown_both_of_the_founders_pasts…` has the long past, and a fork in the founder's second term. `once_the_root_has_retired_the_founder…` has one true node in a ticket of nine.
+
+**Cost.** A dead node in the ticket costs a party without a map one second, unless a stable contact answers. Without a checkpoint, a new client takes one or two more round trips, and up to 230 KiB from each node. One that then keeps silent costs it two seconds.
+Until there is a checkpoint or the root has spoken, the founder's key stops the writes of every new client whose ticket names a node of the thief's, however old the network is. Before, it lost some of them.
+
+**Limits,** by reading. An honest node that is over a second slower than the thief's is not heard, nor a proof that takes over two. A stable contact's word that there is no checkpoint is taken at once. A new *node* waits for the checkpoint, but compares no proofs.
+Only the first 96 steps are compared, and a founder that has sat alone for longer can fork after those.
 
 ## The attack
 
-The simulator's test and the map's both fail if the founder's terms are not named. The fix and the argument above were only read beyond that, and nothing was found.
+The simulator's test and the map's both fail if the founder's terms are not named. The first fix and the argument above were only read beyond that, and nothing was found.

@@ -2,7 +2,7 @@
 
 **S20. Partly fixed.** Strangers at many addresses could stop reads and writes, a used invite lets its thief take a volunteer's place, and the thieves of the service's and the steward's keys do harm that a new key does not undo.
 
-Still open: a stolen invite takes a sleeping volunteer's place, whoever has both of the checkpoint's keys misleads new parties and loses their writes, and a section that the steward's thief has captured needs a re-founding. A checkpoint that repeats a section without a quorum can keep new parties out of it, after a merge and a split. Expected to fail: `no_mix_of_true_points_is_countersigned_while_one_section_is_unconfirmed`, `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_checkpoint_by_both_stolen_keys_misleads_no_new_party`, `replacing_the_key_wins_back_a_captured_section`.
+Still open: a stolen invite takes a sleeping volunteer's place, whoever has both of the checkpoint's keys misleads new parties and loses their writes, and a section that the steward's thief has captured needs a re-founding. A checkpoint that repeats a section without a quorum can keep new parties out of it, after a merge and a split. Expected to fail: `no_mix_of_true_points_is_countersigned_while_one_section_is_unconfirmed`, `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_checkpoint_by_both_stolen_keys_misleads_no_new_party`, `a_checkpoint_by_both_stolen_keys_loses_no_write_of_a_publisher_who_reaches_honest_nodes`, `replacing_the_key_wins_back_a_captured_section`.
 
 [SECURITY.md](../SECURITY.md) has each in full. Three of them had tests that asserted the bug as if it were right, and those assertions are now the expected failures.
 
@@ -53,8 +53,8 @@ in the history of every section that has its addresses and that a quorum has jus
   Either would have sent new parties to a past that retired keys can sign.
 - **The root vouches for the second key** in that key's file, and each checkpoint carries that word. So the genesis, tickets and entries are as they were. `replace-key service` replaces both keys.
 
-**Tests.** `a_false_checkpoint_misleads_no_new_party` was an expected failure, and is otherwise unchanged. `a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes` now has a true checkpoint before the false one. Without that,
-the founder's key alone loses about every second write, whatever the service's key does. That is its old set-up less the service's key, and is now [an expected failure of its own](bug-retired-founder.md#a-new-party-that-hears-of-no-checkpoint).
+**Tests.** `a_false_checkpoint_misleads_no_new_party` and `a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes` were expected failures, and are otherwise unchanged. The second has no true checkpoint, so it also needs
+[a fix for the founder's key](bug-retired-founder.md#a-new-party-that-hears-of-no-checkpoint). `a_false_checkpoint_after_a_true_one_loses_no_write` does not.
 `the_second_key_refuses_a_thiefs_checkpoint_and_the_service_notices_it` runs both signers against the thief. `neither_key_alone_alters_a_checkpoint…` tries each key with each number. `audit/tests/checkpoints.rs` tries every moment of a
 history with splits and a merge, and each field of a point.
 

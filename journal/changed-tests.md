@@ -809,5 +809,6 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `uploads_that_break_off_are_charged_their_window` | It demanded that headers alone be charged a window each, which let a stranger use up a limited node's download for next to nothing ([P33](bug-abandoned-uploads-pass-the-limit.md#the-attack)). One upload now first brings the bytes, before the clock starts. The ten that follow and the bound are unchanged. | As strict, by reading. The old test demanded the abuse. The first upload brings enough for all eleven charges, and is over before the clock starts, so only the charges can fill that second. A slow machine can only lengthen it. |
 | `members_that_are_too_slow_for_a_whole_page_still_give_the_history` | Before it was first committed (c700d747), it failed and was eased from `unrecorded()` to `Records::default()`, under which none of its entries is old. That hid [a wrong answer](bug-audit-pages-too-long.md#the-first-fix-was-not-enough-and-its-test-was-eased). It now runs with both. | The easing broke the rule, and is undone. Stricter, by running it: on the code before the second fix it fails at 1,000 B/s, with no fault and 0 of 403 entries, and now it passes. The story, speeds and assertion are the same. The draft was never committed, so it could not be compared. It gives each answer a link of its own, and so misses [a slow link of the auditor's](bug-audit-pages-too-long.md#the-second-attack). |
 | `a_certified_removal_without_evidence_is_invalid` | Its set-up has moved into `Story::remove_without_evidence`, which new tests share. | As strict: the same steps and the same assertion. It passes before and after the fix. |
-| `a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes` | A true checkpoint now comes before the false one. Without one, the founder's key alone decides the outcome by chance. That case is kept as `the_founders_key_loses_no_write_of_a_new_publisher…`, an expected failure. | Not yet checked. |
-| Every test, scenario and tool that signs a checkpoint: `years.rs` (both), `by_hand.rs`, the map's tests, the fuzzer, the lab, `checkpoints` and `provinces` | A checkpoint needs [a second signature](bug-stolen-keys-and-many-sources.md#a-second-signature), so they now give it. The thieves of the `s48` tests and of the map's tests have both keys. No assertion was removed. | Not yet checked. |
+| `a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes` | A true checkpoint now comes before the false one. Without one, the founder's key alone decides the outcome by chance. That case is kept as `the_founders_key_loses_no_write_of_a_new_publisher…`, an expected failure. | **Eased, and restored.** The true checkpoint let it pass while its own case still lost writes, and the expected failure that took its place lacked the thief's proposal. It has its old set-up again, and passes since a new client [compares its nodes' pasts](bug-retired-founder.md#a-new-party-that-hears-of-no-checkpoint). The other set-up is now `a_false_checkpoint_after_a_true_one_loses_no_write`. Nor did any test still show the write that the thief of both keys loses: `a_checkpoint_by_both_stolen_keys_loses_no_write…` does. |
+| Every test, scenario and tool that signs a checkpoint: `years.rs` (both), `by_hand.rs`, the map's tests, the fuzzer, the lab, `checkpoints` and `provinces` | A checkpoint needs [a second signature](bug-stolen-keys-and-many-sources.md#a-second-signature), so they now give it. The thieves of the `s48` tests and of the map's tests have both keys. No assertion was removed. | As strict. Each keeps its demands, limits and seeds, and only adds the second signature. `await_checkpoint` demands as much or more, and `a_running_service…`, `a_replaced_services_key…` and `every_signature_check…` demand more. The fixtures differ by the notice's format. The Rust tests of `years.rs`, `by_hand.rs` and the map were run. The scripts and the lab were read, and the fuzzer was compiled. |
+| `a_false_checkpoint_loses_no_write…` again, and `the_founders_key_loses_no_write_of_a_new_publisher_before…` | The first has the set-up and the demand that it had as an expected failure, with its last part in a function that two more tests share. The second has lost its mark as an expected failure. | Not yet checked. |

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{StreamExt, stream};
-use sectionstore_net::{Config, Publishing, Scanning, Transport};
+use sectionstore_net::{Answered, Config, Publishing, Scanning, Transport};
 use sectionstore_protocol::chunk::{BadChunk, Chunk};
 use sectionstore_protocol::client::{
     Client as Machine, OpId, OpOutcome, ReadError, WriteError, WriteOptions, WriteProof,
@@ -19,10 +19,10 @@ use sectionstore_protocol::client::{
 use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::history::{Section, Tip};
 use sectionstore_protocol::lookup::{Directions, LookupError};
-use sectionstore_protocol::map::{Fork, Map};
+use sectionstore_protocol::map::{Correction, Fork, Map};
 use sectionstore_protocol::names::{Head, StampedVersion};
 use sectionstore_protocol::release::Outdated;
-use sectionstore_protocol::wire::{Call, Reply, custody};
+use sectionstore_protocol::wire::{Call, Reply, Request, Response, custody};
 use sectionstore_protocol::{
     Address, Grant, Network, Notices, Peer, Prefix, PublicKey, SecretKey, Ticket, Time,
 };
@@ -50,6 +50,8 @@ const TICKET_PEERS: usize = 8;
 const TICKET_CANDIDATES: usize = 4 * TICKET_PEERS;
 /// For a small call over a new connection.
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a node that has just answered, to show how its history begins.
+const BEGINNING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The network as far as it answers. The two parts together tile the address space.
 #[derive(Debug)]
@@ -415,7 +417,37 @@ impl Client {
     async fn seek_checkpoint(&self) -> Result<(), Error> {
         let Some(peers) = self.first_peers.as_deref().map(Vec::from) else { return Ok(()) };
         let answer = self.look(|driver| driver.endpoints.any().seek_checkpoint(peers)).await?.await;
-        self.look(|driver| driver.follow_directions(answer.unwrap_or_default())).await
+        let (directions, peers, enough) = match answer {
+            // It names members, some of whom may be dead. The founder's key is at most one of them.
+            Answered::Contact(answer) => (answer.clone(), answer.peers, 2),
+            Answered::Peers(peers) => (Directions::default(), peers, usize::MAX),
+        };
+        self.look(|driver| driver.follow_directions(directions)).await?;
+        if self.look(|driver| driver.machine.map().checkpoint().is_some()).await? {
+            return Ok(());
+        }
+        // The founder's key alone can sign another past, so no one node's is taken.
+        let proofs = stream::iter(peers.into_iter().map(|peer| self.beginning(peer)))
+            .buffer_unordered(TICKET_CANDIDATES)
+            .filter_map(std::future::ready)
+            .take(enough)
+            .take_until(tokio::time::sleep(BEGINNING_TIMEOUT));
+        let proofs = proofs.collect().await;
+        self.look(|driver| driver.begin_with(proofs)).await
+    }
+
+    /// The first page of the proof that leads from the genesis to the section of `peer`.
+    async fn beginning(&self, peer: Peer) -> Option<Correction> {
+        let mut address = Prefix::ROOT.first();
+        // Its first answer says which section that is.
+        for _ in 0..2 {
+            let call = Call { known: Tip::default(), request: Request::Map { address, since: 0 } };
+            match self.call_peer(peer.clone(), call, BEGINNING_TIMEOUT).await.ok()? {
+                Reply { response: Response::Map(proof), .. } => return Some(proof),
+                Reply { tip, .. } => address = tip.prefix.first(),
+            }
+        }
+        None
     }
 
     /// Starts work on the driver, and cancels it if this future is dropped.

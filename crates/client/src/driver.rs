@@ -7,7 +7,7 @@ use sectionstore_net::{Incoming, Reports};
 use sectionstore_protocol::client::{Client as Machine, OpId, OpOutcome, Saved};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, Progress};
 use sectionstore_protocol::lookup::Directions;
-use sectionstore_protocol::map::Fork;
+use sectionstore_protocol::map::{Correction, Fork};
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response, verify_ahead};
 use sectionstore_protocol::{Notices, Peer, Time};
@@ -253,6 +253,11 @@ impl Driver {
 
     pub fn raise_alarm(&mut self, fork: Fork) {
         self.machine.raise_alarm(fork);
+        self.has_unsaved_news = true;
+    }
+
+    pub fn begin_with(&mut self, proofs: Vec<Correction>) {
+        self.machine.begin_with(proofs);
         self.has_unsaved_news = true;
     }
 

@@ -78,4 +78,5 @@ pub use places::{Place, Places};
 pub use progress::Reports;
 pub use quic::endpoint::BindError;
 pub use stats::{BytesByPriority, Stats};
+pub use tasks::gossip::Answered;
 pub use transport::{Incoming, Transport};

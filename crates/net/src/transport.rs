@@ -141,11 +141,11 @@ impl Transport {
     }
 
     /// Asks the stable contacts and `peers` for a checkpoint, for a party that has no map. It ends
-    /// within a few seconds, with a contact's answer if there is one.
+    /// within a few seconds.
     pub fn seek_checkpoint(
         &self,
         peers: Vec<Peer>,
-    ) -> impl Future<Output = Option<Directions>> + use<> {
+    ) -> impl Future<Output = gossip::Answered> + use<> {
         gossip::seek_checkpoint(self.shared.clone(), peers)
     }
 

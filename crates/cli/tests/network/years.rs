@@ -379,11 +379,32 @@ fn a_false_checkpoint_misleads_no_new_party() {
     assert!(status.is_ok(), "a new party does not find the true network");
 }
 
-/// Its ticket names nodes of both networks. Without a true checkpoint, the founder's key would be enough: see below.
 #[test]
 fn a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes() {
-    let (twins, publisher) = (Twins::grow().unwrap(), Shell::new());
+    let twins = Twins::grow().unwrap();
+    twins.plant_false_checkpoint(&Shell::new()).unwrap();
+    assert_a_new_publisher_loses_no_write(&twins);
+}
+
+#[test]
+fn a_false_checkpoint_after_a_true_one_loses_no_write() {
+    let twins = Twins::grow().unwrap();
     twins.plant_false_checkpoint_after_a_true_one(&[Shell::new(), Shell::new()]).unwrap();
+    assert_a_new_publisher_loses_no_write(&twins);
+}
+
+/// Open: journal/bug-stolen-keys-and-many-sources.md.
+#[test]
+#[should_panic(expected = "an acknowledged write is not in the true network")]
+fn a_checkpoint_by_both_stolen_keys_loses_no_write_of_a_publisher_who_reaches_honest_nodes() {
+    let twins = Twins::grow().unwrap();
+    twins.plant_countersigned_false_checkpoint(&Shell::new()).unwrap();
+    assert_a_new_publisher_loses_no_write(&twins);
+}
+
+/// Its ticket names nodes of both networks.
+fn assert_a_new_publisher_loses_no_write(twins: &Twins) {
+    let publisher = Shell::new();
     let [mut ticket, false_ticket] = twins.tickets.clone().map(|it| it.parse::<Ticket>().unwrap());
     ticket.peers.truncate(3);
     ticket.peers.extend(false_ticket.peers.into_iter().take(3));
@@ -424,9 +445,8 @@ fn a_checkpoint_by_both_stolen_keys_misleads_no_new_party() {
     assert!(status.is_ok(), "a new party does not find the true network");
 }
 
-/// Open: journal/bug-retired-founder.md. Each publisher follows the network that it happens to ask first.
+/// A publisher used to follow the network that it happened to ask first.
 #[test]
-#[should_panic(expected = "an acknowledged write is not in the true network")]
 fn the_founders_key_loses_no_write_of_a_new_publisher_before_the_first_checkpoint() {
     let twins = Twins::grow().unwrap();
     let [mut ticket, false_ticket] = twins.tickets.clone().map(|it| it.parse::<Ticket>().unwrap());
@@ -443,6 +463,43 @@ fn the_founders_key_loses_no_write_of_a_new_publisher_before_the_first_checkpoin
             "an acknowledged write is not in the true network"
         );
     }
+}
+
+/// Open: journal/bug-retired-founder.md. Its ticket names only the thief's nodes.
+#[test]
+#[should_panic(expected = "an acknowledged write is not in the true network")]
+fn the_founders_key_loses_no_write_of_a_new_publisher_that_no_honest_node_answers() {
+    let (twins, publisher) = (Twins::grow().unwrap(), Shell::new());
+    let chunks = || twins.shell.script("find founder?/chunks -type f").unwrap();
+    publisher.write("scan", "a scan");
+    let (ticket, grant) = (&twins.tickets[1], twins.shell.path("grant"));
+    let put = publisher.run(&format!("put scan --ticket {ticket} --grant {}", grant.display()));
+    assert!(
+        put.is_err() || !chunks().is_empty(),
+        "an acknowledged write is not in the true network"
+    );
+}
+
+#[test]
+fn once_the_root_has_retired_the_founder_a_new_publisher_finds_the_one_true_node_of_its_ticket()
+-> Result<()> {
+    let twins = Twins::grow()?;
+    let (staff, ticket) = (&twins.shell, &twins.tickets[0]);
+    await_adults(staff, ticket, 5)?;
+    staff.run(&format!("steward clear-alarm --ticket {ticket} --yes"))?;
+    let mut mixed: Ticket =
+        staff.run(&format!("status --fresh-ticket --ticket {ticket}"))?.parse()?;
+    mixed.peers.truncate(1);
+    mixed.peers.splice(..0, twins.tickets[1].parse::<Ticket>()?.peers);
+    let chunks = || staff.script("find founder?/chunks -type f -printf '%f\\n' | sort -u");
+    for number in 0..5 {
+        let (publisher, before) = (Shell::new(), chunks()?);
+        publisher.write("scan", format!("scan {number}"));
+        publisher
+            .run(&format!("put scan --ticket {mixed} --grant {}", staff.path("grant").display()))?;
+        assert_ne!(chunks()?, before, "an acknowledged write is not in the true network");
+    }
+    Ok(())
 }
 
 #[test]

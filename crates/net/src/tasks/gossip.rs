@@ -46,11 +46,18 @@ const GREETED_AT_ONCE: usize = 8;
 
 /// A party without a map waits no longer than this for a checkpoint.
 const FIRST_WAIT: Duration = Duration::from_secs(5);
-/// Nor does it wait longer than this once one peer has had no checkpoint, or for the stable
-/// contacts once the peers have answered.
+/// Nor does it wait longer than this for the other peers once one has answered, or then for the stable
+/// contacts.
 const GRACE: Duration = Duration::from_secs(1);
-/// So many peers without a checkpoint show that the network has none.
-const ENOUGH: usize = 3;
+
+/// Who has answered a party that seeks a checkpoint.
+#[derive(Debug)]
+pub enum Answered {
+    /// A stable contact, with this.
+    Contact(Directions),
+    /// None of those, and these peers.
+    Peers(Vec<Peer>),
+}
 
 /// Our side of a swap that a peer has begun.
 pub fn answer(shared: &Shared, theirs: &Swap) -> Swap {
@@ -90,12 +97,13 @@ pub async fn swap(shared: Arc<Shared>, peer: Peer, pushes_lists: bool) -> Option
     Some(ours().swap(Some(&theirs)).gives == Notices::default())
 }
 
-/// Asks the stable contacts and `peers` for the newest checkpoint, and gives the first contact's answer.
+/// Asks the stable contacts and `peers` for the newest checkpoint, and gives the first contact's answer,
+/// or else the peers that have answered.
 ///
 /// A party that took a proof from the genesis first could be shown any past by the founder alone,
 /// whom old tickets name. No checkpoint would move it afterwards. So the peers' word is enough only
 /// if the contacts are slow or down.
-pub async fn seek_checkpoint(shared: Arc<Shared>, peers: Vec<Peer>) -> Option<Directions> {
+pub async fn seek_checkpoint(shared: Arc<Shared>, peers: Vec<Peer>) -> Answered {
     let (network, is_local) = (&shared.config.network, shared.config.listen.ip().is_loopback());
     let ask = |contact| contacts::ask(network.clone(), contact, is_local);
     let named = shared.relays.latest().root().contacts.clone();
@@ -111,36 +119,31 @@ pub async fn seek_checkpoint(shared: Arc<Shared>, peers: Vec<Peer>) -> Option<Di
     });
     let mut from_peers = pin!(ask_for_checkpoint(&shared, peers));
     tokio::select! {
-        answer = &mut first => {
-            if answer.is_none() {
-                from_peers.await;
-            }
-            answer
+        answer = &mut first => match answer {
+            Some(answer) => Answered::Contact(answer),
+            None => Answered::Peers(from_peers.await),
+        },
+        peers = &mut from_peers => {
+            timeout(GRACE, first).await.ok().flatten().map_or(Answered::Peers(peers), Answered::Contact)
         }
-        () = &mut from_peers => timeout(GRACE, first).await.ok().flatten(),
     }
 }
 
-/// Ends once there is a checkpoint, or it seems that the network has none.
-async fn ask_for_checkpoint(shared: &Arc<Shared>, peers: Vec<Peer>) {
+/// Gives those that have answered. It waits for all, as the quickest may keep the newest checkpoint back.
+async fn ask_for_checkpoint(shared: &Arc<Shared>, peers: Vec<Peer>) -> Vec<Peer> {
     let ask = async |peer| {
         let ours = pull(shared, &shared.relays.latest());
-        call(shared, &peer, ours).await.is_some()
+        call(shared, &peer, ours).await.map(|_| peer)
     };
     let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
-    let (mut deadline, mut answered) = (Instant::now() + FIRST_WAIT, 0);
-    let all_lack_one = async {
-        while answered < ENOUGH
-            && let Ok(Some(has_answered)) = timeout_at(deadline, answers.next()).await
-        {
-            if has_answered {
-                (deadline, answered) = (deadline.min(Instant::now() + GRACE), answered + 1);
-            }
+    let (mut deadline, mut answered) = (Instant::now() + FIRST_WAIT, Vec::new());
+    while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
+        if let Some(peer) = answer {
+            deadline = deadline.min(Instant::now() + GRACE);
+            answered.push(peer);
         }
-    };
-    let mut changes = shared.relays.changes();
-    let has_one = async { drop(changes.wait_for(|n| n.service().checkpoint().is_some()).await) };
-    tokio::select! { biased; () = has_one => {}, () = all_lack_one => {} }
+    }
+    answered
 }
 
 /// Tells all who are connected of each later notice, until the transport ends.

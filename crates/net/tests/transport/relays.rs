@@ -7,13 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sectionstore_net::{Config, Incoming};
-use sectionstore_protocol::notice::{List, StewardNotice, Swap};
+use sectionstore_protocol::notice::{Checkpoint, List, Point, StewardNotice, Swap};
 use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::testing::steward_notice;
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::Request;
-use sectionstore_protocol::{Hash, Notices, Params, Peer, Reach};
+use sectionstore_protocol::{Hash, Notices, Params, Peer, Prefix, Reach};
 use sectionstore_relay::{self as relay, Limits};
 use tokio::time::timeout;
 
@@ -362,5 +362,41 @@ async fn under_load_a_relayed_stranger_gets_in_once_the_relay_has_named_its_sour
     // The handshake limiter takes 128 in ten seconds without proof.
     for number in 1..=140 {
         party(number, &relays).await.ping(&peer).await;
+    }
+}
+
+/// The first three to answer keep the newest checkpoint back. They show none, or an earlier one.
+#[tokio::test]
+async fn a_new_party_gets_the_newest_checkpoint_from_the_last_of_its_tickets_nodes() {
+    let (cast, mut notices) = (Cast::new(Params::default()), vec![Notices::default()]);
+    for generation in [1, 2] {
+        let point = Point { authority: Hash([1; 32]), generation, head: Hash([2; 32]) };
+        let checkpoint = Checkpoint::new([(Prefix::ROOT, point)].into()).unwrap();
+        let mut next = notices.last().unwrap().clone();
+        cast.sign_checkpoint(&mut next, cast.service(), checkpoint).unwrap();
+        notices.push(next);
+    }
+    let newest = notices.pop().unwrap();
+    for shown in notices {
+        let mut peers = Vec::new();
+        for number in 1..=3 {
+            peers.push(party(number, &shown).await.serve());
+        }
+        let (honest, (named, name)) = (newest.clone(), tokio::sync::oneshot::channel());
+        let (_running, ended) = tokio::sync::oneshot::channel::<()>();
+        std::thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.unwrap().block_on(async {
+                let node = party(4, &honest).await;
+                named.send(node.peer.clone()).unwrap();
+                // This holds up its transport, as a long way would.
+                std::thread::sleep(Duration::from_millis(300));
+                ended.await.ok();
+            });
+        });
+        peers.push(name.await.unwrap());
+        let client = Party::client(&peers[0]).await.transport;
+        client.seek_checkpoint(peers).await;
+        assert_eq!(client.notices().borrow().service(), newest.service());
     }
 }

@@ -43,7 +43,7 @@ use crate::contact::Book;
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, NetOp, Progress, earliest};
 use crate::lookup::{Directions, Resolver};
-use crate::map::{Map, tiles};
+use crate::map::{Correction, Map, tiles};
 use crate::names::StampedVersion;
 use crate::{Address, Hash, Network, Notices, Prefix, Ticket, Time};
 
@@ -312,6 +312,11 @@ impl Client {
     /// Raises the alarm for a fork that the caller has verified, as an audit does by replaying a history.
     pub fn raise_alarm(&mut self, fork: crate::map::Fork) {
         self.shared.resolver.map_mut().note_fork(fork);
+    }
+
+    /// See [`Map::begin_with`].
+    pub fn begin_with(&mut self, proofs: Vec<Correction>) {
+        self.shared.resolver.map_mut().begin_with(&self.shared.network, proofs);
     }
 
     /// What the client has done so far.

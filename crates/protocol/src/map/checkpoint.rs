@@ -14,10 +14,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::anchor::Anchor;
-use super::trust::{Map, TermEndCause};
+use super::trust::{Correction, Map, TermEndCause};
 use crate::history::{Generation, Header, Section};
 use crate::notice::{Checkpoint, Epoch, Point};
-use crate::{Address, Hash, Notices, Prefix};
+use crate::{Address, Hash, Network, Notices, Prefix};
 
 /// Nodes no longer keep the entries of a term that ended this many generations ago, so a fork by
 /// its elders is only logged. In a network without a checkpoint service, this is the only way for
@@ -68,6 +68,28 @@ impl Map {
             Some(_) => anchor.last_seen.is_none(),
         };
         self.ended.is_empty() && self.anchors.values().all(is_bare)
+    }
+
+    /// Follows these `proofs` from the genesis side by side, through the terms that tolerate no liar. That raises
+    /// the alarm if two conflict.
+    ///
+    /// Had it followed a false proof to its end, the true one could look like a fork from long ago, and only
+    /// be logged. An entry that the root has named goes first, so that its rivals are no alarm.
+    pub fn begin_with(&mut self, network: &Network, proofs: Vec<Correction>) {
+        let all = |it: Correction| it.steps.into_iter().chain(it.section.and_then(|s| s.certified));
+        let mut entries = Vec::from_iter(proofs.into_iter().flat_map(all));
+        entries.retain(|entry| entry.header.authority.tolerated() == 0);
+        entries.sort_by_key(|entry| !self.from_notices.cleared.contains(&entry.header.hash()));
+        while let Some(sitting) = self.anchors.get(&Prefix::ROOT).map(|anchor| anchor.authority) {
+            let before = entries.len();
+            for entry in entries.extract_if(.., |entry| entry.header.authority.id() == sitting) {
+                let proof = Correction { steps: vec![entry], section: None, contacts: Vec::new() };
+                self.correct(network, &proof).ok();
+            }
+            if entries.len() == before {
+                break;
+            }
+        }
     }
 
     /// The addresses that [`Self::skip`] would move. None unless the checkpoint is later for all of them.

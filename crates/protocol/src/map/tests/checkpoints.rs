@@ -203,6 +203,42 @@ fn the_root_can_retire_every_term_of_the_founder_before_there_is_an_alarm() {
     }
 }
 
+/// The founder forks in any of its terms, and makes that past so long that the true one would be only logged.
+#[test]
+fn a_new_map_that_is_shown_both_of_the_founders_pasts_takes_the_false_one_only_with_an_alarm() {
+    let mut past = Past::new();
+    past.sections = [(ROOT, Section::genesis(past.network()))].into();
+    past.steps.clear();
+    let mut forks = Vec::new();
+    for _ in 0..2 {
+        let mut fork = Past { invited: 1000, ..past.clone() };
+        fork.grow(ROOT);
+        fork.hand_over(ROOT);
+        (0..4200).for_each(|_| fork.idle(ROOT));
+        forks.push(fork);
+        (0..33).for_each(|_| past.idle(ROOT));
+    }
+    past.grow(ROOT);
+    past.age(ROOT, 3);
+    let (network, address, mut notices) = (past.network(), ROOT.first(), Notices::default());
+    let ends = Vec::from_iter(past.map().uncleared_lone_terms());
+    notices.amend_root(network, past.cast.root(), |root| root.cleared = ends).unwrap();
+    let begun = |notices: &Notices, shown: &[&Past]| {
+        let mut map = from_notices(Map::new(network), notices);
+        map.begin_with(network, shown.iter().map(|it| it.correction(&address, 0)).collect());
+        map
+    };
+    assert_eq!(begun(&Notices::default(), &[&past, &past]).forks().count(), 0);
+    for fork in &forks {
+        assert_eq!(look_up(fork.map(), &past, address).1.forks().count(), 0, "it is not that long");
+        for shown in [[fork, &past], [&past, fork]] {
+            assert!(begun(&Notices::default(), &shown).is_forked(&address));
+            let (found, map) = look_up(begun(&notices, &shown), &past, address);
+            assert_eq!((found, map.forks().count()), (Ok(()), 0));
+        }
+    }
+}
+
 #[test]
 fn no_checkpoint_silences_an_alarm_about_sitting_elders_or_clears_one() {
     let (mut past, mut fork, thief) = (Past::new(), Past::new(), Past::invented(8));
