@@ -23,3 +23,11 @@ so one bad transfer is enough. And a file that has only lost its end reads as co
 
 In `sim names --seed 927100114` at afa53a55, a section lost power just as its elders stored a new version's record, and each was left with a torn file. The simulator's publishers do not save a record first, as real ones do, so there was no other copy.
 One of those elders later asked to leave, and waited for ever. A node cannot tell such a file from the last copy of a saved chunk. The expected failure gets there by a power cut during a write whose publisher dies.
+
+## Why the rest is not fixed
+
+The obvious fix is to mark a file as whole before its receipt is given, and to owe nothing for one without the mark. The real store already does so: a file gets its name only once it is whole and synced, and what a power cut tears stays in `tmp`.
+The simulator's disk is harsher, and can leave a torn file under the chunk's name, as a disk does that lies about its syncs. Such a disk can tear a file that has been acknowledged, too.
+
+So any bad file that a node finds may be of a chunk that it has given a receipt for. Nobody tells a holder whether the publisher got its other receipts. A node with a bad file of a chunk that was never saved therefore sees
+just what it would if the chunk was saved, its other copies are lost, and this one will read well tomorrow. If it ever leaves in the first case, it loses data in the second.

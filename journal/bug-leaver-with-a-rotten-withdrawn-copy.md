@@ -14,7 +14,7 @@ Since [L9](bug-leaver-skips-unreadable-copies.md) a leaver owes the copies that 
   With a chunk that was not withdrawn, the same node stayed.
 - Two holders that did not answer still kept a node with a rotten copy, for the 900 s of the run. No read of a withdrawn chunk can show a liar, so nobody took their places.
 
-**Fix.** For a withdrawn chunk of another section, the leaver asks for the copy's stamp in place of a proof, as an audit does. A node sends that only when it has read and checked the whole copy. The spares count too.
+**Fix.** For a withdrawn chunk of another section, the leaver asks for the copy's stamp in place of a proof, as an audit does. A node sends that only when it has read and checked the whole copy. The spares counted too, until [L24](bug-lying-spares-let-a-leaver-go.md#the-third-fix) was fixed. Now one counts only in the place of a holder that is full, or gives a receipt but no stamp.
 Sound copies and those set aside now take the same way, and both special cases are gone (`is_withheld` in `custody/proofs.rs`).
 
 **Tests.** `four_holders_word_lets_a_leaver_go_with_a_rotten_copy_of_a_withdrawn_chunk` also demands that three are not enough. The seed takes another path on later commits, with the fix or without.

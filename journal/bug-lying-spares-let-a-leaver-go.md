@@ -1,22 +1,22 @@
 # Lying spares let a leaver go with a last copy
 
-**L24. Partly fixed.** A node left with the only sound copy of a withdrawn chunk of another section, on the word of four lying keepers.
+**L24. Fixed.** A node left with the only sound copy of a withdrawn chunk of another section, on the word of four lying keepers.
 
-Still open: four lying keepers, spares among them, can let a leaver go with the last copy of a withdrawn chunk of another section, if it cannot read that copy at the time or its transfers to the honest holders fail or take over a minute. Expected to fail: `lying_spares_do_not_let_a_leaver_go_with_a_last_copy_that_it_cannot_read_for_a_while`.
+The first two fixes made the spares wait, and were not enough. [The third](#the-third-fix) is what the code does now. Its price is one more case of [H6](bug-liars-keep-a-leaver.md).
 
 **How it showed.** By reading, in [an attack on H24's fix](bug-leaver-with-a-rotten-withdrawn-copy.md#the-second-attack), and then in the simulator. Two holders and two spares lied, and the copies of the three honest holders had rotted. No copy was left.
 That is more failed holders than promise 1 allows, but the rule for leaving speaks of the next five holders, and for any other chunk it keeps the node.
 
 **Cause.** A leaver gets no byte of such a chunk, so it takes a stamp for a proof, and nothing can show it a liar. Silent holders would keep it for good, so the spares counted too, and from the first attempt.
 
-**Fix.** While the leaver has a copy that it can send, the spares count only after four minutes. After three it sends the chunk to the holders that have given no stamp.
+**The first fix.** While the leaver has a copy that it can send, the spares count only after four minutes. After three it sends the chunk to the holders that have given no stamp.
 
 **Tests.** `lying_spares_do_not_let_a_leaver_go_with_the_last_copy_of_a_withdrawn_chunk`, which fails without the fix, and `three_silent_holders_do_not_keep_a_leaver_with_a_sound_copy_of_a_withdrawn_chunk`.
 With a wait of five minutes, and the silent holders still asked first, the second failed.
 
 **Cost.** If two holders of such a chunk give no stamp, a leaver waits four to six minutes, where it waited seconds. No message has changed.
 
-**What is left.** A copy that is set aside cannot be sent, and four stamps are all that the leaver can ever get for it. To take only the holders' would let two silent ones keep a node with a rotten copy for good, which was H24.
+**What it left.** A copy that is set aside cannot be sent, and four stamps are all that the leaver can ever get for it. To take only the holders' would let two silent ones keep a node with a rotten copy for good, which was H24.
 
 ## The attack
 
@@ -34,4 +34,33 @@ To send from the first attempt, with a plain wait for each chunk, still lost 6 o
 
 **The second fix was attacked by another developer, by reading only.** Nothing broke. Each holder sets a chunk's wait back only until it has been sent that chunk once, and the time that is subtracted has always passed.
 Chunks that are sent again to silent holders compete for the four places, which delays the first sendings but undoes none.
-A holder that the leaver cannot reach during the four minutes is not waited for, and a sending counts even if the disk then fails to read the chunk. Both belong to what is still open.
+A holder that the leaver cannot reach during the four minutes is not waited for, and a sending counts even if the disk then fails to read the chunk. Both were left open.
+
+## The third fix
+
+A leaver still went with a last copy if it could not read that for a while, or if its transfers to the honest holders failed or took over a minute.
+
+**No wait can be long enough.** Take two runs in which three holders answer nothing, and the other two and two spares send stamps. In one the three lie, and the chunk is safe. In the other they are honest, lack the chunk and are
+out of the leaver's reach for some time, and the four lie. The leaver sees the same in both. If it ever goes in the first, it loses the chunk in the second. To count only transfers that have ended changes nothing, as none ends in either.
+Nor does it help to tell a failed read from a rotten copy, as one that reads wrong [may be sound](bug-leaver-skips-unreadable-copies.md#the-attack).
+
+**Fix.** The exception is gone, with its clocks. A withdrawn chunk needs four of the next five holders, like any other, and a holder is passed over only on evidence. For other chunks that is a read, which no stranger gets here.
+So the leaver asks a holder that has sent no stamp for a *receipt*, as a publisher would. An honest node gives one only for a copy that it has read and checked. So whoever gives one either lies or has the chunk, and is passed over at once.
+One that says that it lacks the chunk is sent it. H24's tests pass unchanged, as their silent holders still answer writes, just as those of the test for other chunks still answer reads.
+
+**A second way, for any chunk.** Proofs were kept from one attempt to the next, whoever the next holders were by then. Two lying holders could have themselves passed over, by withholding their proofs or by refusing as leavers do,
+let two lying spares prove the chunk in their places, and then prove it themselves. The leaver went while three honest holders lacked it. Now, at the end of each attempt, only the proofs of the next five holders are kept, and one that has proved is not passed over.
+
+**Tests.** All of these fail without the fix:
+
+- `lying_spares_do_not_let_a_leaver_go_with_a_last_copy_that_it_cannot_read_for_a_while`, `…_with_a_last_copy_that_reads_wrong` and `…_while_its_transfers_to_the_honest_holders_fail`.
+- For the second way, `a_holder_and_the_spare_that_has_taken_its_place_do_not_both_count`, and with a chunk that is not withdrawn `a_holder_that_proves_after_all_takes_its_place_back_from_the_spare`.
+
+**Cost.** No message has changed.
+
+- Two holders that give neither stamp nor receipt, and take no chunk, keep a leaver for good, as they do with any other chunk. If it cannot read its copy, they need not refuse the chunk. Before, the spares let it go.
+  That is the first of the two runs. Expected to fail: `two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_withdrawn_chunk`.
+- A leaver sends such a chunk at once to each holder that lacks it, which may be fetching it already.
+- A proof from a holder that a newcomer displaces is dropped if the chunk had not got all four by then.
+
+**The limit.** Four liars *among the next five holders* can still let a leaver go, and full holders are not counted among those five. That is the rule for leaving, for any chunk.

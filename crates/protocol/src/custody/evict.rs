@@ -127,6 +127,7 @@ impl Evictor {
                     chunk,
                     len,
                     tip,
+                    order: Vec::new(),
                     candidates,
                     tries,
                     needed,

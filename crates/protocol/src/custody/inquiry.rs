@@ -7,6 +7,9 @@
 //! Most proofs fail because the holder's link is full, and they are the last to get onto it. So the
 //! questions come in an order in which an honest holder answers each with a few bytes. If it had to
 //! serve a read for each late proof, the reads would push the next proofs back, for good.
+//!
+//! No stranger may read a withdrawn chunk, so a holder that gives no stamp for one is asked for a
+//! receipt instead, and is sent the chunk if it gives none.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,7 +24,7 @@ use crate::crypto::Nonces;
 use crate::history::{Join, Tip};
 use crate::io::{CallId, CallResult, Context, said};
 use crate::wire::{Request, Response, custody};
-use crate::{Address, PublicKey, Time};
+use crate::{Address, Hash, PublicKey, Time};
 
 /// An honest holder may just have got the chunk, be busy, or lose a message. So one lies only if it
 /// has withheld its proof so many times in a row, and for so long.
@@ -54,6 +57,8 @@ enum Question {
     /// With the range to read if it says no.
     Has(Range<u32>),
     Read(Range<u32>),
+    /// In the place of those two, if the chunk is withheld from the leaver.
+    Receipt,
     IsFull,
     Store,
 }
@@ -72,7 +77,7 @@ pub struct Inquiries {
     calls: BTreeMap<CallId, (Case, Tip, Question)>,
     findings: BTreeMap<Case, Finding>,
     /// The chunks that are being read from the disk, and whom each is for.
-    loading: BTreeMap<Address, (PublicKey, Tip)>,
+    loading: BTreeMap<Case, Tip>,
     /// When each chunk was last sent to whom.
     sent: BTreeMap<Address, BTreeMap<PublicKey, Time>>,
 }
@@ -107,13 +112,17 @@ impl Inquiries {
         cx: &mut Context,
         (peers, nonces): (&Provers, &mut Nonces),
         (case @ (address, key), tip): (Case, Tip),
-        len: u32,
+        (len, is_withheld): (u32, bool),
     ) {
         let mut open = self.calls.values().filter(|(other, ..)| other.1 == key);
         if !self.lies(case) && open.clone().count() < AT_ONCE && open.all(|it| it.0 != case) {
-            let has = custody::Request::Has { chunks: vec![address] };
-            let question = Question::Has(sample(nonces, len));
-            self.calls.insert(peers.call(cx, (key, tip), has, TIMEOUT), (case, tip, question));
+            let (request, question) = if is_withheld {
+                (Request::Write { address, nonce: Hash(address.0), chunk: None }, Question::Receipt)
+            } else {
+                let has = custody::Request::Has { chunks: vec![address] };
+                (has.into(), Question::Has(sample(nonces, len)))
+            };
+            self.calls.insert(peers.call(cx, (key, tip), request, TIMEOUT), (case, tip, question));
         }
     }
 
@@ -124,15 +133,19 @@ impl Inquiries {
         if sending + self.loading.len() < SENT_AT_ONCE
             && self.sent_at(case).is_none_or(|at| cx.now - at >= SEND_AGAIN_AFTER)
             && storage.catalog.holds(&chunk)
-            && !self.loading.contains_key(&chunk)
+            && !self.loading.contains_key(&case)
         {
-            self.loading.insert(chunk, (key, tip));
+            self.loading.insert(case, tip);
             self.sent.entry(chunk).or_default().insert(key, cx.now);
             storage.submit(cx, chunk, Work::Check, Purpose::HandOver);
         }
     }
 
-    pub fn sent_at(&self, (chunk, key): Case) -> Option<Time> {
+    pub fn is_loading(&self, chunk: &Address) -> bool {
+        self.loading.keys().any(|case| case.0 == *chunk)
+    }
+
+    fn sent_at(&self, (chunk, key): Case) -> Option<Time> {
         self.sent.get(&chunk)?.get(&key).copied()
     }
 
@@ -143,11 +156,12 @@ impl Inquiries {
         (peers, join): (&Provers, &Option<Box<Join>>),
         (address, chunk): (Address, Option<Chunk>),
     ) {
-        if let Some((to @ (key, tip), chunk)) = self.loading.remove(&address).zip(chunk) {
+        let case = self.loading.extract_if(.., |case, _| case.0 == address).next();
+        if let Some((((_, key), tip), chunk)) = case.zip(chunk) {
             let timeout = time_to_store(cx, &chunk);
             let store =
                 custody::Request::Store { address, chunk: chunk.into(), join: join.clone() };
-            let call = peers.call(cx, to, store, timeout);
+            let call = peers.call(cx, (key, tip), store, timeout);
             self.calls.insert(call, ((address, key), tip, Question::Store));
         }
     }
@@ -182,7 +196,20 @@ impl Inquiries {
             {
                 return self.count(cx.now, case);
             }
-            (Question::Read(_), Ok(_)) if is_extra => {
+            // An honest adult gives that only when it has read and checked its copy, as with a stamp.
+            // So it is safe to pass this one over at once: either it lies, or the chunk is there.
+            (Question::Receipt, Ok(Response::Receipt(_))) => {
+                self.findings.insert(case, Finding::Lies);
+                return;
+            }
+            (question @ (Question::Read(_) | Question::Receipt), Ok(answer)) if is_extra => {
+                // `handoff` may never send it, as liars can say that they have it, and then give no stamp.
+                if question == Question::Receipt
+                    && matches!(answer, Response::Lacks { .. })
+                    && !self.lacks_room(case)
+                {
+                    self.send(cx, storage, (case, tip));
+                }
                 if !self.lacks_room(case) {
                     self.believe_denial(case);
                 }
@@ -193,7 +220,7 @@ impl Inquiries {
                 self.findings.insert(case, Finding::Full);
                 return;
             }
-            (Question::Read(_) | Question::IsFull, answer) => {
+            (Question::Read(_) | Question::Receipt | Question::IsFull, answer) => {
                 if answer.is_ok() {
                     self.believe_denial(case);
                 }

@@ -6,11 +6,14 @@
 //! The next holders are the first five adults that stay, not counting any that have been caught
 //! lying, by a challenge or an [`inquiry`](super::inquiry). One that is only slow is waited for. A
 //! spare takes the place of one that is full and lacks the chunk. If the spares are full too, and no
-//! chunk has got its proofs for three minutes, so do the adults that stand in for them.
+//! chunk has got its proofs for three minutes, so do the adults that stand in for them. One that
+//! was passed over and proves the chunk after all has its place back, so it and its stand-in never both count.
 //!
 //! If no chunk has got its proofs for three minutes, the node also sends its chunks to the next
 //! holders that lack them, or say so. That leaves a liar no excuse, and gives a copy to an adult that
 //! is a next holder only because a liar is passed over.
+//!
+//! Another section gives it no byte of a withdrawn chunk. The next holders' stamps are their proofs then.
 //!
 //! The node announces that it is leaving, so that its neighbours fetch its chunks, and
 //! [`handoff`](super::handoff) sends its extra copies. From then on it proves no copy to anyone. So
@@ -53,8 +56,6 @@ const CLOSED_FOR: Duration = Duration::from_secs(50);
 const KEEPERS_FIRST_FOR: Duration = Duration::from_secs(180);
 /// The time to repair again, in which the next holders may fetch a chunk for themselves.
 const SENDS_AFTER: Duration = Duration::from_secs(180);
-/// The same with one more minute, for the holders to be sent the chunk. Only then does a spare's word count.
-const SPARES_COUNT_AFTER: Duration = Duration::from_secs(240);
 /// How long an adult that is out of view counts as leaving, after it has refused a proof.
 const REFUSAL_LASTS: Duration = Duration::from_secs(120);
 
@@ -71,15 +72,6 @@ pub enum HeldUp {
     Unreadable,
     /// Too few adults of another section have proved a chunk that belongs there.
     OtherSection,
-}
-
-/// The wait for the stamps of a withdrawn chunk of another section. Each such chunk has its own, or
-/// the progress of others could put it off for good.
-#[derive(Clone, Debug)]
-struct StampWait {
-    since: Time,
-    /// Those who have answered without a stamp.
-    lacking: BTreeSet<PublicKey>,
 }
 
 /// A leaver's chunks, on their way to the next holders.
@@ -110,7 +102,6 @@ pub struct Leave {
     stalled_since: Option<Time>,
     /// Since when it has owed chunks, and none has got its proofs without being sent.
     waiting_since: Option<Time>,
-    stamp_waits: BTreeMap<Address, StampWait>,
     /// What the last whole pass over the owed chunks has met, and what this one has.
     held_up: (Option<HeldUp>, Option<HeldUp>),
 }
@@ -124,7 +115,6 @@ impl Leave {
         // After a merge, those who have proved a chunk to a stranger may count on a member.
         if self.prefix.replace(prefix) != Some(prefix) {
             (self.proved, self.doubted, self.stalled_since) = Default::default();
-            self.stamp_waits.clear();
             self.proofs.cancel(cx);
             is_unsafe = true;
         }
@@ -305,9 +295,11 @@ impl Leave {
             let has = |n: &Neighbour| is_extra || flags.has(n.flag) || shown.contains(key);
             neighbours.get(adult).is_none_or(|n| n.answers() && has(n))
         };
+        let is_withheld =
+            !cx.section.prefix().covers(&chunk) && storage.catalog.takedowns.of(&chunk).is_some();
         // They are not asked for proofs, so nothing else would show that they have got room.
         for key in &full {
-            self.inquiries.open(cx, (peers, nonces), ((chunk, *key), tip), len);
+            self.inquiries.open(cx, (peers, nonces), ((chunk, *key), tip), (len, is_withheld));
         }
         let lacks_room = |it: &(Address, PublicKey)| {
             full.contains(&it.1) || is(&it.0, |n| n.full) && !claims(it)
@@ -321,7 +313,10 @@ impl Leave {
         if self.is_stuck(cx.now) {
             let next = last_resort.clone().filter(|(_, key)| !lying.contains(key)).take(HOLDERS);
             for (_, key) in next.filter(|it| !claims(it) && is(&it.0, Neighbour::answers)) {
-                self.inquiries.send(cx, storage, ((chunk, *key), tip));
+                // One at a time, as that one offers it to the others.
+                if !self.inquiries.is_loading(&chunk) {
+                    self.inquiries.send(cx, storage, ((chunk, *key), tip));
+                }
             }
         }
         last_resort.filter(|adult| claims(adult)).nth(RECEIPTS - 1)?;
@@ -336,50 +331,26 @@ impl Leave {
         // A liar is passed over, but is still asked, as there may be nobody to take its place.
         let places = staying.iter().enumerate().filter(|(_, adult)| !lying.contains(&adult.1));
         let next = places.map(|(at, _)| at + 1).nth(HOLDERS - 1).unwrap_or(staying.len());
+        staying.truncate(MOST_ASKED.max(next));
+        let order = staying.iter().map(|(_, key)| *key).collect();
         staying[..next].sort_by_key(|adult| (!claims(adult), self.doubted.contains(&adult.1)));
         claims(&staying[RECEIPTS - 1]).then_some(())?;
-        // No stranger gets a byte of a withdrawn chunk. Nor can a read then show a liar, so the spares count too.
-        let is_withheld =
-            !cx.section.prefix().covers(&chunk) && storage.catalog.takedowns.of(&chunk).is_some();
-        // But four of those may lie while the holders lack the chunk, so a copy that can be sent is sent first.
-        let has_waited =
-            is_withheld && self.wait_for_stamps(cx, storage, (chunk, tip), &staying[..next]);
-        let next =
-            if is_withheld && (aside.is_some() || has_waited) { next.max(keepers) } else { next };
-        if has_waited {
-            staying[..next].sort_by_key(|adult| self.doubted.contains(&adult.1));
-        }
-        staying.truncate(MOST_ASKED.max(next));
 
         let provers = self.proved.get(&chunk).cloned().unwrap_or_default();
         let tries = staying[..next].iter().filter(|(_, key)| !provers.contains(key)).count();
         let asked = staying.into_iter().map(|(_, key)| key).filter(|key| !provers.contains(key));
         let candidates = asked.collect();
-        Some(Attempt { chunk, len, tip, candidates, tries, needed: RECEIPTS, provers, is_withheld })
-    }
-
-    /// Whether the holders have had their time. Its last minute begins only once all that answer
-    /// without a stamp have been sent the chunk, however many other chunks are ahead of it.
-    fn wait_for_stamps(
-        &mut self,
-        cx: &mut Context,
-        storage: &mut Storage,
-        (chunk, tip): (Address, Tip),
-        holders: &[(Address, PublicKey)],
-    ) -> bool {
-        let new = StampWait { since: cx.now, lacking: BTreeSet::new() };
-        let wait = self.stamp_waits.entry(chunk).or_insert(new);
-        let is_unsent = |key: &PublicKey| {
-            wait.lacking.contains(key) && self.inquiries.sent_at((chunk, *key)).is_none()
-        };
-        if cx.now - wait.since >= SENDS_AFTER
-            && storage.catalog.holds(&chunk)
-            && let Some(key) = holders.iter().map(|(_, key)| *key).find(is_unsent)
-        {
-            self.inquiries.send(cx, storage, ((chunk, key), tip));
-            wait.since = Time(cx.now.0 - SENDS_AFTER);
-        }
-        cx.now - wait.since >= SPARES_COUNT_AFTER
+        Some(Attempt {
+            chunk,
+            len,
+            tip,
+            order,
+            candidates,
+            tries,
+            needed: RECEIPTS,
+            provers,
+            is_withheld,
+        })
     }
 
     /// The disk has read, or failed to read, a chunk that may be one to send.
@@ -405,25 +376,23 @@ impl Leave {
         (id, result): (CallId, CallResult),
     ) {
         if self.inquiries.awaits(id) {
-            let (is_stuck, now) = (self.is_stuck(cx.now), cx.now);
-            let is_late = |wait: &StampWait| now - wait.since >= SENDS_AFTER;
+            let is_stuck = self.is_stuck(cx.now);
             let circumstances = |chunk: &_| Circumstances {
                 is_extra: neighbours.is_some_and(|all| !all.is_keeper(chunk)),
-                is_stuck: is_stuck || self.stamp_waits.get(chunk).is_some_and(is_late),
+                is_stuck,
             };
             return self.inquiries.handle_reply(cx, (storage, peers), circumstances, (id, result));
         }
-        if let Some((key, &Attempt { chunk, len, tip, .. })) = self.proofs.callee(id)
+        if let Some((key, &Attempt { chunk, len, tip, is_withheld, .. })) = self.proofs.callee(id)
             && let Some(neighbours) = neighbours
         {
             self.note(cx, neighbours, (key, tip), &result);
             if self.doubted.contains(&key) {
-                self.inquiries.open(cx, (peers, nonces), ((chunk, key), tip), len);
+                self.inquiries.open(cx, (peers, nonces), ((chunk, key), tip), (len, is_withheld));
                 // It may lack the chunk. If that is an extra copy, this makes `handoff` ask its holders.
                 // A timeout is no such sign, and more questions would only fill the link further.
                 if result.is_ok() {
                     storage.catalog.set_confirmed(&chunk, 0);
-                    self.stamp_waits.entry(chunk).and_modify(|wait| _ = wait.lacking.insert(key));
                 }
             } else {
                 self.inquiries.close((chunk, key));
@@ -470,8 +439,13 @@ impl Leave {
         &mut self,
         cx: &Context,
         neighbours: &Neighbours,
-        Attempt { chunk, mut provers, .. }: Attempt,
+        Attempt { chunk, order, mut provers, .. }: Attempt,
     ) {
+        // Or else two holders could have two spares take their places, and then add their own proofs.
+        // Those four may all lie, while three honest holders lack the chunk.
+        let has_place = |key: &_| provers.contains(key) || !self.inquiries.lies((chunk, *key));
+        let next = Vec::from_iter(order.into_iter().filter(has_place).take(HOLDERS));
+        provers.retain(|key| next.contains(key));
         if cx.section.prefix().covers(&chunk) {
             provers.retain(|key| {
                 let adult = cx.section.member_with(key).filter(|it| cx.section.is_adult(it.0));
@@ -481,7 +455,6 @@ impl Leave {
         self.proved.insert(chunk, provers);
         if self.is_proved(&chunk) {
             self.owed.iter_mut().for_each(|owed| _ = owed.remove(&chunk));
-            self.stamp_waits.remove(&chunk);
             self.stalled_since = self.stalled_since.filter(|_| self.is_overdue(cx.now));
             self.waiting_since.take_if(|_| !self.inquiries.was_sent(&chunk));
         }

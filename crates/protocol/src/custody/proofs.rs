@@ -41,6 +41,8 @@ pub struct Attempt {
     pub len: u32,
     /// The generation whose adults are asked.
     pub tip: Tip,
+    /// A leaver's line of next holders, less those that turn out to leave or to lie.
+    pub order: Vec<PublicKey>,
     /// Those who have not been asked yet, in the order in which to ask them.
     pub candidates: Vec<PublicKey>,
     /// How many more of them may be asked. One that turns out to leave or to lie is not counted.
@@ -53,6 +55,11 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    fn pass_over(&mut self, key: PublicKey) {
+        self.order.retain(|other| *other != key);
+        self.tries += 1;
+    }
+
     pub fn has_succeeded(&self) -> bool {
         self.provers.len() >= self.needed
     }
@@ -172,7 +179,7 @@ impl CopyProofs {
         match result.map(|reply| (reply.tip, reply.response)) {
             Ok((tip, wire::Response::Custody(Response::Proof(slice)))) => {
                 if slice.verify(chunk, &range).is_err() {
-                    attempt.tries += 1;
+                    attempt.pass_over(key);
                 } else if tip == attempt.tip {
                     attempt.provers.push(key);
                 }
@@ -182,7 +189,7 @@ impl CopyProofs {
             {
                 attempt.provers.push(key);
             }
-            Ok((_, wire::Response::Refused(Refusal::NotResponsible))) => attempt.tries += 1,
+            Ok((_, wire::Response::Refused(Refusal::NotResponsible))) => attempt.pass_over(key),
             _ => {}
         }
         self.pursue(cx, (peers, nonces), attempt)

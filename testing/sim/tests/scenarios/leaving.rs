@@ -682,6 +682,33 @@ fn leavers_wait_for_slow_holders_although_four_spares_have_proofs() {
     await_leaves(&mut world, leavers, &[chunk]);
 }
 
+/// Two holders withhold their proofs until spares have taken their places. The other three are slow.
+#[test]
+fn a_holder_that_proves_after_all_takes_its_place_back_from_the_spare() {
+    let mut setup = Setup::new(76).one_section(4);
+    setup.params.spares = 4;
+    let mut world = World::grown(setup, 30);
+    let (client, (chunk, bytes)) = (world.add_client(), chunk_of_plain_adults(&mut world));
+    world.write(client, (chunk, bytes)).unwrap();
+    world.run_for(secs(5));
+    let leaver = nearest(&world, &chunk, 9)[8];
+    world.add_node_under(Prefix::of(&chunk, 10));
+    world.settle();
+    let mut honest = world.holders(&chunk);
+    let liars = honest.split_off(3);
+    honest.iter().for_each(|holder| world.damage(*holder, chunk));
+    let slow = world.drop_messages(move |e| {
+        e.is_copy() && (honest.contains(&e.from) || honest.contains(&e.to))
+    });
+    let withheld = world.drop_messages(move |e| is_proof(e) && liars.contains(&e.from));
+    world.leave(leaver);
+    assert_waits(&mut world, leaver, 300);
+    world.unfilter(withheld);
+    assert_waits(&mut world, leaver, 120);
+    world.unfilter(slow);
+    await_leaves(&mut world, vec![leaver], &[chunk]);
+}
+
 #[test]
 fn spares_stand_in_for_the_full_holders_of_a_leavers_extra_copy() {
     let mut setup = Setup::new(77).one_section(7);

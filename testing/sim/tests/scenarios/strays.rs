@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use sectionstore_protocol::disk::DiskOp;
-use sectionstore_protocol::wire::{Reply, Request, Response, custody};
+use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Prefix, PublicKey};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Envelope, FilterId, HostId, Kind, Message, World, secs};
@@ -309,8 +309,8 @@ fn a_chunk_crosses_although_three_of_its_holders_say_that_they_have_it() {
 }
 
 /// A node has the last sound copy of a withdrawn chunk of another section. Two holders and both spares
-/// say that theirs are sound. After `prepare` it leaves. Gives the number of true copies that are left.
-fn copies_after_four_false_stamps(prepare: fn(&mut World, HostId, Address)) -> usize {
+/// say that theirs are sound.
+fn with_four_false_stamps() -> (World, HostId, Address) {
     let (mut world, away) = lopsided(26);
     let (chunk, cut) = strand(&mut world, away);
     world.run_until("the split", secs(60), |w| w.sections().len() == 2);
@@ -329,8 +329,18 @@ fn copies_after_four_false_stamps(prepare: fn(&mut World, HostId, Address)) -> u
     for node in world.nodes().into_iter().filter(|node| *node != leaver) {
         world.damage(node, chunk);
     }
+    (world, leaver, chunk)
+}
+
+/// After `prepare` that node leaves. Gives the number of true copies that are left.
+fn copies_after_four_false_stamps(prepare: fn(&mut World, HostId, Address)) -> usize {
+    let (mut world, leaver, chunk) = with_four_false_stamps();
     prepare(&mut world, leaver, chunk);
     world.leave(leaver);
+    copies_left_behind(&mut world, leaver, chunk)
+}
+
+fn copies_left_behind(world: &mut World, leaver: HostId, chunk: Address) -> usize {
     world.run_until("it has left", secs(1800), |world| !world.is_member(leaver));
     world.kill(leaver);
     world.keepers(&chunk).into_iter().filter(|node| !world.is_liar(*node)).count()
@@ -341,9 +351,7 @@ fn lying_spares_do_not_let_a_leaver_go_with_the_last_copy_of_a_withdrawn_chunk()
     assert_eq!(copies_after_four_false_stamps(|_, _, _| {}), 3);
 }
 
-/// Open: journal/bug-lying-spares-let-a-leaver-go.md.
 #[test]
-#[should_panic(expected = "it has taken the last sound copy with it")]
 fn lying_spares_do_not_let_a_leaver_go_with_a_last_copy_that_it_cannot_read_for_a_while() {
     let copies = copies_after_four_false_stamps(|world, leaver, chunk| {
         world.fail_reads(leaver, chunk, 8);
@@ -352,6 +360,70 @@ fn lying_spares_do_not_let_a_leaver_go_with_a_last_copy_that_it_cannot_read_for_
         world.run_until("it sets the copy aside", secs(300), is_set_aside);
     });
     assert!(copies > 0, "it has taken the last sound copy with it");
+}
+
+/// The fault may be in a cable, or only in the end of the file.
+#[test]
+fn lying_spares_do_not_let_a_leaver_go_with_a_last_copy_that_reads_wrong() {
+    let (mut world, leaver, chunk) = with_four_false_stamps();
+    world.damage(leaver, chunk);
+    world.leave(leaver);
+    world.run_for(secs(900));
+    assert!(world.is_member(leaver), "it has left on the word of spares");
+}
+
+/// The honest holders get no chunk for a while, or the leaver cannot reach them at all.
+#[test]
+fn lying_spares_do_not_let_a_leaver_go_while_its_transfers_to_the_honest_holders_fail() {
+    for is_lost in [Envelope::is_copy, |_: &Envelope| true] {
+        let (mut world, leaver, chunk) = with_four_false_stamps();
+        let honest = world.holders(&chunk)[..3].to_vec();
+        let cut = world.drop_messages(move |e| {
+            e.from == leaver && honest.contains(&e.to) && is_lost(e)
+                || e.is_fetch() && honest.contains(&e.from)
+        });
+        world.leave(leaver);
+        world.run_for(secs(900));
+        assert!(world.is_member(leaver), "it has left before an honest holder had the chunk");
+        world.unfilter(cut);
+        assert!(copies_left_behind(&mut world, leaver, chunk) >= 2);
+    }
+}
+
+/// The two lying holders first have spares take their places, and then give stamps themselves.
+#[test]
+fn a_holder_and_the_spare_that_has_taken_its_place_do_not_both_count() {
+    for excuse in [Response::Refused(Refusal::NotResponsible), custody::Response::Missing.into()] {
+        let (mut world, leaver, chunk) = with_four_false_stamps();
+        let ask = custody::Request::Stamp { address: chunk };
+        let stamp = world.ask(leaver, ask.into()).unwrap().response;
+        let mut honest = world.holders(&chunk);
+        let liars = honest.split_off(3);
+        let cut = world.drop_messages(move |e| {
+            e.is_copy() && (honest.contains(&e.from) || honest.contains(&e.to))
+        });
+        world.leave(leaver);
+        for answer in [excuse, stamp] {
+            liars.iter().for_each(|liar| world.corrupt(*liar, Boaster(Some(answer.clone()))));
+            world.run_for(secs(200));
+        }
+        assert!(world.is_member(leaver), "it has left before an honest holder had the chunk");
+        world.unfilter(cut);
+        assert!(copies_left_behind(&mut world, leaver, chunk) >= 2);
+    }
+}
+
+/// Open: journal/bug-liars-keep-a-leaver.md. For all it knows these two are the only honest keepers.
+#[test]
+#[should_panic(expected = "in vain until it has left")]
+fn two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_withdrawn_chunk() {
+    let (mut world, chunk, leaver) = with_a_stray_copy(0..0);
+    let silent = world.holders(&chunk)[..2].to_vec();
+    world.announce(&withdrawing(&world, world.notices().clone(), &[chunk]));
+    world.run_for(secs(20));
+    world.drop_messages(move |e| e.to == leaver && silent.contains(&e.from));
+    world.leave(leaver);
+    world.run_until("it has left", secs(1200), |world| !world.is_member(leaver));
 }
 
 #[test]
