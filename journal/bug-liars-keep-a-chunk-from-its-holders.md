@@ -1,11 +1,15 @@
 # Three liars keep a chunk from its holders
 
-**P35. Open.** A node that stays does not hand an extra copy over if three holders say that they have the chunk.
-
-Still open: if a chunk's only copies are on nodes that are no longer its keepers, three lying holders that say they have it keep it from the other two, though no copy is deleted. Expected to fail: `a_chunk_crosses_although_three_of_its_holders_say_that_they_have_it`.
+**P35. Fixed.** A node that stays did not hand an extra copy over if three holders said that they had the chunk.
 
 **How it showed.** By reading, in the [review of custody](custody-review.md#not-fixed), and then in the simulator. A split left a chunk's copies in the other half. Ten minutes later its two honest holders still lacked it, and readers do not look where it is.
 
-**Cause.** `handoff` is content with three holders' yes to `Has`, which needs no proof. A leaver wants four, and deleting takes five proofs, so the copies stay.
+**Cause.** `handoff` was content with three holders' yes to `Has`, which needs no proof. A leaver wants four, and deleting takes five proofs, so the copies stayed.
 
-**Not fixed.** To want four always would push every extra copy, after an ordinary outage, to holders that are fetching it anyway. A node could instead ask again after the three minutes of repair, and send the chunk to a holder that still lacks it. That has not been tried.
+**Fix.** To want four always would push every extra copy, after an ordinary outage, to holders that are fetching it anyway. So a node still takes three at first, but asks again after the three minutes of repair,
+at the next step of its slow round. If there are still only three, it sends the chunk to one holder that lacks it, which offers it to the others. It goes on so until four say yes, and doubles the wait each time.
+
+**Tests.** `a_chunk_crosses_although_three_of_its_holders_say_that_they_have_it`, which fails without the fix, and `two_holders_that_deny_a_chunk_are_sent_it_ever_more_rarely`.
+
+**Cost.** No message has changed, and nothing is deleted. Beside three liars such a chunk takes three to five minutes to reach a holder, and longer if a sending fails or the node restarts.
+Where two holders lack a chunk for longer, or deny having it, each node with an extra copy sends it up to four times in the first hour, and in the end once a day.

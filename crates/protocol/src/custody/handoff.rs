@@ -7,6 +7,9 @@
 //! It asks about a chunk again once so many holders have changed that all who said yes may be gone.
 //! A slow round over all chunks catches whatever that misses.
 //!
+//! Three holders may lie. So if only three say yes, the node asks again once the others have had time
+//! to fetch the chunk, and then sends it to one that still lacks it.
+//!
 //! A node whose invite is revoked cannot show a holder that a chunk under a revoked grant is no new
 //! one. So it gives such a chunk to any adult of the section that misses it, which then hands it on.
 
@@ -26,7 +29,7 @@ use crate::wire::Refusal;
 use crate::wire::custody::{PAGE, Request, Response};
 use crate::{Address, Prefix, PublicKey, Share, Time, wire};
 
-/// A chunk is not handed over if this many holders say that they have it. Fewer could all be liars.
+/// A chunk is not handed over at once if this many holders say that they have it.
 /// If more were needed, then after an ordinary outage every extra copy would be pushed to holders
 /// that are fetching it anyway.
 const ENOUGH: usize = 3;
@@ -35,6 +38,9 @@ const ASKED_BESIDES: usize = HOLDERS - ENOUGH;
 /// The wait after a start or an entry, which lets the holders fetch first, and the longest wait
 /// between passes that leave chunks unconfirmed.
 const REST: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(30));
+/// The wait before a chunk that only so many have is asked about again. It starts at the time to repair,
+/// and doubles, as two that deny having it would otherwise be sent it over and over.
+const ASK_AGAIN: (Duration, Duration) = (Duration::from_secs(180), Duration::from_secs(24 * 3600));
 /// How often the slow round moves on, and in how many steps it is done: 17 hours. With 70,000 extra
 /// copies that is 200 bytes a second.
 const ROUND: (Duration, u64) = (Duration::from_secs(120), 512);
@@ -51,6 +57,8 @@ type Callee = (PublicKey, Tip);
 struct HolderAnswers {
     /// How many must have it: fewer than is enough only if fewer are ahead of this node.
     needed: u8,
+    /// How many are more than can lie, or all who are ahead of this node.
+    beyond_doubt: u8,
     have: u8,
     lacking: Vec<(PublicKey, Tip)>,
 }
@@ -76,6 +84,8 @@ pub struct Handoff {
     is_finished: bool,
     round: (Time, Option<Address>),
     batch: BTreeMap<Address, HolderAnswers>,
+    /// The chunks that only liars may have claimed: when to ask again, and how often that was done.
+    doubtful: BTreeMap<Address, (Time, u32)>,
     calls: BTreeMap<CallId, (Callee, Question, Vec<Address>)>,
     /// The chunks that a holder has refused as revoked, since they were last asked about.
     refused: BTreeSet<Address>,
@@ -148,9 +158,12 @@ impl Handoff {
             if let Some((chunk, answers)) = self.batch.pop_first() {
                 if answers.have >= answers.needed {
                     storage.catalog.set_confirmed(&chunk, answers.needed);
-                    continue;
+                    if !self.is_still_doubtful(cx.now, chunk, &answers) {
+                        continue;
+                    }
+                } else {
+                    self.is_finished = false;
                 }
-                self.is_finished = false;
                 // Sending it to one holder is enough, as that one offers it to the others.
                 let lacking = answers.lacking.into_iter();
                 let willing = Vec::from_iter(lacking.filter(|to| !peers.is_avoided(cx.now, &to.0)));
@@ -169,7 +182,26 @@ impl Handoff {
         Some(pass.map_or(self.round.0, |at| at.min(self.round.0)))
     }
 
+    /// Whether too few claim the chunk to rule out a lie, although the others have had their time.
+    fn is_still_doubtful(&mut self, now: Time, chunk: Address, answers: &HolderAnswers) -> bool {
+        if answers.have >= answers.beyond_doubt {
+            self.doubtful.remove(&chunk);
+            return false;
+        }
+        let (at, times) = self.doubtful.entry(chunk).or_insert((now + ASK_AGAIN.0, 0));
+        let is_due = *at <= now;
+        if is_due {
+            *times = times.saturating_add(1);
+            *at = now + back_off(ASK_AGAIN, *times);
+        }
+        is_due
+    }
+
     fn advance_round(&mut self, now: Time, storage: &mut Storage) {
+        self.doubtful.retain(|chunk, _| storage.catalog.holds(chunk));
+        for (chunk, _) in self.doubtful.iter().filter(|(_, (at, _))| *at <= now) {
+            storage.catalog.set_confirmed(chunk, 0);
+        }
         let count = storage.catalog.usage().0.div_ceil(ROUND.1) as usize;
         let held =
             storage.catalog.under(Prefix::ROOT, self.round.1).filter(|(_, known)| known.held);
@@ -203,8 +235,8 @@ impl Handoff {
         let keepers = if self.is_leaving { cx.network.params().copies() } else { 0 };
         for chunk in chunks {
             let (tip, mut ahead) = peers.ahead(cx, &chunk, MOST_ASKED).unwrap_or_default();
-            let needed = ahead.len().clamp(1, enough) as u8;
-            self.batch.insert(chunk, HolderAnswers { needed, ..HolderAnswers::default() });
+            let [needed, beyond_doubt] = [enough, RECEIPTS].map(|n| ahead.len().clamp(1, n) as u8);
+            self.batch.insert(chunk, HolderAnswers { needed, beyond_doubt, ..Default::default() });
             // In the place of a holder that is dead or full, it asks the one that stands in, if there is one.
             ahead.sort_by_key(|key| peers.is_avoided(cx.now, key));
             ahead.truncate(keepers.max(enough + ASKED_BESIDES));

@@ -1,6 +1,8 @@
 //! Splits of a section in which chunks were saved across the middle.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
 use sectionstore_protocol::disk::DiskOp;
 use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
@@ -290,9 +292,7 @@ impl Liar for Boaster {
     }
 }
 
-/// Open: journal/bug-liars-keep-a-chunk-from-its-holders.md.
 #[test]
-#[should_panic(expected = "the chunk has not crossed")]
 fn a_chunk_crosses_although_three_of_its_holders_say_that_they_have_it() {
     let (mut world, away) = lopsided(25);
     let (chunk, cut) = strand(&mut world, away);
@@ -306,6 +306,43 @@ fn a_chunk_crosses_although_three_of_its_holders_say_that_they_have_it() {
         holders[3..].iter().all(|node| world.disk(*node).has(&chunk)),
         "the chunk has not crossed"
     );
+}
+
+/// Says that it has no chunk, and counts how often each node sends it one.
+#[derive(Debug)]
+struct Denier(Arc<Mutex<BTreeMap<PublicKey, u32>>>);
+
+impl Liar for Denier {
+    fn hear(&mut self, cx: &mut Lies, from: PublicKey, message: &Message) -> Option<Reply> {
+        match message.custody()? {
+            custody::Request::Has { chunks } => {
+                let response = custody::Response::Held(vec![false; chunks.len()]).into();
+                return Some(Reply { tip: cx.tip(), response });
+            }
+            custody::Request::Store { .. } => *self.0.lock().unwrap().entry(from).or_default() += 1,
+            _ => {}
+        }
+        None
+    }
+}
+
+#[test]
+fn two_holders_that_deny_a_chunk_are_sent_it_ever_more_rarely() {
+    let (mut world, away) = lopsided(25);
+    let (chunk, cut) = strand(&mut world, away);
+    world.run_until("the split", secs(60), |w| w.sections().len() == 2);
+    world.drop_messages(is_proof);
+    let sent = Arc::default();
+    for holder in &world.holders(&chunk)[..2] {
+        world.corrupt(*holder, Denier(Arc::clone(&sent)));
+    }
+    world.unfilter(cut);
+    assert_returns(&mut world, chunk);
+    world.run_for(secs(120));
+    sent.lock().unwrap().clear();
+    world.run_for(secs(3600));
+    let most = sent.lock().unwrap().values().copied().max();
+    assert!(matches!(most, Some(1..=4)), "one node has sent it {most:?} times");
 }
 
 /// A node has the last sound copy of a withdrawn chunk of another section. Two holders and both spares
