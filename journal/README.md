@@ -226,7 +226,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | P25 | [`get` named only the first path that it had left out](bug-get-names-one-path.md) | fixed |
 | P26 | [A gateway whose nodes were slow refused nobody at once](bug-overload-with-slow-nodes.md) | partly fixed |
 | P27 | [A new allowance had nothing left for its first hour](bug-new-allowance-had-no-hour-left.md) | fixed |
-| P28 | [A leaver that had to wait stood in for nobody](bug-waiting-leaver-stands-in-for-nobody.md) | partly fixed |
+| P28 | [A leaver that had to wait stood in for nobody](bug-waiting-leaver-stands-in-for-nobody.md) | fixed |
 | P29 | [Repair all but stalls when a few slow nodes have the only copies](bug-repair-stalls-on-slow-uplinks.md) | partly fixed |
 | P30 | [A holder that answers only challenges is not stood in for](bug-holder-answers-only-challenges.md) | open |
 | P31 | [A publisher that reached no elder saved nothing](bug-no-elder-in-reach.md) | partly fixed |

@@ -1,8 +1,6 @@
 # A leaver that had to wait stood in for nobody
 
-**P28. Partly fixed.** A node that had asked to leave fetched nothing in the place of lying, silent or full holders, however long it waited.
-
-Still open: a waiting leaver does not stand in for a liar that says it is leaving too and lists no chunk, so where fewer than five honest adults stay, a chunk can keep fewer true copies than it could. Expected to fail: `waiting_leavers_stand_in_for_liars_that_say_they_leave`.
+**P28. Fixed.** A node that had asked to leave fetched nothing in the place of lying, silent or full holders, however long it waited.
 
 **How it showed.** One run of `sim forgery` broke the 180 s. Two holders lied, and the sixth adult was a leaver that was still waiting. The adults behind it had the chunk, so there the judge looked too strict.
 But nobody need be behind it. In a network of seven with two liars, two leavers waited for good, and a new chunk kept three true copies where five nodes could serve. So the judge is right, and is unchanged.
@@ -24,5 +22,19 @@ A second developer ran these in the simulator.
 - **It held:** three of 20 adults had to wait for two minutes, beside eight full neighbours, among nothing but nearly full disks, or beside two liars. On 32 runs they gained up to 230 files between them, and all got away.
   That took under a minute more, and once 234 s. Every chunk had five true copies or more afterwards.
 - **It held:** two liars that say they are leaving, and list chunks that they do not produce, were stood in for within 180 s.
-- **Broken, and open:** if they list nothing, there is no claim to challenge. In the network of seven, the leavers had not stood in after 13 minutes, on all four seeds. Those who stay pass every leaver over, so this costs a copy only where too few stay.
-  No fix has been tried. Leavers could count each other only for the chunks that they claim. But then each of many would reconcile a far wider share with all the others, which once held them up on slow links.
+- **Broken, and since fixed:** if they list nothing, there is no claim to challenge. In the network of seven, the leavers had not stood in after 13 minutes, on all four seeds. Those who stay pass every leaver over, so this costs a copy only where too few stay.
+
+## The second fix
+
+Where fewer than five usable adults stay, a waiting leaver counts another only for the chunks that it claims. For each chunk it passes over three at most, as no more may lie. So it looks no farther than the eighth place,
+which is within its share anyway if the network has three spares or more. `waiting_leavers_stand_in_for_liars_that_say_they_leave` fails without it.
+
+The first try had no such limit. Each leaver then heard of a new chunk before it heard that the other leavers had it, and fetched it. In the simulator 27 of 30 honest adults asked to leave, with two spares and uplinks of 30 KB/s.
+While they waited, 100 chunks were written, and then ten nodes joined. Each figure is of one run:
+
+| | before | with no limit | now |
+|---|---|---|---|
+| fetches for those 100 chunks | 249 | 2,418 | 503 |
+| seconds from the joins until all had left | 117 | 580 | 103 |
+
+**Cost.** While fewer than five stay, a new chunk can get up to three more copies, on leavers that must then have it proved. No format has changed.

@@ -98,6 +98,7 @@ impl Share {
             first.contains(other) && !self.others.iter().any(|(a, r)| a == other && r >= radius)
         };
         self.owner.1 > before.owner.1
+            || self.copies > before.copies
             || !before.prefix.contains(self.prefix)
             || before.is_surrounded && !self.is_surrounded
             || before.others.iter().any(has_yielded)

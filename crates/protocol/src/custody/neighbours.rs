@@ -22,6 +22,9 @@ pub const MAX_SUSPICIONS: usize = State::CROWDED_AT;
 /// A leaver that goes soon would only have to hand over what it had fetched in another's place. One that
 /// is still here at the first round after this may wait long, and nobody else may be left to stand in.
 const LEAVER_STANDS_IN_AFTER: Duration = Duration::from_secs(40);
+/// The most leavers that another stands in for: as many as may lie. With no limit, each of many would
+/// fetch every new chunk before it had heard that the others have it.
+const FALSE_LEAVERS: usize = 3;
 
 /// An adult whose chunks and health this node tracks.
 #[derive(Clone, Debug)]
@@ -102,6 +105,9 @@ pub struct Neighbours {
     /// The first refresh at which it was leaving, and whether that is long ago.
     leaving_since: Option<Time>,
     lingers: bool,
+    /// Whether it lingers where too few stay to be a chunk's holders. A liar can say that it is leaving,
+    /// and only a leaver is left to stand in for it then.
+    doubts_leavers: bool,
     /// Whether a neighbour's state has changed since the last refresh.
     dirty: bool,
 }
@@ -124,6 +130,7 @@ impl Neighbours {
             leaving: false,
             leaving_since: None,
             lingers: false,
+            doubts_leavers: false,
             dirty: true,
         }
     }
@@ -155,6 +162,11 @@ impl Neighbours {
     /// many would fetch the chunks of all.
     fn counts(&self, n: &Neighbour) -> bool {
         n.copies_count() || self.leaving && n.answers() && !n.fails_challenges
+    }
+
+    /// Whether the share is worked out as if the neighbour had all its chunks.
+    fn has_all(&self, n: &Neighbour) -> bool {
+        self.counts(n) && !n.full && !n.is_doubted()
     }
 
     /// The other holders of `chunk` that lack it, have no room for so many `bytes` from a publisher,
@@ -309,17 +321,25 @@ impl Neighbours {
     }
 
     /// The share leaves out the full and the doubted. This counts them for the chunks that they have,
-    /// and the doubted for all if it `trusts` them.
+    /// and the doubted for all if it `trusts` them. A few doubted leavers do not count for what they lack.
     fn ranks(&self, trusts: bool) -> impl Fn(&Address, &Known) -> Option<usize> {
         let counts =
             |n: &Neighbour| self.stands_in() && (self.counts(n) && n.full || n.is_doubted());
         let full: Vec<_> = self.iter().filter(|(_, neighbour)| counts(neighbour)).collect();
+        let is_suspect =
+            |n: &Neighbour| self.doubts_leavers && n.leaving && n.heard && self.has_all(n);
+        let leavers = Vec::from_iter(self.iter().filter(|(_, neighbour)| is_suspect(neighbour)));
         move |chunk, known| {
+            let lacks = |it: &&(&Address, &Neighbour)| {
+                !known.claims.has(it.1.flag) && self.is_behind(chunk, **it)
+            };
             let usable = |(address, full): &&(&Address, &Neighbour)| {
                 (!full.heard || known.claims.has(full.flag) || trusts && full.is_doubted())
                     && self.is_behind(chunk, (address, full))
             };
             let rank = self.share.rank(chunk)? + full.iter().filter(usable).count();
+            let rank =
+                rank.saturating_sub(leavers.iter().filter(lacks).take(FALSE_LEAVERS).count());
             (rank < self.copies).then_some(rank)
         }
     }
@@ -370,14 +390,18 @@ impl Neighbours {
         if self.leaving {
             let since = *self.leaving_since.get_or_insert(cx.now);
             self.lingers = cx.now - since >= LEAVER_STANDS_IN_AFTER;
+            let stay =
+                cx.section.adults().filter(|(at, _)| **at != self.own && self.is_relied_on(at));
+            self.doubts_leavers = self.lingers && self.is_adult() && stay.count() < HOLDERS;
         }
         let (prefix, places) = (cx.section.prefix(), || cx.section.places());
         let members =
             cx.section.members.iter().filter(|(_, m)| with_newcomers || m.role == Role::Adult);
         let others = members.map(|(address, member)| (*address, member.radius));
-        let has_all = |n: &Neighbour| self.counts(n) && !n.full && !n.is_doubted();
+        let has_all = |n| self.has_all(n);
         let usable = others.filter(|(at, _)| !self.stands_in() || self.get(at).is_none_or(has_all));
-        let share = Share::new((self.own, self.radius.max(self.aim)), prefix, usable, self.copies);
+        let copies = self.copies.max(if self.doubts_leavers { HOLDERS + FALSE_LEAVERS } else { 0 });
+        let share = Share::new((self.own, self.radius.max(self.aim)), prefix, usable, copies);
         self.assigned_share = Share::new((self.own, self.radius), prefix, places(), self.copies);
         let before = std::mem::replace(&mut self.share, share);
         // After a promotion or a change of radius it asks everyone again. Chunks that were written

@@ -894,9 +894,8 @@ impl Liar for FalseLeaver {
     }
 }
 
-/// Leavers count each other as holders without a look, and only three honest adults stay.
+/// Only three honest adults stay, so the leavers must not count those two as holders without a look.
 #[test]
-#[should_panic(expected = "is still missing on")]
 fn waiting_leavers_stand_in_for_liars_that_say_they_leave() {
     assert_waiting_leavers_stand_in_for(|| FalseLeaver);
 }
