@@ -2,6 +2,8 @@
 
 **H24. Fixed.** A node with a rotten copy of a withdrawn chunk of another section never finished leaving.
 
+It leaves now if the holders are honest. But two that answer it nothing at all keep it again, since [L24's third fix](bug-lying-spares-let-a-leaver-go.md#the-third-fix), as they would with any other chunk. That is open, as a case of [H6](bug-liars-keep-a-leaver.md).
+
 **How it showed.** `sim takedowns --seed 1927200036` at 8f69daeb. A copy rotted, a split put its chunk into the other half, and its node asked to leave. Ten minutes later it still asked for proofs every five seconds.
 Each holder said that it had the chunk, and gave none.
 
@@ -19,6 +21,7 @@ Sound copies and those set aside now take the same way, and both special cases a
 
 **Tests.** `four_holders_word_lets_a_leaver_go_with_a_rotten_copy_of_a_withdrawn_chunk` also demands that three are not enough. The seed takes another path on later commits, with the fix or without.
 `a_leaver_hands_the_last_sound_copy_of_a_withdrawn_chunk_to_another_section` and `two_silent_holders_do_not_keep_a_leaver_with_a_rotten_copy_of_a_withdrawn_chunk` are the attack's two cases.
+The silent holders of the second still answer a request for a receipt, and it passes only for that. With holders that answer nothing it is the expected failure `two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_rotten_withdrawn_copy`.
 
 **Cost.** No message has changed. Four keepers each read such a chunk once. A liar can send a stamp without having the chunk, but of four, one is honest. A node whose copy is rotten waits if no sound one is left, as it does for any other chunk.
 

@@ -13,3 +13,6 @@ at the next step of its slow round. If there are still only three, it sends the 
 
 **Cost.** No message has changed, and nothing is deleted. Beside three liars such a chunk takes three to five minutes to reach a holder, and longer if a sending fails or the node restarts.
 Where two holders lack a chunk for longer, or deny having it, each node with an extra copy sends it up to four times in the first hour, and in the end once a day.
+
+**The attack.** Another developer tried to make it flood. Two holders of 100 chunks stayed full for three hours, so only three ever said yes. They were sent 65, 21 and 1 chunks in those hours, as one that has refused is left alone for 20 s
+(`two_full_holders_are_not_flooded_with_extra_copies`). Nothing broke. By reading, a node forgets its waits when it restarts, and then begins again with three minutes.

@@ -2,8 +2,8 @@
 
 **H6. Partly fixed.** One to three lying keepers, or full ones, kept a leaver waiting for ever, although enough honest nodes had its chunks.
 
-Still open: two lying holders can keep a node from finishing `node leave`, by acting towards it as if they were too slow or too busy ever to take a chunk. Expected to fail: `two_holders_that_neither_show_a_chunk_nor_take_it_do_not_keep_a_leaver_for_good`, `two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_withdrawn_chunk`.
-The second is the price of [L24's fix](bug-lying-spares-let-a-leaver-go.md#the-third-fix), before which a withdrawn chunk of another section was an exception.
+Still open: two lying holders can keep a node from finishing `node leave`, by acting towards it as if they were too slow or too busy ever to take a chunk. Expected to fail: `two_holders_that_neither_show_a_chunk_nor_take_it_do_not_keep_a_leaver_for_good`, `two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_withdrawn_chunk`, `two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_rotten_withdrawn_copy`.
+The last two are the price of [L24's fix](bug-lying-spares-let-a-leaver-go.md#the-third-fix), before which a withdrawn chunk of another section was an exception.
 
 | how it showed | cause | fix | test |
 |---|---|---|---|

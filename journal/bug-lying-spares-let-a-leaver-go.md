@@ -59,8 +59,21 @@ let two lying spares prove the chunk in their places, and then prove it themselv
 **Cost.** No message has changed.
 
 - Two holders that give neither stamp nor receipt, and take no chunk, keep a leaver for good, as they do with any other chunk. If it cannot read its copy, they need not refuse the chunk. Before, the spares let it go.
-  That is the first of the two runs. Expected to fail: `two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_withdrawn_chunk`.
+  That is the first of the two runs. Expected to fail: `two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_withdrawn_chunk` and `two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_rotten_withdrawn_copy`.
 - A leaver sends such a chunk at once to each holder that lacks it, which may be fetching it already.
 - A proof from a holder that a newcomer displaces is dropped if the chunk had not got all four by then.
 
 **The limit.** Four liars *among the next five holders* can still let a leaver go, and full holders are not counted among those five. That is the rule for leaving, for any chunk.
+
+## The attack on the third fix
+
+Another developer attacked it in the simulator. **Nothing broke,** beyond the price above, which also undoes half of what [H24](bug-leaver-with-a-rotten-withdrawn-copy.md)'s fix had gained.
+
+- With the fix taken out, all five tests above fail, each because the leaver has gone. The expected failure for a sound copy then passes, so the price is this fix's.
+- Nobody lied, and two holders were full, had no capacity or allowance left, were leaving, paused or restarted, had slow disks or could not read the chunk. The leaver's copy was sound, or set aside. It always went, and left four copies or more.
+  So it did under a revoked grant, and a purge ended its wait. These are now tests in `scenarios/strays.rs`.
+- With three to seven keepers full, leaving, slow or rotten, it went within 190 s, and five copies or more were left. That is 18 runs on one seed.
+- `sim takedowns --seed 1927200036`, H24's first case, passes. That shows little, as the seed takes another path now.
+
+By reading, no four liars can all count unless they are among the next five holders: one that is passed over is no prover, and one that proves takes a place.
+Three liars that take turns to send wrong bytes, and otherwise withhold their proofs, can now have the spares' proofs dropped again and again. That was not run. Two can already keep a leaver with less trouble (H6).

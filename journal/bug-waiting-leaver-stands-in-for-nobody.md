@@ -38,3 +38,6 @@ While they waited, 100 chunks were written, and then ten nodes joined. Each figu
 | seconds from the joins until all had left | 117 | 580 | 103 |
 
 **Cost.** While fewer than five stay, a new chunk can get up to three more copies, on leavers that must then have it proved. No format has changed.
+
+**The second fix was attacked by another developer.** Three of 14 adults stayed, three said falsely that they were leaving, and eight leavers had only 15% of room to spare. With no, two or four spares they stopped fetching, kept within their capacities,
+and left once others had joined (`small_leavers_that_stand_in_for_false_ones_come_to_rest_and_get_away`). Nothing broke.

@@ -900,6 +900,37 @@ fn waiting_leavers_stand_in_for_liars_that_say_they_leave() {
     assert_waiting_leavers_stand_in_for(|| FalseLeaver);
 }
 
+/// Their disks have little room to spare, so they could fetch and delete the same chunks for ever.
+#[test]
+fn small_leavers_that_stand_in_for_false_ones_come_to_rest_and_get_away() {
+    for (seed, spares) in [(0, 0), (1, 0), (2, 2), (3, 2), (4, 4)] {
+        let mut setup = Setup::new(seed).one_section(4);
+        setup.params.spares = spares;
+        let mut world = World::grown(setup, 14);
+        let chunks = world.stock(200, 1024);
+        world.run_for(secs(30));
+        let held = |w: &World, node| chunks.iter().filter(|it| w.disk(node).has(it)).count() as u64;
+        let (liars, mut leavers) = (adults(&world)[..3].to_vec(), world.nodes());
+        liars.iter().for_each(|node| world.corrupt(*node, FalseLeaver));
+        leavers.retain(|node| !liars.contains(node));
+        leavers.drain(..3);
+        for &node in &leavers {
+            world.set_capacity(node, held(&world, node) * 23 / 20 * footprint(1024));
+            world.leave(node);
+        }
+        world.run_for(secs(400));
+        let fetched = world.fetched_chunks();
+        world.run_for(secs(800));
+        assert_eq!(world.fetched_chunks(), fetched);
+        for &node in &leavers {
+            assert!(Some(held(&world, node) * footprint(1024)) <= world.capacity(node));
+        }
+        liars.iter().for_each(|node| world.kill(*node));
+        world.grow(4);
+        await_leaves(&mut world, leavers, &chunks);
+    }
+}
+
 /// H25. The other side has no limit on its disks, and too many adults stay for a merge to be due.
 #[test]
 #[should_panic(expected = "it waits for room that the sibling has")]

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use sectionstore_protocol::disk::DiskOp;
+use sectionstore_protocol::notice::List;
 use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Prefix, PublicKey};
 use sectionstore_sim::liar::{Liar, Lies};
@@ -463,6 +464,19 @@ fn two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_withdrawn_chunk()
     world.run_until("it has left", secs(1200), |world| !world.is_member(leaver));
 }
 
+/// Open: journal/bug-liars-keep-a-leaver.md. The two of H24's test still answer a request for a receipt.
+#[test]
+#[should_panic(expected = "in vain until it has left")]
+fn two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_rotten_withdrawn_copy() {
+    let (mut world, chunks, leaver, keepers) = with_withdrawn_strays(1);
+    world.damage(leaver, chunks[0]);
+    world.ask(leaver, custody::Request::Stamp { address: chunks[0] }.into()).unwrap();
+    assert!(world.disk(leaver).set_aside().any(|it| it.0 == chunks[0]));
+    world.drop_messages(move |e| e.to == leaver && keepers[..2].contains(&e.from));
+    world.leave(leaver);
+    world.run_until("it has left", secs(1200), |world| !world.is_member(leaver));
+}
+
 #[test]
 fn three_silent_holders_do_not_keep_a_leaver_with_a_sound_copy_of_a_withdrawn_chunk() {
     let (mut world, chunk, leaver) = with_a_stray_copy(0..3);
@@ -534,4 +548,128 @@ fn lying_spares_do_not_let_a_leaver_go_before_it_has_sent_each_of_many_withdrawn
     world.kill(leaver);
     let is_lost = |chunk: &&Address| world.keepers(chunk).iter().all(|node| world.is_liar(*node));
     assert_eq!(chunks.iter().filter(is_lost).count(), 0, "it has taken last copies with it");
+}
+
+/// Nobody lies. Two holders of a withdrawn chunk meet `fault`, and then a node of the other half leaves.
+fn assert_leaves_beside(fault: fn(&mut World, HostId, Address)) {
+    for is_rotten in [false, true] {
+        let (mut world, chunks, leaver, keepers) = with_withdrawn_strays(1);
+        let chunk = chunks[0];
+        if is_rotten {
+            world.damage(leaver, chunk);
+            world.ask(leaver, custody::Request::Stamp { address: chunk }.into()).unwrap();
+            assert!(world.disk(leaver).set_aside().any(|it| it.0 == chunk));
+        }
+        keepers[..2].iter().for_each(|holder| fault(&mut world, *holder, chunk));
+        world.leave(leaver);
+        world.run_until("it has left", secs(600), |world| !world.is_member(leaver));
+        world.kill(leaver);
+        assert!(world.keepers(&chunk).len() >= 4);
+    }
+}
+
+#[test]
+fn full_holders_that_lack_a_withdrawn_chunk_do_not_keep_a_leaver() {
+    assert_leaves_beside(|world, holder, chunk| {
+        world.kill(holder);
+        world.delete_file(holder, chunk);
+        world.fill_disk(holder, Some(0));
+        world.restart(holder);
+    });
+}
+
+#[test]
+fn leaving_holders_that_lack_a_withdrawn_chunk_do_not_keep_a_leaver() {
+    assert_leaves_beside(|world, holder, chunk| {
+        world.delete_file(holder, chunk);
+        world.leave(holder);
+    });
+}
+
+#[test]
+fn restarted_holders_that_lack_a_withdrawn_chunk_do_not_keep_a_leaver() {
+    assert_leaves_beside(|world, holder, chunk| {
+        world.damage(holder, chunk);
+        world.restart(holder);
+    });
+}
+
+#[test]
+fn paused_holders_of_a_withdrawn_chunk_do_not_keep_a_leaver() {
+    assert_leaves_beside(|world, holder, _| world.pause(holder));
+}
+
+#[test]
+fn holders_with_slow_disks_do_not_keep_a_leaver_with_a_withdrawn_chunk() {
+    assert_leaves_beside(|world, holder, _| world.slow_disk(holder, Some(secs(15))));
+}
+
+#[test]
+fn holders_that_cannot_read_a_withdrawn_chunk_do_not_keep_a_leaver() {
+    assert_leaves_beside(|world, holder, chunk| world.fail_reads(holder, chunk, u32::MAX));
+}
+
+#[test]
+fn holders_without_capacity_do_not_keep_a_leaver_with_a_withdrawn_chunk() {
+    assert_leaves_beside(|world, holder, chunk| {
+        world.kill(holder);
+        world.delete_file(holder, chunk);
+        world.set_capacity(holder, 1);
+        world.restart(holder);
+    });
+}
+
+#[test]
+fn holders_without_allowance_do_not_keep_a_leaver_with_a_withdrawn_chunk() {
+    assert_leaves_beside(|world, holder, chunk| {
+        world.delete_file(holder, chunk);
+        world.set_allowance(holder, 1 << 30, 1 << 30);
+    });
+}
+
+#[test]
+fn a_leaver_hands_over_the_last_copy_of_a_withdrawn_chunk_under_a_revoked_grant() {
+    let (mut world, chunks, leaver, _) = with_withdrawn_strays(1);
+    let grant = world.cast().grant();
+    revoke(&mut world, [grant.credential().item]);
+    world.run_for(secs(20));
+    for node in world.keepers(&chunks[0]).into_iter().filter(|node| *node != leaver) {
+        world.damage(node, chunks[0]);
+    }
+    world.leave(leaver);
+    assert!(copies_left_behind(&mut world, leaver, chunks[0]) >= 4);
+}
+
+#[test]
+fn a_purge_lets_a_leaver_go_that_waits_with_a_rotten_copy_of_a_withdrawn_chunk() {
+    let (mut world, leaver, chunk) = with_four_false_stamps();
+    world.damage(leaver, chunk);
+    world.leave(leaver);
+    world.run_for(secs(300));
+    assert!(world.is_member(leaver));
+    let ((list, pieces), mut notices) = (List::new([chunk.0]), world.notices().clone());
+    notices.amend_root(world.network(), world.cast().root(), |root| root.purged = list).unwrap();
+    notices.add_pieces(&pieces);
+    world.expect_purge(&[chunk]);
+    world.announce(&notices);
+    world.run_until("it has left", secs(120), |world| !world.is_member(leaver));
+}
+
+/// Only three holders say that they have these chunks, for good.
+#[test]
+fn two_full_holders_are_not_flooded_with_extra_copies() {
+    let (mut world, chunks, stray, keepers) = with_withdrawn_strays(100);
+    world.drop_messages(|e| matches!(e.message.custody(), Some(custody::Request::Complain { .. })));
+    for &holder in &keepers[..2] {
+        world.kill(holder);
+        chunks.iter().for_each(|chunk| world.delete_file(holder, *chunk));
+        world.fill_disk(holder, Some(0));
+        world.restart(holder);
+    }
+    world.restart(stray);
+    let stores =
+        world.record(|e| matches!(e.message.custody(), Some(custody::Request::Store { .. })));
+    world.run_for(secs(3 * 3600));
+    assert!(world.is_adult(keepers[0]) && world.is_adult(keepers[1]));
+    assert!(stores.count() <= chunks.len(), "{} were sent", stores.count());
 }
