@@ -14,8 +14,8 @@ It then sends the elders the versions that their names lack, in order, until the
 **Versions that are older than the entries.** The first fix looked only in the entries, which nodes keep for about four weeks. The node now also stores the newest version of each name that was further on in the state that it abandons.
 If it lacks the version that a name needs next, it fetches the newest record from its holders, and follows the pointers back, in log n steps. It checks each by its hash and its stamp.
 
-**What is left.** A name that has moved on: see [below](#why-no-fix-is-possible). A node logs the lost version's record, if the name has not yet passed that number, and its publisher can publish the link again. A purge does not spare such a version.
-A version whose record is on no node, and in no entry, holds up the later ones.
+**What is left.** A name that has moved on: see [below](#why-no-fix-is-possible). A [revoked grant](#a-grant-that-has-since-been-revoked) keeps its versions out, and [a record that is on no node](#a-record-that-is-on-no-node) the later ones.
+In all three cases [the old nodes say so](#nobody-was-told), and the publisher can publish the links again.
 
 **Tests.** `versions_come_back_with_the_nodes_that_have_decided_them` and `versions_come_back_although_those_nodes_restart_after_they_have_yielded`. `a_name_comes_back_although_its_versions_are_older_than_the_entries_that_are_kept` failed until the second fix.
 
@@ -42,5 +42,54 @@ This is about a name that gets a new version before the old nodes are back. Say 
 
 So it takes a publisher, or names whose history may branch. The second would keep the version within a purge's sight, but `NAME@2` would still have been acknowledged for two contents.
 
-A third reader checked this argument, and it holds. It does not cover two lesser losses that are named above, each with an expected failure of its own: a version whose grant has since been revoked, and those behind a record that is on no node.
-The first cannot be told from a version that a thief has had the cut-off elders decide after the revocation. The second has nothing to bring back, and a chain cannot skip it.
+A third reader checked this argument, and it holds. It does not cover the two lesser losses, which follow.
+
+## A grant that has since been revoked
+
+**No fix is possible** that keeps a thief out. The old entry's certificate was the obvious evidence, together with the number of the notices in the state that decided it, which is from before the revocation.
+Take two runs in which a section is re-founded while its old elders are cut off.
+
+| | first | then |
+|---|---|---|
+| honest | The publisher has the old elders decide version 2. | The steward revokes the grant, and the new section adopts that. |
+| stolen | The steward revokes the grant, the new section adopts that, and the command reports success. | The thief has the old elders decide version 2. |
+
+No message crosses the cut, so neither side can know which came first. `a_thiefs_version_that_cut_off_elders_have_decided_looks_like_an_honest_one_and_stays_out` makes both runs, with no liar. It asserts that the
+old section ends with the same entry and state in both, and so does the new. A quorum has certified that entry in both, under the same old notices. So a rule that reads these takes both versions or neither.
+
+Signed clocks do not help. A re-founding is also how a captured section is taken back, and its deposed elders can certify a thief's version for ever, with any date. A list that the steward signs with the revocation
+does not either: the steward sees the same in both runs. So it takes a person who knows the content to be good, and that is to publish its link again under a new grant.
+
+## A record that is on no node
+
+**A fix was tried, and let a thief in.** A re-founded section took any version that points straight at its name's head, with all the pointers that the next version must have, or any version of a name that it lacks.
+That keeps every decided version within reach. A node sent such a version once it had sought the record before it for two minutes.
+
+`a_version_comes_back_although_the_record_before_it_is_on_no_node` then passed. But a version says no more of the one before it than its address, so the elders cannot see who has signed that. They took a live grant's
+version 2 on top of a revoked grant's version 1, which thereby became `NAME@1`. No collusion is needed: an honest publisher behind the cut builds on whatever the old elders have decided, and anyone may send that on.
+The thief's record can be stored afterwards, as a small file. And any publisher could give the skipped numbers to records that nobody has signed.
+We took the rule out. `a_live_version_does_not_bring_a_revoked_grants_into_a_re_founded_history` failed with it, and stays as a guard.
+
+The same holds for every rule that lets readers follow a pointer to a record which no elder has seen, as the elders get the same whether that is honest and lost, or a thief's and withheld. The old state's
+certificate does not change that, for the reason above. Two other ways were only reasoned.
+
+| way | why not |
+|---|---|
+| Nodes keep every version for good, and not just for the four weeks of their entries. | It would pass the test, but only by making more copies, on the nodes that were members at the time. Once those have gone the bug is as it was, and any publisher could fill their journals without limit. |
+| The state lists the numbers that a name has skipped, and readers refuse those. | This could be sound, and is **the fix that is left to try**. But a record that is gone looks like one whose holders are not back yet, so elders must be able to fill a gap later, or versions would be lost that come back today. It changes the state, and every reader of versions: `get`, `log`, gateways, `audit` and purges. |
+
+## Nobody was told
+
+A node said nothing of a version that stayed out for either of these reasons, nor of a lost one whose name had passed its number. A purge after a re-founding refuses until the steward
+has given `--spare` for what is missing, but the steward could not learn what that was.
+
+- A node now warns of each name that is not back after four minutes without progress, and goes on trying. It warns again after a restart.
+- If a name is past the undone number, the node follows the present records back to that number, in log n fetches, and warns if another version is there.
+- The warning names the record. If `bring-back` fails for that, it lists the link of each version that stays out and can be read, for `cp` and `purge --spare`.
+
+**A purge still does not spare them by itself.** Their nodes may not be back when it runs, so only the steward's `--after-refounding` can stand for that. And a warning is only in the logs of those nodes.
+
+**Tests.** `owners_hear_of_versions_that_stay_out_as_their_grant_is_revoked`, `owners_hear_of_a_version_that_stays_out_behind_a_record_that_is_on_no_node`,
+`owners_hear_of_a_lost_version_whose_name_is_past_its_number_and_of_no_other`, and on real processes `bring_back_lists_the_links_of_versions_that_stay_out`.
+
+**Cost.** A node that yields late asks five holders for each of log n records, for each name that has moved on. No format has changed.

@@ -11,6 +11,7 @@ use sectionstore_protocol::names::{self, Head, StampedVersion};
 use sectionstore_protocol::wire::{Call, Response, custody};
 use sectionstore_protocol::{Address, Grant, Name, PublicKey, Stamp, codec};
 
+use crate::takedown::History;
 use crate::{Client, Edit, Error, FileLink, Flaw, Link, Publisher, Reader, Reference, Root};
 
 /// For a record of a few hundred bytes, over a new connection.
@@ -230,6 +231,21 @@ impl Client {
             .await?;
         }
         Ok(last)
+    }
+
+    /// The links of the version at `record` and of those before it, as far as they can be read and are not
+    /// in their name's history. Nothing shows that any of them was ever decided.
+    pub async fn left_out(&self, record: Address) -> Result<Vec<(Root, Link)>, Error> {
+        let reader = self.reader();
+        let last = reader.version(record).await?;
+        let kept = match self.standing(last.name()).await?.head {
+            Some(head) => History::read(&reader, &head, None).await?.records,
+            None => Default::default(),
+        };
+        let History { records, links } = History::read(&reader, &last.head(), None).await?;
+        let out = links.into_iter().filter(|(number, _)| kept.get(number) != records.get(number));
+        let root = |number| Root::Name(last.name().clone(), Some(number));
+        Ok(out.filter_map(|(number, link)| Some((root(number), link.ok()?))).collect())
     }
 
     /// The second half: announces a version whose chunks are saved.

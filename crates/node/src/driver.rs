@@ -11,6 +11,7 @@ use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::lookup::Directions;
+use sectionstore_protocol::names::Head;
 use sectionstore_protocol::node::{Boot, Event, Health, Node, Stall, Standing};
 use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::{Address, Notices, Release, Time, codec};
@@ -304,10 +305,15 @@ impl<T: Tap> Driver<T> {
                     "retired elders have signed {conflicting} in the place of {accepted}; it is ignored"
                 );
             }
-            Event::VersionLost(name, version) => warn!(
-                "a re-founding has undone {name}@{}, and the name has gone on without it; tell its publisher, \
-                 whose content is still saved: the version's record is {}",
-                version.number, version.record
+            Event::VersionLost(name, Head { number, record, .. }) => warn!(
+                "a re-founding has undone {name}@{number}, and the name has gone on without it; tell its \
+                 publisher and the steward, as no purge spares its content: `sectionstore bring-back {record}` \
+                 lists the links"
+            ),
+            Event::VersionHeldUp(name, Head { number, record, .. }) => warn!(
+                "{name}@{number} has not been seen since a re-founding, perhaps as a grant is revoked or a \
+                 record is missing; tell its publisher and the steward, as no purge may spare its content: \
+                 `sectionstore bring-back {record}` tries again, and lists the links"
             ),
             Event::Misled => return Err(Error::Misled),
         }

@@ -32,7 +32,7 @@ pub type Position = u64;
 pub struct Abandoned {
     /// The last entry of each history that the node has abandoned.
     pub heads: BTreeSet<Hash>,
-    /// The newest version of each name that was further on there.
+    /// The newest version of each name that stood otherwise there.
     pub names: BTreeMap<Name, Head>,
 }
 

@@ -138,7 +138,7 @@ impl Restore {
 
 #[derive(clap::Args)]
 pub struct BringBack {
-    /// The address of the last version's record, from `log --json` or from a gateway's log
+    /// The address of the last version's record, from `log --json` or from a gateway's or a node's log
     record: Address,
     #[command(flatten)]
     access: Access,
@@ -147,11 +147,24 @@ pub struct BringBack {
 impl BringBack {
     pub async fn run(self, console: Console) -> Result<()> {
         let bring_back = async |client: &Client| {
-            let version = client.bring_back(self.record).await?;
+            let version = match client.bring_back(self.record).await {
+                Ok(version) => version,
+                Err(cause) => return Err(with_links(client, self.record, cause.into()).await),
+            };
             change::outwait_gateways().await;
             Ok(version)
         };
         let version = self.access.run(bring_back).await?;
         console.report(&json!(show::ListedVersion::new(&version)), version.root())
+    }
+}
+
+/// Adds to the `cause` for which `record` is not back the links of the versions that stay out, if any can be read.
+async fn with_links(client: &Client, record: Address, cause: anyhow::Error) -> anyhow::Error {
+    let out = client.left_out(record).await.unwrap_or_default();
+    let links = Vec::from_iter(out.iter().map(|(version, link)| format!("{version} is {link}")));
+    match links.is_empty() {
+        true => cause,
+        false => cause.context(format!("no purge spares what stays out ({})", links.join(", "))),
     }
 }

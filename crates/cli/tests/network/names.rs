@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
 use sectionstore_lab::{Address, Network, wait_until};
+use sectionstore_protocol::codec;
 
 use crate::shell::Shell;
 use crate::start;
@@ -274,5 +275,22 @@ fn bring_back_aborts() -> Result<()> {
     shell.write("record", &record);
     shell.run("put record")?;
     shell.refuses(&format!("bring-back {}", Address::of(&record)), "no well-formed");
+    Ok(())
+}
+
+/// A node's log names only the record of a version that stays out. `cp` and `purge --spare` take a link.
+#[test]
+fn bring_back_lists_the_links_of_versions_that_stay_out() -> Result<()> {
+    let network = start("--nodes 5 --elders 1");
+    let shell = Shell::of(&network);
+    shell.write("page", "undone");
+    let link: sectionstore_client::Link = shell.run("put page")?.parse()?;
+    // Another version 1 than the name has. Nothing checks its signatures before that is found.
+    let link_field = codec::encode(&codec::encode(&link));
+    let record = [&b"\x06sample\x01\x00"[..], &link_field, &[0; 1 + 32 + 64 + 64]].concat();
+    shell.write("record", &record);
+    shell.run("put record")?;
+    let listed = format!("no purge spares what stays out (sample@1 is {link})");
+    shell.refuses(&format!("bring-back {}", Address::of(&record)), &listed);
     Ok(())
 }

@@ -83,4 +83,7 @@ pub enum Event {
     VotingFailed(String),
     /// A re-founding has undone this version, and its name has gone on without it.
     VersionLost(Name, Head),
+    /// This version is from before a re-founding, and after some minutes is not known to be in its name's
+    /// history. The node goes on trying.
+    VersionHeldUp(Name, Head),
 }

@@ -4,12 +4,15 @@
 //! off, they may have decided later versions, and acknowledged them. The nodes that were with them
 //! still have those entries on disk, and a version needs no key to be published again.
 //!
-//! So a node that passes a re-founding notes the head that it abandons, and the names that were further
-//! on there, in the same write as the new head. It reads the entries behind that head, and sends the elders
+//! So a node that passes a re-founding notes the head that it abandons, and the names that stood
+//! otherwise there, in the same write as the new head. It reads the entries behind that head, and sends the elders
 //! each version that its name now lacks, one after another. A version that is older than its entries it
 //! fetches from the holders of its record, to which the later versions point. It forgets the head once none
 //! is left. A name that a split has given to another section it follows by lookups, as no node there may know of it.
-//! If a name has moved on meanwhile, two versions have one number, and the node can only tell its owner.
+//!
+//! If a name has moved on meanwhile, two versions may have one number, and the node can only tell its owner. If the
+//! name is past that number, it follows the records back to see which of the two is there. It also tells of a version
+//! that stays out, as one does whose grant is revoked, or that follows a record which no node has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,6 +28,8 @@ use crate::{Address, Hash, PublicKey, Time, codec};
 const PAGE_BYTES: usize = 128 * 1024;
 /// The first and the longest pause while no version is taken. One whose grant is revoked never is.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
+/// After so many rounds in vain, which take four minutes, the owner hears of the versions that are not back.
+const TELL_AFTER_TRIES: u32 = 8;
 /// All nodes that have come back do this at once, so each sends only so many, and to one elder.
 const NAMES_AT_ONCE: usize = 16;
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,6 +44,9 @@ pub struct UndoneVersions {
     reading: Option<DiskId>,
     /// By name and number. They are no more than the archive holds, and a few that lead to older ones.
     versions: BTreeMap<Name, BTreeMap<u64, StampedVersion>>,
+    /// For a name that is past its undone version: the lowest number, not below that one's, to which its
+    /// present history has been followed back, and the record there.
+    traced: BTreeMap<Name, (u64, Address)>,
     /// The sections, as last looked up, of those names that are not in the node's own.
     elsewhere: BTreeMap<Name, Section>,
     calls: BTreeMap<CallId, PublicKey>,
@@ -73,11 +81,10 @@ impl UndoneVersions {
             return None;
         }
         self.abandoned.heads.insert(before.head());
-        self.elsewhere.clear();
+        (self.elsewhere, self.traced) = Default::default();
         for (name, newest) in &before.names {
-            let is_undone = |now: &Head| now.number <= newest.number && now != newest;
             let is_later = |noted: &Head| noted.number <= newest.number;
-            if head.names.get(name).is_none_or(is_undone)
+            if head.names.get(name) != Some(newest)
                 && self.abandoned.names.get(name).is_none_or(is_later)
             {
                 self.abandoned.names.insert(name.clone(), *newest);
@@ -94,12 +101,17 @@ impl UndoneVersions {
         }
         let (mut lost, mut has_moved) = (Vec::new(), false);
         self.versions.retain(|name, versions| {
-            let last = versions.values().next_back().map(|last| last.version.head());
-            let noted = self.abandoned.names.get(name).copied();
-            let Some(newest) = last.into_iter().chain(noted).max_by_key(|head| head.number) else {
-                return false;
-            };
+            let Some(newest) = newest(&self.abandoned, name, versions) else { return false };
             let Some(section) = section_of(cx, &self.elsewhere, name) else { return true };
+            if let Some(head) = section.names.get(name).filter(|head| head.number > newest.number) {
+                let traced = self.traced.entry(name.clone());
+                let (number, record) = *traced.or_insert((head.number, head.record));
+                if number <= newest.number && record != newest.record {
+                    lost.push(Event::VersionLost(name.clone(), newest));
+                }
+                return number > newest.number;
+            }
+            self.traced.remove(name);
             if let Some(head) = section.names.get(name) {
                 let at = |number| versions.get(&number).map(|stamped| &stamped.version);
                 if at(head.number).is_some_and(|same| same.address() != head.record)
@@ -114,6 +126,7 @@ impl UndoneVersions {
             next_number(section, name) <= newest.number
         });
         self.elsewhere.retain(|name, _| self.versions.contains_key(name));
+        self.traced.retain(|name, _| self.versions.contains_key(name));
         if self.versions.is_empty() {
             (self.abandoned, self.read, self.due) = Default::default();
             cx.out.disk(DiskOp::Append(vec![Record::Abandoned(Abandoned::default())]));
@@ -127,11 +140,12 @@ impl UndoneVersions {
         self.due.filter(|_| self.reading.is_none())
     }
 
-    /// Reads on, or sends the next version of some names to the elder whose turn it is.
-    pub fn handle_timeout(&mut self, cx: &mut Context) {
+    /// Reads on, or sends the next version of some names to the elder whose turn it is. Gives news of
+    /// the versions that have long been sent or sought in vain.
+    pub fn handle_timeout(&mut self, cx: &mut Context) -> Vec<Event> {
         if let Some(last) = self.unread.pop() {
             self.reading = Some(cx.out.disk(DiskOp::ReadEntries { last, max_bytes: PAGE_BYTES }));
-            return;
+            return Vec::new();
         }
         self.due = Some(cx.now + back_off(PAUSES, self.tries));
         (self.tries, self.turn) = (self.tries.saturating_add(1), self.turn + 1);
@@ -156,10 +170,21 @@ impl UndoneVersions {
                 _ => self.to_locate.extend(self.missing(cx, name)),
             }
         }
+        if self.tries != TELL_AFTER_TRIES + 1 {
+            return Vec::new();
+        }
+        let held_up = |(name, versions): (&Name, _)| {
+            Some(Event::VersionHeldUp(name.clone(), newest(&self.abandoned, name, versions)?))
+        };
+        self.versions.iter().filter_map(held_up).collect()
     }
 
     /// The record to fetch in order to get nearer to the version that `name` needs next, unless that is at hand.
+    /// If the name is past its undone version, it is the one that leads further back.
     fn missing(&self, cx: &Context, name: &Name) -> Option<Address> {
+        if let Some((_, record)) = self.traced.get(name) {
+            return Some(*record);
+        }
         let next = next_number(section_of(cx, &self.elsewhere, name)?, name);
         match self.versions.get(name)?.range(next..).next() {
             Some((_, later)) => later.version.towards(next).map(|(_, record)| record),
@@ -221,10 +246,19 @@ impl UndoneVersions {
         }) else {
             return Vec::new();
         };
-        self.keep(cx, &stamped);
-        self.to_locate.extend(self.missing(cx, &stamped.version.name));
+        let name = &stamped.version.name;
+        if let Some(traced) = self.traced.get_mut(name) {
+            let undone = newest(&self.abandoned, name, &self.versions[name]);
+            let earlier = undone.and_then(|undone| stamped.version.towards(undone.number));
+            // Only captured elders can have taken a record that leads nowhere. It ends the search.
+            *traced = earlier.unwrap_or((0, traced.1));
+        } else {
+            self.keep(cx, &stamped);
+        }
         (self.due, self.tries) = (self.due.min(Some(cx.now + PAUSES.0)), 0);
-        self.handle_section(cx)
+        let lost = self.handle_section(cx);
+        self.to_locate.extend(self.missing(cx, name));
+        lost
     }
 
     /// Whom `id` has sent a version, if it is such a call.
@@ -262,6 +296,16 @@ impl UndoneVersions {
             versions.entry(number).or_insert_with(|| stamped.clone());
         }
     }
+}
+
+/// The last version of `name` in the abandoned histories.
+fn newest(
+    abandoned: &Abandoned,
+    name: &Name,
+    versions: &BTreeMap<u64, StampedVersion>,
+) -> Option<Head> {
+    let last = versions.values().next_back().map(|last| last.version.head());
+    last.into_iter().chain(abandoned.names.get(name).copied()).max_by_key(|head| head.number)
 }
 
 /// The section that has `name`, if it is known.

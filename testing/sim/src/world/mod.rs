@@ -14,7 +14,7 @@ mod notices;
 mod settle;
 mod watch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub struct World {
     pub setup: Setup,
     /// Randomness for scenarios, apart from the world's own.
     pub dice: fastrand::Rng,
+    /// The records of the versions that some node has told its owner are lost or held up since a re-founding.
+    pub missed_versions: BTreeSet<Address>,
     now: Time,
     rng: fastrand::Rng,
     queue: Queue<Event>,
@@ -108,6 +110,7 @@ impl World {
         let mut world = Self {
             setup,
             dice: rng.fork(),
+            missed_versions: BTreeSet::new(),
             now: Time::default(),
             rng,
             queue: Queue::new(),

@@ -1,10 +1,12 @@
 //! Names move from version to version, through races, splits, merges and re-foundings.
 
 use sectionstore_protocol::client::{OpOutcome, PublishError};
-use sectionstore_protocol::history::{Change, Invalid};
+use sectionstore_protocol::history::{Change, Invalid, State};
 use sectionstore_protocol::names::{Head, StampedVersion, Version};
+use sectionstore_protocol::notice::List;
+use sectionstore_protocol::testing::key;
 use sectionstore_protocol::wire::{Forwarded, Refusal, Reply, Request, Response};
-use sectionstore_protocol::{Address, Name, Prefix, PublicKey, Time};
+use sectionstore_protocol::{Address, Grant, Hash, Name, Prefix, PublicKey, Time};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{
     Batch, Detail, Direction, Fate, HostId, Kind, Message, Op, Setup, World, chaos, millis, secs,
@@ -403,10 +405,127 @@ fn versions_come_back_although_their_grant_has_since_been_revoked() {
     assert_eq!(head(&mut world, "maps"), newest, "the acknowledged versions are not back");
 }
 
+/// Gives the newest version of `maps` that the cut-off elders have decided, after all is back.
+fn await_return(world: &mut World, chain: &[StampedVersion]) -> Address {
+    world.heal();
+    world.calm_down();
+    world.run_for(secs(600));
+    chain[2].version.address()
+}
+
+#[test]
+fn owners_hear_of_versions_that_stay_out_as_their_grant_is_revoked() {
+    let (mut world, chain, _) = refounded_behind_its_versions();
+    let grant = world.cast().grant();
+    revoke(&mut world, [grant.credential().item]);
+    let undone = await_return(&mut world, &chain);
+    assert!(world.missed_versions.contains(&undone));
+}
+
+/// The name's head alone does not show whether the old versions have been brought back meanwhile.
+#[test]
+fn owners_hear_of_a_lost_version_whose_name_is_past_its_number_and_of_no_other() {
+    for is_brought_back in [false, true] {
+        let (mut world, chain, _) = refounded_behind_its_versions();
+        let (client, mut last) = (world.add_client(), chain[0].version.clone());
+        for _ in 0..12 {
+            let link = if is_brought_back { "link" } else { "other" };
+            let next = world.cast().version("maps", Some(&last), link);
+            let op = world.begin_publish(client, next.clone());
+            assert_eq!(end(&mut world, op), Ok(next.version.head()));
+            last = next.version;
+        }
+        let undone = await_return(&mut world, &chain);
+        let lost = Vec::from_iter((!is_brought_back).then_some(undone));
+        assert_eq!(Vec::from_iter(world.missed_versions.clone()), lost);
+    }
+}
+
+/// A section is re-founded while its old elders are cut off. Those decide a version 2, and the new ones adopt
+/// the revocation of its grant, in either order. Gives the last entry's hash and the state, of the old and of the new.
+fn revoked_and_decided_apart(is_revoked_first: bool) -> (World, [(Hash, State); 2]) {
+    let mut world = one_section(3, 4, 13);
+    let (client, mut chain) = (world.add_client(), Vec::new());
+    publish(&mut world, client, "maps", &mut chain);
+    world.run_for(secs(2));
+    let (section, survivors) = (root(&world), adults(&world).split_off(2));
+    let away: Vec<_> = world.nodes().into_iter().filter(|n| !survivors.contains(n)).collect();
+    world.partition(&[&away[..], &[client]].concat(), Direction::Both);
+    await_removal(&mut world, &survivors);
+    let entry = approve(&mut world, &section, &survivors);
+    deliver(&mut world, entry, survivors[0]);
+    world.run_for(secs(30));
+
+    let (mut notices, grant) = (world.notices().clone(), world.cast().grant());
+    let (list, pieces) = List::new([grant.credential().item]);
+    let steward = &world.cast().steward().secret;
+    notices.amend_steward(world.network(), steward, |notice| notice.revoked = list).unwrap();
+    notices.add_pieces(&pieces);
+    for is_revoking in [is_revoked_first, !is_revoked_first] {
+        if is_revoking {
+            survivors.iter().for_each(|node| world.hand_notices(*node, &notices));
+            world.run_until("the revocation", secs(30), |w| root(w).notices == notices.brief());
+        } else {
+            // The elders store its record. A write to deposed holders is outside the promises.
+            let second = world.cast().version("maps", Some(&chain[0].version), "link");
+            let op = world.begin_publish(client, second.clone());
+            assert_eq!(end(&mut world, op), Ok(second.version.head()));
+        }
+        world.run_for(secs(5));
+    }
+    let sides = [world.elders(&section)[0], survivors[0]].map(|node| {
+        let own = world.disk(node).journal.head.as_ref().unwrap();
+        (own.head(), State::clone(own))
+    });
+    world.announce(&notices);
+    (world, sides)
+}
+
+/// In one run the publisher's version is acknowledged before its grant is revoked, and in the other a thief's
+/// after that. Both sides end with the same entries and states, so no certificate and no notice's number tells
+/// the two apart, and whatever brought the first back would publish the second.
+#[test]
+fn a_thiefs_version_that_cut_off_elders_have_decided_looks_like_an_honest_one_and_stays_out() {
+    let (_, honest) = revoked_and_decided_apart(false);
+    let (mut world, stolen) = revoked_and_decided_apart(true);
+    assert_eq!(stolen[0].1.names.values().next().map(|head| head.number), Some(2));
+    assert_eq!(stolen, honest);
+    world.heal();
+    world.calm_down();
+    world.run_for(secs(600));
+    assert_eq!(
+        head(&mut world, "maps").map(|head| head.number),
+        Some(1),
+        "the thief has published"
+    );
+}
+
+/// A version says no more of the one before it than its address. Had the elders taken it without seeing that one,
+/// as they would have to if its record were on no node, `maps@1` would be the thief's.
+#[test]
+fn a_live_version_does_not_bring_a_revoked_grants_into_a_re_founded_history() {
+    let mut world = one_section(3, 4, 13);
+    let section = root(&world);
+    let (_, survivors) = behead(&mut world, &section, 2);
+    let entry = approve(&mut world, &section, &survivors);
+    deliver(&mut world, entry, survivors[0]);
+    let (network, steward) = (world.network(), world.cast().steward());
+    let stolen = Grant::issue(network, steward, key("grant", 1));
+    let stolen = stolen.for_name(network, steward, "maps".parse().unwrap());
+    let first = stolen.version(network, None, "the thief's".into(), 0).unwrap();
+    revoke(&mut world, [stolen.credential().item]);
+
+    let (client, second) =
+        (world.add_client(), world.cast().version("maps", Some(&first.version), "link"));
+    let op = world.begin_publish(client, second);
+    assert_eq!(end(&mut world, op), Err(PublishError::Refused(Invalid::NotNext)));
+}
+
 /// A section decides two versions of a name, and `later` entries that concern another.
 /// It is then cut off, is replaced by fresh nodes that know nothing of it, and comes back.
 /// Every copy of the records of the `rotten` first versions rots before that.
-fn returns_to_a_section_without_names(later: usize, rotten: usize) {
+/// Gives each of the two names with the head that it had.
+fn return_without_names(later: usize, rotten: usize) -> (World, [(String, Option<Head>); 2]) {
     let mut world = World::new(Setup { keep_entries: 16, ..Setup::new(9).sections(4, 8, 7) });
     ["0", "1"].into_iter().for_each(|bits| fill(&mut world, prefix(bits), 10));
     world.calm_down();
@@ -428,8 +547,13 @@ fn returns_to_a_section_without_names(later: usize, rotten: usize) {
     world.heal();
     world.run_until("they join again", secs(900), |w| away.iter().all(|node| w.is_member(*node)));
     world.run_for(secs(600));
-    assert_eq!(head(&mut world, &name), Some(chain[1].version.head()), "the name is not back");
     let newest = others.last().map(|last| last.version.head());
+    (world, [(name, Some(chain[1].version.head())), (other, newest)])
+}
+
+fn returns_to_a_section_without_names(later: usize, rotten: usize) {
+    let (mut world, [(name, second), (other, newest)]) = return_without_names(later, rotten);
+    assert_eq!(head(&mut world, &name), second, "the name is not back");
     assert_eq!(head(&mut world, &other), newest, "the other name is not back");
 }
 
@@ -449,6 +573,12 @@ fn a_name_comes_back_although_its_versions_are_older_than_the_entries_that_are_k
 #[should_panic(expected = "the name is not back")]
 fn a_version_comes_back_although_the_record_before_it_is_on_no_node() {
     returns_to_a_section_without_names(24, 1);
+}
+
+#[test]
+fn owners_hear_of_a_version_that_stays_out_behind_a_record_that_is_on_no_node() {
+    let (world, [(_, second), _]) = return_without_names(24, 1);
+    assert_eq!(world.missed_versions, [second.unwrap().record].into());
 }
 
 /// A section is re-founded behind the versions of a name in each half, and splits before it takes them.
