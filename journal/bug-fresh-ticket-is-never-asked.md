@@ -1,8 +1,6 @@
 # A node that had slept never asked its fresh ticket
 
-**H23. Partly fixed.** A removed node that came back together with others never got in, even with a fresh ticket.
-
-Still open: a node that has slept with most of its section, and is cut off with them after its restart, can take as long again to ask its fresh ticket, unless it is restarted. Expected to fail: `a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes`.
+**H23. Fixed.** A removed node that came back together with others never got in, even with a fresh ticket.
 
 **How it showed.** Once `sim exodus` [gave no stable contact to all](bug-judges-excuse-too-much.md), seeds 276001 and 276010 broke promise 5. Over a dozen nodes came back together, and stayed outside with the only copies of a chunk.
 
@@ -32,5 +30,17 @@ the node stayed outside for good (`a_sleeper_goes_on_asking_its_ticket_although_
 That costs eleven lookups of about three nodes in the day after each restart, and twenty in the first year.
 
 A third attack read the change and `Resolver::refresh`, ran nothing, and broke nothing. No entry or answer ends the questions, so a liar in the ticket costs only the question that it gets, and what it answers must be proved.
-But each question goes to one of the ticket's nodes, by chance, and the pause has no upper limit. So a sleeper that was cut off for a day after its restart can wait as long again. A restart shortens that.
-In the expected failure, one that is cut off for 1,000 s gets in 893 s later. A limit of three minutes on the pause would have nearly every node that has ever restarted dial its old ticket that often, for good.
+But the pause had no upper limit, so a sleeper that was cut off for a day after its restart could wait as long again. One that was cut off for 1,000 s got in 893 s later.
+
+## A sleeper that is long cut off
+
+A plain limit on the pause would have nearly every node that has ever restarted dial its old ticket that often, for good. What such a node has, and a sleeper lacks, is elders that answer.
+
+**Fix.** The pause stays at a minute until the node has heard a quorum of its elders at its own tip, and doubles only then. With each question it pings three that it has not heard.
+Fewer than a quorum would not do, as they may have slept with it.
+
+**Tests.** `a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes` was the expected failure. `a_node_that_restarts_in_a_live_section_soon_asks_its_old_ticket_seldom` guards the cost.
+
+**Cost.** After a restart, a node whose ticket names an outsider pings about 15 of 19 elders, and makes about four more lookups. While its section has no quorum it makes one a minute. No format has changed.
+
+**By reading,** a quorum of old elders can still reassure a sleeper if all of them were stopped in the moment between voting for an entry and learning that it was decided, and the section went on without them.

@@ -4,9 +4,10 @@
 //! says how far to catch up. A liar can cause one useless lookup now and then, and cannot prevent a
 //! real one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::history::Authority;
 use crate::io::{CallId, Context};
 use crate::wire::Request;
 use crate::{Address, Prefix, PublicKey, Time};
@@ -21,8 +22,12 @@ const POLL_EVERY: Duration = Duration::from_secs(3);
 /// lookup took. Such a lookup dials dozens of nodes. If they are silent for lack of processor time,
 /// more dials would keep them so.
 const REST: u32 = 4;
-/// From a restart to the first doubt. Each further one takes twice as long.
+/// From a restart to the first doubt. Each further one takes twice as long...
 const FIRST_DOUBT: Duration = Duration::from_secs(30);
+/// ...but no longer than this, until a quorum of the node's elders has been heard at its own tip.
+const UNSURE_DOUBT: Duration = Duration::from_secs(60);
+/// How many more of them it pings at each doubt until then. A plain adult seldom hears from most.
+const ELDERS_PER_DOUBT: usize = 3;
 
 /// Enough for a dial and one entry on a poor link.
 const SPLIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,6 +50,8 @@ pub struct Follower {
     /// After a restart: the next doubt, and the pause before it. No entry ends that, as it may be no more
     /// than the last that a fellow sleeper has had.
     doubt: Option<(Time, Duration)>,
+    /// The elders that have been heard at the node's own tip since a restart, until they are a quorum.
+    elders_heard: Option<BTreeSet<PublicKey>>,
     /// The members who are being asked for a split, and for what of it.
     asks: BTreeMap<CallId, (PublicKey, Asked)>,
 }
@@ -106,13 +113,33 @@ impl Follower {
     /// The node has started from a disk by which it is a member.
     pub fn restarted(&mut self, now: Time) {
         self.doubt = Some((now + FIRST_DOUBT, FIRST_DOUBT));
+        self.elders_heard = Some(BTreeSet::new());
+    }
+
+    /// `from` is at the same tip as the node, whose elders are `authority`. Fewer than a quorum prove nothing,
+    /// as they may have slept with it while the rest went on.
+    pub fn hear_at_tip(&mut self, authority: &Authority, from: PublicKey) {
+        self.elders_heard.take_if(|heard| {
+            heard.insert(from);
+            heard.retain(|key| authority.has(key));
+            heard.len() >= authority.quorum()
+        });
+    }
+
+    /// The elders to ping at a doubt.
+    pub fn elders_to_ask(&self, authority: &Authority, rng: &mut fastrand::Rng) -> Vec<PublicKey> {
+        let Some(heard) = &self.elders_heard else { return Vec::new() };
+        let unheard =
+            authority.seats.iter().map(|seat| seat.key).filter(|key| !heard.contains(key));
+        rng.choose_multiple(unheard, ELDERS_PER_DOUBT)
     }
 
     /// Whether it is time to ask an outsider for news. All whom the node probes
     /// may have slept with it, so that nothing seems amiss. This has no timer, as the probes wake the node.
     pub fn doubts_its_start(&mut self, now: Time) -> bool {
         let Some((_, pause)) = self.doubt.filter(|(at, _)| *at <= now) else { return false };
-        self.doubt = Some((now + pause * 2, pause * 2));
+        let pause = if self.elders_heard.is_some() { UNSURE_DOUBT } else { pause * 2 };
+        self.doubt = Some((now + pause, pause));
         true
     }
 

@@ -66,10 +66,8 @@ impl Touch {
         others.remove(&cx.key.public());
         let next = others.iter().nth(self.asked % others.len().max(1));
         let next = next.filter(|_| silence >= SEEK_OTHERS_AFTER);
-        for key in self.last.iter().filter(|last| others.contains(last)).chain(next) {
-            if !self.calls.values().any(|callee| callee == key) {
-                self.calls.insert(cx.call(*key, Request::Ping, TIMEOUT), *key);
-            }
+        for key in self.last.filter(|last| others.contains(last)).into_iter().chain(next.copied()) {
+            self.ping(cx, key);
         }
         let is_free = |peer: &&Peer| !self.calls.values().any(|callee| *callee == peer.key);
         if let Some(peer) = routes.live().find(is_free) {
@@ -77,6 +75,13 @@ impl Touch {
             self.calls.insert(id, peer.key);
         }
         self.asked += 1;
+    }
+
+    /// Asks the member `key` for its tip, unless it is being asked.
+    pub fn ping(&mut self, cx: &mut Context, key: PublicKey) {
+        if !self.calls.values().any(|callee| *callee == key) {
+            self.calls.insert(cx.call(key, Request::Ping, TIMEOUT), key);
+        }
     }
 
     /// Whom `id` asked, if it is one of its calls.

@@ -1,6 +1,7 @@
 //! Stable contacts: getting in when everyone that was ever known has gone.
 
 use sectionstore_protocol::Invite;
+use sectionstore_protocol::wire::Request;
 use sectionstore_sim::{Direction, HostId, World, secs};
 
 use crate::words::*;
@@ -168,9 +169,8 @@ fn a_sleeper_goes_on_asking_its_ticket_although_a_later_sleeper_brings_an_entry(
     world.run_until("it is an adult", secs(300), |w| w.is_adult(sleepers[0]));
 }
 
-/// Its pause between questions has doubled meanwhile. Open: journal/bug-fresh-ticket-is-never-asked.md.
+/// Its pause between questions used to double meanwhile.
 #[test]
-#[should_panic(expected = "the sleeper has got in late")]
 fn a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes() {
     let mut world = one_section(118, 4, 30);
     world.run_for(secs(10));
@@ -187,6 +187,30 @@ fn a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes() {
     world.heal();
     let took = world.run_until("it is an adult", secs(1200), |w| w.is_adult(sleepers[0]));
     assert!(took <= World::REPAIR_TIME, "the sleeper has got in late, after {took:?}");
+}
+
+/// Its ticket names nobody who is left, so no question to that is ever answered.
+#[test]
+fn a_node_that_restarts_in_a_live_section_soon_asks_its_old_ticket_seldom() {
+    let mut world = one_section(118, 7, 30);
+    let node = adults(&world)[0];
+    let peers = world.disk(node).identity.invite.ticket.peers.clone();
+    let mut named = world.nodes();
+    named.retain(|other| peers.iter().any(|peer| peer.key == world.key(*other)));
+    see_off(&mut world, &named);
+    world.calm_down();
+    world.restart(node);
+    let own = world.address(node);
+    let asks = world.record(move |e| {
+        e.from == node
+            && matches!(e.message.request(), Some(Request::Map { address, .. }) if *address == own)
+    });
+    world.run_for(secs(3600));
+    assert!(!asks.take().is_empty(), "it has never asked");
+    world.run_for(secs(3600));
+    // Two lookups at most, and not sixty.
+    let count = asks.take().len();
+    assert!(count <= 12, "it has asked {count} nodes in its second hour");
 }
 
 #[test]
