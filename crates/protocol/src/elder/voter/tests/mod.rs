@@ -188,9 +188,7 @@ fn one_liar_starts_no_height_and_fills_no_memory() {
 }
 
 /// Two elders have asked it for a height, and have forgotten that in a power cut.
-/// Open: journal/bug-lone-elder-repeats-itself.md.
 #[test]
-#[should_panic(expected = "the lone elder repeats itself")]
 fn an_elder_that_is_alone_in_an_empty_height_falls_quiet() {
     let mut council = Council::new(4, 0, 0);
     let slot = draft(&council, Change::empty()).header.slot();
@@ -199,6 +197,41 @@ fn an_elder_that_is_alone_in_an_empty_height_falls_quiet() {
     let sent = council.messages_sent;
     council.run(MINUTE);
     assert_eq!(council.messages_sent, sent, "the lone elder repeats itself");
+}
+
+/// Each has started the height, and has fallen quiet before it heard another. None is left asleep to start it.
+#[test]
+fn elders_that_have_all_fallen_quiet_decide_once_there_is_work_or_a_heartbeat_is_due() {
+    for (works, within) in [(true, MINUTE), (false, 8 * MINUTE)] {
+        let mut council = Council::new(4, 0, 0);
+        let slot = draft(&council, Change::empty()).header.slot();
+        let next = council.elders[0].section.generation + 1;
+        council.loss_percent = 100;
+        for (to, step) in (0..4).flat_map(|to| [(to, 1), (to, 2)]) {
+            council.inject((to + step) % 4, to, Message::Heartbeat(slot));
+        }
+        council.run(3 * MINUTE);
+        council.loss_percent = 0;
+        assert!(!finishes(&mut council, next, MINUTE / 2), "they have not fallen quiet");
+        if works {
+            council.give_work(0..4, 1);
+        }
+        assert!(finishes(&mut council, next, within));
+    }
+}
+
+/// The section needs its vote, which the others have not kept.
+#[test]
+fn a_quiet_elder_repeats_its_vote_once_others_join_its_height() {
+    let mut council = Council::new(4, 0, 0);
+    let slot = draft(&council, Change::empty()).header.slot();
+    council.loss_percent = 100;
+    (2..4).for_each(|from| council.inject(from, 1, Message::Heartbeat(slot)));
+    council.run(3 * MINUTE);
+    council.loss_percent = 0;
+    council.crash(3);
+    let goal = council.give_work([0, 2], 1);
+    assert!(finishes(&mut council, goal, MINUTE));
 }
 
 #[test]
