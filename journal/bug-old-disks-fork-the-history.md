@@ -2,7 +2,7 @@
 
 **L10. Partly fixed.** Elders that were restored from backups voted before they had caught up, so two publishers were each acknowledged for one version.
 
-Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it, as can two thirds of them restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding; and a restored elder that the old elders of a re-founded section have cleared can contradict its votes in the new one. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, `copies_that_the_old_elders_of_a_re_founded_section_have_cleared_contradict_no_vote`.
+Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it, as can two thirds of them restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`.
 
 ## How it showed
 
@@ -176,9 +176,7 @@ None of 8,000 seeds forked, and CI runs 50. With the echo taken out, 6 of 150 fo
 In the simulator, 60 new seeds of `copies_neither_fork_nor_stall…` passed. Another 204 runs restored up to 2f elders several times, in slots that lost most precommits, with delays, pauses, power cuts and partitions.
 None forked, but nor did 38 without the echo and the floor, so that test was not kept. In 147 of the 204 the section ended with copies that abstain, which is [the open stall](#what-is-left).
 
-**Not covered.** A copy that the old elders of a re-founded section clear, before it hears of the re-founding, is trusted in the new section too, where it may have voted. It then counts among the f.
-`copies_that_the_old_elders_of_a_re_founded_section_have_cleared_contradict_no_vote` shows it, with no liar: the copy prevotes for a second value. It takes a backup from before a re-founding whose old elders were only cut off, and still are.
-One fix is untried, as it changes the journal: a node could note that it has once been a copy, and be one again when it hears of a re-founding that it does not remember consenting to.
+**Not covered.** A copy that the old elders of a re-founded section clear, which has [since been fixed](#cleared-by-deposed-elders).
 By reading, a copy whose process was paused handles one message with its old list of originals.
 
 ## The sixth attack
@@ -189,6 +187,25 @@ It read `CopyCheck::is_cleared` with `VoteRecovery`, ran nothing, and found no n
 - A liar that calls itself a copy can bring the originals down to f, and so skip the echo. That is the open case of liars who hide a decision.
 - One that calls itself an original and never confirms keeps the node waiting. It could do so before, by not answering.
 - An elder's answer is kept for the slot, also if it is restored afterwards. Those restored before it then wait for the echo. The last to be restored counts rightly, and once it is cleared it is an original for the others.
+
+## Cleared by deposed elders
+
+**How it showed.** The old elders of a re-founded section were only cut off. A new elder came back among them, with a backup from before the re-founding, and they cleared it. It then heard of the order,
+and prevoted for a second value in a slot where it had voted. `copies_that_the_old_elders_of_a_re_founded_section_have_cleared_contradict_no_vote` shows it, with no liar.
+
+**The cause.** Each way to be cleared shows how far the original got in one history. A re-founding starts another, of which the old elders know nothing.
+
+**The fix.** The journal records the generation at which a copy was cleared. When that node moves past a re-founding of its address, it is a copy again, in the same write as the new head, and the new section must clear it.
+It is spared if the order has its consent from a later slot than the original can have seen, as the order was then made after the restore. Without that, each re-founding would start with copies, as every key from `node key` has been one.
+To remember having consented would not do: a consent names only its slot, so the original's is the same as the copy's.
+
+**A sibling.** A node that was still a copy kept the old elders' confirmation, and took the re-founding for the entry that was decided without it. It now starts its check anew.
+
+**The tests.** The one above, `a_re_founding_is_no_entry_that_was_decided_without_a_copy`, `former_copies_wait_in_a_re_founded_section_unless_its_order_is_younger_than_their_restore`,
+and `a_journal_that_is_distrusted_is_a_copy_again…` with real files.
+
+**The cost.** The journal has one more value. A former copy that the order does not seat, or that has seen no entry since it was cleared, pays for one more false alarm: see [above](#what-it-cost). If an order seats only such a node, its owner must vouch.
+A node whose owner has vouched for it is taken at that word in every history.
 
 ## Why the echo is safe
 

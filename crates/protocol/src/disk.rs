@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::chunk::{Chunk, Slice};
 use crate::consensus::Logged;
 use crate::contact::NodeInfo;
-use crate::history::{Certified, Entry, Section};
+use crate::history::{Certified, Entry, Generation, Section};
 use crate::map::Map;
 use crate::names::{Head, Name};
 use crate::{Address, Contact, Hash, Invite, Notices, SecretKey, Stamp};
@@ -67,6 +67,10 @@ pub enum Record {
     Abandoned(Abandoned),
     /// Ends [`Journal::is_copy`]: the node can no longer contradict a vote that it has forgotten.
     Trusted,
+    /// Replaces [`Journal::cleared_at`].
+    Cleared(Generation),
+    /// Sets [`Journal::is_copy`] again, as the node has moved to a history in which it has not been cleared.
+    Distrusted,
 }
 
 /// What a starting node is given of its journal. The entries stay on disk.
@@ -77,6 +81,9 @@ pub struct Journal {
     pub is_copy: bool,
     /// Whether its owner has said, since the last head, that it is no backup.
     pub is_vouched: bool,
+    /// If it has been a copy, and a section has cleared it: the last generation of that section's history
+    /// that the original can have seen.
+    pub cleared_at: Option<Generation>,
     /// None if the steps start from the genesis.
     pub base: Option<Map>,
     pub old_steps: Vec<Arc<Certified>>,

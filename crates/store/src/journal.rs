@@ -139,6 +139,7 @@ impl JournalFile {
             Ok(Journal {
                 is_copy,
                 is_vouched: latest(read, "vouched")?.unwrap_or_default(),
+                cleared_at: latest(read, "cleared")?,
                 base: latest(read, "base")?,
                 old_steps: log(read, OLD_STEPS)?,
                 steps: log(read, STEPS)?,
@@ -156,8 +157,12 @@ impl JournalFile {
 
     /// Writes all of `records` or none. After [`StoreError::Full`] it may be tried again.
     pub fn append(&mut self, records: &[Record]) -> Result<(), StoreError> {
+        // Several appends may be written as one, and the last word on the journal counts.
+        let word = records.iter().rfind(|it| matches!(it, Record::Trusted | Record::Distrusted));
         let mut fresh = None;
-        if self.mark.is_none() && records.iter().any(|record| matches!(record, Record::Trusted)) {
+        if let Some(Record::Distrusted) = word {
+            self.mark = None;
+        } else if self.mark.is_none() && word.is_some() {
             fresh = Mark::create(folder_of(&self.path))
                 .inspect_err(|error| {
                     warn!("the next start will take the journal for a copy: {error}")
@@ -342,6 +347,9 @@ fn write(
                 Record::Notices(notices) => latest.insert("notices", &*codec::encode(notices)),
                 Record::Abandoned(heads) => latest.insert("abandoned", &*codec::encode(heads)),
                 Record::Trusted => latest.remove("vouched"),
+                Record::Cleared(at) => latest.insert("cleared", &*codec::encode(at)),
+                Record::Distrusted if mark.is_none() => latest.remove("mark"),
+                Record::Distrusted => Ok(None),
             }?;
         }
     }

@@ -640,6 +640,28 @@ fn a_journal_that_is_put_back_in_any_way_is_a_copy_until_it_is_trusted() {
 }
 
 #[test]
+fn a_journal_that_is_distrusted_is_a_copy_again_and_remembers_where_it_was_cleared() {
+    let scratch = tempdir().unwrap();
+    let dir = scratch.path().join("node");
+    let append = |records: &[Record]| Store::open(&dir, None).unwrap().journal.append(records);
+    vote_in(&dir);
+    append(&[Record::Cleared(7), Record::Trusted]).unwrap();
+    append(&[Record::Distrusted, Record::Head(Section::genesis(&cast().network))]).unwrap();
+    for _ in 0..2 {
+        assert!(is_copy(&dir));
+        vote_in(&dir);
+    }
+    Store::vouch(&dir).unwrap();
+    assert!(!is_copy(&dir));
+    assert_eq!(Store::open(&dir, None).unwrap().journal.load().unwrap().cleared_at, Some(7));
+
+    append(&[Record::Trusted, Record::Distrusted]).unwrap();
+    assert!(is_copy(&dir));
+    append(&[Record::Distrusted, Record::Trusted]).unwrap();
+    assert!(!is_copy(&dir));
+}
+
+#[test]
 fn a_folder_that_is_put_back_from_before_its_first_start_is_a_copy() {
     let scratch = tempdir().unwrap();
     let dir = scratch.path().join("node");

@@ -246,6 +246,8 @@ impl Disk {
             Record::Notices(notices) => self.journal.notices = notices,
             Record::Abandoned(heads) => self.journal.abandoned = heads,
             Record::Trusted => (self.journal.is_copy, self.journal.is_vouched) = (false, false),
+            Record::Cleared(at) => self.journal.cleared_at = Some(at),
+            Record::Distrusted => self.journal.is_copy = true,
         }
     }
 

@@ -305,6 +305,12 @@ impl RefoundingApproval {
 }
 
 impl Certified {
+    /// The consent of `key`, if this is a re-founding that seats it.
+    pub(crate) fn consent_of(&self, key: &PublicKey) -> Option<&SignedConsent> {
+        let seat = self.header.authority.seats.iter().position(|seat| seat.key == *key)?;
+        self.approval.as_ref()?.consents.get(seat)
+    }
+
     /// Whether `section`, as it was at generation `at`, cannot have led to the split that made the prefix
     /// of this re-founding. It is then either past that split, or on a branch that another re-founding
     /// has parted from it. Generations alone cannot tell, as each branch counts its own.

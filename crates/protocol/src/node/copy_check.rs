@@ -27,13 +27,16 @@
 //! For either, the members without a seat must be at the same entry, as they are told of each
 //! decision: most of them with journals that are no copies, or else all. And neither is for a section's
 //! only elder, as the founder is at first, which has needed nobody's vote to go on.
+//!
+//! All of that holds for one history. The old elders of a re-founded section may only be cut off, and know
+//! nothing of the votes in the new one. So a node that they have cleared [is a copy again](is_copy_again) there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::consensus::Message;
 use crate::elder::Elder;
-use crate::history::{Generation, Tip};
+use crate::history::{Generation, Section, Tip};
 use crate::io::{CallId, CallResult, Context, back_off};
 use crate::wire::{NoteBody, Refusal, Reply, Request, Response};
 use crate::{PublicKey, Time};
@@ -87,9 +90,15 @@ impl CopyCheck {
     }
 
     /// What was said of the last section says nothing of this one.
-    pub fn handle_section(&mut self, cx: &mut Context) {
+    pub fn handle_section(&mut self, cx: &mut Context, before: &Section) {
         self.calls.keys().for_each(|id| cx.out.cancel(*id));
-        *self = Self { current: self.current, ..Self::new(cx.now) };
+        let current = self.current.filter(|_| !is_refounded(cx, before));
+        *self = Self { current, ..Self::new(cx.now) };
+    }
+
+    /// The last generation that the original can have seen, once the node [is cleared](Self::is_cleared).
+    pub fn cleared_at(&self, cx: &Context) -> Generation {
+        self.current.unwrap_or(cx.section.generation)
     }
 
     /// Whether the node may vote from now on.
@@ -230,6 +239,21 @@ impl CopyCheck {
             self.calls.insert(cx.call(key, request, TIMEOUT), (key, cx.now));
         }
     }
+}
+
+/// Whether a node that was `cleared_at` a generation may have forgotten votes in the section to which it has
+/// moved from `before`. It has not if that is an order with its consent from a slot that the original never
+/// saw, as the order was then made after the restore.
+pub fn is_copy_again(cx: &Context, before: &Section, cleared_at: Generation) -> bool {
+    let consent = cx.section.certified.as_ref().and_then(|last| last.consent_of(&cx.key.public()));
+    let has_consented = consent.is_some_and(|consent| consent.slot == before.slot());
+    is_refounded(cx, before) && !(has_consented && before.generation > cleared_at)
+}
+
+/// Whether a re-founding of the node's address lies between `before` and its section.
+fn is_refounded(cx: &Context, before: &Section) -> bool {
+    let mut later = cx.section.refoundings.difference(&before.refoundings);
+    later.any(|refounding| refounding.prefix.covers(&cx.address))
 }
 
 /// The members that have no seat.

@@ -89,7 +89,6 @@ fn more_than_f_elders_that_come_back_from_snapshots_fork_nothing() {
 /// The old elders were only cut off, and are a quorum. Two of the four new ones come back among them with
 /// copies from before the re-founding. They then hear of it from a third, which has missed the next entry.
 #[test]
-#[should_panic(expected = "contradicted itself")]
 fn copies_that_the_old_elders_of_a_re_founded_section_have_cleared_contradict_no_vote() {
     let mut world = one_section(3, 4, 13);
     let (section, new) = (root(&world), adults(&world).split_off(5));
@@ -115,6 +114,60 @@ fn copies_that_the_old_elders_of_a_re_founded_section_have_cleared_contradict_no
     world.run_until("they are cleared", secs(300), |w| copies.iter().all(|it| is_trusted(w, *it)));
     world.heal();
     world.run_for(secs(600));
+}
+
+/// Re-founds a section while its old elders are cut off. The four new elders have had false alarms.
+/// Gives them, and the nodes that are away.
+fn refound_with_former_copies(is_entry_since: bool) -> (World, Vec<HostId>, Vec<HostId>) {
+    let mut world = one_section(3, 4, 13);
+    let new = adults(&world).split_off(5);
+    false_alarm(&mut world, &new);
+    world.run_until("they are cleared", secs(60), |w| new.iter().all(|it| is_trusted(w, *it)));
+    if is_entry_since {
+        decide_something(&mut world);
+    }
+    let section = root(&world);
+    let away = Vec::from_iter(world.nodes().into_iter().filter(|node| !new.contains(node)));
+    world.partition(&away, Direction::Both);
+    await_removal(&mut world, &new);
+    let order = approve(&mut world, &section, &new);
+    new.iter().for_each(|node| deliver(&mut world, order.clone(), *node));
+    world.run_for(secs(1));
+    (world, new, away)
+}
+
+/// A consent from the slot in which they were cleared could be their originals'.
+#[test]
+fn former_copies_wait_in_a_re_founded_section_unless_its_order_is_younger_than_their_restore() {
+    for is_entry_since in [true, false] {
+        let (mut world, new, away) = refound_with_former_copies(is_entry_since);
+        for &node in &new {
+            assert!(world.disk(node).journal.head.as_ref().unwrap().was_refounded());
+            assert_eq!(is_trusted(&world, node), is_entry_since);
+        }
+        await_removal(&mut world, &away);
+        world.run_until("they are cleared", secs(60), |w| new.iter().all(|it| is_trusted(w, *it)));
+        world.heal();
+        assert_works(&mut world);
+    }
+}
+
+/// The old elders confirm for an elder that is a copy, and decide nothing. An entry that comes after
+/// that confirmation would clear it, but a re-founding is none.
+#[test]
+fn a_re_founding_is_no_entry_that_was_decided_without_a_copy() {
+    let mut world = one_section(3, 7, 16);
+    let (section, copy) = (root(&world), elders(&world)[0]);
+    let new = [&[copy], &adults(&world)[..6]].concat();
+    new.iter().for_each(|node| world.refound_after(*node, secs(0)));
+    let order = approve(&mut world, &section, &new);
+    let old = backups(&world, &[copy]).remove(0).1;
+    world.drop_messages(|e| e.kind == Kind::Consensus);
+    world.restart_from_copy(copy, old);
+    world.run_for(secs(10));
+    deliver(&mut world, order, copy);
+    world.run_for(secs(10));
+    assert!(!is_trusted(&world, copy));
 }
 
 #[test]
