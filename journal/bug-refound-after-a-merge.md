@@ -1,8 +1,6 @@
 # Two sections owned the same addresses after a re-founding
 
-**W1. Partly fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
-
-Still open: A section that has merged past a re-founding does not stop for it if 16 later re-foundings are in its own history, so two sections then own the same addresses. Expected to fail: `a_merged_section_stops_although_it_remembers_only_later_re_foundings`.
+**W1. Fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
 
 **How it showed.** An outside review ran it on real processes, with no liar. Five members of /1 were off while it merged, and came back while all others were off. `steward refound /1` went through. When the others returned, / and /1 each had a quorum.
 
@@ -138,8 +136,7 @@ makes it harmless. A section that stops for a late order raises no alarm, and do
 **What the search does not show.** It hands every order to every section, so it says nothing of how soon one gets there. No test with running nodes has these five cases. A late order is not stored: a node that restarts goes on until it is shown that again,
 as its stopped fellows do every ten seconds.
 
-**What is open.** A state keeps 16 re-foundings, and takes any older order for obeyed, or a replay of one could stop a sound section. The expected failure shows the price. For the same reason, an order with no state of its own still copies a neighbour's list if that is full.
-No fix was tried. One idea is for a state to keep, for each part of its prefix, the highest number that it has forgotten. That changes the format of every state. Re-founding the parent ends the conflict.
+**What stayed open** [until later](#no-order-is-forgotten). A state kept 16 re-foundings, and took any older order for obeyed, or a replay of one could have stopped a sound section.
 
 ## The sixth attack: false stops
 
@@ -149,4 +146,22 @@ Another developer looked for sound sections that these fixes stop, and found non
 - Orderly histories in which an order is signed and never delivered, and another follows for the same prefix or its parent, from any subset of the stopped states. The first stopped nothing afterwards, and alarmed no lagging map.
 
 By reading, every new way to stop comes after the root's signature is verified, and that covers the list. Neither search used running nodes or aimed at full lists.
-One doubt was not run: an order from an old state, beside a neighbour whose list is full, may get a list that is short and yet lacks a forgotten order. A replay of that could alarm a lagging map.
+One doubt was not run then: an order from an old state, beside a neighbour whose list is full, may get a list that is short and yet lacks a forgotten order. A replay of that could alarm a lagging map.
+
+## No order is forgotten
+
+**How it showed.** A section that had merged past an order did not stop for it if 16 later ones were in its history (`a_merged_section_stops_although_it_remembers_only_later_re_foundings`).
+The sixth attack's doubt was true as well, and took no replay: the new order itself alarmed a lagging map (`an_order_from_an_old_state_beside_a_much_re_founded_neighbour_alarms_no_map_that_lags`).
+
+**The cause.** An order that a state has forgotten cannot be told from one that it has merged past. Either guess is wrong for one of them.
+
+**The fix.** A state keeps all of its re-foundings. The rule for a full list is gone, and so is the exception for a neighbour with one. Only the root can make the true list longer, and it uses a number for each order.
+So a list is cut only beyond 16 more than the state's own number, which keeps a captured sibling from filling it. A map verifies an order with more than 16 before it searches the list.
+A node also showed a wider section at most 16 of the orders in its proof, and now shows all. No test shows that, as a proof skips repeated orders for one prefix.
+
+`a_section_tells_an_order_that_it_has_obeyed_from_one_that_it_has_not_after_many_more` has 31 later orders, each for another prefix. It and the two above fail with the old rules. All are tests of the map.
+
+**Not taken.** To keep the highest forgotten number for each prefix has no better bound, and loses the dates that `Certified::rules_out` needs. To take a forgotten order for one that was not obeyed would let anyone stop a sound section with a replay.
+
+**The cost.** No encoding has changed. A state and an order each grow by about 75 bytes for each re-founding in their history. By arithmetic, a thousand in one line of history fit the most crowded section, which then sheds its departures sooner.
+Some way beyond that, a merge or an order would be too large to send. That was not run.

@@ -90,7 +90,8 @@ impl Statement for Numbered {
 }
 
 impl Refounding {
-    /// How many of the latest a state keeps. Their numbers show that there were earlier ones.
+    /// How many a state keeps beyond one for each number that the root has reached. So it forgets none,
+    /// even if the root has used a few numbers twice, and yet a captured sibling cannot fill it with its own.
     pub const KEPT: usize = 16;
 
     /// The generation at which it began.
@@ -168,7 +169,7 @@ impl RefoundingProposal {
         let mut state = self.inheritance(network)?;
         state.members = self.members(network, &state, generation)?;
         state.banned.retain(|address| !state.members.contains_key(address));
-        state.remember([refounding]);
+        state.refoundings.insert(refounding);
         let seats = state.preferred(network.params(), prefix);
         let (origin, split_at) =
             state.splits.last().copied().unwrap_or((network.id(), generation - 1));
@@ -224,15 +225,10 @@ impl RefoundingProposal {
         if let Some((beside, &(_, split_at))) = self.neighbour.as_ref().zip(splits.last()) {
             // What came before the split is taken from the same state as the split. What the neighbour
             // has obeyed since is not, or its old elders could absorb this section and seem to have
-            // obeyed that too. A full list is not cut, as only its length shows that it has forgotten some.
-            if beside.refoundings.len() < Refounding::KEPT {
-                let is_own =
-                    |it: &Refounding| it.generation() > split_at && prefix.contains(it.prefix);
-                state.refoundings.retain(is_own);
-            }
-            state.remember(
-                beside.refoundings.iter().copied().filter(|it| it.generation() < split_at),
-            );
+            // obeyed that too.
+            state.refoundings.retain(|it| it.generation() > split_at && prefix.contains(it.prefix));
+            let before_split = beside.refoundings.iter().filter(|it| it.generation() < split_at);
+            state.refoundings.extend(before_split);
         }
         Ok(State {
             splits,
@@ -327,13 +323,11 @@ impl Certified {
 }
 
 /// Whether the re-foundings that are `kept`, up to generation `until`, have started all of `prefix` again
-/// with this `number` or higher ones. If they do not reach so far back, they are taken to have.
+/// with this `number` or higher ones.
 fn has_obeyed(kept: &BTreeSet<Refounding>, until: Generation, number: u32, prefix: Prefix) -> bool {
-    let has_forgotten = kept.len() >= Refounding::KEPT && kept.iter().all(|it| it.number > number);
     let later = || kept.iter().filter(|it| it.number >= number && it.generation() <= until);
     let halves = prefix.children().filter(|_| later().any(|it| it.prefix.overlaps(prefix)));
-    has_forgotten
-        || later().any(|it| it.prefix.contains(prefix))
+    later().any(|it| it.prefix.contains(prefix))
         || halves.is_some_and(|halves| halves.iter().all(|it| has_obeyed(kept, until, number, *it)))
 }
 
@@ -358,7 +352,7 @@ impl State {
     }
 
     /// Whether its history has the re-founding of `prefix` with this `number` in it, or higher ones for
-    /// all of those addresses. If it no longer remembers so far back, it is taken to have.
+    /// all of those addresses.
     pub fn has_obeyed(&self, number: u32, prefix: Prefix) -> bool {
         has_obeyed(&self.refoundings, Generation::MAX, number, prefix)
     }
@@ -371,9 +365,10 @@ impl State {
         absent.count() >= self.authority.quorum()
     }
 
-    pub(super) fn remember(&mut self, refoundings: impl IntoIterator<Item = Refounding>) {
-        self.refoundings.extend(refoundings);
-        while self.refoundings.len() > Refounding::KEPT {
+    /// Cuts a list of re-foundings that is longer than the root can have made it. No true one may go: an
+    /// order that was forgotten could not be told from one that the section has merged past.
+    pub(super) fn shed_invented_refoundings(&mut self) {
+        while self.refoundings.len() > Refounding::KEPT + self.refounding_number() as usize {
             self.refoundings.pop_first();
         }
     }

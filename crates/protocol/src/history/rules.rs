@@ -493,7 +493,7 @@ impl State {
         self.ranked_last.extend(&sealed.ranked_last);
         self.banned.extend(&sealed.banned);
         self.names.extend(sealed.names.clone());
-        self.remember(sealed.refoundings.iter().copied());
+        self.refoundings.extend(&sealed.refoundings);
         let prepares = [self.prepared_merge, sealed.prepared_merge].into_iter().flatten();
         self.prepared_merge = prepares.min().filter(|depth| *depth < parent.depth());
         Ok(())

@@ -110,7 +110,7 @@ pub struct State {
     pub prepared_merge: Option<u8>,
     /// Whether its history has ended, and it waits for its sibling to take it over.
     pub sealed: bool,
-    /// The latest re-foundings behind it.
+    /// All the re-foundings behind it.
     pub refoundings: BTreeSet<Refounding>,
 }
 

@@ -355,9 +355,9 @@ impl Map {
         let (header, hash) = (&certified.header, certified.header.hash());
         let Header { generation, .. } = *header;
         let prefix = header.authority.prefix;
-        // The list is searched before it is verified.
+        // The list is searched below, and a long one is worth that only if it is the root's.
         if certified.approval.iter().any(|it| it.refoundings.len() > Refounding::KEPT) {
-            return Err(Rejected::Malformed);
+            verify()?;
         }
         self.keep_if_late(certified, &verify)?;
         let number = (prefix, Hash::of("re-founding", &generation));

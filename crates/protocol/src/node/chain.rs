@@ -8,7 +8,7 @@ use super::directory::contacts_of;
 use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
 use crate::history::{
-    Certified, Change, Entry, Generation, Invalid, JUMP, Refounding, Seat, Section, Slot, Tip,
+    Certified, Change, Entry, Generation, Invalid, JUMP, Seat, Section, Slot, Tip,
 };
 use crate::io::{Context, Outbox};
 use crate::lookup::{ProofChain, Resolver, RoutingTable};
@@ -130,7 +130,7 @@ impl Chain {
         if self.section.was_refounded() && theirs.prefix.overlaps(own) && (is_wider || is_past) {
             let proof = self.proof_chain.proof(own, self.section.authority.id());
             // The latest may be for a prefix that only this branch has had, and so mean nothing there.
-            for order in proof.filter(|step| step.approval.is_some()).take(Refounding::KEPT) {
+            for order in proof.filter(|step| step.approval.is_some()) {
                 self.out.notify(peer.clone(), NoteBody::Refounded(order.clone()));
             }
         }

@@ -98,7 +98,7 @@ fn two_stopped_sections_become_one_even_if_one_is_sealed_and_keep_their_bans() {
 }
 
 #[test]
-fn numbers_only_rise_and_a_state_keeps_the_latest() {
+fn numbers_only_rise_and_a_state_keeps_them_all() {
     let (mut cast, mut section) = grown(SMALL, 5);
     for number in 1..=20 {
         let proposal = cast.proposal(&section, 0..4);
@@ -109,7 +109,18 @@ fn numbers_only_rise_and_a_state_keeps_the_latest() {
         assert_eq!(section.generation, u64::from(number) * JUMP);
         assert_eq!(section.advance(&cast.network, &entry), Err(Invalid::Stale));
     }
-    assert!(section.refoundings.iter().map(|kept| kept.number).eq(5..=20));
+    assert!(section.refoundings.iter().map(|kept| kept.number).eq(1..=20));
+}
+
+#[test]
+fn a_state_keeps_no_more_re_foundings_than_the_root_can_have_made() {
+    let (mut cast, section) = grown(SMALL, 5);
+    let entry = cast.proposal(&section, 0..4).approve(&cast.network, cast.root(), 3).unwrap();
+    let mut state = State::clone(&entry.refounded().unwrap());
+    let genuine = *state.refoundings.last().unwrap();
+    state.refoundings.extend((4..1000).map(|number| Refounding { number, ..genuine }));
+    state.shed();
+    assert_eq!(state.refoundings.len(), Refounding::KEPT + 3);
 }
 
 #[test]

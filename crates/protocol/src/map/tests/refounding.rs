@@ -527,9 +527,8 @@ fn the_rest_of_a_re_founded_prefix_stops_if_a_higher_order_for_a_part_came_first
     assert_eq!(offer(&past, &mut past.map(), order), Err(Rejected::Fork));
 }
 
-/// Open: journal/bug-refound-after-a-merge.md. A state whose list is full takes every older order for obeyed.
+/// A state once kept only the latest orders, and took every older one for obeyed.
 #[test]
-#[should_panic(expected = "stops after 15 and after 16 later orders: [true, false]")]
 fn a_merged_section_stops_although_it_remembers_only_later_re_foundings() {
     let stops = [Refounding::KEPT - 1, Refounding::KEPT].map(|later| {
         let mut past = Past::new();
@@ -542,6 +541,50 @@ fn a_merged_section_stops_although_it_remembers_only_later_re_foundings() {
         map.bypassed_refounding(&ROOT.last()).is_some()
     });
     assert!(stops == [true; 2], "stops after 15 and after 16 later orders: {stops:?}");
+}
+
+/// Each of the later orders is for another prefix, so that none of them makes another needless.
+#[test]
+fn a_section_tells_an_order_that_it_has_obeyed_from_one_that_it_has_not_after_many_more() {
+    fn refound_parts(past: &mut Past, at: Prefix, number: &mut u32) {
+        *number += 1;
+        past.refound(at, *number);
+        if at.depth() < 5 {
+            past.split(at);
+            at.children().unwrap().into_iter().for_each(|half| refound_parts(past, half, number));
+            past.merge(at);
+        }
+    }
+    for has_obeyed in [false, true] {
+        let mut past = Past::new();
+        past.split(ROOT);
+        let mut apart = past.clone();
+        let order = apart.refound(prefix("1"), 1).certified;
+        let mut past = if has_obeyed { apart } else { past };
+        refound_parts(&mut past, prefix("0"), &mut 1);
+        past.merge(ROOT);
+        let mut map = past.checkpointed();
+        past.show(&mut map, ROOT).unwrap();
+        offer(&past, &mut map, order).ok();
+        assert_eq!(map.bypassed_refounding(&ROOT.last()).is_none(), has_obeyed);
+    }
+}
+
+/// The stopped state is from before the first order, so only the neighbour can tell of that.
+#[test]
+fn an_order_from_an_old_state_beside_a_much_re_founded_neighbour_alarms_no_map_that_lags() {
+    let (mut past, zero, one) = (Past::new(), prefix("0"), prefix("1"));
+    past.split(ROOT);
+    let old = past.sections[&zero].clone();
+    past.refound(ROOT, 1);
+    let mut lagging = past.map();
+    past.split(ROOT);
+    (2..).take(Refounding::KEPT).for_each(|number| _ = past.refound(one, number));
+    let neighbour = Some(past.sections[&one].clone());
+    let proposal = RefoundingProposal { stopped: vec![old], neighbour, ..past.proposal(zero) };
+    let order = proposal.approve(past.network(), past.cast.root(), 100).unwrap();
+    assert_eq!(offer(&past, &mut lagging, order.certified), Err(Rejected::Unconnected(zero)));
+    assert_eq!(lagging.forks().next(), None);
 }
 
 /// A map keeps only the first alarm for each prefix. So one that outlasts its cause may stand for a real fork.
