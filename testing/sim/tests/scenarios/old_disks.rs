@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use sectionstore_protocol::history::{SignedVote, Tip, VoteKind};
 use sectionstore_protocol::node::Stall;
-use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
-use sectionstore_protocol::{Hash, Prefix, PublicKey};
+use sectionstore_protocol::wire::{NoteBody, Refusal, Reply, Request, Response, custody};
+use sectionstore_protocol::{Hash, Prefix, PublicKey, consensus};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{
     Direction, Disk, Fate, FilterId, HostId, Kind, Message, Setup, World, millis, secs,
@@ -379,7 +379,6 @@ fn copies_that_have_forgotten_a_prevote_cast_it_again() {
 
 /// It may have lost a lock with the votes of earlier rounds, and the two others are no quorum.
 #[test]
-#[should_panic(expected = "the copy abstains for ever")]
 fn a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round() {
     let mut world = one_section(10, 4, 10);
     let (sitting, generation) = (elders(&world), root(&world).generation);
@@ -395,6 +394,72 @@ fn a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round()
     world.unfilter(held);
     world.run_for(secs(1800));
     assert!(root(&world).generation > generation, "the copy abstains for ever");
+}
+
+/// Only the copy had the prevote of the proposer, which dies. So the others know of no polka, and by the time
+/// that the copy votes they have more to propose. It would see the same if one of them had decided with it, and lied.
+#[test]
+#[should_panic(expected = "the copy keeps its lock for ever")]
+fn a_section_goes_on_although_a_copy_that_it_needs_is_alone_with_its_lock() {
+    let mut world = one_section(10, 4, 10);
+    let (mut sitting, generation) = (elders(&world), root(&world).generation);
+    sitting.rotate_left(generation as usize % 4);
+    let (dead, copy, unaware) = (sitting[0], sitting[1], sitting[3]);
+    let (backup, keys) = (world.disk(copy).clone(), [dead, copy].map(|node| world.key(node)));
+    let held = world.drop_messages(move |e| {
+        e.to != copy && votes(e).iter().any(|v| v.voter == keys[0])
+            || e.to == dead && !votes(e).is_empty()
+            || e.to == unaware && proposed(e).is_some()
+    });
+    let is_lock = |v: &SignedVote| v.vote.kind == VoteKind::Precommit && v.vote.value.is_some();
+    let cast = world.record(move |e| votes(e).iter().any(|v| v.voter == keys[1] && is_lock(v)));
+    world.leave(adults(&world)[0]);
+    world.step_until("it has locked", secs(60), |_| cast.count() > 0);
+    [dead, copy].into_iter().for_each(|node| world.kill(node));
+    world.run_for(secs(5));
+    world.unfilter(held);
+    world.restart_from_copy(copy, backup);
+    world.leave(adults(&world)[1]);
+    world.run_for(secs(1800));
+    assert!(root(&world).generation > generation, "the copy keeps its lock for ever");
+}
+
+/// Rounds fail at random. Then f elders are restored and another dies, or f + 1 are and every elder answers.
+fn restore_after_failed_rounds(seed: u32) {
+    let seats = [4, 7][seed as usize % 2];
+    let mut world = one_section(seed, seats, 2 * usize::from(seats) + 2);
+    let mut sitting = elders(&world);
+    world.dice.shuffle(&mut sitting);
+    let f = root(&world).authority.tolerated();
+    let is_one_dead = seed % 4 < 2;
+    let old = backups(&world, &sitting[..f + usize::from(!is_one_dead)]);
+    let (mut dice, mut fates) = (world.dice.fork(), BTreeMap::new());
+    let held = world.filter(move |e| match body(e) {
+        Some(NoteBody::Consensus(consensus::Message::Proposal(proposal))) => {
+            let is_lost = fates.entry((e.to, proposal.round)).or_insert(dice.u8(..3) > 0);
+            if *is_lost { Fate::Drop } else { Fate::Deliver }
+        }
+        _ => Fate::Deliver,
+    });
+    world.leave(adults(&world)[0]);
+    let wait = world.dice.u64(3000..20_000);
+    world.run_for(millis(wait));
+    let generation = root(&world).generation;
+    if is_one_dead {
+        world.kill(sitting[usize::from(seats) - 1]);
+    }
+    old.iter().for_each(|(node, _)| world.kill(*node));
+    world.run_for(secs(1));
+    old.into_iter().for_each(|(node, disk)| world.restart_from_copy(node, disk));
+    world.unfilter(held);
+    world.add_node();
+    world.run_until("an entry", secs(600), |w| root(w).generation > generation);
+    assert_works(&mut world);
+}
+
+#[test]
+fn copies_that_have_forgotten_several_rounds_neither_stall_nor_contradict_themselves() {
+    (0..8).for_each(restore_after_failed_rounds);
 }
 
 /// Two copies, two liars and one other elder decide an entry. That one is then cut off for minutes.
