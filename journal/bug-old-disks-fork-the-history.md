@@ -2,7 +2,7 @@
 
 **L10. Partly fixed.** Elders that were restored from backups voted before they had caught up, so two publishers were each acknowledged for one version.
 
-Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it, as can two thirds of them restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a lock which no other live elder shares leaves its section waiting for the dead or for a re-founding. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_is_alone_with_its_lock`.
+Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it, as can two thirds of them restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`.
 
 ## How it showed
 
@@ -62,8 +62,8 @@ The first left three cases that it need not have, and one of them was its own do
 
 ## What is left
 
-The four cases of the next section, and two more. **A copy that is shown a lock which no live original shares** keeps it, and its section waits for the dead or for a re-founding.
-That is what is left of [a wider stall](#forgotten-rounds).
+The four cases of the next section, and two more. **A copy that has forgotten a vote beyond the first prevote** abstains for that slot, as it may have lost a lock. If its section needs it, that waits for the dead or for a re-founding.
+It takes a section that loses its quorum in the middle of a decision, and then has an elder restored. To let it vote [was tried, and forks](#a-fix-that-failed-forgotten-rounds).
 
 **A copy does not take over another elder's lock.** By reading, if liars and copies are more than f, a few honest elders may have precommitted a value for which only liars hold the certificate. Those elders answer and do not confirm,
 and a copy that its section needs then votes unlocked, which can fork that slot. That is the forgotten vote that only liars hold, as before the second fix, but here the copy has a sign of it. It takes a liar among those whom the copy echoes. To wait whenever an elder has precommitted would stall a section after a power cut with false alarms.
@@ -174,7 +174,7 @@ If no more than f of those originals then vote, as the others lie or die, the se
 None of 8,000 seeds forked, and CI runs 50. With the echo taken out, 6 of 150 fork. With the floor taken out, none of 3,000 does, so only the directed tests and the argument stand behind that.
 
 In the simulator, 60 new seeds of `copies_neither_fork_nor_stall…` passed. Another 204 runs restored up to 2f elders several times, in slots that lost most precommits, with delays, pauses, power cuts and partitions.
-None forked, but nor did 38 without the echo and the floor, so that test was not kept. In 147 of the 204 the section ended with copies that abstain, which was [the stall of forgotten rounds](#forgotten-rounds).
+None forked, but nor did 38 without the echo and the floor, so that test was not kept. In 147 of the 204 the section ended with copies that abstain, which is [the open stall](#what-is-left).
 
 **Not covered.** A copy that the old elders of a re-founded section clear, which has [since been fixed](#cleared-by-deposed-elders).
 By reading, a copy whose process was paused handles one message with its old list of originals.
@@ -207,28 +207,16 @@ and `a_journal_that_is_distrusted_is_a_copy_again…` with real files.
 **The cost.** The journal has one more value. A former copy that the order does not seat, or that has seen no entry since it was cleared, pays for one more false alarm: see [above](#what-it-cost). If an order seats only such a node, its owner must vouch.
 A node whose owner has vouched for it is taken at that word in every history.
 
-## Forgotten rounds
+## A fix that failed: forgotten rounds
 
-**How it showed.** A copy that was shown a forgotten vote beyond its first prevote abstained for the slot, as it might have lost a lock. A section that needed it then waited for the dead or for a re-founding
-(`a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`).
+**The attempt.** A copy that is shown a forgotten vote beyond its first prevote was to echo, where it abstains. It cast again what it was shown, signed nothing in earlier rounds, and kept a lock that it was shown.
+That ended the stall of `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, and 1,500 random runs without a liar certified no second value.
 
-**The fix.** The echo came later than that rule, and keeps a lost lock anyway. So such a copy now echoes, with three more rules.
+**Why it was undone.** With one liar among four elders it forks, where abstaining only waits. A first round fails, and all see that. One honest elder and the members are then cut off, and the other three decide an entry.
+One of those is restored, one lies, and the third is cut off in its turn. The honest elder shows the copy its precommit of the first round, and knows of no lock. It and the liar are f + 1 originals, so the copy echoes them, and a second entry is certified.
+`liars_hide_no_decision_from_copies_that_are_shown_a_forgotten_round` ends in that fork with the attempt, and passes without it. Only liars count towards f, so the attempt had traded a stall for lost data.
 
-- It casts each vote that it is shown again. An answer to `OwnVotes` now has both votes of the asker's latest round, and its lock.
-- It signs nothing new in an earlier round, as others may hold its vote there. Malachite counts an unsigned nil in its place, which never leaves the engine. That can only end a round which the original had left.
-- It keeps a lock that it is shown, by Tendermint's own rule, so that liars among those whom it echoes cannot undo that.
-
-If it is trusted within that slot, by its owner or as one of a quorum of copies, it abstains as before. [The argument below](#why-the-echo-is-safe) is unchanged, as a vote that is cast again is no new signature.
-
-**The tests.** The one above, four of the voter (`a_copy_casts_the_votes_of_its_latest_round_again…` and the three after it), and two searches. `copies_that_are_shown_some_forgotten_votes_certify_no_second_value` passed 1,500 seeds, and CI runs 50.
-`copies_that_have_forgotten_several_rounds_neither_stall_nor_contradict_themselves` passed 160, and CI runs 8.
-
-**The cost.** A copy that used to abstain now relies on the echo. So with more than f liars and copies together, liars can break a lock of its that no honest elder shows it, as they could when none showed it any vote.
-The other way out was a re-founding, which drops a hidden decision just the same. It may also contradict a vote of its latest round that only the silent hold. No encoding has changed.
-
-**What is left.** If no live original has seen the polka behind a lock that the copy is shown, nobody proposes that value again, and the copy backs no other (`a_section_goes_on_although_a_copy_that_it_needs_is_alone_with_its_lock`).
-To give the lock up would fork the slot if one of those originals had in fact precommitted it too, and lies. Not tried: the originals could propose a value again for which they hold a copy's precommit.
-By reading, a section also waits if all live originals are a round behind the copy's latest vote, and lack its precommit of that round.
+Liars can do the same to a copy that is shown nothing, which is [still open](#why-no-fix-is-possible). But there the copy has no sign of danger. Another attempt must pass this test, in which the copy sees just what it would if the third elder had died and nobody lied.
 
 ## Why the echo is safe
 

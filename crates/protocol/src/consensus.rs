@@ -98,8 +98,8 @@ pub enum Input {
     Value(Draft),
     /// A step of the current round has taken too long.
     Timeout(RoundStep),
-    /// Our own vote, which a backup had lost and another elder has shown us. It is cast in the place
-    /// of any other, and nothing new is signed in the rounds before it.
+    /// Our own prevote of round 0, which a backup had lost and another elder has shown us. It is
+    /// cast in the place of any other.
     Recalled(SignedVote),
     /// In rounds before this one, vote for no value: the journal is a copy, and may lack votes of those.
     Floor(u32),

@@ -20,8 +20,7 @@
 //!   No other value then gets so many in a later round. In the rounds that it may have voted in before, it backs nothing.
 //!   It is clear after that slot only if more than f have confirmed.
 //! - **Every elder answers, but no quorum is such.** If more than f are, each must have confirmed. One that has not
-//!   may have precommitted with the node and hold no sign of that, so the node echoes. It also does if it has
-//!   been shown a forgotten vote beyond its first prevote. If no more than f are, a
+//!   may have precommitted with the node and hold no sign of that, so the node echoes. If no more than f are, a
 //!   quorum are copies, and nothing shows what those have decided among themselves. Here too, liars can
 //!   hide a decision that the members have not heard of.
 //!
@@ -109,11 +108,9 @@ impl CopyCheck {
             return true;
         }
         let Some(all) = elder.and_then(Elder::all_originals) else { return false };
-        let need_not_echo =
-            all.is_subset(&self.witnesses) && !elder.is_some_and(Elder::may_have_lost_lock);
         authority.seats.len() > 1
             && self.originals(cx).len() < authority.quorum()
-            && (all.len() <= authority.tolerated() || need_not_echo)
+            && (all.len() <= authority.tolerated() || all.is_subset(&self.witnesses))
             && cx.now - self.since >= STRAGGLING
             && self.members_agree(cx)
     }

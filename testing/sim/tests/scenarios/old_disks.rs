@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use sectionstore_protocol::history::{SignedVote, Tip, VoteKind};
 use sectionstore_protocol::node::Stall;
-use sectionstore_protocol::wire::{NoteBody, Refusal, Reply, Request, Response, custody};
-use sectionstore_protocol::{Hash, Prefix, PublicKey, consensus};
+use sectionstore_protocol::wire::{Refusal, Reply, Request, Response, custody};
+use sectionstore_protocol::{Hash, Prefix, PublicKey};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{
     Direction, Disk, Fate, FilterId, HostId, Kind, Message, Setup, World, millis, secs,
@@ -379,6 +379,7 @@ fn copies_that_have_forgotten_a_prevote_cast_it_again() {
 
 /// It may have lost a lock with the votes of earlier rounds, and the two others are no quorum.
 #[test]
+#[should_panic(expected = "the copy abstains for ever")]
 fn a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round() {
     let mut world = one_section(10, 4, 10);
     let (sitting, generation) = (elders(&world), root(&world).generation);
@@ -394,72 +395,6 @@ fn a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round()
     world.unfilter(held);
     world.run_for(secs(1800));
     assert!(root(&world).generation > generation, "the copy abstains for ever");
-}
-
-/// Only the copy had the prevote of the proposer, which dies. So the others know of no polka, and by the time
-/// that the copy votes they have more to propose. It would see the same if one of them had decided with it, and lied.
-#[test]
-#[should_panic(expected = "the copy keeps its lock for ever")]
-fn a_section_goes_on_although_a_copy_that_it_needs_is_alone_with_its_lock() {
-    let mut world = one_section(10, 4, 10);
-    let (mut sitting, generation) = (elders(&world), root(&world).generation);
-    sitting.rotate_left(generation as usize % 4);
-    let (dead, copy, unaware) = (sitting[0], sitting[1], sitting[3]);
-    let (backup, keys) = (world.disk(copy).clone(), [dead, copy].map(|node| world.key(node)));
-    let held = world.drop_messages(move |e| {
-        e.to != copy && votes(e).iter().any(|v| v.voter == keys[0])
-            || e.to == dead && !votes(e).is_empty()
-            || e.to == unaware && proposed(e).is_some()
-    });
-    let is_lock = |v: &SignedVote| v.vote.kind == VoteKind::Precommit && v.vote.value.is_some();
-    let cast = world.record(move |e| votes(e).iter().any(|v| v.voter == keys[1] && is_lock(v)));
-    world.leave(adults(&world)[0]);
-    world.step_until("it has locked", secs(60), |_| cast.count() > 0);
-    [dead, copy].into_iter().for_each(|node| world.kill(node));
-    world.run_for(secs(5));
-    world.unfilter(held);
-    world.restart_from_copy(copy, backup);
-    world.leave(adults(&world)[1]);
-    world.run_for(secs(1800));
-    assert!(root(&world).generation > generation, "the copy keeps its lock for ever");
-}
-
-/// Rounds fail at random. Then f elders are restored and another dies, or f + 1 are and every elder answers.
-fn restore_after_failed_rounds(seed: u32) {
-    let seats = [4, 7][seed as usize % 2];
-    let mut world = one_section(seed, seats, 2 * usize::from(seats) + 2);
-    let mut sitting = elders(&world);
-    world.dice.shuffle(&mut sitting);
-    let f = root(&world).authority.tolerated();
-    let is_one_dead = seed % 4 < 2;
-    let old = backups(&world, &sitting[..f + usize::from(!is_one_dead)]);
-    let (mut dice, mut fates) = (world.dice.fork(), BTreeMap::new());
-    let held = world.filter(move |e| match body(e) {
-        Some(NoteBody::Consensus(consensus::Message::Proposal(proposal))) => {
-            let is_lost = fates.entry((e.to, proposal.round)).or_insert(dice.u8(..3) > 0);
-            if *is_lost { Fate::Drop } else { Fate::Deliver }
-        }
-        _ => Fate::Deliver,
-    });
-    world.leave(adults(&world)[0]);
-    let wait = world.dice.u64(3000..20_000);
-    world.run_for(millis(wait));
-    let generation = root(&world).generation;
-    if is_one_dead {
-        world.kill(sitting[usize::from(seats) - 1]);
-    }
-    old.iter().for_each(|(node, _)| world.kill(*node));
-    world.run_for(secs(1));
-    old.into_iter().for_each(|(node, disk)| world.restart_from_copy(node, disk));
-    world.unfilter(held);
-    world.add_node();
-    world.run_until("an entry", secs(600), |w| root(w).generation > generation);
-    assert_works(&mut world);
-}
-
-#[test]
-fn copies_that_have_forgotten_several_rounds_neither_stall_nor_contradict_themselves() {
-    (0..8).for_each(restore_after_failed_rounds);
 }
 
 /// Two copies, two liars and one other elder decide an entry. That one is then cut off for minutes.
@@ -497,6 +432,45 @@ fn liars_hide_no_decision_from_copies_if_the_members_have_heard_of_it() {
 #[should_panic(expected = "fork: ")]
 fn liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off() {
     hide_a_decision(true);
+}
+
+/// The same after a failed round, with f liars and f copies. The honest elders that missed the decision show each copy
+/// its precommit of that round. So it knows that it may have lost a lock, and must not take the liars' word for that.
+#[test]
+fn liars_hide_no_decision_from_copies_that_are_shown_a_forgotten_round() {
+    for seats in [4, 7] {
+        let mut world = one_section(10, seats, 2 * usize::from(seats) + 2);
+        let (sitting, section, members) = (elders(&world), root(&world), adults(&world));
+        let f = section.authority.tolerated();
+        let (unaware, copies, liars) = (&sitting[..f], &sitting[f..2 * f], &sitting[2 * f..3 * f]);
+        let old = backups(&world, copies);
+        let held = world.drop_messages(|e| proposed(e).is_some());
+        let cast = world.record(|e| votes(e).iter().any(|v| v.vote.round > 0));
+        world.leave(members[0]);
+        world.step_until("a round has failed", secs(60), |_| cast.count() > 0);
+        world.partition(&[unaware, &members].concat(), Direction::Both);
+        let story = backups(&world, liars);
+        world.unfilter(held);
+        world.step_until("an entry", secs(60), |w| root(w).generation > section.generation);
+        world.run_for(secs(1));
+
+        sitting[f..3 * f].iter().for_each(|node| world.kill(*node));
+        world.heal();
+        world.partition(&[sitting[3 * f]], Direction::Both);
+        // The lie is to act as if nothing had happened since the failed round.
+        story.into_iter().for_each(|(node, disk)| world.restart_from(node, disk));
+        old.into_iter().for_each(|(node, disk)| restore_as_faulty(&mut world, node, disk));
+        world.leave(members[1]);
+        world.run_for(secs(600));
+        for &node in unaware {
+            let head = world.disk(node).journal.head.as_ref().unwrap();
+            assert_eq!(head.generation, section.generation);
+        }
+        world.heal();
+        world.run_until("they catch up", secs(120), |w| {
+            unaware.iter().all(|it| w.is_up_to_date(*it))
+        });
+    }
 }
 
 /// Nobody lies. Three elders precommit a value with the proposer, which is then cut off, and they are restored.

@@ -13,11 +13,6 @@ pub fn is_far(round: u32, current: u32) -> bool {
     round.saturating_sub(current) > MAX_FUTURE_ROUND_LOOKAHEAD
 }
 
-/// Whether it is a precommit for a value.
-pub fn is_lock(signed: &SignedVote) -> bool {
-    signed.vote.kind == VoteKind::Precommit && signed.vote.value.is_some()
-}
-
 /// The elders who cast `votes`.
 pub fn voters<'a>(votes: impl IntoIterator<Item = &'a SignedVote>) -> BTreeSet<PublicKey> {
     votes.into_iter().map(|signed| signed.voter).collect()

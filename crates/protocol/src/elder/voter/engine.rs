@@ -14,21 +14,17 @@ use arc_malachitebft_core_consensus::{
 };
 use arc_malachitebft_core_types::{self as bft, SignedMessage, Timeout, TimeoutKind, Vote as _};
 
-use super::ballots::is_lock;
 use super::malachite::{Bft, BftProposal, Only, Proposers, from_bft, number, to_bft};
 use crate::consensus::{Input, Message, Proposal, RoundStep};
-use crate::history::{Certificate, Certified, Draft, Entry, SignedVote, Slot, Vote, VoteKind};
+use crate::history::{Certificate, Certified, Draft, Entry, SignedVote, Slot};
 use crate::io::Context;
-use crate::{Hash, Signature, Time};
+use crate::{Hash, Time};
 
 /// The wait for a proposal in round 0: several home round trips and a slow disk's sync. Each
 /// round adds half of it, so that any network is in the end fast enough.
 const PROPOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Beyond this, waiting longer helps no network that could store anything.
 const MAX_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// In the place of a signature, on a vote that only our own Malachite sees.
-const UNSIGNED: Signature = Signature([0; 32], [0; 32]);
 
 /// Why the engine must not be asked to vote again in this slot, in words for the node's owner.
 #[derive(Debug)]
@@ -57,9 +53,7 @@ struct Host {
     drafts: BTreeMap<Hash, Draft>,
     deadlines: BTreeMap<RoundStep, Time>,
     wants_value: bool,
-    recalled: Vec<SignedVote>,
-    /// For each round and value that has been proposed again, the round of its polka.
-    valid_rounds: BTreeMap<(u32, Hash), u32>,
+    recalled: Option<SignedVote>,
     floor: u32,
     outputs: Vec<Output>,
 }
@@ -84,7 +78,6 @@ impl Engine {
             deadlines,
             wants_value: false,
             recalled,
-            valid_rounds: BTreeMap::new(),
             floor: 0,
             outputs,
         };
@@ -139,7 +132,7 @@ impl Engine {
                 consensus::Input::Propose(LocallyProposedValue::new(Only, round, value))
             }
             Input::Recalled(vote) => {
-                self.host.recalled.push(*vote);
+                self.host.recalled = Some(*vote);
                 return Ok(Vec::new());
             }
             Input::Floor(round) => {
@@ -167,7 +160,6 @@ impl Engine {
         valid: bool,
     ) -> Result<consensus::Input<Bft>, Broken> {
         let (round, value) = (proposal.round.into(), self.host.keep(&proposal.draft));
-        self.host.valid_rounds.extend(proposal.valid_round.map(|it| ((proposal.round, value), it)));
         let proposer = *self.state.get_proposer(Only, round);
         let message = BftProposal { statement: proposal.statement(), proposer };
         self.run(cx, consensus::Input::Proposal(SignedMessage::new(message, proposal.signature)))?;
@@ -200,7 +192,15 @@ impl Host {
     fn perform(&mut self, cx: &Context, effect: Effect<Bft>) -> Resume<Bft> {
         match effect {
             Effect::SignVote(vote, _) => {
-                let signed = self.cast(cx, vote.in_slot(self.slot));
+                let mut new = vote.in_slot(self.slot);
+                new.value.take_if(|_| new.round < self.floor);
+                let is_same =
+                    |old: &SignedVote| (old.vote.round, old.vote.kind) == (new.round, new.kind);
+                let signed = self.recalled.filter(is_same).unwrap_or_else(|| {
+                    let signature = cx.network.sign(cx.key, &new);
+                    SignedVote { vote: new, voter: cx.key.public(), signature }
+                });
+                self.outputs.push(Output::Cast(signed));
                 return Resume::SignedVote(to_bft(&signed));
             }
             Effect::SignProposal(proposal, _) => {
@@ -238,37 +238,6 @@ impl Host {
         Resume::Continue
     }
 
-    /// Signs what Malachite wants, as far as the votes that we have or may have forgotten allow.
-    fn cast(&mut self, cx: &Context, mut vote: Vote) -> SignedVote {
-        let voter = cx.key.public();
-        let is_same =
-            |old: &&SignedVote| (old.vote.round, old.vote.kind) == (vote.round, vote.kind);
-        let signed = if let Some(old) = self.recalled.iter().find(is_same) {
-            *old
-        } else if self.recalled.iter().any(|old| old.vote.round > vote.round) {
-            // Others may hold our vote in this round, and do not show it. Malachite can count a nil in
-            // its place: that only ends a round which we have left before, after a quorum's precommits.
-            return SignedVote { vote: Vote { value: None, ..vote }, voter, signature: UNSIGNED };
-        } else {
-            if vote.round < self.floor || self.breaks_recalled_lock(&vote) {
-                vote.value = None;
-            }
-            SignedVote { vote, voter, signature: cx.network.sign(cx.key, &vote) }
-        };
-        self.outputs.push(Output::Cast(signed));
-        signed
-    }
-
-    /// Tendermint's rule, for a lock that Malachite does not know of. The echo keeps that too, but not
-    /// against a liar. Malachite prevotes a value with a valid round only if it has seen that polka.
-    fn breaks_recalled_lock(&self, vote: &Vote) -> bool {
-        let locks = self.recalled.iter().filter(|old| is_lock(old));
-        let lock = locks.map(|old| old.vote).max_by_key(|lock| lock.round);
-        let polka = vote.value.and_then(|value| self.valid_rounds.get(&(vote.round, value)));
-        vote.kind == VoteKind::Prevote
-            && lock.is_some_and(|lock| lock.value != vote.value && polka <= Some(&lock.round))
-    }
-
     fn step(&self, timeout: Timeout) -> Option<RoundStep> {
         let step = match timeout.kind {
             TimeoutKind::Propose => RoundStep::Propose,
@@ -288,12 +257,11 @@ impl Host {
 
     fn publish_votes(&mut self, message: LivenessMsg<Bft>) {
         let ours = |vote| from_bft(self.slot, &vote);
-        let mut votes = match message {
+        let votes = match message {
             LivenessMsg::Vote(vote) => vec![ours(vote)],
             LivenessMsg::PolkaCertificate(polka) => polka.votes(&Bft).map(ours).collect(),
             LivenessMsg::SkipRoundCertificate(skip) => skip.votes(&Bft).map(ours).collect(),
         };
-        votes.retain(|signed| signed.signature != UNSIGNED);
         self.outputs.push(Output::Publish(Message::Votes(votes)));
     }
 

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::ballots::{Ballots, is_lock, voters};
+use super::ballots::{Ballots, voters};
 use super::engine::{Broken, Engine, Output};
 use super::inbox::{Forgotten, Inbox};
 use super::log::Log;
@@ -112,18 +112,10 @@ impl Height {
         &mut self.inbox.ballots
     }
 
-    /// What `elder` must know of its own votes: those of its latest round, and its lock if that is earlier.
-    pub fn latest_votes(&self, elder: &PublicKey) -> Vec<Vec<SignedVote>> {
-        let cast = || self.inbox.ballots.iter().filter(|signed| signed.voter == *elder).copied();
-        let Some(round) = cast().map(|signed| signed.vote.round).max() else { return Vec::new() };
-        let latest = cast().filter(|signed| signed.vote.round == round).collect();
-        let lock = cast().filter(is_lock).last().filter(|lock| lock.vote.round < round);
-        [latest].into_iter().chain(lock.map(|lock| vec![lock])).collect()
-    }
-
-    /// Whether we have been shown a forgotten vote beyond the first prevote.
-    pub fn may_have_lost_lock(&self) -> bool {
-        self.inbox.may_have_lost_lock
+    /// The latest vote of `elder` among them.
+    pub fn latest_vote(&self, elder: &PublicKey) -> Option<&SignedVote> {
+        let cast = self.inbox.ballots.iter().filter(|signed| signed.voter == *elder);
+        cast.max_by_key(|signed| (signed.vote.round, signed.vote.kind))
     }
 
     /// Ends the height, and gives its votes.
@@ -138,9 +130,7 @@ impl Height {
 
     /// Whether we are sure to have precommitted no value, and know of no decision.
     pub fn is_open(&self) -> bool {
-        !self.precommitted
-            && !self.may_have_lost_lock()
-            && matches!(self.phase, HeightPhase::Asleep(_) | HeightPhase::Running(_))
+        !self.precommitted && matches!(self.phase, HeightPhase::Asleep(_) | HeightPhase::Running(_))
     }
 
     /// Why we do not vote in this height, or why it does not end.
@@ -252,9 +242,6 @@ impl Height {
 
     /// Does all that is due. Only this and [`Self::offer`] ever sign.
     pub fn advance(&mut self, cx: &mut Context, log: &mut Log, absent: &BTreeSet<PublicKey>) {
-        if self.may_have_lost_lock() && !self.echoes() {
-            return self.abstain(cx, log);
-        }
         if let HeightPhase::Asleep(alarm) = &mut self.phase {
             let heeded = *alarm != Alarm::Off || self.quiet_until + OTHERS_WORK_WAITS <= cx.now;
             if self.inbox.calls_for_height(cx.section) || heeded && self.inbox.is_wanted() {
@@ -357,7 +344,7 @@ impl Height {
         if !matches!(self.phase, HeightPhase::Running(_)) {
             return;
         }
-        for vote in std::mem::take(&mut self.inbox.recalled) {
+        if let Some(vote) = self.inbox.recalled.take() {
             self.apply(cx, log, Input::Recalled(vote));
         }
         let outputs = match self.step(cx, &input) {
@@ -394,7 +381,8 @@ impl Height {
         }
         for signed in own_votes(&outputs) {
             self.inbox.count(signed);
-            self.precommitted |= is_lock(&signed);
+            self.precommitted |=
+                signed.vote.kind == VoteKind::Precommit && signed.vote.value.is_some();
         }
         if outputs.iter().any(is_decision) {
             self.phase = HeightPhase::Decided;

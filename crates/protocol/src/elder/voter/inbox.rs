@@ -33,12 +33,11 @@ pub struct Inbox {
     pub work: Option<Draft>,
     /// The elders who have voted or have asked for a height.
     pub callers: BTreeSet<PublicKey>,
-    /// Whether a forgotten vote may be cast again: the journal is a copy.
+    /// Whether a forgotten first prevote may be cast again: the journal is a copy, and so nothing
+    /// has been signed in this run.
     pub may_recall: bool,
-    /// Such votes, until the engine has them.
-    pub recalled: Vec<SignedVote>,
-    /// Whether one of them was beyond the first prevote. We may then vote only as an echo.
-    pub may_have_lost_lock: bool,
+    /// That prevote, until the engine has it.
+    pub recalled: Option<SignedVote>,
     /// If we may have forgotten a lock, the elders that have not. The engine sees a proposal only once
     /// more than f of them have voted for it, as one of those is in any quorum that has locked.
     pub originals: Option<BTreeSet<PublicKey>>,
@@ -73,7 +72,6 @@ impl Inbox {
             callers,
             may_recall,
             recalled,
-            may_have_lost_lock: false,
             originals,
             first_hand,
             reached: BTreeMap::new(),
@@ -158,8 +156,7 @@ impl Inbox {
                 }
             }
             Input::Value(draft) => self.adopt(draft),
-            Input::Vote(vote) => drop(self.count(*vote)),
-            Input::Recalled(vote) => self.count_recalled(*vote),
+            Input::Vote(vote) | Input::Recalled(vote) => drop(self.count(*vote)),
             Input::Polka(_) | Input::Skip(_) | Input::Timeout(_) | Input::Floor(_) => {}
         }
     }
@@ -168,11 +165,6 @@ impl Inbox {
     pub fn count(&mut self, vote: SignedVote) -> bool {
         self.callers.insert(vote.voter);
         self.ballots.add(vote)
-    }
-
-    fn count_recalled(&mut self, signed: SignedVote) {
-        self.count(signed);
-        self.may_have_lost_lock |= !is_first_prevote(&signed);
     }
 
     /// Keeps a valid draft as the work, unless it changes nothing or there is work already.
@@ -234,15 +226,15 @@ impl Inbox {
             if self.ballots.contains(signed) {
                 continue;
             }
-            let is_rival =
-                |cast: &SignedVote| (cast.voter, cast.vote.kind) == (own, signed.vote.kind);
-            if !self.may_recall || self.ballots.of_round(signed.vote.round).any(is_rival) {
+            // No elder gets beyond this vote while its section has no quorum, and then none can be
+            // spared. It takes no lock, so to cast the same one again is all that it asks of us.
+            let is_first = (signed.vote.round, signed.vote.kind) == (0, VoteKind::Prevote)
+                && self.ballots.iter().all(|vote| vote.voter != own);
+            if !(self.may_recall && is_first) {
                 return Err(Forgotten);
             }
-            self.count_recalled(*signed);
-            self.recalled.push(*signed);
-            // The engine may need it to leave a round in which it casts nothing.
-            self.backlog.extend((!is_first_prevote(signed)).then_some(Input::Vote(*signed)));
+            self.count(*signed);
+            self.recalled = Some(*signed);
         }
         let (round, authority) = (first.vote.round, &cx.section.authority);
         // An elder sends votes of a round that it has left only as the precommits that ended it, or as a bare polka.
@@ -259,7 +251,7 @@ impl Inbox {
             if voters(&votes).len() <= authority.tolerated() {
                 return Ok(());
             }
-            if self.ballots.of_round(round).all(|signed| signed.voter == own) {
+            if self.ballots.of_round(round).next().is_none() {
                 self.backlog.push_back(Input::Skip(votes.clone()));
             }
         }
@@ -282,11 +274,6 @@ impl Inbox {
         }
         Ok(())
     }
-}
-
-/// That vote takes no lock and follows none, so to cast it again is all that it asks of us.
-fn is_first_prevote(signed: &SignedVote) -> bool {
-    (signed.vote.round, signed.vote.kind) == (0, VoteKind::Prevote)
 }
 
 /// The first turn moves on with each generation. Seats whose member is gone come last.

@@ -7,8 +7,7 @@
 //!   is durable. After a restart it replays the log and asks the others for its own votes ([`vote_recovery`]). If
 //!   anyone shows it an own vote that it has forgotten, it abstains for the rest of the slot. If its
 //!   journal is a copy, it signs nothing until its owner [trusts](Voter::trust) that again, or has
-//!   it [echo](Voter::echo) the others. It then casts again the forgotten votes that it has been shown. If one is
-//!   beyond its first prevote, it may only echo in that slot.
+//!   it [echo](Voter::echo) the others. If all that it has forgotten is its first prevote, it then casts that one again.
 //! - **It confirms a generation only while it has precommitted no value after it.**
 //! - **It is quiet with nothing to decide.** A [`height`] starts for valid work, or at the wish of
 //!   more than f elders, who ask for an empty one now and then to check [`missed_votes`]. An elder whom the
@@ -189,11 +188,6 @@ impl Voter {
         self.vote_recovery.as_ref()?.all_originals()
     }
 
-    /// Whether it has been shown that it has forgotten a vote beyond its first prevote in this slot.
-    pub fn may_have_lost_lock(&self) -> bool {
-        self.height.may_have_lost_lock()
-    }
-
     /// The journal is no longer taken for a copy.
     pub fn trust(&mut self, cx: &mut Context) {
         self.is_copy = false;
@@ -305,7 +299,7 @@ impl Voter {
             Ok(Reply { response: Response::OwnVotes(mut messages), .. }) => {
                 let mark = messages.pop_if(|last| matches!(last, Message::Restored(_)));
                 vote_recovery.answered(elder, mark.is_some());
-                for message in messages.into_iter().take(2 + EARLY_PER_ELDER) {
+                for message in messages.into_iter().take(1 + EARLY_PER_ELDER) {
                     self.route(cx, elder, message);
                 }
             }
@@ -370,18 +364,18 @@ impl Voter {
         None
     }
 
-    /// The latest votes that we hold of `elder`. They are enough, as a log that has them also has all
-    /// earlier ones. If we are an entry behind, they are among the early messages, which have not been
+    /// The latest vote that we hold of `elder`. One is enough, as a log that has it also has all
+    /// earlier ones. If we are an entry behind, it is among the early messages, which have not been
     /// verified yet.
     fn latest_votes_of(&self, network: &Network, elder: PublicKey) -> Vec<Message> {
-        let last = self.height.latest_votes(&elder);
+        let last = self.height.latest_vote(&elder);
         let early = self.early.get(&elder).into_iter().flatten().filter_map(|message| {
             let Message::Votes(votes) = message else { return None };
             let own = votes.iter().filter(|signed| signed.voter == elder);
             own.max_by_key(|signed| (signed.vote.round, signed.vote.kind))
                 .filter(|signed| signed.verify(network))
         });
-        last.into_iter().chain(early.map(|vote| vec![*vote])).map(Message::Votes).collect()
+        last.into_iter().chain(early).map(|vote| Message::Votes(vec![*vote])).collect()
     }
 
     fn advance(&mut self, cx: &mut Context) {

@@ -1,8 +1,7 @@
 //! Seven voters in one slot, of which up to four are restored from any earlier moment, again and again.
 //!
 //! The network is their enemy. It leaves elders behind in old rounds, and shows no copy a vote that it has forgotten,
-//! but for the first. So nobody abstains, and only the echo keeps a second value from being certified. A second
-//! search shows the copies some of those votes.
+//! but for the first. So nobody abstains, and only the echo keeps a second value from being certified.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,8 +20,6 @@ struct Run {
     /// Who has ever sent each precommit for a value.
     precommits: BTreeMap<Vote, BTreeSet<PublicKey>>,
     rng: fastrand::Rng,
-    /// Whether half of the elders show a copy its forgotten votes.
-    shows_some: bool,
 }
 
 impl Run {
@@ -90,8 +87,7 @@ impl Run {
                 signed.voter == own
                     && !(is_first && is_blank || solo.log.contains(&Logged::Cast(*signed)))
             };
-            if votes.iter().any(is_forgotten) && !(self.shows_some && (from + to).is_multiple_of(2))
-            {
+            if votes.iter().any(is_forgotten) {
                 return;
             }
             // One link to each elder loses locks, or all would soon know of a decision, and say no more.
@@ -131,14 +127,13 @@ impl Run {
 }
 
 /// Gives how many values have been certified.
-fn run(seed: u64, shows_some: bool) -> usize {
+fn run(seed: u64) -> usize {
     let mut run = Run {
         elders: (0..7).map(Solo::numbered).collect(),
         copies: BTreeSet::new(),
         backups: vec![vec![Vec::new()]; 7],
         precommits: BTreeMap::new(),
         rng: fastrand::Rng::with_seed(seed),
-        shows_some,
     };
     let mut forgetful = Vec::from_iter(0..7);
     run.rng.shuffle(&mut forgetful);
@@ -155,10 +150,5 @@ fn run(seed: u64, shows_some: bool) -> usize {
 
 #[test]
 fn copies_that_echo_certify_no_second_value_whatever_they_have_forgotten() {
-    (0..50).for_each(|seed| assert!(run(seed, false) < 2, "seed {seed} has forked"));
-}
-
-#[test]
-fn copies_that_are_shown_some_forgotten_votes_certify_no_second_value() {
-    (0..50).for_each(|seed| assert!(run(seed, true) < 2, "seed {seed} has forked"));
+    (0..50).for_each(|seed| assert!(run(seed) < 2, "seed {seed} has forked"));
 }

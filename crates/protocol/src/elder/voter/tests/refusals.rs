@@ -556,83 +556,10 @@ fn a_copy_backs_no_value_until_two_rounds_after_the_one_that_the_originals_are_n
     }
 }
 
-/// A copy that is shown these votes of its own, and then echoes the first three elders.
-fn recalling(shown: impl Fn(&Solo, &Draft) -> Vec<Vec<SignedVote>>) -> (Solo, Draft) {
-    let mut solo = Solo::new();
-    solo.start_as_copy();
-    let draft = solo.draft(0);
-    shown(&solo, &draft).into_iter().for_each(|votes| solo.hear(0, Message::Votes(votes)));
-    let originals = (0..3).map(|i| solo.key(i).public()).collect();
-    solo.act(|voter, cx| voter.echo(cx, originals));
-    (solo, draft)
-}
-
-fn originals_prevote(solo: &mut Solo, round: u32, draft: Option<&Draft>) {
-    (0..3).for_each(|i| solo.hear(i, Message::Votes(solo.votes([i], round, Prevote, draft))));
-}
-
-#[test]
-fn a_copy_casts_the_votes_of_its_latest_round_again_and_signs_none_before_it() {
-    for latest in [2, FAR + 3] {
-        let (mut solo, draft) =
-            recalling(|solo, it| vec![solo.votes([OWN], latest, Prevote, Some(it))]);
-        originals_prevote(&mut solo, 0, None);
-        solo.wait(5000);
-        solo.hear_votes(0..4, 0, Prevote, None);
-        solo.hear_votes(0..4, 0, Precommit, None);
-        solo.wait(5000);
-        assert_eq!([Prevote, Precommit].map(|kind| solo.voted(0, kind)), [None; 2]);
-
-        solo.hear_votes(0..4, latest, Prevote, None);
-        (0..2).for_each(|_| solo.wait(30_000));
-        assert_eq!(solo.voted(latest, Prevote), Some(Some(draft.header.hash())));
-        assert_eq!(solo.voted(latest, Precommit), Some(None));
-        solo.start_as_copy();
-        assert!(!has_abstained(&solo) && solo.voter.as_ref().unwrap().may_have_lost_lock());
-    }
-}
-
-/// The originals lie, so the echo alone would not keep the lock.
-#[test]
-fn a_copy_keeps_a_lock_that_it_is_shown_until_it_sees_a_later_polka() {
-    let (mut solo, _) = recalling(|solo, it| vec![solo.votes([OWN], 0, Precommit, Some(it))]);
-    let other = solo.draft(1);
-    originals_prevote(&mut solo, 0, None);
-    solo.hear_proposal(2, None, &other);
-    originals_prevote(&mut solo, 2, Some(&other));
-    assert_eq!(solo.voted(2, Prevote), Some(None));
-
-    solo.hear_votes(0..5, 2, Prevote, Some(&other));
-    solo.hear_proposal(3, Some(2), &other);
-    originals_prevote(&mut solo, 3, Some(&other));
-    assert_eq!(solo.voted(3, Prevote), Some(Some(other.header.hash())));
-}
-
-#[test]
-fn a_copy_that_may_have_lost_a_lock_abstains_if_it_is_trusted_in_that_slot() {
-    let (mut solo, _) = recalling(|solo, _| vec![solo.votes([OWN], 1, Prevote, None)]);
-    solo.act(|voter, cx| voter.trust(cx));
-    solo.wait(0);
-    assert!(has_abstained(&solo) && !solo.confirms());
-}
-
-#[test]
-fn an_elder_is_told_the_votes_of_its_latest_round_and_its_lock() {
-    let mut solo = Solo::new();
-    let draft = solo.draft(0);
-    let lock = solo.votes([1], 0, Precommit, Some(&draft));
-    let latest = [Prevote, Precommit].map(|kind| solo.votes([1], 2, kind, None)).concat();
-    for votes in [&lock, &solo.votes([1], 1, Precommit, None), &latest] {
-        solo.hear(1, Message::Votes(votes.clone()));
-    }
-    solo.ask(1, Request::OwnVotes);
-    assert_eq!(solo.answers, [Response::OwnVotes([latest, lock].map(Message::Votes).into())]);
-}
-
 #[test]
 fn a_forgotten_vote_at_the_end_of_the_longest_honest_answer_is_not_overlooked() {
     let mut solo = recovered(5);
-    let mut messages = vec![Message::Votes(Vec::new()); 1 + EARLY_PER_ELDER];
+    let mut messages = vec![Message::Votes(Vec::new()); EARLY_PER_ELDER];
     messages.push(Message::Votes(solo.votes([OWN], 0, Prevote, None)));
     solo.answer(5, solo.section.tip(), Response::OwnVotes(messages));
     assert!(!solo.confirms());
@@ -675,8 +602,7 @@ fn a_vote_recovery_is_told_the_askers_last_vote_and_those_that_came_early() {
         solo.hear_votes([1], round, kind, None);
     }
     solo.hear_votes([2], 2, Prevote, None);
-    let last = [Precommit, Prevote].map(|kind| solo.votes([1], 1, kind, None));
-    let last = Message::Votes(last.concat());
+    let last = Message::Votes(solo.votes([1], 1, Precommit, None));
     let slot = Slot { parent: Hash([1; 32]), ..solo.section.slot() };
     let vote = |round| Vote { slot, round, kind: Prevote, value: None };
     let sign = |round| SignedVote::new(&solo.cast.network, solo.key(1), vote(round));
