@@ -31,6 +31,7 @@ mod refusals;
 mod repair;
 mod replays;
 mod revocation;
+mod seats;
 mod signature_checks;
 mod sizes;
 mod splits;
