@@ -47,6 +47,9 @@ simulator's time; and three tests of the transport that wait for 15 s or more. `
 | 4 | `an_elder_with_an_old_disk…`, `a_map_from_an_old_disk…` |
 | 5 | `s30_three_holders_die…`, `s42_a_copy_that_cannot_be_read…` |
 
+An expected failure is never left to `.ci/run`, however slow. Two were: `repair_is_in_time_after_eight_neighbours_have_gone_at_once` takes 25 s of one core, and
+`repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` 8 s until it fails, both with `--profile edit`. The times below are without them.
+
 The whole of `cargo test` took 11:48, and 36 minutes of the processor: 7:11 to build, 2:35 for real processes, 0:54 for scenarios and 1:08 for the rest.
 The README's other command, `cargo run --release -- dev`, built in 6:33 and 1 GB, and its network was ready 4 s later.
 

@@ -447,7 +447,6 @@ fn repair_is_in_time_after_six_neighbours_have_gone_at_once() {
 
 /// The few that are left of their neighbourhood must send gigabytes over home links.
 #[test]
-#[ignore = "slow: .ci/run runs it"]
 #[should_panic(expected = "is still missing on")]
 fn repair_is_in_time_after_eight_neighbours_have_gone_at_once() {
     lose_neighbours(8, 48);
@@ -510,7 +509,6 @@ fn a_busy_source_is_asked_for_spares_less_and_less_often() {
 
 /// The sources also send lists and maps, and if they are elders, reports and votes.
 #[test]
-#[ignore = "slow: .ci/run runs it"]
 #[should_panic(expected = "is still missing on")]
 fn repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes() {
     for seed in 0..16 {
