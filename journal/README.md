@@ -205,7 +205,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | H24 | [A leaver waited for proofs that nobody may give](bug-leaver-with-a-rotten-withdrawn-copy.md) | fixed |
 | H25 | [Leavers wait for room that only the sibling has](bug-leavers-wait-for-a-siblings-room.md) | open |
 | H26 | [One liar keeps a client with an old map out](bug-one-liar-keeps-an-old-map-out.md) | open |
-| H27 | [A dead elder kept its seat through a storm](bug-dead-elder-outlasts-a-storm.md) | open |
+| H27 | [A dead elder kept its seat through a storm](bug-dead-elder-outlasts-a-storm.md) | partly fixed |
 | P1 | [News of full neighbours was up to 20 minutes old](bug-old-news-of-full-disks.md) | fixed |
 | P2 | [Dead adults kept full disks from deleting](bug-dead-provers.md) | fixed |
 | P3 | [A full section deadlocks although it has room](bug-full-section-deadlock.md) | partly fixed |

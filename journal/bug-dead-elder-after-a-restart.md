@@ -24,6 +24,7 @@ An elder that has a quorum in sight keeps up the quick probes of another until i
 and `a_dead_elder_is_soon_unseated_once_a_lost_quorum_is_back` 23 s. The models of starved machines in `starved.rs` pass unchanged.
 
 **Cost.** A node that starts or comes back among prompt neighbours is no longer extra patient with a slow one. If more than f elders die before a quorum has had 8 to 12 s together, it is still lost.
+The same seed later lost a quorum in another way, which is [H27](bug-dead-elder-outlasts-a-storm.md).
 
 ## The attack
 

@@ -43,9 +43,7 @@ impl Inactivity {
     ) {
         for address in pending_changes.unready(cx.section).into_iter().chain(silent) {
             liveness.check(cx, address);
-            if pending_changes.awaits_split() {
-                liveness.hasten(cx, address);
-            }
+            liveness.hasten(cx, address, pending_changes.awaits_split());
             if cx.section.key_of(&address).is_some_and(|key| liveness.answers(cx.now, &key)) {
                 let ticks = self.0.entry(address).or_default();
                 *ticks = ticks.saturating_add(1);

@@ -1,6 +1,7 @@
 //! A dead elder loses its seat although other faults keep interrupting its section.
 
 use sectionstore_protocol::PublicKey;
+use sectionstore_protocol::history::State;
 use sectionstore_sim::{Direction, HostId, World, millis, secs};
 
 use crate::words::*;
@@ -76,9 +77,7 @@ fn storm(world: &mut World) -> [PublicKey; 3] {
     [first, second, wipe_an_elder(world)]
 }
 
-/// Open: journal/bug-dead-elder-outlasts-a-storm.md.
 #[test]
-#[should_panic(expected = "three dead elders sit")]
 fn a_section_outlives_three_elders_that_are_wiped_in_a_minute_of_cuts_and_restarts() {
     for seed in 0..20 {
         let mut world = one_section(seed, 7, 36);
@@ -87,4 +86,86 @@ fn a_section_outlives_three_elders_that_are_wiped_in_a_minute_of_cuts_and_restar
         assert!(have_seats(&world, &wiped) < 3, "three dead elders sit, with seed {seed}");
         world.run_until("all three are replaced", secs(60), |w| have_seats(w, &wiped) == 0);
     }
+}
+/// Two others are cut off for five seconds in every nine, which leaves no quorum.
+#[test]
+fn a_dead_elder_is_unseated_although_the_quorum_comes_and_goes() {
+    for seed in 0..8 {
+        let mut world = one_section(seed, 7, 17);
+        let sitting = elders(&world);
+        world.kill(sitting[0]);
+        for _ in 0..4 {
+            world.run_for(secs(4));
+            world.partition(&sitting[1..3], Direction::Both);
+            world.run_for(secs(5));
+            world.heal();
+        }
+        assert!(!world.is_elder(sitting[0]), "it still sits, with seed {seed}");
+    }
+}
+
+/// What was counted before the cut is kept, and must not get anyone removed that comes back with the quorum.
+#[test]
+fn nobody_is_removed_when_a_cut_heals_that_had_left_no_quorum() {
+    for (seed, sides) in (0..12).zip([2, 3, 7].into_iter().cycle()) {
+        let mut world = one_section(seed, 7, 21);
+        let (start, nodes) = (world.now(), [elders(&world), adults(&world)].concat());
+        for cut_for in [3, 6, 12, 60] {
+            for side in 1..sides {
+                let side = Vec::from_iter(nodes.iter().copied().skip(side).step_by(sides));
+                world.partition(&side, Direction::Both);
+            }
+            world.run_for(secs(cut_for));
+            world.heal();
+            world.run_for(secs(20));
+        }
+        assert!(entries(&world, start, is_removal).is_empty(), "seed {seed}");
+    }
+}
+
+/// The quorum comes back to find a dead elder, and that the next in rank has died too.
+#[test]
+fn a_dead_successor_does_not_hold_up_the_handover_once_a_lost_quorum_is_back() {
+    let mut world = one_section(303, 7, 17);
+    let (sitting, mut after) = (elders(&world), State::clone(&root(&world)));
+    after.members.remove(&world.address(sitting[2]));
+    let seats = after.preferred(&world.setup.params, after.prefix());
+    let mut preferred = seats.iter().map(|seat| world.node_at(&seat.address));
+    let successor = preferred.find(|node| !sitting.contains(node)).unwrap();
+    world.partition(&sitting[..2], Direction::Both);
+    world.kill(sitting[2]);
+    world.run_for(secs(10));
+    world.kill(successor);
+    world.run_for(secs(60));
+    world.heal();
+    // 12 s for the elder and 8 s for its successor, by docs/known-issues.md.
+    let sat = await_removal(&mut world, &sitting[2..3]);
+    assert!(sat <= secs(20), "it sat for {sat:?}");
+}
+
+/// Open: journal/bug-dead-elder-outlasts-a-storm.md.
+#[test]
+#[should_panic(expected = "it still sits")]
+fn a_dead_elder_is_unseated_although_the_others_keep_restarting() {
+    let mut world = one_section(0, 7, 17);
+    let sitting = elders(&world);
+    world.kill(sitting[0]);
+    for _ in 0..15 {
+        world.run_for(secs(4));
+        sitting[1..3].iter().for_each(|elder| world.restart(*elder));
+    }
+    assert!(!world.is_elder(sitting[0]), "it still sits");
+}
+
+/// Open: journal/bug-dead-elder-outlasts-a-storm.md.
+#[test]
+#[should_panic(expected = "they are removed and replaced")]
+fn a_section_outlives_three_of_its_seven_elders_that_die_two_seconds_apart() {
+    let mut world = one_section(0, 7, 17);
+    let dead = some_elders(&mut world, 3);
+    for &elder in &dead {
+        world.kill(elder);
+        world.run_for(secs(2));
+    }
+    await_removal(&mut world, &dead);
 }
