@@ -402,7 +402,11 @@ fn a_radius_may_grow_often_but_only_by_so_many_steps() {
 #[test]
 fn only_the_farthest_copies_are_deleted_and_only_when_room_is_needed() {
     let (mut world, old) = with_extra_copies(51);
-    let (node, used) = (old[0], world.disk(old[0]).used_bytes());
+    // One with few extra copies would also shrink its radius, and so have other ranks.
+    let needs = |node: &HostId| needed(&world, *node) * 100 / world.disk(*node).used_bytes();
+    let node = old.into_iter().min_by_key(needs).unwrap();
+    assert!(needs(&node) < 85);
+    let used = world.disk(node).used_bytes();
     let ranks = |w: &World| {
         let rank = |(chunk, _)| nearest(w, &chunk, 20).iter().position(|n| *n == node).unwrap();
         let mut ranks = Vec::from_iter(w.disk(node).files().map(rank));
