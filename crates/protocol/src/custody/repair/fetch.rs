@@ -10,6 +10,7 @@
 //!
 //! A claim is only a neighbour's word. A chunk that only a few claim, all of whom have long
 //! delivered nothing, may not exist. It is still asked for, but nothing else waits for it.
+//! So it is however many claim it, if all of them keep denying what they have claimed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -44,6 +45,9 @@ const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_s
 const LONGEST_SPARE_REST: Duration = Duration::from_secs(16);
 /// A source that has been asked for this long, and has delivered nothing, is stalled.
 const STALLED_AFTER: Duration = Duration::from_secs(60);
+/// A source that has denied so many of its claims in a row is not believed until it answers otherwise.
+/// Challenges do not settle that, as it is cleared whenever it proves a true claim.
+const DENIALS: u32 = 32;
 /// The time for a hedged request, and between two. A link on which a transfer takes longer is slow,
 /// and gets none.
 const HEDGE_WITHIN: Duration = Duration::from_secs(30);
@@ -121,6 +125,8 @@ pub struct Fetcher {
     owing: BTreeMap<Address, Time>,
     /// The sources that were stalled at the last [`Self::prune`].
     stalled: Flags,
+    /// How many fetches in a row each source has answered with "missing".
+    denials: BTreeMap<Address, u32>,
     chunk_bytes: u64,
     paused_until: Option<Time>,
     /// Pauses since the disk last stored a chunk.
@@ -145,6 +151,7 @@ impl Fetcher {
             spare_rests: BTreeMap::new(),
             owing: BTreeMap::new(),
             stalled: Flags::default(),
+            denials: BTreeMap::new(),
             chunk_bytes: params.chunk_bytes() as u64,
             paused_until: None,
             pauses: 0,
@@ -181,6 +188,8 @@ impl Fetcher {
         let (wants, room) = (neighbours.wants(), storage.room());
         let can_wait = neighbours.can_wait();
         let under_way: BTreeSet<_> = self.transfers.values().map(|t| t.chunk).collect();
+        let denying = neighbours.iter().filter(|(source, _)| self.is_denying(source));
+        let denying = Flags::from_iter(denying.map(|(_, source)| source.flag));
         self.queue.clear();
         self.shortfall = Shortfall::default();
         for (chunk, known) in storage.catalog.missing() {
@@ -196,7 +205,8 @@ impl Fetcher {
             self.shortfall.short += u64::from(usize::from(copies) < HOLDERS);
             let sources = known.claims.among(if copies > 0 { &willing } else { &answering });
             let are_few = usize::from(copies) < RECEIPTS;
-            let is_unbacked = are_few && sources.without(&self.stalled).is_empty();
+            let is_unbacked = are_few && sources.without(&self.stalled).is_empty()
+                || sources.without(&denying).is_empty();
             let copies = if is_unbacked { 0 } else { copies };
             self.shortfall.owed += u64::from(copies > 0 && fits);
             self.shortfall.in_doubt +=
@@ -218,6 +228,10 @@ impl Fetcher {
         if self.shortfall.lacks_room {
             storage.turned_away();
         }
+    }
+
+    fn is_denying(&self, source: &Address) -> bool {
+        self.denials.get(source) >= Some(&DENIALS)
     }
 
     /// The length of a missing chunk, whatever a liar says of it.
@@ -243,6 +257,7 @@ impl Fetcher {
         self.queue.clear();
         self.spare_rests.retain(|source, _| neighbours.get(source).is_some());
         self.owing.retain(|source, _| neighbours.get(source).is_some());
+        self.denials.retain(|source, _| neighbours.get(source).is_some());
         let stalled = self.owing.iter().filter(|(_, since)| cx.now - **since >= STALLED_AFTER);
         let stalled = stalled.filter_map(|(source, _)| neighbours.get(source));
         self.stalled = stalled.map(|source| source.flag).collect();
@@ -270,7 +285,9 @@ impl Fetcher {
             }
             let len = |chunk| storage.catalog.get(chunk).map_or(0, |known| self.len(known));
             let needs = |chunk| footprint(len(chunk) as u32);
-            let coming: u64 = self.transfers.values().map(|transfer| needs(&transfer.chunk)).sum();
+            // Or else a few large chunks that are made up would keep all the room from the real ones.
+            let coming = self.transfers.values().filter(|it| !self.is_denying(&it.source));
+            let coming: u64 = coming.map(|transfer| needs(&transfer.chunk)).sum();
             let room =
                 if group.as_holder { storage.room().free() } else { storage.room().for_spares() };
             if storage.expects(&address) || coming + needs(&address) > room {
@@ -376,6 +393,7 @@ impl Fetcher {
         };
         // A machine that has slept must not take that for the speed of its sources.
         let took = (cx.now - began).min(timeout);
+        let denials = self.denials.remove(&source).unwrap_or(0);
         let (rest, outcome) = match said(result) {
             Ok(wire::Response::Custody(Response::Chunk(chunk)))
                 if chunk.verify(cx.network, address).is_ok() =>
@@ -405,6 +423,7 @@ impl Fetcher {
             }
             Ok(wire::Response::Refused(Refusal::Busy)) => (self.busy_rest(), Ok(())),
             Ok(wire::Response::Custody(Response::Missing)) => {
+                self.denials.insert(source, denials.saturating_add(1));
                 if let Some(flag) = neighbours.flag(&source) {
                     storage.catalog.disclaim(flag, &address);
                 }
