@@ -2,7 +2,7 @@
 
 **W12. Partly fixed.** In a section without a quorum a revoked grant stored chunks, it published a version as the quorum returned, and its writes of saved bytes were acknowledged.
 
-Still open: whoever has a live invite as well can store chunks under a revoked grant, so revoke that invite too. Expected to fail: `one_member_cannot_have_new_chunks_kept_under_a_revoked_grant`.
+Still open: whoever has a live invite as well can store chunks under a revoked grant, so revoke that invite too; even then it can store those that its node announced as a member, until the keepers restart. Expected to fail: `one_member_cannot_have_new_chunks_kept_under_a_revoked_grant`, `a_revoked_node_cannot_have_the_chunks_kept_that_it_only_claimed_as_a_member`.
 
 **Cause.** Holders and elders went by the notices that their section had adopted, and a section without a quorum adopts nothing. An entry is judged by its parent, so a waiting version rode along in the
 entry that adopted the revocation. And a write asks without its stamp first, which holders answer with a receipt if they have the chunk.
@@ -121,6 +121,18 @@ a write has them sign. So a rule gives way in row 5 or in row 9. More receipts w
 
 Each also needs a format for files, an index that knows after a restart which copies lack a proof, forwarding for the new requests, and an inquiry into a holder that gives receipts but no voucher. Each write would take two or three more
 round trips, and a second sync of every copy. We judged that too great a risk to all writes for what it gains, and did not finish it. Revoking the invite ends the writes, and `withdraw --written-by` finds what they have left.
+
+## Since holders vouch
+
+[L17](bug-revoked-node-with-a-last-copy.md#the-fourth-attempt-vouchers-after-the-write) has since been narrowed by the rule *adding*, with vouchers that each node gathers by itself after the write. They refuse nothing that was taken before, so this bug is as it was.
+
+Could they be *demanded*, of members too? Not as they are. Two invites would then make a thief's vouchers, and rows 12 and 13 would return, for every copy that has no voucher yet or whose signers are revoked. That stops
+the repair of saved chunks, which is worse. *Holders* or *both* is still the one thing left to try. It would raise what a thief needs from one live invite to four, and cannot close the bug.
+
+**A second way in.** A keeper takes a chunk from anyone if a neighbour has claimed it and none does now. A thief's node can claim chunks that it has not stored, and bring them after its grant and invite are revoked.
+`a_revoked_node_cannot_have_the_chunks_kept_that_it_only_claimed_as_a_member` shows that with one chunk, and uses no voucher. By reading, one node can plant 65,536 addresses with each keeper, and a keeper forgets
+them when it restarts. It could as well have stored them before the revocation. The rule could go, now that there are vouchers. But it is what saves a last copy that has no live voucher and that its keepers had only heard of,
+so that would trade this for lost data. It was left.
 
 ## The attack
 

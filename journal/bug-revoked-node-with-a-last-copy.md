@@ -2,7 +2,7 @@
 
 **L17. Partly fixed.** Once its invite and a chunk's grant were both revoked, a node that was no member could not hand the chunk over, even if it had the last copy.
 
-Still open: if a record's last copy is on a node whose invite is revoked, its grant is revoked too, and no adult of its section remembers it, then that node cannot hand it over. Expected to fail: `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_member_knows_of`.
+Still open: if a record's last copy is on a node whose invite is revoked, its grant is revoked too, and no adult of its section remembers it, then that node cannot hand it over if both holders who vouched for it are revoked as well, or if it has no voucher, as in the first seconds after it stored the copy. Expected to fail: `a_revoked_node_hands_over_a_last_copy_although_all_who_vouched_for_it_are_revoked_too`, `a_revoked_node_hands_over_a_last_copy_that_it_stored_just_before_it_went_off`.
 
 **How it showed.** By reading. The tests now show it.
 
@@ -13,9 +13,11 @@ While a neighbour has the chunk, the holder fetches it from there, so that a thi
 
 The holders may all be new, and know nothing. So a node whose chunk is refused as revoked asks every adult of that section whether it misses the chunk. One that does takes it, also outside its share, and hands it on as a member.
 
+If nobody remembers it, the node shows [a voucher](#the-fourth-attempt-vouchers-after-the-write) that a holder gave it while it was a member.
+
 **Tests.** `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_its_holders_miss`, `…_that_no_holder_knows_of` and `no_adult_takes_a_strangers_new_chunk_under_a_revoked_grant`.
 
-**What is left, and why.** A section that knows nothing of the address sees a chunk with a revoked stamp, from a party with a revoked invite. A stamp has no date that it could trust. So a thief who has both
+**Why that takes a voucher.** A section that knows nothing of the address sees a chunk with a revoked stamp, from a party with a revoked invite. A stamp has no date that it could trust. So a thief who has both
 sends exactly the same for a chunk that it has just made, and any rule that takes the one takes the other. Revoking the invite is the only remedy against such a thief. To tell them apart takes evidence from before the
 revocation: [the bug of the revoked grant](bug-revoked-grant-writes.md#a-list-of-what-stays) has what was tried. The copy is never deleted meanwhile.
 
@@ -24,7 +26,7 @@ revocation: [the bug of the revoked grant](bug-revoked-grant-writes.md#a-list-of
 ## The attack
 
 By reading only. A thief can put its revoked stamp on a chunk that a holder misses, also while the only others that have it are leaving or silent. The bytes are checked, and no sound copy is replaced.
-It cannot fill a disk that way, as only members' claims make an address known.
+Only members' claims make an address known, but [those may have been the thief's own](bug-revoked-grant-writes.md#since-holders-vouch).
 
 A second attack ran it. The test of `…no_holder_knows_of` fails without the question, and all pass on three other seeds. It found two faults.
 
@@ -48,8 +50,41 @@ as a thief can name chunks there before the revocation and store them after it.
 The large fix, [a proof by the elders with every copy](bug-revoked-grant-writes.md#a-proof-with-each-copy), was then built in the simulator. The expected failure passes with it. But a thief with four of a chunk's holders, or with the keys of a retired quorum,
 stored 20 of 20 chunks after its grant and all its invites were revoked. And after a re-founding without the old state, none of 20 saved chunks got back to its holders. It was taken out.
 
-If all who stored the chunk are revoked, no rule can take this copy and refuse a thief's: the argument is there too. Short of that, the bug can be narrowed, in two ways that are not finished:
+If all who stored the chunk are revoked, no rule can take this copy and refuse a thief's: the argument is there too. Short of that, two ways to narrow the bug were left:
 
 - **Take the chunk if it carries the voucher of a holder whose invite is still live.** That invite could hand it over anyway. In the simulator the expected failure passes, and no attack got further than today.
   It has no format for files, it adds two round trips and a sync to every write, and as built it failed 2 of 60 seeds of the sweep and writes that need a forwarder.
 - **Have new keepers inherit the addresses that their neighbours have lost.** This is only an idea. It would not help if all keepers go at once, and a liar's list must not become a thief's way in.
+
+## The fourth attempt: vouchers after the write
+
+This is the first of those two ways, and it is in the program. What made the prototype costly was that the voucher was part of the write. It need not be, as nothing is refused for the lack of one.
+
+- Four seconds after a member has stored a copy, by a write or by repair, it asks two other holders for a voucher. One signature covers up to 128 addresses, and comes with the signer's join. If a holder does not answer, the next is asked.
+- An adult signs only for chunks that it has on disk as a holder.
+- The node keeps its vouchers in its journal, so chunks' files are as they were. It drops one with the last of its chunks, and asks another holder if a signer is revoked. At its start it asks for those that it lacks.
+- If a hand-over is refused as revoked, it sends the chunk again with a voucher. A keeper takes it if the signer's invite is live, and if its neighbours have told what they have and none has that chunk.
+
+**What a thief gains.** Its own vouchers end with its invites, and while one of those is live it can [store anyway](bug-revoked-grant-writes.md). An honest holder's voucher lets it put back a chunk which that holder really had, and which
+the section has since lost. That is just what this bug asks for. A voucher names no stamp, so such a chunk may come back under the thief's. A purged chunk is refused as ever.
+
+**Tests.** `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_member_knows_of` was the expected failure. `…_by_its_voucher` runs real processes. The others are `…_although_one_who_vouched_for_it_is_revoked_too`,
+`a_node_replaces_the_vouchers_of_those_who_are_revoked_while_it_runs`, `a_node_gets_a_voucher_although_three_holders_do_not_answer`, `a_node_asks_once_for_each_voucher_and_drops_it_with_its_last_chunk`,
+`a_thief_whose_grant_and_invites_are_all_revoked_stores_nothing_with_vouchers` and `a_voucher_does_not_let_a_thief_put_its_stamp_on_a_chunk_that_neighbours_have`.
+
+**Cost.** Two requests, `Vouch` and `StoreVouched`, and a table in the journal. No write waits for them. These figures are worked out and not measured:
+
+| for each copy | if many come together | if it comes alone |
+|---|---|---|
+| traffic, at the lowest priority | 140 bytes | 1.2 KB |
+| journal, besides the database's own overhead | 70 bytes | 1 KB |
+| memory | 130 bytes | 1.2 KB |
+
+Each voucher is also one write to the journal, which a vote may wait behind. The capacity does not count the journal. A lying holder can make a node keep one voucher for each chunk, or hold up each page of 128 for 20 s by answering late.
+
+**What is left, and whether anything can be tried.**
+
+- *Both signers are revoked while the node is off, or together with it.* More signers would make that rarer, at the same cost again for each. No number closes it, as [row 9](bug-revoked-grant-writes.md#a-proof-with-each-copy) shows.
+- *The copy has no voucher.* The node went off within seconds of storing it, or no other holder had it, or it has always been of another section. Only vouchers inside the write would cover an acknowledged chunk from its first moment,
+  and that is the prototype above. A copy that is fetched would still have to bring them along.
+- Inheriting lost addresses was not built. It helps only where a keeper outlives the loss, and an inherited list has no signer that the steward could revoke.

@@ -31,7 +31,10 @@ impl FrameMessage for Call {
             | Request::Forward { request: Forwarded::Write { chunk: Some(chunk), .. }, .. } => {
                 Some(&mut chunk.bytes)
             }
-            Request::Custody(custody::Request::Store { chunk, .. }) => Some(&mut chunk.bytes),
+            Request::Custody(
+                custody::Request::Store { chunk, .. }
+                | custody::Request::StoreVouched { chunk, .. },
+            ) => Some(&mut chunk.bytes),
             _ => None,
         }
     }

@@ -336,7 +336,9 @@ pub fn upload_bytes(request: &Request) -> Option<u64> {
         | Request::Forward { request: Forwarded::Write { chunk, .. }, .. } => {
             chunk.as_ref().map(|chunk| chunk.bytes.len() as u64)
         }
-        Request::Custody(custody::Request::Store { chunk, .. }) => Some(chunk.bytes.len() as u64),
+        Request::Custody(
+            custody::Request::Store { chunk, .. } | custody::Request::StoreVouched { chunk, .. },
+        ) => Some(chunk.bytes.len() as u64),
         _ => None,
     }
 }

@@ -12,6 +12,7 @@ use crate::contact::NodeInfo;
 use crate::history::{Certified, Entry, Generation, Section};
 use crate::map::Map;
 use crate::names::{Head, Name};
+use crate::voucher::Voucher;
 use crate::{Address, Contact, Hash, Invite, Notices, SecretKey, Stamp};
 
 /// Who a node is. It is stored with the votes, so that to lose them is to lose the key too.
@@ -26,6 +27,9 @@ pub struct Identity {
 /// Where an entry stands in one node's archive: one place after its parent. A generation would not
 /// do, as it jumps at a merge or a re-founding.
 pub type Position = u64;
+
+/// Names a voucher in one node's journal.
+pub type VoucherId = u64;
 
 /// Where to find the versions that re-foundings have undone, and that are still to be brought back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +75,10 @@ pub enum Record {
     Cleared(Generation),
     /// Sets [`Journal::is_copy`] again, as the node has moved to a history in which it has not been cleared.
     Distrusted,
+    /// Adds a verified voucher for some of the node's copies.
+    Voucher(VoucherId, Arc<Voucher>),
+    /// Deletes one.
+    DropVoucher(VoucherId),
 }
 
 /// What a starting node is given of its journal. The entries stay on disk.
@@ -99,6 +107,7 @@ pub struct Journal {
     pub routes: Vec<NodeInfo>,
     pub notices: Notices,
     pub abandoned: Abandoned,
+    pub vouchers: BTreeMap<VoucherId, Arc<Voucher>>,
 }
 
 /// Work for the disk. Each gets exactly one [`DiskResult`], unless the node dies first.

@@ -35,6 +35,7 @@ pub mod relays;
 pub mod release;
 mod share;
 pub mod testing;
+pub mod voucher;
 pub mod wire;
 pub mod zone;
 

@@ -1,13 +1,15 @@
 //! A node's identity and journal, in one redb file.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition};
 use sectionstore_os::FileId;
-use sectionstore_protocol::disk::{Identity, Journal, Position, Record};
+use sectionstore_protocol::disk::{Identity, Journal, Position, Record, VoucherId};
 use sectionstore_protocol::history::Entry;
+use sectionstore_protocol::voucher::Voucher;
 use sectionstore_protocol::{Hash, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,6 +22,8 @@ use crate::{StoreError, files, format};
 /// Values of which only the latest counts, by name.
 pub(crate) const LATEST: TableDefinition<&str, &[u8]> = TableDefinition::new("latest");
 const ENTRIES: TableDefinition<&[u8; 32], &[u8]> = TableDefinition::new("entries");
+/// It is made with the first voucher.
+const VOUCHERS: TableDefinition<VoucherId, &[u8]> = TableDefinition::new("vouchers");
 /// The keys of `ENTRIES`, oldest first.
 const POSITIONS: TableDefinition<(Position, &[u8; 32]), ()> = TableDefinition::new("positions");
 /// Logs, in the order of their keys.
@@ -151,6 +155,7 @@ impl JournalFile {
                 routes: latest(read, "routes")?.unwrap_or_default(),
                 notices: latest(read, "notices")?.unwrap_or_default(),
                 abandoned: latest(read, "abandoned")?.unwrap_or_default(),
+                vouchers: vouchers(read)?,
             })
         })
     }
@@ -350,6 +355,10 @@ fn write(
                 Record::Cleared(at) => latest.insert("cleared", &*codec::encode(at)),
                 Record::Distrusted if mark.is_none() => latest.remove("mark"),
                 Record::Distrusted => Ok(None),
+                Record::Voucher(id, voucher) => {
+                    write.open_table(VOUCHERS)?.insert(id, &*codec::encode(voucher)).map(|_| None)
+                }
+                Record::DropVoucher(id) => write.open_table(VOUCHERS)?.remove(id).map(|_| None),
             }?;
         }
     }
@@ -371,6 +380,18 @@ fn latest<T: DeserializeOwned>(
 
 fn log<T: DeserializeOwned>(read: &ReadTransaction, log: LogTable) -> Result<Vec<T>, redb::Error> {
     read.open_table(log)?.iter()?.map(|row| decode(row?.1.value())).collect()
+}
+
+fn vouchers(read: &ReadTransaction) -> Result<BTreeMap<VoucherId, Arc<Voucher>>, redb::Error> {
+    let table = match read.open_table(VOUCHERS) {
+        Err(redb::TableError::TableDoesNotExist(_)) => return Ok(BTreeMap::new()),
+        table => table?,
+    };
+    let rows = table.iter()?.map(|row| {
+        let (id, voucher) = row?;
+        Ok((id.value(), decode(voucher.value())?))
+    });
+    rows.collect()
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::consensus::Logged;
@@ -12,6 +13,7 @@ use sectionstore_protocol::contact::NodeInfo;
 use sectionstore_protocol::disk::{DiskError, Identity, Record};
 use sectionstore_protocol::history::{Section, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::testing::{Cast, key};
+use sectionstore_protocol::voucher::Voucher;
 use sectionstore_protocol::{Address, Contact, Invite, Params, codec};
 use sectionstore_store::{Store, StoreError};
 use tempfile::{TempDir, tempdir};
@@ -298,6 +300,22 @@ fn a_vote_with_a_flipped_bit_is_an_error_and_never_another_vote() {
     fs::write(&path, file).unwrap();
     let loaded = Store::open(dir.path(), None).and_then(|mut store| store.journal.load());
     assert!(matches!(loaded, Err(StoreError::Damaged(..))), "{loaded:?}");
+}
+
+#[test]
+fn a_voucher_outlasts_a_restart_and_a_new_head_until_it_is_dropped() {
+    let ((dir, mut store), mut cast) = (fresh(), cast());
+    assert!(store.journal.load().unwrap().vouchers.is_empty());
+    let section = Section::genesis(&cast.network);
+    let [dropped, kept] = [1, 2].map(|node| {
+        let (join, chunks) = (cast.join(&section, node, None), vec![chunk(10).0]);
+        Arc::new(Voucher::new(&cast.network, &key("node", node), join, chunks))
+    });
+    store.journal.append(&[Record::Voucher(0, dropped), Record::Voucher(1, kept.clone())]).unwrap();
+    store.journal.append(&[Record::DropVoucher(0), Record::Head(section)]).unwrap();
+    drop(store);
+    let journal = Store::open(dir.path(), None).unwrap().journal.load().unwrap();
+    assert_eq!(journal.vouchers, [(1, kept)].into());
 }
 
 #[test]

@@ -244,6 +244,8 @@ impl Disk {
             Record::Contacts(contacts) => self.journal.contacts = contacts,
             Record::Routes(routes) => self.journal.routes = routes,
             Record::Notices(notices) => self.journal.notices = notices,
+            Record::Voucher(id, voucher) => _ = self.journal.vouchers.insert(id, voucher),
+            Record::DropVoucher(id) => _ = self.journal.vouchers.remove(&id),
             Record::Abandoned(heads) => self.journal.abandoned = heads,
             Record::Trusted => (self.journal.is_copy, self.journal.is_vouched) = (false, false),
             Record::Cleared(at) => self.journal.cleared_at = Some(at),

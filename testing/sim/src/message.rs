@@ -61,7 +61,13 @@ impl Message {
     pub fn chunk_bytes(&self) -> usize {
         match (self.request(), self.response()) {
             (Some(Request::Write { chunk: Some(chunk), .. }), _) => chunk.bytes.len(),
-            (Some(Request::Custody(custody::Request::Store { chunk, .. })), _) => chunk.bytes.len(),
+            (
+                Some(Request::Custody(
+                    custody::Request::Store { chunk, .. }
+                    | custody::Request::StoreVouched { chunk, .. },
+                )),
+                _,
+            ) => chunk.bytes.len(),
             (Some(Request::Forward { request, .. }), _) => request.chunk_bytes(),
             (_, Some(Response::Whole(bytes))) => bytes.len(),
             (_, Some(Response::Slice(slice))) => slice.encoded.len(),
@@ -145,7 +151,10 @@ impl From<&Request> for Kind {
             Request::OwnVotes => Self::OwnVotes,
             Request::Confirm { .. } | Request::Consent => Self::Confirm,
             Request::Read { .. } => Self::Read,
-            Request::Write { .. } | Request::Custody(custody::Request::Store { .. }) => Self::Write,
+            Request::Write { .. }
+            | Request::Custody(
+                custody::Request::Store { .. } | custody::Request::StoreVouched { .. },
+            ) => Self::Write,
             Request::Custody(_) => Self::Custody,
             Request::Forward { request, .. } => Self::from(&Request::from(request.clone())),
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
-use sectionstore_lab::{Address, wait_for, wait_until};
+use sectionstore_lab::{Address, Node, wait_for, wait_until};
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::notice::{List, StewardKey, StewardNotice, Swap};
 use sectionstore_protocol::relays::Relay;
@@ -250,6 +250,46 @@ fn grants_and_invites_are_revoked_and_an_invite_is_issued_again() -> Result<()> 
     )?;
     let entries = shell.json("steward ledger Ada")?["entries"].clone();
     assert!(entries[0]["revoked"].is_string() && entries[1]["revoked"].is_null(), "{entries}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_by_its_voucher() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script(&format!("ln -s {}/steward steward", network.dir().display()))?;
+    let grant: Grant = shell.run("steward grant")?.parse()?;
+    shell.write("grant", grant.to_string());
+    shell.write("scan", "a page of the census");
+    shell.run("put scan --grant grant")?;
+    network.await_copies(&[Address::of(b"a page of the census")].into(), 7)?;
+    let elders = network.settle_seats()?.elders();
+    let mut others = network.nodes()?;
+    let last = others.remove(others.iter().position(|it| !elders.contains(&it.address)).unwrap());
+    let address = sectionstore_protocol::Address::of_chunk(b"a page of the census");
+    let is_in_journal = |wanted: [u8; 32]| {
+        Ok(fs::read(last.dir.join("journal.redb"))?.windows(32).any(|bytes| bytes == wanted))
+    };
+    wait_until("it has a voucher", || is_in_journal(address.0))?;
+    shell.run("steward revoke grant --yes")?;
+    // A later write shows that the voucher's has ended.
+    wait_until("it has the revocation", || is_in_journal(grant.public().0))?;
+    network.kill(&last)?;
+    network.settle()?;
+    shell.run(&format!("steward revoke {} --yes", last.address))?;
+
+    others.iter().try_for_each(|node| network.kill(node))?;
+    for node in &others {
+        fs::remove_file(node.dir.join("chunks").join(address.to_string()))?;
+        fs::remove_file(node.dir.join("index"))?;
+    }
+    network.restart(&others)?;
+    network.settle()?;
+    network.restart(std::slice::from_ref(&last))?;
+    let has = |node: &&Node| node.dir.join("chunks").join(address.to_string()).exists();
+    wait_until("the last copy is handed over", || Ok(others.iter().filter(has).count() >= 5))?;
+    assert!(!network.map()?.adults().contains(&last.address));
     Ok(())
 }
 

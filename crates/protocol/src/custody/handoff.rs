@@ -10,8 +10,9 @@
 //! Three holders may lie. So if only three say yes, the node asks again once the others have had time
 //! to fetch the chunk, and then sends it to one that still lacks it.
 //!
-//! A node whose invite is revoked cannot show a holder that a chunk under a revoked grant is no new
-//! one. So it gives such a chunk to any adult of the section that misses it, which then hands it on.
+//! A node whose invite is revoked must show a holder that a chunk under a revoked grant is no new one.
+//! So it sends a refused chunk again with a [voucher](super::vouchers). If that does not help, it gives
+//! the chunk to any adult of the section that misses it, which then hands it on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,6 +21,7 @@ use super::catalog::Known;
 use super::peers::Provers;
 use super::proofs::MOST_ASKED;
 use super::storage::{Purpose, Storage, Work};
+use super::vouchers::Vouchers;
 use crate::chunk::{BadChunk, Chunk};
 use crate::crypto::Nonces;
 use crate::history::{Join, Section, Tip};
@@ -91,7 +93,8 @@ pub struct Handoff {
     refused: BTreeSet<Address>,
     /// The chunks that are being read from the disk, and whom each is for.
     loading: BTreeMap<Address, (PublicKey, Tip)>,
-    sending: BTreeMap<CallId, (Callee, Address)>,
+    /// Each with its chunk, unless it is being sent with a voucher already.
+    sending: BTreeMap<CallId, (Callee, Address, Option<Chunk>)>,
 }
 
 impl Handoff {
@@ -272,22 +275,32 @@ impl Handoff {
     ) {
         if let Some((to, chunk)) = self.loading.remove(&address).zip(chunk) {
             let timeout = time_to_store(cx, &chunk);
-            let store = Request::Store { address, chunk: chunk.into(), join: self.join.clone() };
-            self.sending.insert(peers.call(cx, to, store, timeout), (to, address));
+            let join = self.join.clone();
+            let store = Request::Store { address, chunk: chunk.clone().into(), join };
+            self.sending.insert(peers.call(cx, to, store, timeout), (to, address, Some(chunk)));
         }
     }
 
     pub fn handle_reply(
         &mut self,
-        cx: &Context,
-        peers: &mut Provers,
-        id: CallId,
-        result: CallResult,
+        cx: &mut Context,
+        vouchers: &Vouchers,
+        (peers, nonces): (&mut Provers, &mut Nonces),
+        (id, result): (CallId, CallResult),
     ) {
-        if let Some((to, chunk)) = self.sending.remove(&id) {
+        if let Some((to, address, chunk)) = self.sending.remove(&id) {
             let revoked = wire::Response::Refused(Refusal::Chunk(BadChunk::Revoked));
             if result.as_ref().is_ok_and(|reply| reply.response == revoked) {
-                self.refused.insert(chunk);
+                self.refused.insert(address);
+                // Any of them, as this node may not have heard that a signer is revoked.
+                if let Some(chunk) = chunk
+                    && let Some(voucher) =
+                        nonces.rng().choice(Vec::from_iter(vouchers.live(&address)))
+                {
+                    let (timeout, voucher) = (time_to_store(cx, &chunk), voucher.clone().into());
+                    let store = Request::StoreVouched { address, chunk: chunk.into(), voucher };
+                    self.sending.insert(peers.call(cx, to, store, timeout), (to, address, None));
+                }
             }
             // That is about one chunk. If the adult were passed over for the others, they would go to
             // more adults that are not their keepers, and so on for ever.

@@ -10,7 +10,7 @@
 //! | fetches | a chunk if fewer *usable* adults are ahead of it than there are keepers. An adult is not usable if it is unreachable, is leaving, fails challenges, or lacks the chunk and is full or has long failed to get its chunks. Another copy is always safe, so this needs no quorum. | `neighbours`, `repair` |
 //! | keeps | every copy for as long as there is room. The *extra* ones serve readers, and the next storm. | `room` |
 //! | deletes | only to make room, and only once five adults ahead of it have proved their copies. Or at once, what the root has [purged](crate::notice::Takedowns). | `evict`, `storage` |
-//! | hands over | an extra copy that the holders lack. | `handoff` |
+//! | hands over | an extra copy that the holders lack. | `handoff`, `vouchers` |
 //! | resizes | its radius, so that its share fits its disk. | `repair::resize` |
 //! | leaves | once four of the next holders have proved each chunk that it has, and while they stay. | `leave` |
 //!
@@ -39,8 +39,10 @@ mod repair;
 mod room;
 mod serve;
 mod storage;
+mod vouchers;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use evict::Evictor;
@@ -53,13 +55,15 @@ pub use refusers::ForwardedWrite;
 use refusers::Refusers;
 use repair::{Refused, Repair};
 use serve::Server;
-use storage::{Purpose, Question, RequestKind, Storage, Work};
+use storage::{Purpose, Question, RequestKind, Shown, Storage, Work};
+use vouchers::Vouchers;
 
 use crate::chunk::{Chunk, footprint};
 use crate::crypto::Nonces;
-use crate::disk::{DiskResult, Done};
+use crate::disk::{DiskResult, Done, VoucherId};
 use crate::history::{Generation, Intent, Join, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
+use crate::voucher::{MAX_VOUCHED, Voucher};
 use crate::wire::custody::{PAGE, Request, Response, Stats};
 use crate::wire::{self, Refusal};
 use crate::{Address, PublicKey, Time};
@@ -92,6 +96,7 @@ pub struct Custody {
     peers: Provers,
     evictor: Evictor,
     handoff: Handoff,
+    vouchers: Vouchers,
     /// Once its owner wants it to leave. This outlasts its membership.
     leave: Option<Box<Leave>>,
     /// Whether it has caught up since its start. Until then it deletes nothing and hands nothing
@@ -115,6 +120,7 @@ impl Custody {
             peers: Provers::default(),
             evictor: Evictor::default(),
             handoff: Handoff::default(),
+            vouchers: Vouchers::default(),
             leave: None,
             has_section: false,
             totals: Stats::default(),
@@ -135,7 +141,13 @@ impl Custody {
         self
     }
 
-    /// Has the node show `join`, its own, with each chunk that it hands over.
+    /// Takes over the vouchers of the journal.
+    pub fn with_vouchers(mut self, stored: BTreeMap<VoucherId, Arc<Voucher>>) -> Self {
+        self.vouchers = Vouchers::new(stored, &self.storage);
+        self
+    }
+
+    /// Has the node show `join`, its own, with each chunk that it hands over or vouches for.
     pub fn with_join(mut self, join: Join) -> Self {
         self.handoff.join = Some(join.into());
         self
@@ -163,6 +175,7 @@ impl Custody {
         }
         self.refusers.handle_section(cx);
         self.handoff.handle_section(cx, &mut self.storage);
+        self.vouchers.handle_section(cx.now);
         self.evictor.restart(cx, &mut self.peers);
         self.has_section = true;
         self.drive(cx);
@@ -170,8 +183,11 @@ impl Custody {
 
     /// The node has started, or has other notices.
     pub fn handle_notices(&mut self, cx: &mut Context) {
+        let lacks_vouchers = self.vouchers.handle_notices(cx);
         if self.storage.follow_notices(cx) {
             self.repair.iter_mut().for_each(|repair| repair.set_dirty(cx.now));
+            self.drive(cx);
+        } else if lacks_vouchers {
             self.drive(cx);
         }
     }
@@ -185,7 +201,8 @@ impl Custody {
         request: wire::Request,
     ) {
         let (address, asks) = match request {
-            wire::Request::Write { .. } | wire::Request::Custody(Request::Store { .. })
+            wire::Request::Write { .. }
+            | wire::Request::Custody(Request::Store { .. } | Request::StoreVouched { .. })
                 if self.is_closed() =>
             {
                 return cx.out.reply(id, wire::Response::Refused(Refusal::Busy));
@@ -209,7 +226,10 @@ impl Custody {
                 (address, RequestKind::Proof(range))
             }
             wire::Request::Custody(Request::Store { address, chunk, join }) => {
-                (address, RequestKind::Keep(chunk, join))
+                (address, RequestKind::Keep(chunk, join.map_or(Shown::Nothing, Shown::Join)))
+            }
+            wire::Request::Custody(Request::StoreVouched { address, chunk, voucher }) => {
+                (address, RequestKind::Keep(chunk, Shown::Voucher(voucher)))
             }
             wire::Request::Custody(Request::Fetch { address, need }) => {
                 (address, RequestKind::Copy(need))
@@ -282,6 +302,11 @@ impl Custody {
                 let is_missed = |chunk| serve::is_missed(&self.storage, Some(place), chunk);
                 return Ok(Response::Held(chunks.iter().map(is_missed).collect()));
             }
+            Request::Vouch { .. } if !cx.section.knows(&from) => return Err(Refusal::Stranger),
+            Request::Vouch { chunks } if chunks.len() <= MAX_VOUCHED => {
+                let join = self.handoff.join.as_ref().ok_or(Refusal::NotResponsible)?;
+                return Ok(vouchers::vouch(cx, &self.storage, join, chunks));
+            }
             Request::Stock => return Ok(Response::Stock(self.stats())),
             _ => return Err(Refusal::Nonsense),
         }
@@ -293,6 +318,7 @@ impl Custody {
         self.refusers.awaits(id)
             || self.evictor.awaits(id)
             || self.handoff.awaits(id)
+            || self.vouchers.awaits(id)
             || self.leave.as_ref().is_some_and(|leave| leave.awaits(id))
             || self.repair.as_ref().is_some_and(|repair| repair.awaits(id))
     }
@@ -305,7 +331,9 @@ impl Custody {
         } else if self.evictor.awaits(id) {
             self.evictor.handle_reply(cx, storage, (peers, nonces), (id, result));
         } else if self.handoff.awaits(id) {
-            self.handoff.handle_reply(cx, peers, id, result);
+            self.handoff.handle_reply(cx, &self.vouchers, (peers, nonces), (id, result));
+        } else if self.vouchers.awaits(id) {
+            self.vouchers.handle_reply(cx, storage, id, result);
         } else if let Some(leave) = self.leave.as_mut().filter(|leave| leave.awaits(id)) {
             let place = self.repair.as_ref().map(|repair| &repair.neighbours);
             leave.handle_reply(cx, (storage, place), (peers, nonces), (id, result));
@@ -362,6 +390,13 @@ impl Custody {
         if let (Purpose::Fetch, Work::Store(chunk), Ok(_)) = (&job.purpose, &job.work, &result) {
             self.totals.fetched_chunks += 1;
             self.totals.fetched_bytes += chunk.bytes.len() as u64;
+        }
+        match (&job.work, &result) {
+            (Work::Store(_), Ok(_)) => self.vouchers.handle_stored(cx.now, job.address),
+            (Work::Delete(_), Ok(_)) => {
+                self.vouchers.handle_deleted(cx, &self.storage, &job.address)
+            }
+            _ => {}
         }
         if let Some(repair) = &mut self.repair {
             repair.handle_disk(cx, &job, &result);
@@ -548,7 +583,16 @@ impl Custody {
                 place.filter(|place| place.is_adult()).map(|place| place.assigned_share());
             handoff_at = self.handoff.drive(cx, storage, assigned_share, (peers, nonces));
         }
+        let vouchers_at = place.and_then(|place| self.vouchers.drive(cx, storage, place));
         let (refusers_at, salvage_at) = (self.refusers.poll_timeout(), storage.poll_timeout());
-        self.wake = earliest([repair_at, leave_at, evict_at, handoff_at, refusers_at, salvage_at]);
+        self.wake = earliest([
+            repair_at,
+            leave_at,
+            evict_at,
+            handoff_at,
+            vouchers_at,
+            refusers_at,
+            salvage_at,
+        ]);
     }
 }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use super::catalog::Known;
 use super::neighbours::{Neighbour, Neighbours};
 use super::room::Watermark;
-use super::storage::{Job, Purpose, Question, RequestKind, Storage, Work};
+use super::storage::{Job, Purpose, Question, RequestKind, Shown, Storage, Work};
+use super::vouchers;
 use crate::chunk::{self, Chunk, Slice, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
-use crate::history::Join;
 use crate::io::{Context, Origin};
 use crate::names::Version;
 use crate::network::{HOLDERS, RECEIPTS};
@@ -176,11 +176,12 @@ impl Server {
             RequestKind::Stamp => Work::Check,
             RequestKind::LostStamp => Work::Recall,
             RequestKind::Keep(..) if expected => Work::Check,
-            RequestKind::Keep(chunk, join) => {
+            RequestKind::Keep(chunk, shown) => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
                 // Anyone can call a new chunk a hand-over.
-                match sender(cx, from, join.as_deref()) {
+                match sender(cx, from, shown) {
                     _ if is_missed(storage, place, address) => {}
+                    _ if is_vouched_and_gone(cx, storage, place, (address, shown)) => {}
                     Sender::Node => {}
                     Sender::RevokedNode => cx.check_grant(&chunk.stamp)?,
                     Sender::Stranger => {
@@ -394,6 +395,26 @@ pub fn is_missed(storage: &Storage, place: Option<&Neighbours>, chunk: &Address)
     known.map_or(has_had, |it| !it.held && it.claims.among(&usable()).is_empty())
 }
 
+/// Whether a holder has had this chunk, by its own word, and no neighbour has it now.
+///
+/// The voucher names no stamp. So while a neighbour has the chunk, or may not have told of it yet, the
+/// node fetches it from there. Otherwise a thief could put its own stamp on another publisher's chunk.
+fn is_vouched_and_gone(
+    cx: &Context,
+    storage: &Storage,
+    place: Option<&Neighbours>,
+    (chunk, shown): (&Address, &Shown),
+) -> bool {
+    let (Shown::Voucher(voucher), Some(place)) = (shown, place) else { return false };
+    let (heard, unheard): (Vec<_>, Vec<_>) = place.within_reach().partition(|(_, it)| it.heard);
+    // Three liars may never tell.
+    let has_heard = unheard.is_empty() || !heard.is_empty() && unheard.len() < RECEIPTS;
+    has_heard
+        && storage.catalog.get(chunk).is_none()
+        && voucher.chunks.contains(chunk)
+        && vouchers::counts(cx, voucher)
+}
+
 /// Whether this node may take the chunk that it is asked to write.
 fn is_responsible(
     cx: &Context,
@@ -403,12 +424,12 @@ fn is_responsible(
 ) -> bool {
     let Question { from, address, asks, .. } = question;
     match asks {
-        RequestKind::Keep(chunk, join) => {
+        RequestKind::Keep(chunk, shown) => {
             place.share().covers(address)
                 || is_missed(storage, Some(place), address)
                 || is_next_in_line(cx, place, address)
                     && footprint(chunk.bytes.len() as u32) <= storage.room().for_spares()
-                    && matches!(sender(cx, from, join.as_deref()), Sender::Node)
+                    && matches!(sender(cx, from, shown), Sender::Node)
         }
         _ => place.assigned_share().covers(address),
     }
@@ -436,10 +457,11 @@ enum Sender {
     Stranger,
 }
 
-fn sender(cx: &Context, from: &Origin, join: Option<&Join>) -> Sender {
+fn sender(cx: &Context, from: &Origin, shown: &Shown) -> Sender {
     if cx.section.knows(&from.key) {
         return Sender::Node;
     }
+    let join = if let Shown::Join(join) = shown { Some(join) } else { None };
     let join = join.filter(|join| join.key == from.key && join.verify(cx.network));
     match join.map(|join| cx.is_live(join.invitation.credential(cx.network))) {
         Some(Some(true)) => Sender::Node,

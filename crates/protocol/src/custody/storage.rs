@@ -21,6 +21,7 @@ use crate::disk::{DiskError, DiskOp, DiskResult, Done};
 use crate::history::Join;
 use crate::io::{Context, DiskId, Origin, RequestId, back_off};
 use crate::notice::Takedown;
+use crate::voucher::Voucher;
 use crate::wire::custody::Need;
 use crate::{Address, Hash, Time};
 
@@ -81,11 +82,20 @@ pub struct Question {
 pub enum RequestKind {
     Read(Option<Range<u32>>),
     Receipt { nonce: Hash, chunk: Option<Box<Chunk>> },
-    Keep(Box<Chunk>, Option<Box<Join>>),
+    Keep(Box<Chunk>, Shown),
     Proof(Range<u32>),
     Copy(Need),
     Stamp,
     LostStamp,
+}
+
+/// What comes with a chunk that is handed over.
+#[derive(Clone, Debug)]
+pub enum Shown {
+    Nothing,
+    /// The sender's own.
+    Join(Box<Join>),
+    Voucher(Box<Voucher>),
 }
 
 impl RequestKind {

@@ -4,6 +4,7 @@ use super::*;
 use crate::chunk::Slice;
 use crate::contact::NodeInfo;
 use crate::map::Correction;
+use crate::voucher::Voucher;
 use crate::wire::{
     Call, ConsentStatus, Forwarded, Note, NoteBody, Refusal, Reply, Request, Response,
 };
@@ -67,7 +68,14 @@ fn custody_requests(parts: &Parts) -> Vec<custody::Request> {
         Request::Lost { after: Some(address) },
         Request::Misses { chunks: vec![address] },
         Request::LostStamp { address },
+        Request::Vouch { chunks: vec![address] },
+        Request::StoreVouched { address, chunk: Box::new(parts.chunk()), voucher: voucher(parts) },
     ]
+}
+
+fn voucher(Parts { cast, section, .. }: &Parts) -> Box<Voucher> {
+    let join = cast.clone().join(section, 1, None);
+    Voucher::new(&cast.network, &key("node", 1), join, vec![ADDRESS, OTHER]).into()
 }
 
 pub fn replies(parts: &Parts) -> Vec<Reply> {
@@ -136,6 +144,7 @@ fn custody_responses(parts: &Parts) -> Vec<custody::Response> {
         Response::Held(vec![true, false]),
         Response::Stock(stats),
         Response::Stamp(Box::new(parts.chunk().stamp)),
+        Response::Voucher(voucher(parts)),
     ]
 }
 

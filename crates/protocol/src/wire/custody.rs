@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Priority;
 use crate::chunk::{Chunk, Slice};
 use crate::history::Join;
+use crate::voucher::Voucher;
 use crate::{Address, Hash, Prefix, Release, Share, Stamp};
 
 /// The most addresses in one message: 70 KB, which takes a slow link a few seconds.
@@ -64,6 +65,12 @@ pub enum Request {
     /// The stamp of a chunk that [`Request::Lost`] lists, which shows that the node has not made it up.
     /// Gives [`Response::Stamp`] or [`Response::Missing`].
     LostStamp { address: Address },
+    /// Asks for the node's signed word for those of these chunks, up to [`MAX_VOUCHED`](crate::voucher::MAX_VOUCHED),
+    /// that it has as a holder. Only members may. Gives [`Response::Voucher`] or [`Response::Missing`].
+    Vouch { chunks: Vec<Address> },
+    /// Like [`Request::Store`], for a chunk that was refused as revoked. It is taken from anyone if the
+    /// voucher names it, the signer's invite is live, and the callee can get it from no neighbour.
+    StoreVouched { address: Address, chunk: Box<Chunk>, voucher: Box<Voucher> },
 }
 
 /// Why a chunk is fetched, the most pressing first.
@@ -87,12 +94,13 @@ impl Request {
             // A node that is slow to answer this is shown as silent.
             Self::Stock => Priority::Reader,
             Self::ListShare { .. } | Self::Offer { .. } | Self::Has { .. } => Priority::Urgent,
-            Self::Misses { .. } => Priority::Urgent,
+            Self::Misses { .. } | Self::StoreVouched { .. } => Priority::Urgent,
             Self::Fetch { need: Need::Urgent { .. }, .. } | Self::Store { .. } => Priority::Urgent,
             Self::Fetch { need: Need::Spare, .. } | Self::List { .. } | Self::Lost { .. } => {
                 Priority::Spare
             }
             Self::Prove { .. } | Self::Stamp { .. } | Self::LostStamp { .. } => Priority::Scrub,
+            Self::Vouch { .. } => Priority::Scrub,
         }
     }
 }
@@ -135,6 +143,7 @@ pub enum Response {
     /// The node's own word, which is only for people to look at.
     Stock(Stats),
     Stamp(Box<Stamp>),
+    Voucher(Box<Voucher>),
 }
 
 impl From<Response> for super::Response {

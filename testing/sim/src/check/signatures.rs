@@ -22,6 +22,7 @@ use sectionstore_protocol::history::{
 use sectionstore_protocol::io::NetOp;
 use sectionstore_protocol::names::{StampedVersion, Version};
 use sectionstore_protocol::notice::{Issuer, Notices};
+use sectionstore_protocol::voucher::Voucher;
 use sectionstore_protocol::wire::{Note, NoteBody, Request, Response, custody};
 use sectionstore_protocol::{Address, Contact, Hash, Network, PublicKey, Signature, codec};
 use serde::Serialize;
@@ -74,6 +75,9 @@ impl Signatures<'_> {
                 join.iter().try_for_each(|join| self.join(join))?;
                 self.chunk(address, chunk)
             }
+            Request::Custody(custody::Request::StoreVouched { address, chunk, voucher }) => {
+                self.voucher(voucher).and_then(|()| self.chunk(address, chunk))
+            }
             other => has_no_garbage(other),
         }
     }
@@ -88,6 +92,7 @@ impl Signatures<'_> {
             Response::Entries(entries) => entries.iter().try_for_each(|entry| self.entry(entry)),
             Response::Contacts(contacts) => self.contacts(contacts),
             Response::OwnVotes(messages) => messages.iter().try_for_each(|m| self.consensus(m)),
+            Response::Custody(custody::Response::Voucher(voucher)) => self.voucher(voucher),
             Response::Custody(custody::Response::Chunk(chunk)) => {
                 self.chunk(&Address::of_chunk(&chunk.bytes), chunk)
             }
@@ -127,6 +132,7 @@ impl Signatures<'_> {
             Record::Step(step) | Record::OldStep(step) => self.certified(step),
             Record::Entry(_, entry) => self.entry(entry),
             Record::Head(section) => self.section(section),
+            Record::Voucher(_, voucher) => self.voucher(voucher),
             Record::Contacts(contacts) => self.contacts(contacts),
             Record::Vote(Logged::Cast(vote) | Logged::Input(Input::Vote(vote))) => {
                 self.votes([vote])
@@ -315,6 +321,10 @@ impl Signatures<'_> {
         self.signed(self.issuer(&invitation.issuer)?, "invite", invited, &invitation.signature)?;
         self.signed(&invitation.key, "join", (invitation, key, zone, seen), by_invite)?;
         self.signed(key, "join", (invitation, key, zone, seen), by_node)
+    }
+
+    fn voucher(&self, Voucher { join, chunks, signature }: &Voucher) -> Verdict {
+        self.join(join).and_then(|()| self.signed(&join.key, "voucher", chunks, signature))
     }
 
     fn version(&self, StampedVersion { version, stamp }: &StampedVersion) -> Verdict {

@@ -3,12 +3,14 @@
 use sectionstore_protocol::chunk::{BadChunk, Chunk, footprint};
 use sectionstore_protocol::client::{OpOutcome, PublishError, WriteError};
 use sectionstore_protocol::consensus;
-use sectionstore_protocol::history::Invalid;
+use sectionstore_protocol::disk::DiskOp;
+use sectionstore_protocol::history::{Invalid, Join};
 use sectionstore_protocol::notice::{Item, List, RoleKey, StewardKey, StewardNotice};
 use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::testing::{key, steward_notice};
+use sectionstore_protocol::voucher::Voucher;
 use sectionstore_protocol::wire::{NoteBody, Refusal, Request, Response, custody};
-use sectionstore_protocol::{Address, Grant, Hash, Invite, Notices, Prefix};
+use sectionstore_protocol::{Address, Grant, Hash, Invite, Notices, Prefix, Zone};
 use sectionstore_sim::liar::Silent;
 use sectionstore_sim::{HostId, World, secs};
 
@@ -544,9 +546,8 @@ fn last_copy_that_no_member_knows_of() -> (World, Address, HostId) {
     (world, chunk, node)
 }
 
-/// An open bug: no running node can tell this chunk from one that a thief has just stamped.
+/// Only its voucher tells this chunk from one that a thief has just stamped.
 #[test]
-#[should_panic(expected = "in vain until the last copy is handed over")]
 fn a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_member_knows_of() {
     let (mut world, chunk, node) = last_copy_that_no_member_knows_of();
     assert_hands_over(&mut world, node, chunk);
@@ -572,4 +573,219 @@ fn no_adult_takes_a_strangers_new_chunk_under_a_revoked_grant() {
         let answer = world.ask(adult, store.clone().into()).unwrap().response;
         assert!(matches!(answer, Response::Refused(_)), "{answer:?}");
     }
+}
+
+/// The vouchers for `chunk` in the journal of `node`.
+fn vouchers(world: &World, node: HostId, chunk: &Address) -> Vec<Voucher> {
+    let all = world.disk(node).journal.vouchers.values();
+    all.filter(|voucher| voucher.chunks.contains(chunk)).map(|it| Voucher::clone(it)).collect()
+}
+
+fn signers(world: &World, node: HostId, chunk: &Address) -> Vec<Item> {
+    vouchers(world, node, chunk).iter().map(|it| it.credential(world.network()).item).collect()
+}
+
+/// A chunk that a publisher has saved so many seconds ago, and a keeper that is no elder.
+fn saved_on_a_keeper(seed: u32, seconds: u64) -> (World, Address, HostId) {
+    let mut world = one_section(seed, 4, 14);
+    let client = world.add_client();
+    let chunk = world.save(client, 1)[0];
+    world.run_for(secs(seconds));
+    let node = world.keepers(&chunk).into_iter().find(|node| !world.is_elder(*node)).unwrap();
+    (world, chunk, node)
+}
+
+/// The node goes off, and all others lose the chunk and every trace of it. The grant, the node's invite
+/// and `also` are revoked.
+fn forget_and_revoke(world: &mut World, node: HostId, chunk: Address, also: &[Item]) {
+    remove(world, &[node]);
+    let others = Vec::from_iter(world.members(&root(world)));
+    others.iter().for_each(|other| world.kill(*other));
+    for &other in &others {
+        world.damage(other, chunk);
+        let mut disk = world.disk(other).clone();
+        disk.execute(DiskOp::Delete(chunk)).unwrap();
+        world.restart_from(other, disk);
+    }
+    world.calm_down();
+    let items = [world.cast().grant().credential().item, world.address(node).0];
+    revoke(world, items.iter().chain(also).copied());
+    world.run_for(secs(1300));
+}
+
+#[test]
+fn a_revoked_node_hands_over_a_last_copy_although_one_who_vouched_for_it_is_revoked_too() {
+    for revoked in 0..2 {
+        let (mut world, chunk, node) = saved_on_a_keeper(12, 10);
+        let signer = signers(&world, node, &chunk)[revoked];
+        forget_and_revoke(&mut world, node, chunk, &[signer]);
+        assert_hands_over(&mut world, node, chunk);
+    }
+}
+
+#[test]
+fn a_node_replaces_the_vouchers_of_those_who_are_revoked_while_it_runs() {
+    let (mut world, chunk, node) = saved_on_a_keeper(12, 10);
+    let first = signers(&world, node, &chunk);
+    revoke(&mut world, first.clone());
+    world.run_for(secs(10));
+    // The network is not calm while a revoked node goes on asking to join.
+    let revoked = world.nodes().into_iter().filter(|it| first.contains(&world.address(*it).0));
+    Vec::from_iter(revoked).into_iter().for_each(|signer| remove(&mut world, &[signer]));
+    forget_and_revoke(&mut world, node, chunk, &first);
+    assert_hands_over(&mut world, node, chunk);
+}
+
+/// An open bug: a thief who has had three invites would send just the same for a new chunk.
+#[test]
+#[should_panic(expected = "in vain until the last copy is handed over")]
+fn a_revoked_node_hands_over_a_last_copy_although_all_who_vouched_for_it_are_revoked_too() {
+    let (mut world, chunk, node) = saved_on_a_keeper(12, 10);
+    let signers = signers(&world, node, &chunk);
+    assert_eq!(signers.len(), 2);
+    forget_and_revoke(&mut world, node, chunk, &signers);
+    assert_hands_over(&mut world, node, chunk);
+}
+
+/// An open bug: a node asks for its vouchers some seconds after the write has been acknowledged.
+#[test]
+#[should_panic(expected = "in vain until the last copy is handed over")]
+fn a_revoked_node_hands_over_a_last_copy_that_it_stored_just_before_it_went_off() {
+    let (mut world, chunk, node) = saved_on_a_keeper(12, 0);
+    forget_and_revoke(&mut world, node, chunk, &[]);
+    assert_hands_over(&mut world, node, chunk);
+}
+
+#[test]
+fn a_node_gets_a_voucher_although_three_holders_do_not_answer() {
+    let mut world = one_section(13, 4, 14);
+    let (client, (address, chunk)) = (world.add_client(), world.new_chunk(1024));
+    let mute = world.holders(&address)[..3].to_vec();
+    world.drop_messages(move |it| {
+        mute.contains(&it.to)
+            && matches!(it.message.custody(), Some(custody::Request::Vouch { .. }))
+    });
+    world.write(client, (address, chunk)).unwrap();
+    world.run_for(secs(60));
+    for keeper in world.keepers(&address) {
+        let others = world.holders(&address)[3..].iter().filter(|it| **it != keeper).count();
+        assert_eq!(vouchers(&world, keeper, &address).len(), others);
+    }
+}
+
+#[test]
+fn a_node_asks_once_for_each_voucher_and_drops_it_with_its_last_chunk() {
+    let (mut world, chunk, node) = saved_on_a_keeper(14, 60);
+    let asks =
+        world.record(|it| matches!(it.message.custody(), Some(custody::Request::Vouch { .. })));
+    world.restart(node);
+    world.run_for(secs(60));
+    assert_eq!((asks.count(), vouchers(&world, node, &chunk).len()), (0, 2));
+
+    // It is pushed out of the chunk's keepers, and has no room for an extra copy.
+    let around = Prefix::of(&chunk, 12);
+    (0..world.setup.params.copies()).for_each(|_| _ = add_ranked(&mut world, around, false));
+    world.settle();
+    world.set_capacity(node, footprint(1024));
+    world.run_until("a deletion", secs(300), |world| !world.disk(node).has(&chunk));
+    world.run_for(secs(5));
+    assert!(world.disk(node).journal.vouchers.is_empty());
+}
+
+fn store_vouched(address: Address, chunk: Chunk, voucher: Voucher) -> Request {
+    custody::Request::StoreVouched { address, chunk: chunk.into(), voucher: voucher.into() }.into()
+}
+
+/// While they are members, its four nodes sign what they like, and ask all others to.
+#[test]
+fn a_thief_whose_grant_and_invites_are_all_revoked_stores_nothing_with_vouchers() {
+    let (mut world, saved, keeper) = saved_on_a_keeper(15, 10);
+    let thieves =
+        Vec::from_iter(adults(&world).into_iter().filter(|n| !world.is_elder(*n)).take(4));
+    let chunks = Vec::from_iter((0..20).map(|_| world.new_chunk(1024)));
+    let addresses = Vec::from_iter(chunks.iter().map(|(address, _)| *address));
+    let given = world.record(|it| {
+        matches!(it.message.response(), Some(Response::Custody(custody::Response::Voucher(_))))
+    });
+    for adult in adults(&world).into_iter().filter(|adult| *adult != thieves[0]) {
+        let claims = addresses.iter().map(|address| (*address, 1024)).collect();
+        world.inject_call(thieves[0], adult, custody::Request::Offer { chunks: claims }.into());
+        world.run_for(secs(1));
+        let vouch = custody::Request::Vouch { chunks: addresses.clone() };
+        world.inject_call(thieves[0], adult, vouch.into());
+    }
+    world.run_for(secs(5));
+    assert_eq!(given.count(), 0);
+
+    let network = world.network().clone();
+    let mut shown = vouchers(&world, keeper, &saved);
+    shown.push(Voucher { chunks: addresses.clone(), ..shown[0].clone() });
+    for &thief in &thieves {
+        let (invite, key) = (&world.disk(thief).identity.invite, world.secret_key(thief));
+        let join = Join::new(&network, invite, key, invite.zone.unwrap_or(Zone::Unknown), 0);
+        shown.push(Voucher::new(&network, key, join, addresses.clone()));
+        assert!(shown.last().unwrap().verify(&network));
+    }
+    let invites = Vec::from_iter(thieves.iter().map(|thief| world.address(*thief).0));
+    thieves.iter().for_each(|thief| remove(&mut world, &[*thief]));
+    // They forget what the thief has claimed.
+    for member in world.members(&root(&world)) {
+        world.restart(member);
+        world.calm_down();
+    }
+    let grant = world.cast().grant().credential().item;
+    revoke(&mut world, invites.into_iter().chain([grant]));
+    for (address, chunk) in chunks {
+        for voucher in &shown {
+            let store = store_vouched(address, chunk.clone(), voucher.clone());
+            let answer = world.ask(world.holders(&address)[0], store).unwrap().response;
+            assert_eq!(answer, Response::Refused(Refusal::Chunk(BadChunk::Revoked)));
+        }
+    }
+}
+
+/// The new keeper lacks the chunk, and at first has not even heard of it.
+#[test]
+fn a_voucher_does_not_let_a_thief_put_its_stamp_on_a_chunk_that_neighbours_have() {
+    let mut world = one_section(16, 4, 14);
+    let (client, (address, chunk)) = (world.add_client(), world.new_chunk(1024));
+    world.write(client, (address, chunk.clone())).unwrap();
+    world.run_for(secs(10));
+    let stolen = Grant::issue(world.network(), world.cast().steward(), key("grant", 1));
+    revoke(&mut world, [stolen.credential().item]);
+    let voucher = vouchers(&world, world.holders(&address)[0], &address).remove(0);
+    let chunk = Chunk { stamp: stolen.stamp(world.network(), address), ..chunk };
+    let store = store_vouched(address, chunk, voucher);
+
+    world.drop_messages(|it| matches!(it.message.custody(), Some(custody::Request::Fetch { .. })));
+    let unheard = world
+        .drop_messages(|it| matches!(it.message.custody(), Some(custody::Request::Compare { .. })));
+    let newcomer = world.add_node_under(Prefix::of(&address, 12));
+    world.run_until("an admission", secs(60), |world| world.is_member(newcomer));
+    world.run_for(secs(5));
+    let refusal = Response::Refused(Refusal::Chunk(BadChunk::Revoked));
+    assert_eq!(world.ask(newcomer, store.clone()).unwrap().response, refusal);
+    world.unfilter(unheard);
+    world.run_for(secs(40));
+    assert_eq!(world.ask(newcomer, store).unwrap().response, refusal);
+}
+
+/// An open bug: a keeper takes a chunk from anyone if a neighbour has claimed it and none has it now.
+#[test]
+#[should_panic(expected = "a new chunk is kept under the revoked grant")]
+fn a_revoked_node_cannot_have_the_chunks_kept_that_it_only_claimed_as_a_member() {
+    let mut world = one_section(17, 4, 14);
+    let (address, chunk) = world.new_chunk(1024);
+    let holders = world.holders(&address);
+    let thief = *holders.iter().find(|node| !world.is_elder(**node)).unwrap();
+    let holder = *holders.iter().find(|node| **node != thief).unwrap();
+    let offer = custody::Request::Offer { chunks: vec![(address, 1024)] };
+    world.inject_call(thief, holder, offer.into());
+    world.run_for(secs(1));
+    remove(&mut world, &[thief]);
+    let items = [world.cast().grant().credential().item, world.address(thief).0];
+    revoke(&mut world, items);
+    let store = custody::Request::Store { address, chunk: chunk.into(), join: None };
+    world.ask(holder, store.into()).unwrap();
+    assert!(world.keepers(&address).is_empty(), "a new chunk is kept under the revoked grant");
 }

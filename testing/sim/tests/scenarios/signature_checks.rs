@@ -23,6 +23,7 @@ use sectionstore_protocol::history::{
 };
 use sectionstore_protocol::notice::{Checkpoint, Point, SecondKey, StewardKey};
 use sectionstore_protocol::testing::{impostor, key, steward_notice};
+use sectionstore_protocol::voucher::Voucher;
 use sectionstore_protocol::wire::{
     Forwarded, Note, NoteBody, Receipt, Refusal, Reply, Request, Response, custody,
 };
@@ -158,6 +159,22 @@ fn pose_as_a_node() {
         let store = custody::Request::Store { address, chunk: chunk.into(), join };
         world.inject_call(thief, world.holders(&address)[0], store.into());
         world.run_for(secs(5));
+        assert_eq!(!world.keepers(&address).is_empty(), is_taken);
+    }
+}
+
+/// The thief of a revoked grant signs a voucher in the name of a live invite.
+fn forge_a_voucher() {
+    let mut world = world();
+    let (network, grant) = (world.network().clone(), world.cast().grant());
+    revoke(&mut world, [grant.credential().item]);
+    let (invite, owner) = (world.cast().invite(1_000_000, None), key("volunteer", 0));
+    let join = Join::new(&network, &invite, &owner, Zone::Unknown, 0);
+    for (signer, is_taken) in [(key("thief", 0), false), (owner, true)] {
+        let (address, chunk) = world.new_chunk(1024);
+        let voucher = Voucher::new(&network, &signer, join.clone(), vec![address]).into();
+        let store = custody::Request::StoreVouched { address, chunk: chunk.into(), voucher };
+        world.ask(world.holders(&address)[0], store.into()).unwrap();
         assert_eq!(!world.keepers(&address).is_empty(), is_taken);
     }
 }
@@ -369,6 +386,7 @@ fn every_signature_check_refuses_something() {
     forge_an_invite();
     forge_a_stamp();
     pose_as_a_node();
+    forge_a_voucher();
     forge_a_complaint();
     forge_for_a_forwarder();
     forge_an_early_vote();
