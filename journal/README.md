@@ -133,7 +133,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | L18 | [A thief of the steward's key destroys a record by surrounding it](bug-surrounded-record.md) | open |
 | L23 | [The store trusted a second sync after a failed one](bug-second-sync-trusted.md) | fixed |
 | L24 | [Lying spares let a leaver go with a last copy](bug-lying-spares-let-a-leaver-go.md) | fixed |
-| W1 | [Two sections owned the same addresses after a re-founding](bug-refound-after-a-merge.md) | fixed |
+| W1 | [Two sections owned the same addresses after a re-founding](bug-refound-after-a-merge.md) | partly fixed |
 | W2 | [One child's elders confirmed an address of the other](bug-confirmation-across-a-split.md) | fixed |
 | W3 | [A node with an old disk answered before it had caught up](bug-old-disk-answers.md) | fixed |
 | W4 | [A restored node signed two contacts with one version](bug-two-contacts-with-one-version.md) | fixed |

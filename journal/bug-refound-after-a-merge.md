@@ -1,6 +1,8 @@
 # Two sections owned the same addresses after a re-founding
 
-**W1. Fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
+**W1. Partly fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
+
+Still open: As the price of that fix, a section with nearly 4,000 re-foundings in its history cannot be re-founded again, as the order no longer fits a message, and one with many names or bans gets there sooner. Expected to fail: `an_order_fits_a_message_however_many_came_before_it`.
 
 **How it showed.** An outside review ran it on real processes, with no liar. Five members of /1 were off while it merged, and came back while all others were off. `steward refound /1` went through. When the others returned, / and /1 each had a quorum.
 
@@ -155,13 +157,23 @@ The sixth attack's doubt was true as well, and took no replay: the new order its
 
 **The cause.** An order that a state has forgotten cannot be told from one that it has merged past. Either guess is wrong for one of them.
 
-**The fix.** A state keeps all of its re-foundings. The rule for a full list is gone, and so is the exception for a neighbour with one. Only the root can make the true list longer, and it uses a number for each order.
-So a list is cut only beyond 16 more than the state's own number, which keeps a captured sibling from filling it. A map verifies an order with more than 16 before it searches the list.
-A node also showed a wider section at most 16 of the orders in its proof, and now shows all. No test shows that, as a proof skips repeated orders for one prefix.
+**The fix.** A state keeps all of its re-foundings. The rule for a full list is gone, and so is the exception for a neighbour with one. Only the root can make the list longer ([below](#the-seventh-attack-the-whole-list)).
+A map verifies an order with more than 16 before it searches the list.
+A node also showed a wider section at most 16 of the orders in its proof, and now shows all (`a_node_shows_a_wider_section_every_order_in_its_proof`).
 
 `a_section_tells_an_order_that_it_has_obeyed_from_one_that_it_has_not_after_many_more` has 31 later orders, each for another prefix. It and the two above fail with the old rules. All are tests of the map.
 
 **Not taken.** To keep the highest forgotten number for each prefix has no better bound, and loses the dates that `Certified::rules_out` needs. To take a forgotten order for one that was not obeyed would let anyone stop a sound section with a replay.
 
 **The cost.** No encoding has changed. A state and an order each grow by about 75 bytes for each re-founding in their history. By arithmetic, a thousand in one line of history fit the most crowded section, which then sheds its departures sooner.
-Some way beyond that, a merge or an order would be too large to send. That was not run.
+Some way beyond that, an order is too large to send.
+
+## The seventh attack: the whole list
+
+**A captured section could write the list of others.** Neither a merge nor an order checked the root's signature on the re-foundings that it took over. The fix above only cut a list that was too long, lowest numbers first, so the invented ones stayed
+and the true ones went. The merged or re-founded state then seemed to have obeyed orders that were yet to be given, and so would not stop for them. The list of 16 had the same hole.
+Both now keep only what the root has signed, and the cut is gone (`a_merge_takes_over_no_re_founding_that_the_root_has_not_signed`, `an_order_takes_over_no…`). That costs a signature check for each re-founding at a merge. No encoding has changed.
+A captured sibling can still bring in a true order that it has not obeyed, by reading.
+
+**The limit is real, and open.** An order has the list twice. For a small section it fits a message after 3,700 re-foundings, and not after 4,000 (`an_order_fits_a_message_however_many_came_before_it`).
+That is one a day for ten years, and only the root can get there. No fix was tried: the approval could carry less, but a map that has only the header needs the dates of all.

@@ -817,3 +817,8 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `lying_spares_do_not_let_a_leaver_go_while_its_transfers_to_the_honest_holders_fail` | It was corrected before it was first committed, and not run again without the fix. | Sound. Without the fix it fails, as the leaver goes before an honest holder has the chunk. The draft was never committed, so it could not be compared. |
 | `two_silent_holders_do_not_keep_a_leaver_with_a_rotten_copy_of_a_withdrawn_chunk`, and the two other tests of a withdrawn chunk's silent holders | No line has changed, but since L24's third fix they pass only because those holders still answer a request for a receipt. | They show less than their names say. Holders that answer nothing now keep the leaver, which has two expected failures under [H6](bug-liars-keep-a-leaver.md). |
 | `small_leavers_that_stand_in_for_false_ones_come_to_rest_and_get_away` | Its draft killed its three liars, and on one seed two of them were among the four elders. With no quorum nobody could leave. The liars are now adults without a seat. It also demands what the draft only printed. | Changed by the reviewer who wrote it, and not checked by another. |
+| `numbers_only_rise_and_a_state_keeps_them_all` | It demanded that a state keep the last 16 of 20 re-foundings, which was the cause of [W1](bug-refound-after-a-merge.md#no-order-is-forgotten). It now demands all 20. | As strict. The list is still compared whole, and the checks of stale numbers are the same. It no longer bounds the list, so other tests now show that only the root can grow it, and where it gets too long. |
+| `a_merged_section_stops_although_it_remembers_only_later…`, `copies_that_the_old_elders_of_a_re_founded_section_have_cleared…` | They were expected failures, and have lost that mark. | As strict: the bodies are the same. |
+| The simulator's disk | It takes two new records, `Cleared` and `Distrusted` ([L10](bug-old-disks-fork-the-history.md#cleared-by-deposed-elders)). | As strict. It does with them what the real journal does, which has a test with files. No judge reads either value. |
+| `a_vote_recovery_is_told…`, `a_forgotten_vote_at_the_end…`, `echo.rs`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round` | They followed [a fix that failed](bug-old-disks-fork-the-history.md#a-fix-that-failed-forgotten-rounds). | None was eased, by reading. But the new search in `echo.rs` had no liar, and so missed the fork. All are back as they were. |
+| `a_state_keeps_no_more_re_foundings_than_the_root_can_have_made`, `forge_for_the_steward` | The first let 19 invented re-foundings stay, and the true one go. Two tests that let none stay have replaced it. The second has one more forgery. `Refounding::KEPT` is now `FEW`, with the same value. | Not yet checked by another. |

@@ -90,9 +90,8 @@ impl Statement for Numbered {
 }
 
 impl Refounding {
-    /// How many a state keeps beyond one for each number that the root has reached. So it forgets none,
-    /// even if the root has used a few numbers twice, and yet a captured sibling cannot fill it with its own.
-    pub const KEPT: usize = 16;
+    /// The longest list that a map searches before it has verified the order that brings it.
+    pub const FEW: usize = 16;
 
     /// The generation at which it began.
     pub fn generation(&self) -> Generation {
@@ -103,10 +102,19 @@ impl Refounding {
     /// or deposed elders could use the very number that deposed them.
     #[track_caller]
     pub(super) fn permits(&self, network: &Network, header: &Header) -> bool {
-        let Self { number, prefix, signature } = *self;
-        header.generation / JUMP == Generation::from(number)
-            && !prefix.overlaps(header.authority.prefix)
-            && network.verify(&network.genesis().root, &Numbered(number, prefix), &signature)
+        header.generation / JUMP == Generation::from(self.number)
+            && !self.prefix.overlaps(header.authority.prefix)
+            && self.verify(network)
+    }
+
+    /// Whether the root has signed it.
+    #[track_caller]
+    fn verify(&self, network: &Network) -> bool {
+        network.verify(
+            &network.genesis().root,
+            &Numbered(self.number, self.prefix),
+            &self.signature,
+        )
     }
 }
 
@@ -169,6 +177,7 @@ impl RefoundingProposal {
         let mut state = self.inheritance(network)?;
         state.members = self.members(network, &state, generation)?;
         state.banned.retain(|address| !state.members.contains_key(address));
+        state.drop_invented_refoundings(network);
         state.refoundings.insert(refounding);
         let seats = state.preferred(network.params(), prefix);
         let (origin, split_at) =
@@ -365,11 +374,10 @@ impl State {
         absent.count() >= self.authority.quorum()
     }
 
-    /// Cuts a list of re-foundings that is longer than the root can have made it. No true one may go: an
-    /// order that was forgotten could not be told from one that the section has merged past.
-    pub(super) fn shed_invented_refoundings(&mut self) {
-        while self.refoundings.len() > Refounding::KEPT + self.refounding_number() as usize {
-            self.refoundings.pop_first();
-        }
+    /// Drops the re-foundings that the root has not signed. A state that is taken over may be a captured
+    /// section's. No true one may go: an order that was forgotten could not be told from one that the
+    /// section has merged past.
+    pub(super) fn drop_invented_refoundings(&mut self, network: &Network) {
+        self.refoundings.retain(|refounding| refounding.verify(network));
     }
 }

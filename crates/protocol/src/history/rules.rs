@@ -260,6 +260,7 @@ impl Section {
                 ensure(sealed.prefix().is_one_child() && self.is_sibling(sealed), Invalid::Stale)?;
                 let parent = self.prefix().parent().ok_or(Invalid::NotDue)?;
                 next.absorb(sealed, parent)?;
+                next.drop_invented_refoundings(network);
                 // Keeps the later of the two sides' notices, or a merge could bring a stolen key
                 // back into use.
                 next.notices.merge(network, &sealed.notices);

@@ -11,7 +11,6 @@ impl State {
     /// Brings the state within [`Self::MAX_BYTES`]. It keeps every name and elder, and as many members as a
     /// section admits.
     pub(super) fn shed(&mut self) {
-        self.shed_invented_refoundings();
         if self.excess() == 0 {
             return;
         }

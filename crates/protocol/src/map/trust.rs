@@ -356,7 +356,7 @@ impl Map {
         let Header { generation, .. } = *header;
         let prefix = header.authority.prefix;
         // The list is searched below, and a long one is worth that only if it is the root's.
-        if certified.approval.iter().any(|it| it.refoundings.len() > Refounding::KEPT) {
+        if certified.approval.iter().any(|it| it.refoundings.len() > Refounding::FEW) {
             verify()?;
         }
         self.keep_if_late(certified, &verify)?;

@@ -12,7 +12,7 @@ use sectionstore_sim::{
     Direction, Disk, Fate, FilterId, HostId, Kind, Message, Setup, World, millis, secs,
 };
 
-use crate::refounding::{approve, deliver};
+use crate::refounding::{approve, approve_as, deliver};
 use crate::words::*;
 
 type Restore = fn(&mut World, HostId, Disk);
@@ -149,6 +149,70 @@ fn former_copies_wait_in_a_re_founded_section_unless_its_order_is_younger_than_t
         world.run_until("they are cleared", secs(60), |w| new.iter().all(|it| is_trusted(w, *it)));
         world.heal();
         assert_works(&mut world);
+    }
+}
+
+/// Four adults have had false alarms since the last entry, and all the other nodes die.
+fn survivors_that_were_copies(seed: u32) -> (World, Vec<HostId>) {
+    let mut world = one_section(seed, 4, 13);
+    let new = adults(&world).split_off(5);
+    false_alarm(&mut world, &new);
+    world.run_until("they are cleared", secs(60), |w| new.iter().all(|it| is_trusted(w, *it)));
+    let away = Vec::from_iter(world.nodes().into_iter().filter(|node| !new.contains(node)));
+    away.iter().for_each(|node| world.kill(*node));
+    (world, new)
+}
+
+/// Nothing shows the three that their consents are their own, and the fourth will never answer.
+#[test]
+#[should_panic(expected = "the former copies wait for ever")]
+fn a_re_founded_section_of_former_copies_goes_on_although_one_of_them_dies() {
+    let (mut world, new) = survivors_that_were_copies(3);
+    let section = root(&world);
+    let order = approve(&mut world, &section, &new);
+    world.kill(new[3]);
+    new[..3].iter().for_each(|node| deliver(&mut world, order.clone(), *node));
+    let generation = root(&world).generation;
+    world.run_for(secs(1800));
+    assert!(root(&world).generation > generation, "the former copies wait for ever");
+}
+
+/// The power fails while they take each of two orders, and while they are cleared again.
+#[test]
+fn former_copies_stay_copies_through_power_cuts_until_the_new_section_clears_them() {
+    for seed in 0..40 {
+        let (mut world, new) = survivors_that_were_copies(seed);
+        for number in 1..=2 {
+            let section = root(&world);
+            new.iter().for_each(|node| world.refound_after(*node, secs(0)));
+            let order = approve_as(&mut world, &section, &new, number);
+            let consented = root(&world).generation;
+            new.iter().for_each(|node| world.slow_disk(*node, Some(millis(40))));
+            deliver(&mut world, order.clone(), new[0]);
+            for _ in 0..4 {
+                let (wait, node) = (world.dice.u64(..80), new[world.dice.usize(..4)]);
+                world.run_for(millis(wait));
+                world.cut_power(node);
+                let journal = &world.disk(node).journal;
+                let has_order = journal.head.as_ref().unwrap().refounding_number() == number;
+                assert!(!has_order || journal.is_copy || journal.cleared_at < Some(consented));
+                world.restart(node);
+            }
+            world.run_for(secs(2));
+            new.iter().for_each(|node| deliver(&mut world, order.clone(), *node));
+            for _ in 0..4 {
+                let (wait, node) = (world.dice.u64(..6000), new[world.dice.usize(..4)]);
+                world.run_for(millis(wait));
+                world.cut_power(node);
+                world.restart(node);
+            }
+            world.run_until("they are cleared", secs(300), |w| {
+                new.iter().all(|it| is_trusted(w, *it))
+            });
+        }
+        let generation = root(&world).generation;
+        world.add_node();
+        world.run_until("an entry", secs(120), |w| root(w).generation > generation);
     }
 }
 

@@ -53,8 +53,18 @@ fn proposal(section: &Section) -> RefoundingProposal {
 
 /// The first re-founding of a network, by the `survivors` of `section`.
 pub fn approve(world: &mut World, section: &Section, survivors: &[HostId]) -> Approved {
+    approve_as(world, section, survivors, 1)
+}
+
+/// The same with any `number`.
+pub fn approve_as(
+    world: &mut World,
+    section: &Section,
+    survivors: &[HostId],
+    number: u32,
+) -> Approved {
     wait(world, survivors);
-    sign(world, proposal(section), survivors, 1)
+    sign(world, proposal(section), survivors, number)
 }
 
 /// One member is told, and the others must hear it from that one.

@@ -279,6 +279,9 @@ fn forge_for_the_steward() {
     let section = root(&world);
     let mut proposal = cast.clone().proposal(&section, 100..107);
     let entry = proposal.approve(network, cast.root(), 1).unwrap();
+    let invented = Refounding { number: 9, prefix: prefix("1"), signature: noise };
+    Arc::make_mut(&mut proposal.stopped[0].state).refoundings.insert(invented);
+    assert_eq!(proposal.approve(network, cast.root(), 1).as_ref(), Ok(&entry));
     proposal.candidates[0].consent.signature = noise;
     assert_eq!(proposal.approve(network, cast.root(), 1), Err(Invalid::Forged));
 

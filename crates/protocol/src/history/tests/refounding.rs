@@ -112,15 +112,57 @@ fn numbers_only_rise_and_a_state_keeps_them_all() {
     assert!(section.refoundings.iter().map(|kept| kept.number).eq(1..=20));
 }
 
+/// The two halves of a re-founded section. The 1-half is captured, and has made up many re-foundings.
+fn beside_a_captured_half() -> (Cast, [Section; 2]) {
+    let (mut cast, section) = grown(SMALL, 24);
+    let proposal = cast.proposal(&section, 0..24);
+    let [zero, mut one] = split(&cast, &approve(&cast, &proposal).unwrap());
+    let genuine = *one.refoundings.last().unwrap();
+    let invented = (0..1000).filter(|n| *n != 1).map(|number| Refounding { number, ..genuine });
+    Arc::make_mut(&mut one.state).refoundings.extend(invented);
+    (cast, [zero, one])
+}
+
+/// They would push the true ones out, and pass for orders that the root has yet to give.
 #[test]
-fn a_state_keeps_no_more_re_foundings_than_the_root_can_have_made() {
-    let (mut cast, section) = grown(SMALL, 5);
-    let entry = cast.proposal(&section, 0..4).approve(&cast.network, cast.root(), 3).unwrap();
-    let mut state = State::clone(&entry.refounded().unwrap());
-    let genuine = *state.refoundings.last().unwrap();
-    state.refoundings.extend((4..1000).map(|number| Refounding { number, ..genuine }));
-    state.shed();
-    assert_eq!(state.refoundings.len(), Refounding::KEPT + 3);
+fn a_merge_takes_over_no_re_founding_that_the_root_has_not_signed() {
+    let (cast, [zero, one]) = beside_a_captured_half();
+    let zero = prepare_merge(&cast, &zero);
+    let whole = next(&cast, &zero, absorb(&cast, &zero, &seal(&cast, &one)));
+    assert!(!whole.has_obeyed(2, Prefix::ROOT), "it has obeyed an order that was never given");
+    assert_eq!(whole.refoundings, zero.refoundings);
+}
+
+#[test]
+fn an_order_takes_over_no_re_founding_that_the_root_has_not_signed() {
+    let (mut cast, [zero, one]) = beside_a_captured_half();
+    let of_captured = cast.proposal(&one, fresh(&cast, one.prefix(), 4));
+    let beside = cast.proposal(&zero, fresh(&cast, zero.prefix(), 4));
+    for proposal in [of_captured, RefoundingProposal { neighbour: Some(one), ..beside }] {
+        let section = approve(&cast, &proposal).unwrap();
+        assert_eq!(Vec::from_iter(section.refoundings.iter().map(|kept| kept.number)), [1, 2]);
+    }
+}
+
+/// Open: journal/bug-refound-after-a-merge.md. An order has the list twice, in its state and in its approval.
+#[test]
+#[should_panic(expected = "the order after 4000 others does not fit a message")]
+fn an_order_fits_a_message_however_many_came_before_it() {
+    let (mut cast, mut section) = grown(SMALL, 5);
+    let first = cast.proposal(&section, 0..4);
+    for earlier in [3700, 4000] {
+        for number in section.refoundings.len() as u32 + 1..=earlier {
+            let order = first.approve(&cast.network, cast.root(), number).unwrap();
+            Arc::make_mut(&mut section.state)
+                .refoundings
+                .extend(&order.refounded().unwrap().refoundings);
+        }
+        Arc::make_mut(&mut section.state).generation = Generation::from(earlier) * JUMP;
+        let proposal = RefoundingProposal { stopped: vec![section.clone()], ..first.clone() };
+        let order = proposal.approve(&cast.network, cast.root(), earlier + 1).unwrap();
+        let fits = crate::codec::encoded_len(&order) <= crate::wire::MAX_CONTROL_BYTES;
+        assert!(fits, "the order after {earlier} others does not fit a message");
+    }
 }
 
 #[test]

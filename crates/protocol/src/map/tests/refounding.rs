@@ -1,8 +1,11 @@
 //! What a map makes of a re-founding.
 
 use super::*;
-use crate::history::{BadCertificate, Draft, Invalid, JUMP, Refounding, RefoundingProposal};
+use crate::disk::{Identity, Journal};
+use crate::history::{BadCertificate, Draft, Invalid, JUMP, Refounding, RefoundingProposal, Tip};
+use crate::node::chain::Chain;
 use crate::testing::key;
+use crate::{Peer, Release};
 
 const ROOT: Prefix = Prefix::ROOT;
 
@@ -530,7 +533,7 @@ fn the_rest_of_a_re_founded_prefix_stops_if_a_higher_order_for_a_part_came_first
 /// A state once kept only the latest orders, and took every older one for obeyed.
 #[test]
 fn a_merged_section_stops_although_it_remembers_only_later_re_foundings() {
-    let stops = [Refounding::KEPT - 1, Refounding::KEPT].map(|later| {
+    let stops = [Refounding::FEW - 1, Refounding::FEW].map(|later| {
         let mut past = Past::new();
         past.split(ROOT);
         let order = past.clone().refound(prefix("1"), 1).certified;
@@ -543,18 +546,20 @@ fn a_merged_section_stops_although_it_remembers_only_later_re_foundings() {
     assert!(stops == [true; 2], "stops after 15 and after 16 later orders: {stops:?}");
 }
 
+/// Re-founds `at` and each part of it down to depth 5, and merges them again.
+fn refound_parts(past: &mut Past, at: Prefix, number: &mut u32) {
+    *number += 1;
+    past.refound(at, *number);
+    if at.depth() < 5 {
+        past.split(at);
+        at.children().unwrap().into_iter().for_each(|half| refound_parts(past, half, number));
+        past.merge(at);
+    }
+}
+
 /// Each of the later orders is for another prefix, so that none of them makes another needless.
 #[test]
 fn a_section_tells_an_order_that_it_has_obeyed_from_one_that_it_has_not_after_many_more() {
-    fn refound_parts(past: &mut Past, at: Prefix, number: &mut u32) {
-        *number += 1;
-        past.refound(at, *number);
-        if at.depth() < 5 {
-            past.split(at);
-            at.children().unwrap().into_iter().for_each(|half| refound_parts(past, half, number));
-            past.merge(at);
-        }
-    }
     for has_obeyed in [false, true] {
         let mut past = Past::new();
         past.split(ROOT);
@@ -570,6 +575,22 @@ fn a_section_tells_an_order_that_it_has_obeyed_from_one_that_it_has_not_after_ma
     }
 }
 
+/// Any of them may be the one that the other section has merged past.
+#[test]
+fn a_node_shows_a_wider_section_every_order_in_its_proof() {
+    let (mut past, zero, mut orders) = (Past::new(), prefix("0"), 0);
+    past.split(ROOT);
+    refound_parts(&mut past, zero, &mut orders);
+    let (head, steps) = (Some(past.sections[&zero].clone()), past.steps.clone());
+    let journal = Journal { head, steps, ..Journal::default() };
+    let identity = Identity { key: key("node", 1), invite: past.cast.invite(1, None) };
+    let peer = Peer { key: key("node", 2).public(), reach: Default::default() };
+    let rng = fastrand::Rng::with_seed(0);
+    let mut chain = Chain::new(past.network().clone(), identity, Release::OWN, &journal, rng);
+    chain.show_refounding(peer, Tip { prefix: ROOT, generation: 100 });
+    assert_eq!((orders, std::iter::from_fn(|| chain.out.poll_net()).count()), (31, 31));
+}
+
 /// The stopped state is from before the first order, so only the neighbour can tell of that.
 #[test]
 fn an_order_from_an_old_state_beside_a_much_re_founded_neighbour_alarms_no_map_that_lags() {
@@ -579,7 +600,7 @@ fn an_order_from_an_old_state_beside_a_much_re_founded_neighbour_alarms_no_map_t
     past.refound(ROOT, 1);
     let mut lagging = past.map();
     past.split(ROOT);
-    (2..).take(Refounding::KEPT).for_each(|number| _ = past.refound(one, number));
+    (2..).take(Refounding::FEW).for_each(|number| _ = past.refound(one, number));
     let neighbour = Some(past.sections[&one].clone());
     let proposal = RefoundingProposal { stopped: vec![old], neighbour, ..past.proposal(zero) };
     let order = proposal.approve(past.network(), past.cast.root(), 100).unwrap();
