@@ -75,8 +75,9 @@ pub struct Height {
     inbox: Inbox,
     phase: HeightPhase,
     quiet_until: Time,
-    /// When this elder or another last wished for an entry.
+    /// When this elder last wished for an entry, and when another did.
     wished_at: Time,
+    asked_at: Time,
     precommitted: bool,
     /// How long messages have lately taken, there and back. Each step waits that much longer.
     /// The engine's own timeouts grow by half a second a round, and begin anew in each slot. On
@@ -92,8 +93,9 @@ impl Height {
         let (inbox, phase) = (Inbox::new(cx.section), HeightPhase::Asleep(Alarm::Off));
         let quiet_until = cx.now + PAUSE;
         let (precommitted, lag) = (false, Duration::ZERO);
-        let (wished_at, error) = (cx.now, None);
-        let mut height = Self { inbox, phase, quiet_until, wished_at, precommitted, lag, error };
+        let (wished_at, asked_at, error) = (cx.now, cx.now, None);
+        let mut height =
+            Self { inbox, phase, quiet_until, wished_at, asked_at, precommitted, lag, error };
         if !logged.is_empty()
             && let Err(error) = height.replay(cx, log, logged)
         {
@@ -167,7 +169,7 @@ impl Height {
     /// Takes an elder's message for this slot.
     pub fn admit(&mut self, cx: &mut Context, log: &mut Log, from: PublicKey, message: Message) {
         if matches!(message, Message::Heartbeat(_) | Message::Restored(_)) {
-            self.wished_at = cx.now;
+            self.asked_at = cx.now;
         }
         if let Err(Forgotten) = self.inbox.admit(cx, from, message, self.round()) {
             self.abstain(cx, log);
@@ -430,12 +432,18 @@ impl Height {
         }
         let Inbox { ballots, work, callers, .. } = &self.inbox;
         // Those who asked for the height may have forgotten that, and then no repeat by f elders or fewer
-        // wakes them. Any new wish, work or voter ends this silence, so nobody waits for our votes in vain.
-        if work.is_none()
-            && voters(ballots.iter()).len() <= cx.section.authority.tolerated()
-            && cx.now - self.wished_at.max(running.started) >= IGNORED_REPEATS_FOR
-        {
-            return;
+        // wakes them. So with no work and no recent wish we fall silent. Others may have done so, and our
+        // vote alone would not end that. So an elder that wants the entry says so to those it has not heard.
+        let heard = voters(ballots.iter());
+        if heard.len() <= cx.section.authority.tolerated() {
+            let is_recent = |at: Time| cx.now - at < IGNORED_REPEATS_FOR;
+            let wants_entry = work.is_some() || is_recent(self.wished_at);
+            if !wants_entry && !is_recent(self.asked_at.max(running.started)) {
+                return;
+            }
+            if wants_entry && cx.now - running.started >= STALLED_AFTER {
+                log.send(cx, Message::Heartbeat(ballots.slot), |key| !heard.contains(key));
+            }
         }
         let (ticks, seats) = (running.ticks as usize, cx.section.authority.seats.len());
         let is_due = |message: &Message| {

@@ -234,6 +234,71 @@ fn a_quiet_elder_repeats_its_vote_once_others_join_its_height() {
     assert!(finishes(&mut council, goal, MINUTE));
 }
 
+/// Its vote alone is too few to end their silence, and it sends no work to those who have asked for the height.
+#[test]
+fn work_that_only_one_elder_has_ends_the_silence_of_the_others() {
+    for (seats, busy) in [(4, 1), (7, 0), (7, 5), (19, 5)] {
+        let mut council = Council::new(seats, 0, 0);
+        let (slot, n) = (council.elders[0].section.slot(), usize::from(seats));
+        council.loss_percent = 100;
+        for (to, step) in (0..n).flat_map(|to| (1..n).map(move |step| (to, step))) {
+            council.inject((to + step) % n, to, Message::Heartbeat(slot));
+        }
+        council.run(3 * MINUTE);
+        council.loss_percent = 0;
+        let goal = council.give_work([busy], 1);
+        assert!(finishes(&mut council, goal, MINUTE), "{seats} seats, and work for {busy}");
+    }
+}
+
+/// Wishes reach some elders and not others, amid cuts and power cuts. In the end f are dead.
+#[test]
+fn no_silence_outlasts_a_cut_once_one_elder_has_work() {
+    for seed in 0..200 {
+        let n = [4, 7, 10][seed as usize % 3];
+        let mut council = Council::new(n as u8, 0, seed);
+        for _ in 0..3 {
+            let loss = [100, 100, 99, 90][council.rng.usize(..4)];
+            council.loss_percent = loss;
+            for _ in 0..council.rng.usize(..n * n) {
+                let (to, step) = (council.rng.usize(..n), council.rng.usize(1..n));
+                let slot = council.elders[to].section.slot();
+                council.inject((to + step) % n, to, Message::Heartbeat(slot));
+            }
+            let (i, millis) = (council.rng.usize(..2 * n), council.rng.u64(..5000));
+            council.run(millis);
+            if i < n {
+                council.start(i, true);
+            }
+            council.run(3 * MINUTE / 4);
+        }
+        council.run(2 * MINUTE);
+        let busy = council.rng.usize(..n);
+        let goal = council.give_work([busy], 1);
+        let millis = council.rng.u64(..MINUTE);
+        council.run(millis);
+        council.loss_percent = 0;
+        council.run(15_000);
+        (1..=(n - 1) / 3).for_each(|step| council.crash((busy + step) % n));
+        assert!(finishes(&mut council, goal, MINUTE), "seed {seed}");
+        assert!(!council.has_forked(), "seed {seed}");
+    }
+}
+
+/// Each hears the other's votes and wishes, and neither must take those for a reason to go on.
+#[test]
+fn two_elders_that_are_alone_in_an_empty_height_fall_quiet() {
+    let mut council = Council::new(7, 0, 0);
+    let slot = council.elders[0].section.slot();
+    for to in [1, 2] {
+        (3..6).for_each(|from| council.inject(from, to, Message::Heartbeat(slot)));
+    }
+    council.run(3 * MINUTE);
+    let sent = council.messages_sent;
+    council.run(MINUTE);
+    assert_eq!(council.messages_sent, sent);
+}
+
 #[test]
 fn a_proposal_with_a_swapped_change_does_not_spoil_the_real_one() {
     let mut council = Council::new(4, 0, 0);
