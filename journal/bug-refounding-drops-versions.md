@@ -93,3 +93,14 @@ has given `--spare` for what is missing, but the steward could not learn what th
 `owners_hear_of_a_lost_version_whose_name_is_past_its_number_and_of_no_other`, and on real processes `bring_back_lists_the_links_of_versions_that_stay_out`.
 
 **Cost.** A node that yields late asks five holders for each of log n records, for each name that has moved on. No format has changed.
+
+## The attack on the warnings
+
+**A second re-founding could go untold.** A node warns in its ninth round without progress, and did not count anew when it passed another re-founding. So one whose warning was spent said nothing of the next name that stayed out.
+It now counts anew (`owners_hear_of_versions_that_stay_out_after_a_second_re_founding_too`, seen to fail). That test also shows that the warning does not come again in an hour.
+
+No false warning came for versions that return (`owners_hear_nothing_of_versions_that_come_back`), nor from a node that had only slept while 40 names moved on (`an_owner_whose_node_has_only_slept_through_a_re_founding_hears_of_no_version`).
+By reading, a node that cannot fetch a record for four minutes warns of a version that may be in the history after all. The warning says only that it has not been seen, and `bring-back` lists no link that the history has.
+
+**The argument about a revoked grant holds,** for a second reader. The twin runs show only that entries and states cannot tell the two versions apart. That clocks cannot either rests on the deposed elders being possible liars, which is reasoned and not run.
+It does not cover a record that is on no node, for which a fix is left to try.

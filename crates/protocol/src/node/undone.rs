@@ -69,7 +69,7 @@ impl UndoneVersions {
 
     fn begin(&mut self, now: Time) {
         (self.unread, self.read) = (Vec::from_iter(self.abandoned.heads.clone()), BTreeSet::new());
-        self.due = (!self.unread.is_empty()).then_some(now);
+        (self.due, self.tries) = ((!self.unread.is_empty()).then_some(now), 0);
         for name in self.abandoned.names.keys() {
             self.versions.entry(name.clone()).or_default();
         }

@@ -12,7 +12,7 @@ use sectionstore_sim::{
     Batch, Detail, Direction, Fate, HostId, Kind, Message, Op, Setup, World, chaos, millis, secs,
 };
 
-use crate::refounding::{approve, behead, deliver, quarters, replace};
+use crate::refounding::{approve, approve_as, behead, deliver, quarters, replace};
 use crate::revocation::revoke;
 use crate::words::*;
 
@@ -420,6 +420,84 @@ fn owners_hear_of_versions_that_stay_out_as_their_grant_is_revoked() {
     revoke(&mut world, [grant.credential().item]);
     let undone = await_return(&mut world, &chain);
     assert!(world.missed_versions.contains(&undone));
+}
+
+/// Versions that come back are no news.
+#[test]
+fn owners_hear_nothing_of_versions_that_come_back() {
+    let (mut world, chain, _) = refounded_behind_its_versions();
+    await_return(&mut world, &chain);
+    assert_back(&mut world, &chain);
+    assert_eq!(world.missed_versions, [].into());
+}
+
+/// Each of its 40 names has moved on while it slept, before a re-founding that has undone nothing.
+#[test]
+fn an_owner_whose_node_has_only_slept_through_a_re_founding_hears_of_no_version() {
+    let mut world = one_section(3, 4, 13);
+    let (client, mut chains) = (world.add_client(), vec![Vec::new(); 40]);
+    let mut publish_all = |world: &mut World| {
+        for (i, chain) in chains.iter_mut().enumerate() {
+            publish(world, client, &format!("maps{i}"), chain);
+        }
+    };
+    publish_all(&mut world);
+    let sleeper = adults(&world)[0];
+    remove(&mut world, &[sleeper]);
+    (0..3).for_each(|_| publish_all(&mut world));
+    world.calm_down();
+    let section = root(&world);
+    let (_, survivors) = behead(&mut world, &section, 2);
+    let entry = approve(&mut world, &section, &survivors);
+    deliver(&mut world, entry, survivors[0]);
+    world.restart(sleeper);
+    world.run_for(secs(900));
+    assert!(world.is_member(sleeper));
+    assert_eq!(world.missed_versions, [].into());
+    assert_eq!(world.disk(sleeper).journal.abandoned, Default::default());
+}
+
+/// The first re-founding has left the old nodes with a new name that stays out, and with their warning spent.
+#[test]
+fn owners_hear_of_versions_that_stay_out_after_a_second_re_founding_too() {
+    let mut world = one_section(3, 4, 13);
+    let (client, mut chain) = (world.add_client(), Vec::new());
+    let (section, survivors) = (root(&world), adults(&world).split_off(2));
+    let away: Vec<_> = world.nodes().into_iter().filter(|n| !survivors.contains(n)).collect();
+    world.partition(&[&away[..], &[client]].concat(), Direction::Both);
+    await_removal(&mut world, &survivors);
+    (0..3).for_each(|_| publish(&mut world, client, "maps", &mut chain));
+    let entry = approve(&mut world, &section, &survivors);
+    deliver(&mut world, entry, survivors[0]);
+    await_removal(&mut world, &away);
+    let grant = world.cast().grant();
+    revoke(&mut world, [grant.credential().item]);
+    let undone = await_return(&mut world, &chain);
+    assert_eq!(std::mem::take(&mut world.missed_versions), [undone].into());
+    world.run_for(secs(3600));
+    assert_eq!(world.missed_versions, [].into(), "the warning comes again and again");
+
+    // The same befalls another name, and only those nodes come back.
+    let (network, steward) = (world.network(), world.cast().steward());
+    let live = Grant::issue(network, steward, key("grant", 1));
+    let live = live.for_name(network, steward, "plans".parse().unwrap());
+    let plans = live.version(network, None, "link".into(), 0).unwrap();
+    let (section, survivors) = (root(&world), adults(&world));
+    let mut survivors = Vec::from_iter(survivors.into_iter().filter(|node| !away.contains(node)));
+    survivors.truncate(4);
+    let behind: Vec<_> = world.nodes().into_iter().filter(|n| !survivors.contains(n)).collect();
+    let client = world.add_client();
+    world.partition(&[&behind[..], &[client]].concat(), Direction::Both);
+    await_removal(&mut world, &survivors);
+    let op = world.begin_publish(client, plans.clone());
+    assert_eq!(end(&mut world, op), Ok(plans.version.head()));
+    let entry = approve_as(&mut world, &section, &survivors, 2);
+    deliver(&mut world, entry, survivors[0]);
+    await_removal(&mut world, &behind);
+    behind.iter().filter(|node| !away.contains(node)).for_each(|node| world.kill(*node));
+    revoke(&mut world, [grant.credential().item, live.credential().item]);
+    await_return(&mut world, &chain);
+    assert!(world.missed_versions.contains(&plans.version.address()), "nobody is told");
 }
 
 /// The name's head alone does not show whether the old versions have been brought back meanwhile.
