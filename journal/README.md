@@ -201,7 +201,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | H20 | [Elders that had just restarted kept a dead one in its seat](bug-dead-elder-after-a-restart.md) | fixed |
 | H21 | [Many leavers on slow links starved their own proofs](bug-leavers-starve-their-proofs.md) | fixed |
 | H22 | [Late answers stopped the elders](bug-late-answers-stop-the-elders.md) | fixed |
-| H23 | [A node that had slept never asked its fresh ticket](bug-fresh-ticket-is-never-asked.md) | fixed |
+| H23 | [A node that had slept never asked its fresh ticket](bug-fresh-ticket-is-never-asked.md) | partly fixed |
 | H24 | [A leaver waited for proofs that nobody may give](bug-leaver-with-a-rotten-withdrawn-copy.md) | fixed |
 | H25 | [Leavers wait for room that only the sibling has](bug-leavers-wait-for-a-siblings-room.md) | open |
 | H26 | [One liar keeps a client with an old map out](bug-one-liar-keeps-an-old-map-out.md) | open |

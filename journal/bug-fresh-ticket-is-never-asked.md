@@ -1,6 +1,8 @@
 # A node that had slept never asked its fresh ticket
 
-**H23. Fixed.** A removed node that came back together with others never got in, even with a fresh ticket.
+**H23. Partly fixed.** A removed node that came back together with others never got in, even with a fresh ticket.
+
+Still open: a node that has slept together with a quorum of its old elders, as through a re-founding, and is cut off with them after its restart, can take as long again to ask its fresh ticket, unless it is restarted. Expected to fail: `a_sleeper_asks_its_ticket_soon_although_a_quorum_of_its_old_elders_has_slept_with_it`, `a_sleeper_asks_its_ticket_soon_although_its_section_was_re_founded_while_it_slept`.
 
 **How it showed.** Once `sim exodus` [gave no stable contact to all](bug-judges-excuse-too-much.md), seeds 276001 and 276010 broke promise 5. Over a dozen nodes came back together, and stayed outside with the only copies of a chunk.
 
@@ -43,4 +45,15 @@ Fewer than a quorum would not do, as they may have slept with it.
 
 **Cost.** After a restart, a node whose ticket names an outsider pings about 15 of 19 elders, and makes about four more lookups. While its section has no quorum it makes one a minute. No format has changed.
 
-**By reading,** a quorum of old elders can still reassure a sleeper if all of them were stopped in the moment between voting for an entry and learning that it was decided, and the section went on without them.
+## The fourth attack
+
+**A quorum of old elders can still reassure a sleeper,** in two ways. In both expected failures it is cut off for 1,000 s, and gets in about 890 s later, as before the fix.
+
+- They have voted for a handover, were stopped before they learned that it was decided, and do not decide it again in the sleeper's first minute. That kept 21 of 24 sleepers out for too long.
+- The root has re-founded the section while they slept. This needs no unlucky moment.
+
+No fix was tried. To want a new quorum after each handover would end the first. In the second the old elders go on deciding, so nothing within their section shows that it is deposed.
+That leaves a plain limit on the pause, at the cost named above, or one that holds only until a newly given ticket has answered, which the node's disk would have to remember.
+
+**The traffic is bounded.** In a section without a quorum, a node that watches a dead one made about 3,430 requests for its own section's map in an hour before its restart, and about 3,630 after it. In the second hour with the quorum back it made four
+(`a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back`). A sealed section was only read: its elders answer a ping at their tip, which ends the quick questions.

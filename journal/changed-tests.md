@@ -822,3 +822,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The simulator's disk | It takes two new records, `Cleared` and `Distrusted` ([L10](bug-old-disks-fork-the-history.md#cleared-by-deposed-elders)). | As strict. It does with them what the real journal does, which has a test with files. No judge reads either value. |
 | `a_vote_recovery_is_told…`, `a_forgotten_vote_at_the_end…`, `echo.rs`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round` | They followed [a fix that failed](bug-old-disks-fork-the-history.md#a-fix-that-failed-forgotten-rounds). | None was eased, by reading. But the new search in `echo.rs` had no liar, and so missed the fork. All are back as they were. |
 | `a_state_keeps_no_more_re_foundings_than_the_root_can_have_made`, `forge_for_the_steward` | The first let 19 invented re-foundings stay, and the true one go. Two tests that let none stay have replaced it. The second has one more forgery. `Refounding::KEPT` is now `FEW`, with the same value. | Not yet checked by another. |
+| `returns_to_a_section_without_names`, again; the simulator's `missed_versions` | Its set-up has moved into `return_without_names`, which a new test shares. The world now notes the versions that nodes warn of. | As strict, by reading: the same steps, and the same two assertions in the same order. The note judges nothing, and draws no random number. |
+| `a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes`, `an_elder_that_is_alone_in_an_empty_height_falls_quiet` | They were the expected failures of H23 and P36, and have lost that mark. | As strict: the bodies are the same. Neither showed all of its bug. [H23](bug-fresh-ticket-is-never-asked.md#the-fourth-attack) has two new expected failures, and [P36's fix](bug-lone-elder-repeats-itself.md#the-attack) needed another. |
+| `revoked_and_decided_apart`, before it was first committed | Its draft wrote version 2's record to the holders before it published, and failed. It now only publishes, and the elders store the record. | Sound. With the write put back, the simulator's judge stops the run, as deposed holders have acknowledged it after the re-founding. [The promises](../docs/promises.md) except just that, so no bug is hidden. The twin runs compare entries and states, which no write changes, and the thief's version is still decided and still must stay out. |
+| `a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back`, before it was first committed | Its draft allowed 360 requests an hour, and counted 3,643. The same node makes 3,432 with no restart, as it watches a dead node. The 360 now bound what the restart adds. | Not yet checked by another. |

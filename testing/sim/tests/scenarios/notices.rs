@@ -1,9 +1,12 @@
 //! Stable contacts: getting in when everyone that was ever known has gone.
 
 use sectionstore_protocol::Invite;
-use sectionstore_protocol::wire::Request;
-use sectionstore_sim::{Direction, HostId, World, secs};
+use sectionstore_protocol::consensus::Message;
+use sectionstore_protocol::history::{Change, VoteKind};
+use sectionstore_protocol::wire::{NoteBody, Request};
+use sectionstore_sim::{Direction, Fate, HostId, World, secs};
 
+use crate::refounding::{approve, deliver};
 use crate::words::*;
 
 /// Replaces every running node, a few at a time.
@@ -187,6 +190,138 @@ fn a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes() {
     world.heal();
     let took = world.run_until("it is an adult", secs(1200), |w| w.is_adult(sleepers[0]));
     assert!(took <= World::REPAIR_TIME, "the sleeper has got in late, after {took:?}");
+}
+
+/// The `sleepers` start again, and the first gets a fresh ticket. They are then cut off for 1,000 s.
+/// The votes among them are lost for the first two minutes of that.
+fn wake_behind_a_long_cut(world: &mut World, sleepers: &[HostId]) {
+    let asleep = sleepers.to_vec();
+    let votes = world.drop_messages(move |e| {
+        asleep.contains(&e.from)
+            && e.message.note().is_some_and(|note| matches!(note.body, NoteBody::Consensus(_)))
+    });
+    sleepers.iter().for_each(|node| world.restart(*node));
+    world.run_for(secs(20));
+    world.rescue_if_lost(sleepers[0]);
+    world.partition(sleepers, Direction::Both);
+    world.run_for(secs(120));
+    world.unfilter(votes);
+    world.run_for(secs(880));
+    world.heal();
+    let took = world.run_until("it is an adult", secs(1200), |w| w.is_adult(sleepers[0]));
+    assert!(took <= World::REPAIR_TIME, "the sleeper has got in late, after {took:?}");
+}
+
+/// Three of four elders have voted for a handover, and have stopped before they heard that it was decided.
+/// Open: journal/bug-fresh-ticket-is-never-asked.md.
+#[test]
+#[should_panic(expected = "the sleeper has got in late")]
+fn a_sleeper_asks_its_ticket_soon_although_a_quorum_of_its_old_elders_has_slept_with_it() {
+    // One that watches a node which has gone looks for news anyway.
+    (0..12).for_each(sleeps_through_a_handover);
+}
+
+fn sleeps_through_a_handover(first: usize) {
+    let mut world = one_section(118, 4, 30);
+    world.run_for(secs(10));
+    let (before, mut sleepers) = (root(&world), adults(&world));
+    let elders = world.elders(&before);
+    let (witness, mut is_proposed) = (elders[0], false);
+    let old = elders[1..].to_vec();
+    let filter = world.filter(move |e| {
+        let passes = match e.message.note().map(|note| &note.body) {
+            Some(NoteBody::Consensus(Message::Proposal(proposal))) => {
+                is_proposed |= matches!(*proposal.draft.change, Change::Handover { .. });
+                true
+            }
+            Some(NoteBody::Consensus(Message::Votes(votes))) => {
+                votes.iter().all(|signed| signed.vote.kind == VoteKind::Prevote)
+            }
+            _ => false,
+        };
+        if is_proposed && !passes && e.to != witness { Fate::Drop } else { Fate::Deliver }
+    });
+    // No successor gets ready before both have asked to leave, so that one handover replaces both.
+    let unready = world.drop_messages(|e| {
+        e.message.note().is_some_and(|note| matches!(note.body, NoteBody::Ready { .. }))
+    });
+    old[1..].iter().for_each(|elder| world.leave(*elder));
+    world.run_for(secs(1));
+    world.unfilter(unready);
+    world.step_until("the handover", secs(60), |w| {
+        w.section_of(witness).authority != before.authority
+    });
+    let seated = world.section_of(witness).authority.clone();
+    let successors = sleepers.extract_if(.., |node| seated.has(&world.key(*node))).count();
+    assert_eq!(successors, 2, "the handover is to replace both leavers");
+    sleepers.swap(0, first);
+    sleepers.extend(old);
+    sleepers.iter().for_each(|node| world.kill(*node));
+    world.unfilter(filter);
+    world.grow(8);
+    world.calm_down();
+    replace_everyone(&mut world);
+    wake_behind_a_long_cut(&mut world, &sleepers);
+}
+
+/// Its elders have slept with it, and the root has re-founded their section meanwhile.
+/// Open: journal/bug-fresh-ticket-is-never-asked.md.
+#[test]
+#[should_panic(expected = "the sleeper has got in late")]
+fn a_sleeper_asks_its_ticket_soon_although_its_section_was_re_founded_while_it_slept() {
+    (0..12).for_each(sleeps_through_a_re_founding);
+}
+
+fn sleeps_through_a_re_founding(first: usize) {
+    let mut world = one_section(118, 4, 30);
+    world.run_for(secs(10));
+    let (section, mut sleepers) = (root(&world), adults(&world));
+    let survivors = sleepers.split_off(19);
+    sleepers.swap(0, first);
+    sleepers.extend(world.elders(&section));
+    sleepers.iter().for_each(|node| world.kill(*node));
+    let entry = approve(&mut world, &section, &survivors);
+    deliver(&mut world, entry, survivors[0]);
+    world.calm_down();
+    replace_everyone(&mut world);
+    wake_behind_a_long_cut(&mut world, &sleepers);
+}
+
+/// It cannot tell this from having been left behind, so it goes on asking, but no more as time goes by.
+#[test]
+fn a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back() {
+    let mut world = one_section(118, 7, 30);
+    let node = adults(&world)[0];
+    let peers = world.disk(node).identity.invite.ticket.peers.clone();
+    let mut named = world.nodes();
+    named.retain(|other| peers.iter().any(|peer| peer.key == world.key(*other)));
+    see_off(&mut world, &named);
+    world.calm_down();
+    let mut dead = world.elders(&root(&world));
+    dead.retain(|elder| *elder != node);
+    dead.truncate(3);
+    dead.iter().for_each(|elder| world.kill(*elder));
+    let own = world.address(node);
+    let asks = world.record(move |e| {
+        e.from == node
+            && matches!(e.message.request(), Some(Request::Map { address, .. }) if *address == own)
+    });
+    let next_hour = |world: &mut World| {
+        world.run_for(secs(3600));
+        asks.take().len()
+    };
+    // Any node that finds its section stuck looks for news every few seconds.
+    let anyway = next_hour(&mut world);
+    world.restart(node);
+    let without = [next_hour(&mut world), next_hour(&mut world)];
+    dead.iter().for_each(|elder| world.restart(*elder));
+    let with = [next_hour(&mut world), next_hour(&mut world)];
+    // Six nodes for each lookup.
+    assert!(
+        without.iter().all(|count| *count <= anyway + 60 * 6),
+        "it has asked {without:?} nodes"
+    );
+    assert!(with[1] <= 2 * 6, "it has asked {with:?} nodes with a quorum");
 }
 
 /// Its ticket names nobody who is left, so no question to that is ever answered.
