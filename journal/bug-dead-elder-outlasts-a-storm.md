@@ -30,13 +30,13 @@ The same showed in a run that passed (the first below). One wiped elder sat for 
 
 A sibling: a member that had missed 15 probes was probed only every 4 s, also if a handover waited for it. So after a lost quorum, a dead successor kept a dead elder seated for 31 s.
 
-**Fix.** An elder that loses sight of a quorum stops counting and withdraws its verdicts, as before, but keeps its counts. A verdict then needs at least two more misses once the quorum is back. Any answer still clears the count.
+**Fix.** An elder that loses sight of a quorum stops counting and withdraws its verdicts, as before, but keeps its counts against other elders and against successors that are waited for. A verdict then needs at least two more misses once the quorum is back. Any answer still clears the count.
 A successor that is waited for is probed as often as an elder. No rule for entries or votes has changed, and a removal still needs a quorum's own probes.
 
 **Tests.** `a_section_outlives_three_elders_that_are_wiped_in_a_minute_of_cuts_and_restarts` plays the faults above. With the fix, 200 further seeds lost no quorum either. Without the fix, `a_dead_elder_is_unseated_although_the_quorum_comes_and_goes` fails too,
 and `a_dead_successor_does_not_hold_up_the_handover_once_a_lost_quorum_is_back` takes 31 s, where it now takes 13. `nobody_is_removed_when_a_cut_heals_that_had_left_no_quorum` passes either way, and guards what the old rule was for.
 
-**Cost.** A member that had fallen silent before the quorum was lost has two probes to answer in once it is back, where it had five or seven. So one that returns a few seconds after the others can be removed, and must join again.
+**Cost.** An elder or such a successor that had fallen silent before the quorum was lost has two probes to answer in once it is back, where it had five or seven. So one that returns a few seconds after the others can be removed, and must join again.
 The misses of the seconds before an elder notices a cut are kept as well. No format has changed.
 
 **What was tried,** on those faults with 100 seeds, and on a far harsher storm with 120. That has a fault every 2.5 s, two thirds of them on elders, and up to one wipe in 10 s. The cells have the runs that lost the quorum:
@@ -44,7 +44,7 @@ The misses of the seconds before an elder notices a cut are kept as well. No for
 | | these faults | the harsher storm | |
 |---|---|---|---|
 | before | 38 | 67 | |
-| **elders' counts are kept** | 0 | 61 | Kept, and then extended to all members. |
+| **elders' counts are kept** | 0 | 61 | Kept, and extended to successors. For all members it did harm ([below](#the-attack)). |
 | misses without a quorum count too, up to the same cap | 0 | 57 | Each elder would come out of any cut all but ready to accuse everybody. |
 | no handover for rank alone while a sitting elder is suspected | 3 | not run | |
 | that, and counts are kept | 0 | 63 | One more rule, for no gain. |
@@ -60,3 +60,34 @@ No rule can replace elders once more than f are dead, as promise 3 forbids an en
 | ff4875c | two | passed | Two dead elders sat together for 45 s, as above. |
 | with the fix, `--profile edit` | one, by `--split-at 40` in a copy of the scenario | passed | Elders were wiped at 46 and 77 s. The first was replaced 6 s after the cuts had healed, and the second after 11 s. The wipes at 36 and 88 s hit no elder. |
 | the same | two | passed | The scenario as it is. |
+
+## The attack
+
+A reviewer looked for removals that the old rule did not make. The simulator's own check cannot see these, as it excuses any removal within 30 s of a cut, so the entries were counted.
+
+**Found, and mended.** The fix at first kept the counts against all members. Where an outage spread from some adults to the quorum, and the adults came back as little as a second after it, they were removed.
+No seat waits for them, so their counts begin anew again, as they used to. `adults_that_return_three_seconds_after_the_quorum_are_not_removed` fails without that. The storm above still lost no quorum in 100 seeds.
+
+The cells have the runs of ten with a removal, among 17 nodes with 7 elders. The members are cut off, three elders follow for 10 s, and the members return so much later than those:
+
+| | rule | 0 s | 1 s | 2 s | 3 s | 4 s | 6 s |
+|---|---|---|---|---|---|---|---|
+| four adults, cut off 7 s earlier | before the fix | 0 | 0 | 0 | 0 | 0 | 0 |
+| | all counts kept | 0 | 2 | 6 | 9 | 9 | 10 |
+| | now | 0 | 0 | 0 | 0 | 0 | 0 |
+| an elder, cut off 4 s earlier | before the fix | 0 | 0 | 0 | 0 | 0 | 10 |
+| | now | 0 | 0 | 6 | 10 | 10 | 10 |
+
+**Left as the fix's cost.** That elder has been silent for 16 s, and 7 or 8 s would remove it at any other time. Until it answers, nothing tells it from the dead one that the fix is for.
+Three misses in place of two gave it one more second, but the storm then kept a dead elder seated in 3 of 100 seeds.
+
+**What held,** with ten seeds for each timing, and with as many removals as before the fix:
+
+- Cuts of 3 to 15 s that leave no quorum and heal at once, and cuts of 5 s that come again after 0.2 to 3 s: none. Nor if each link returns at its own time within 8 s.
+- Four elders and six adults that die together, and start again over up to 8 s: none.
+- Pauses of three elders, of which one and three adults resume later: none up to 4 s.
+- Two elders that accuse everybody, and drop out so that the quorum flickers, while an elder and an adult are silent again and again: none for silences of up to 4 s, and under both rules from 5 s.
+  A flicker can only lower a count or hold it, and any answer clears it.
+- An idle section sends nothing more: ten minutes of it have the same trace.
+
+If an elder is cut off at the same moment as the quorum, for 30 s, and returns 6 s after it, 3 runs of ten remove it, and none did before. Up to 4 s none does.

@@ -826,3 +826,5 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes`, `an_elder_that_is_alone_in_an_empty_height_falls_quiet` | They were the expected failures of H23 and P36, and have lost that mark. | As strict: the bodies are the same. Neither showed all of its bug. [H23](bug-fresh-ticket-is-never-asked.md#the-fourth-attack) has two new expected failures, and [P36's fix](bug-lone-elder-repeats-itself.md#the-attack) needed another. |
 | `revoked_and_decided_apart`, before it was first committed | Its draft wrote version 2's record to the holders before it published, and failed. It now only publishes, and the elders store the record. | Sound. With the write put back, the simulator's judge stops the run, as deposed holders have acknowledged it after the re-founding. [The promises](../docs/promises.md) except just that, so no bug is hidden. The twin runs compare entries and states, which no write changes, and the thief's version is still decided and still must stay out. |
 | `a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back`, before it was first committed | Its draft allowed 360 requests an hour, and counted 3,643. The same node makes 3,432 with no restart, as it watches a dead node. The 360 now bound what the restart adds. | Not yet checked by another. |
+| `a_section_outlives_three_elders_that_are_wiped_in_a_minute_of_cuts_and_restarts` | It was [H27](bug-dead-elder-outlasts-a-storm.md)'s expected failure, and has lost that mark. | As strict. The body and the seeds are the same, and it fails when the old rule is put back. |
+| `repair_is_in_time_after_eight_neighbours_have_gone_at_once`, `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` | These expected failures are no longer left to `.ci/run`. | As strict, and run more often. Only `#[ignore]` has gone, and both still fail for the stated reason. |

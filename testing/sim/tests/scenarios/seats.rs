@@ -87,6 +87,7 @@ fn a_section_outlives_three_elders_that_are_wiped_in_a_minute_of_cuts_and_restar
         world.run_until("all three are replaced", secs(60), |w| have_seats(w, &wiped) == 0);
     }
 }
+
 /// Two others are cut off for five seconds in every nine, which leaves no quorum.
 #[test]
 fn a_dead_elder_is_unseated_although_the_quorum_comes_and_goes() {
@@ -119,6 +120,25 @@ fn nobody_is_removed_when_a_cut_heals_that_had_left_no_quorum() {
             world.heal();
             world.run_for(secs(20));
         }
+        assert!(entries(&world, start, is_removal).is_empty(), "seed {seed}");
+    }
+}
+
+/// An outage spreads from four adults to three elders, and ends in the opposite order.
+#[test]
+fn adults_that_return_three_seconds_after_the_quorum_are_not_removed() {
+    for seed in 0..10 {
+        let mut world = one_section(seed, 7, 17);
+        let (start, sitting, late) = (world.now(), elders(&world), adults(&world));
+        world.partition(&late[..4], Direction::Both);
+        world.run_for(secs(7));
+        world.partition(&sitting[1..4], Direction::Both);
+        world.run_for(secs(10));
+        world.heal();
+        world.partition(&late[..4], Direction::Both);
+        world.run_for(secs(3));
+        world.heal();
+        world.run_for(secs(25));
         assert!(entries(&world, start, is_removal).is_empty(), "seed {seed}");
     }
 }
