@@ -91,3 +91,5 @@ Three misses in place of two gave it one more second, but the storm then kept a 
 - An idle section sends nothing more: ten minutes of it have the same trace.
 
 If an elder is cut off at the same moment as the quorum, for 30 s, and returns 6 s after it, 3 runs of ten remove it, and none did before. Up to 4 s none does.
+
+On real processes the mended build passed the checker's run under faults, `s10`, `s12`, `s33`, `s38`, and the death of six elders of 19. A return in stages was tried only in the simulator.
