@@ -2,7 +2,7 @@
 
 **W1. Partly fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
 
-Still open: As the price of that fix, a section with nearly 4,000 re-foundings in its history cannot be re-founded again, as the order no longer fits a message, and one with many names or bans gets there sooner. Expected to fail: `an_order_fits_a_message_however_many_came_before_it`.
+Still open: As the price of that fix, a section with nearly 4,000 re-foundings in its history cannot be re-founded again, as the order no longer fits a message, and one with many names or bans gets there sooner. A captured section that merges can still list an order below its own number, so that two sections own the same addresses, or hide one, so that a replay stops the merged section. Expected to fail: `an_order_fits_a_message_however_many_came_before_it`, `a_merged_section_stops_although_its_captured_side_lists_an_order_below_its_own`, `a_merged_section_goes_on_although_its_captured_side_hides_an_order_that_it_has_obeyed`.
 
 **How it showed.** An outside review ran it on real processes, with no liar. Five members of /1 were off while it merged, and came back while all others were off. `steward refound /1` went through. When the others returned, / and /1 each had a quorum.
 
@@ -173,7 +173,25 @@ Some way beyond that, an order is too large to send.
 **A captured section could write the list of others.** Neither a merge nor an order checked the root's signature on the re-foundings that it took over. The fix above only cut a list that was too long, lowest numbers first, so the invented ones stayed
 and the true ones went. The merged or re-founded state then seemed to have obeyed orders that were yet to be given, and so would not stop for them. The list of 16 had the same hole.
 Both now keep only what the root has signed, and the cut is gone (`a_merge_takes_over_no_re_founding_that_the_root_has_not_signed`, `an_order_takes_over_no…`). That costs a signature check for each re-founding at a merge. No encoding has changed.
-A captured sibling can still bring in a true order that it has not obeyed, by reading.
+A captured sibling can still bring in a true order that it has not obeyed: see [the eighth attack](#the-eighth-attack-true-orders-in-a-false-list).
 
 **The limit is real, and open.** An order has the list twice. For a small section it fits a message after 3,700 re-foundings, and not after 4,000 (`an_order_fits_a_message_however_many_came_before_it`).
 That is one a day for ten years, and only the root can get there. No fix was tried: the approval could carry less, but a map that has only the header needs the dates of all.
+
+## The eighth attack: true orders in a false list
+
+**The signature check held.** It drops no true re-founding and is the same on every elder, as it depends only on the genesis. Signatures are verified strictly, so nobody can make a second entry from a true one.
+That much is by reading. But a signature shows only that an order was given, and not that the sealed side has obeyed it. Two things broke, and both are older than that check.
+
+- **Deposed elders could list the very order that deposed them,** and seal. The merged section then seemed to have obeyed it, and went on beside the re-founded one. A merge now takes over only what the sealed side's generation has reached,
+  which no honest list exceeds (`a_merged_section_stops_although_its_captured_side_lists_the_order_that_deposed_it`).
+- **A captured side could spoil the commit's permit,** which is the last of the list, by adding a higher order or by hiding its own. Honest elders would decide a commit that nobody accepts, not even they.
+  Such a commit is now invalid, and nobody proposes it (`elders_vote_for_no_merge_whose_permit_a_captured_half_has_spoiled`, `no_commit_is_proposed_for_a_seal_that_withholds_the_permit`).
+
+The first two tests failed before the fixes. None of them has running nodes.
+
+**The cost.** No encoding has changed, and no honest merge has another state. A proposer drafts a commit once more. A side that withholds the permit is never absorbed, and must be re-founded.
+
+**Still open.** The first fix does not reach a captured side that has itself been re-founded with a higher number, as it can list any lower order (`a_merged_section_stops_although_its_captured_side_lists_an_order_below_its_own`).
+And if the other side has the higher number, it can hide an order that it has obeyed. A replay then stops the merged section in a map that has not seen that order, until the root re-founds it
+(`a_merged_section_goes_on_although_its_captured_side_hides_an_order_that_it_has_obeyed`). Each takes a whole quorum of liars and two re-foundings. No further fix was tried: the list would have to be proved step by step, and a proof skips steps.

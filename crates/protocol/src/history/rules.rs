@@ -77,7 +77,15 @@ impl Section {
         ensure(codec::encoded_len(&change) <= Change::MAX_BYTES, Invalid::BadBatch)?;
         self.check_evidence(network, &change)?;
         let states = self.successors(network, &change)?;
-        Ok(Draft { header: self.header(&change, &states), change })
+        let header = self.header(&change, &states);
+        // A captured side can withhold the permit. Nobody would accept that commit once it was decided.
+        if matches!(*change, Change::CommitMerge { .. })
+            && states[0].refounding_number() > self.refounding_number()
+        {
+            let permit = header.permit.as_ref();
+            ensure(permit.is_some_and(|it| it.permits(network, &header)), Invalid::Uncertified)?;
+        }
+        Ok(Draft { header, change })
     }
 
     /// Checks a proposed entry in full.
@@ -494,7 +502,9 @@ impl State {
         self.ranked_last.extend(&sealed.ranked_last);
         self.banned.extend(&sealed.banned);
         self.names.extend(sealed.names.clone());
-        self.refoundings.extend(&sealed.refoundings);
+        // A captured side can copy the root's signature from an order that it has not obeyed.
+        let reached = sealed.refoundings.iter().filter(|it| it.generation() <= sealed.generation);
+        self.refoundings.extend(reached);
         let prepares = [self.prepared_merge, sealed.prepared_merge].into_iter().flatten();
         self.prepared_merge = prepares.min().filter(|depth| *depth < parent.depth());
         Ok(())

@@ -144,6 +144,26 @@ fn an_order_takes_over_no_re_founding_that_the_root_has_not_signed() {
     }
 }
 
+/// The commit takes its permit from the list. Elders who had decided one that nobody accepts could not go on.
+#[test]
+fn elders_vote_for_no_merge_whose_permit_a_captured_half_has_spoiled() {
+    let (mut cast, section) = grown(SMALL, 24);
+    let proposal = cast.proposal(&section, 0..24);
+    let [zero, one] = split(&cast, &approve(&cast, &proposal).unwrap());
+    let proposal = cast.proposal(&one, fresh(&cast, one.prefix(), 4));
+    let one = approve(&cast, &proposal).unwrap();
+    let later = proposal.approve(&cast.network, cast.root(), 3).unwrap().refounded().unwrap();
+    let zero = prepare_merge(&cast, &zero);
+    for list in [&one.refoundings | &later.refoundings, Default::default()] {
+        let mut captured = one.clone();
+        Arc::make_mut(&mut captured.state).refoundings = list;
+        let commit = absorb(&cast, &zero, &seal(&cast, &captured));
+        if let Ok(draft) = zero.draft(&cast.network, commit.into()) {
+            assert_eq!(zero.advance(&cast.network, &cast.certify(draft)).err(), None);
+        }
+    }
+}
+
 /// Open: journal/bug-refound-after-a-merge.md. An order has the list twice, in its state and in its approval.
 #[test]
 #[should_panic(expected = "the order after 4000 others does not fit a message")]

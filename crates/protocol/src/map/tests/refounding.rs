@@ -1,5 +1,7 @@
 //! What a map makes of a re-founding.
 
+use std::collections::BTreeSet;
+
 use super::*;
 use crate::disk::{Identity, Journal};
 use crate::history::{BadCertificate, Draft, Invalid, JUMP, Refounding, RefoundingProposal, Tip};
@@ -656,4 +658,68 @@ fn no_alarm_is_left_once_a_merged_section_has_split_again_and_its_half_has_yield
         map.is_forked(&ROOT.first())
     });
     assert!(alarms == [false; 2], "alarms outlast the conflict: {alarms:?}");
+}
+
+impl Past {
+    /// Merges the two halves, after the captured 1-half has edited its list of re-foundings.
+    fn merge_captured(&mut self, edit: impl FnOnce(&mut BTreeSet<Refounding>)) {
+        let [zero, one] = ROOT.children().unwrap();
+        self.prepare_merge(zero);
+        self.prepare_merge(one);
+        edit(&mut Arc::make_mut(&mut self.sections.get_mut(&one).unwrap().state).refoundings);
+        self.decide(one, |cast, section| Change::Seal {
+            reports: cast.reports(section, &[Observation::SiblingWaits]),
+        });
+        self.absorb_seal(ROOT);
+    }
+
+    /// Whether the section of the last address stops when it is shown `order`.
+    fn stops_for(&self, order: Arc<Certified>) -> bool {
+        let mut map = self.map();
+        offer(self, &mut map, order).ok();
+        map.bypassed_refounding(&ROOT.last()).is_some()
+    }
+}
+
+/// Whoever has seen an order has the root's signature on its number, and so have the elders that it deposes.
+#[test]
+fn a_merged_section_stops_although_its_captured_side_lists_the_order_that_deposed_it() {
+    for (side, is_target_refounded) in [("1", false), ("1", true), ("0", false)] {
+        let mut past = Past::new();
+        past.split(ROOT);
+        let order = past.clone().refound(prefix(side), 1).certified;
+        if is_target_refounded {
+            past.refound(prefix("0"), 2);
+        }
+        past.merge_captured(|list| list.extend(&order.approval.as_ref().unwrap().refoundings));
+        assert!(past.stops_for(order), "two sections own /{side}");
+    }
+}
+
+/// Open: journal/bug-refound-after-a-merge.md. The side's generation allows for any lower number.
+#[test]
+#[should_panic(expected = "two sections own /0")]
+fn a_merged_section_stops_although_its_captured_side_lists_an_order_below_its_own() {
+    let mut past = Past::new();
+    past.split(ROOT);
+    let order = past.clone().refound(prefix("0"), 1).certified;
+    past.refound(prefix("1"), 2);
+    past.merge_captured(|list| list.extend(&order.approval.as_ref().unwrap().refoundings));
+    assert!(past.stops_for(order), "two sections own /0");
+}
+
+/// Open: journal/bug-refound-after-a-merge.md.
+#[test]
+#[should_panic(expected = "a replay stops the merged section")]
+fn a_merged_section_goes_on_although_its_captured_side_hides_an_order_that_it_has_obeyed() {
+    let mut past = Past::new();
+    past.split(ROOT);
+    let order = past.refound(prefix("1"), 1).certified;
+    past.refound(prefix("0"), 2);
+    past.merge_captured(BTreeSet::clear);
+    assert!(!past.stops_for(order.clone()));
+    let mut map = past.checkpointed();
+    past.show(&mut map, ROOT).unwrap();
+    offer(&past, &mut map, order).ok();
+    assert!(map.bypassed_refounding(&ROOT.last()).is_none(), "a replay stops the merged section");
 }
