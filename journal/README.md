@@ -159,6 +159,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | W27 | [Alarms outlast a merged section that has split again](bug-alarm-after-a-merge-and-a-split.md) | open |
 | W28 | [A version that was still undecided was called "not published"](bug-undecided-version-called-not-published.md) | fixed |
 | W29 | [Lists did not get from one section to the next](bug-lists-do-not-cross-sections.md) | fixed |
+| W30 | [`audit` reported a fork in a sound history](bug-false-fork-after-a-refounding.md) | fixed |
 | S1 | [One elder stopped its section with a padded entry](bug-padded-entry.md) | fixed |
 | S2 | [One elder stranded half of a splitting section](bug-stranded-child.md) | fixed |
 | S3 | [A stranger's 21 MB made a node take 1.6 GB](bug-decoding-memory.md) | fixed |

@@ -86,7 +86,7 @@ If all of 30 members are silent, the audit takes about eight minutes to fail. En
 
 A third developer attacked the third fix. The tests are in `audit/tests/open_gaps.rs` and `silence.rs`. Each one that is named under "Mended" failed before its mend.
 
-**Mended: a false `FORK`, with an alarm, after a merge, a split and a re-founding of the first half,** if all three came between two audits. This is older than P37, and needs no gap. Heads are replayed in the order of their prefixes.
+**Mended: a false `FORK`, with an alarm, after a merge, a split and a re-founding of the first half,** if all three came between two audits. This is older than P37, needs no gap, and is now [W30](bug-false-fork-after-a-refounding.md). Heads are replayed in the order of their prefixes.
 The re-founding threw away the bookmark's section of its prefix, through which the other half's history still led. Now it ends only sections that are no older than the split that made its prefix, and sections are kept by prefix and head
 (`two_audits_of_a_sound_history_pass_wherever_the_first_ends`). A section that was re-founded beside its merge is still a fork (`a_section_that_was_both_refounded_and_merged_is_a_fork`, which passed before too).
 It was found by `no_stretch_of_a_sound_history_is_faulted_when_it_is_replayed_late`, in which entries come and go at random, with `--keep`, `--from-start` and crashes before the bookmark is written.
@@ -108,4 +108,13 @@ An audit now replays the kept files that lie beyond its bookmark, and so writes 
 **What held.** No way was found for one liar to fail an audit. Nine dead members of 30 hide no conflicting entry on a slow link (`members_that_are_down_hide_no_conflicting_entry_on_a_slow_link`).
 By reading, no test on real processes needs an audit to pass at once while five adults of a section are down: they wait until the dead are removed, or ask again.
 
-**A limit, by reading.** A late replay walks back from the old heads, as any audit does. If all members lack a later entry by then, it stops there, and the gap is closed unread like any other that all deny.
+## The fourth attack
+
+A fourth developer attacked those mends. Two faults in the first are under [W30](bug-false-fork-after-a-refounding.md). The others were only read, and nothing was found.
+
+**Mended: an open gap was closed unread, although a member gave its entry.** A late replay walks back from the old heads, and stopped if all members lacked a later entry by then. So an invalid entry passed.
+An open gap that this walk does not meet now gets a walk of its own (`an_open_gap_is_read_although_all_members_lack_a_later_entry_by_then`, which failed before). That is the whole cost, and no format has changed.
+
+**The growing file of gaps breaks no promise,** by reading. While a member is silent, each `--from-start` adds one record, with the genesis and the heads that have a gap behind them. With `--keep` it adds none for old gaps, as it begins where the kept files end.
+Records only add to what is asked for and replayed, so no verdict is lost. All of them go once that member denies the entries or is removed, as a dead one is. A liar can keep them, which costs that disk space, 83 s for each 32 different gaps,
+and one replay for each record if it gives the entries at last. Nothing bounds an audit's time or its folder, and that a liar can slow an audit is P37's open case.

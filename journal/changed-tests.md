@@ -831,3 +831,4 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back`, before it was first committed | Its draft allowed 360 requests an hour, and counted 3,643. The same node makes 3,432 with no restart, as it watches a dead node. The 360 now bound what the restart adds. | Not yet checked by another. |
 | `a_section_outlives_three_elders_that_are_wiped_in_a_minute_of_cuts_and_restarts` | It was [H27](bug-dead-elder-outlasts-a-storm.md)'s expected failure, and has lost that mark. | As strict. The body and the seeds are the same, and it fails when the old rule is put back. |
 | `repair_is_in_time_after_eight_neighbours_have_gone_at_once`, `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` | These expected failures are no longer left to `.ci/run`. | As strict, and run more often. Only `#[ignore]` has gone, and both still fail for the stated reason. |
+| `small_leavers_that_stand_in_for_false_ones_come_to_rest_and_get_away`, checked by another | Its draft killed three liars, two of them among the four elders on one seed. The liars now begin without a seat. | The draft was wrong, by reading. A quorum of four is three, leaving takes an entry, and promise 3 says that a side without a quorum changes nothing. The demands are at least as strict, by its author's account: the draft was never committed, so it could not be compared. It is a little narrower, as one liar with a seat is within the limit and is no longer drawn. This liar lies only about chunks, so its seat should not matter. Seats are looked at only when the liars are chosen, and not again when they are killed. |

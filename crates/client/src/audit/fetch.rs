@@ -53,20 +53,26 @@ struct Wanted {
     max_bytes: u32,
 }
 
-/// Fetches the ancestors of `head`, those on sealed branches too. It stops at the `junctions`, or where
+impl Wanted {
+    fn new((hash, prefix): (Hash, Prefix), due: u32) -> Self {
+        Self { hash, prefix, ask_first: None, due, max_bytes: FIRST_PAGE_BYTES }
+    }
+}
+
+/// Fetches the ancestors of `last`, those on sealed branches too. It stops at the `junctions`, or where
 /// no member of the `heads` gives any more. Nodes may have dropped the entries that lie `old` entries
 /// back or further, so one that says it lacks such an entry is not asked again.
 pub(super) async fn entries(
     nodes: &impl Nodes,
     network: &Network,
-    (heads, head): (&[Section], &Section),
+    (heads, last): (&[Section], (Hash, Prefix)),
     (start, junctions): (&Bookmark, &Mutex<BTreeSet<Hash>>),
     old: u32,
 ) -> Ancestors {
     let is_junction =
         |hash: &Hash| junctions.lock().expect("nothing panics under it").contains(hash);
     let is_last = |header: &Header| is_junction(&header.parent) || start.is_past(header);
-    let (mut entries, mut wanted) = (BTreeMap::new(), vec![last_of(head, old)]);
+    let (mut entries, mut wanted) = (BTreeMap::new(), vec![Wanted::new(last, old)]);
     let (mut missed, mut pages) = (BTreeMap::new(), 0);
     while let Some(want) = wanted.pop() {
         if entries.contains_key(&want.hash) || is_junction(&want.hash) {
@@ -167,8 +173,7 @@ pub(super) async fn has_stood_at(
 }
 
 fn last_of(section: &Section, due: u32) -> Wanted {
-    let (hash, prefix) = (section.head(), section.prefix());
-    Wanted { hash, prefix, ask_first: None, due, max_bytes: FIRST_PAGE_BYTES }
+    Wanted::new((section.head(), section.prefix()), due)
 }
 
 /// The wanted entry and some before it, up to the first that `is_last`, with who had them and the size
@@ -246,10 +251,9 @@ pub(super) async fn retry(
     nodes: &impl Nodes,
     network: &Network,
     heads: &[Section],
-    (hash, prefix): (Hash, Prefix),
+    gap: (Hash, Prefix),
 ) -> Result<(), Miss> {
-    let want = Wanted { hash, prefix, ask_first: None, due: 0, max_bytes: FIRST_PAGE_BYTES };
-    page(nodes, network, heads, (want, None), &|_| true).await.map(drop)
+    page(nodes, network, heads, (Wanted::new(gap, 0), None), &|_| true).await.map(drop)
 }
 
 /// The latest entries that the members themselves have accepted, unverified. Each head came from

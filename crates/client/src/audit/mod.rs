@@ -21,7 +21,7 @@ pub use copies::{Copies, CountScope, UnderReplicated};
 pub use fixity::{Fixity, Inventory, InventoryItem};
 use futures_util::{StreamExt, stream};
 pub use records::Records;
-use replay::{Bookmark, Miss, Replay, Unread};
+use replay::{Bookmark, End, Miss, Replay, Unread};
 pub use replay::{Gap, Histories, HistoryFault};
 use sectionstore_protocol::history::{Entry, Section};
 use sectionstore_protocol::lookup::LookupError;
@@ -105,7 +105,8 @@ pub async fn check_histories(
     shown.retain(|seen| !map.is_retired(&seen.header));
     let mut replay = Replay::new(network, start, old, shown);
     let keep = |head: &Section, entries: &[Entry]| writer.append(head, entries);
-    follow((nodes, network, heads), &mut replay, (start, heads, old), keep).await?;
+    let ends = Vec::from_iter(heads.iter().map(End::at));
+    follow((nodes, network, heads), &mut replay, (start, &ends, old), keep).await?;
     let mut unread = Vec::from_iter(replay.take_unread());
     let (mut found, end) = replay.finish();
     let Ok(end) = end else { return Ok(found) };
@@ -121,14 +122,27 @@ pub async fn check_histories(
             unread.extend((!earlier.gaps.is_empty()).then_some(earlier));
             continue;
         }
-        // By now, any of these entries may have been dropped.
-        let mut replay = Replay::new(network, &earlier.start, 0, Vec::new());
-        let walk = (&earlier.start, &earlier.heads[..], 0);
-        follow((nodes, network, heads), &mut replay, walk, |_, _| Ok(())).await?;
-        if let Histories { fault: Some(fault), alarm, .. } = replay.found().clone() {
-            return Ok(Histories { fault: Some(fault), alarm, ..found });
+        let (mut ends, mut met) =
+            (Vec::from_iter(earlier.heads.iter().map(End::at)), BTreeSet::new());
+        loop {
+            // By now, any of these entries may have been dropped.
+            let mut replay = Replay::new(network, &earlier.start, 0, Vec::new());
+            let meet = |_: &Section, entries: &[Entry]| {
+                met.extend(entries.iter().map(|entry| entry.header().hash()));
+                Ok(())
+            };
+            follow((nodes, network, heads), &mut replay, (&earlier.start, &ends, 0), meet).await?;
+            if let Histories { fault: Some(fault), alarm, .. } = replay.found().clone() {
+                return Ok(Histories { fault: Some(fault), alarm, ..found });
+            }
+            met.extend(replay.found().gaps.iter().map(|gap| gap.entry));
+            unread.extend(replay.take_unread());
+            // A later gap may have stopped the walk short of an open one, which then gets its own.
+            earlier.gaps.retain(|(hash, _)| !met.contains(hash));
+            let Some(last) = earlier.gaps.pop() else { break };
+            let heir = heads.iter().find(|head| head.prefix().overlaps(last.1));
+            ends = Vec::from_iter(heir.map(|head| End { head, last }));
         }
-        unread.extend(replay.take_unread());
     }
     found.open_gaps = gaps_of(&unread).len();
     writer.finish(&end, &unread)?;
@@ -144,18 +158,18 @@ fn gaps_of(unread: &[Unread]) -> BTreeSet<(Hash, Prefix)> {
 async fn follow(
     (nodes, network, heads): (&impl Nodes, &Network, &[Section]),
     replay: &mut Replay<'_>,
-    (start, ends, old): (&Bookmark, &[Section], u32),
+    (start, ends, old): (&Bookmark, &[End<'_>], u32),
     mut keep: impl FnMut(&Section, &[Entry]) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let junctions = &Mutex::new(start.heads());
     let mut fetched = stream::iter(ends)
         .map(async |end| {
-            fetch::entries(nodes, network, (heads, end), (start, junctions), old).await
+            fetch::entries(nodes, network, (heads, end.last), (start, junctions), old).await
         })
         .buffered(SECTIONS_AT_ONCE);
     for end in ends {
         let entries = if replay.found().fault.is_some() { None } else { fetched.next().await };
-        keep(end, &replay.follow(end, entries.unwrap_or_default()))?;
+        keep(end.head, &replay.follow(*end, entries.unwrap_or_default()))?;
         junctions.lock().expect("nothing panics under it").clone_from(replay.junctions());
     }
     Ok(())

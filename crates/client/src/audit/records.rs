@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tracing::warn;
 
-use super::replay::{Ancestors, Bookmark, Replay, Unread};
+use super::replay::{Ancestors, Bookmark, End, Replay, Unread};
 use crate::Error;
 use crate::error::blocking;
 
@@ -120,7 +120,9 @@ fn replay_file(path: &Path, network: &Network, start: &Bookmark, old: u32) -> io
                 entry.verify(network).map_err(io::Error::other)?;
                 kept.entries.insert(entry.header().hash(), entry);
             }
-            RecordItem::Head(head) => drop(replay.follow(&head, std::mem::take(&mut kept))),
+            RecordItem::Head(head) => {
+                drop(replay.follow(End::at(&head), std::mem::take(&mut kept)))
+            }
         }
     }
     replay.finish().1.map_err(io::Error::other)

@@ -180,6 +180,20 @@ impl Unread {
     }
 }
 
+/// Where a walk back begins.
+#[derive(Clone, Copy)]
+pub(super) struct End<'a> {
+    pub head: &'a Section,
+    /// The head's own entry, or an earlier one that no walk from there reaches.
+    pub last: (Hash, Prefix),
+}
+
+impl<'a> End<'a> {
+    pub fn at(head: &'a Section) -> Self {
+        Self { head, last: (head.head(), head.prefix()) }
+    }
+}
+
 /// What could be had of the entries that lead to a head.
 #[derive(Default)]
 pub(super) struct Ancestors {
@@ -257,9 +271,10 @@ impl<'a> Replay<'a> {
         &self.junctions
     }
 
-    /// Replays those of `entries` that lead to `head` and are new, and gives them, oldest first.
+    /// Replays those of `entries` that lead to `end` and are new, and gives them, oldest first.
     /// After a fault it does nothing.
-    pub fn follow(&mut self, head: &Section, entries: Ancestors) -> Vec<Entry> {
+    pub fn follow(&mut self, end: End, entries: Ancestors) -> Vec<Entry> {
+        let End { head, last } = end;
         self.heads.push(head.clone());
         self.found.refoundings.extend(&head.refoundings);
         if self.found.fault.is_some() {
@@ -267,12 +282,14 @@ impl<'a> Replay<'a> {
         }
         let incomplete = |found: &Histories| found.gaps.len() + found.unreplayed;
         let before = incomplete(&self.found);
-        let mut ordered = self.ancestors(head, entries);
+        let mut ordered = self.ancestors(last, entries);
         // An entry's generation is above that of all that it continues.
         ordered.sort_by_key(|entry| entry.header().generation);
         let verdict = ordered.iter().try_for_each(|entry| self.apply(entry));
         let verdict = verdict.and_then(|()| check_signers(&ordered));
-        self.found.fault = verdict.and_then(|()| self.ends_in(head)).err();
+        let is_head = last.0 == head.head();
+        self.found.fault =
+            verdict.and_then(|()| if is_head { self.ends_in(head) } else { Ok(()) }).err();
         if let Some(HistoryFault::Fork { entry, .. }) = self.found.fault {
             let all = ordered.iter().map(|entry| &entry.certified).chain(&head.certified);
             let conflicting = all.into_iter().find(|it| it.header.hash() == entry);
@@ -328,11 +345,11 @@ impl<'a> Replay<'a> {
         (self.found, bookmark)
     }
 
-    /// Picks the ancestors of `head` back to the junctions, and notes the gaps.
-    fn ancestors(&mut self, head: &Section, fetched: Ancestors) -> Vec<Entry> {
+    /// Picks the ancestors of `last` back to the junctions, and notes the gaps.
+    fn ancestors(&mut self, last: (Hash, Prefix), fetched: Ancestors) -> Vec<Entry> {
         let Ancestors { mut entries, missed } = fetched;
         let (mut picked, mut seen) = (Vec::new(), BTreeSet::new());
-        let mut wanted = vec![(head.head(), head.prefix(), 0)];
+        let mut wanted = vec![(last.0, last.1, 0)];
         while let Some((hash, prefix, depth)) = wanted.pop() {
             if self.junctions.contains(&hash) || !seen.insert(hash) {
                 continue;
@@ -385,9 +402,7 @@ impl<'a> Replay<'a> {
         if let Some(section) = entry.refounded() {
             self.found.entries += 1;
             self.found.refoundings.extend(&section.refoundings);
-            // What is older than the split that made the prefix may still lead to the sibling, by a merge.
-            let split_at = header.authority.since;
-            self.owners.retain(|_, it| !prefix.contains(it.prefix()) || it.generation < split_at);
+            self.end_owners_under(&section);
             self.owners.extend([keyed(section)]);
             return Ok(());
         }
@@ -436,8 +451,16 @@ impl<'a> Replay<'a> {
             self.place(seal)?;
             self.place_seal(&seal.header);
         }
-        self.owners.retain(|(owned, _), _| !sealed.prefix().contains(*owned));
+        self.end_owners_under(sealed);
         Ok(())
+    }
+
+    /// Ends the chains that `heir` replaces without a known link. What is older than the split that
+    /// made its prefix may still lead to its sibling, by a merge.
+    fn end_owners_under(&mut self, heir: &Section) {
+        let split_at = heir.splits.last().map_or(0, |(_, generation)| *generation);
+        self.owners
+            .retain(|_, it| !heir.prefix().contains(it.prefix()) || it.generation < split_at);
     }
 
     /// The owner of `prefix`, if its chain still ends in `head`.

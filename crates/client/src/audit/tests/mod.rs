@@ -12,6 +12,7 @@ use super::*;
 mod checkpoints;
 mod liars;
 mod open_gaps;
+mod refoundings;
 mod resuming;
 mod silence;
 

@@ -13,7 +13,7 @@ fn records(dir: &tempfile::TempDir, keep: bool) -> Records {
 
 impl Story {
     /// What a member answers that has only some entries.
-    fn answer_with(
+    pub(super) fn answer_with(
         &self,
         has: impl Fn(&Entry) -> bool,
         section: &Section,
@@ -202,5 +202,25 @@ async fn a_gap_that_several_audits_have_found_is_counted_once() {
     let records = Records { from_start: true, ..records(&dir, false) };
     for _ in 0..3 {
         assert_eq!(nodes.story.audit_with(&nodes, &nodes.heads, &records).await.open_gaps, 1);
+    }
+}
+
+/// The silent member is back with the entries that it had. The others have dropped more meanwhile.
+#[tokio::test(start_paused = true)]
+async fn an_open_gap_is_read_although_all_members_lack_a_later_entry_by_then() {
+    for is_invalid in [false, true] {
+        let (dir, nodes) = (tempfile::tempdir().unwrap(), BehindGap::new(is_invalid));
+        let (BehindGap { story, heads, dropped }, records) = (&nodes, records(&dir, false));
+        assert_eq!(story.audit_with(&nodes, heads, &records).await.open_gaps, 1);
+        let members = |section: &Section, key, request: Request| {
+            let has = |entry: &Entry| match entry.header().generation.checked_sub(dropped.get() + 1)
+            {
+                None => key == any_member(section),
+                Some(later) => later > 2,
+            };
+            story.answer_with(has, section, &request)
+        };
+        let found = story.audit_with(&members, heads, &records).await;
+        assert_eq!((found.fault.is_some(), found.open_gaps), (is_invalid, 0), "{found:?}");
     }
 }
