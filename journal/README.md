@@ -236,7 +236,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | P33 | [Uploads that were given up took a node past its download limit](bug-abandoned-uploads-pass-the-limit.md) | partly fixed |
 | P34 | [Many leavers can get a starved elder removed](bug-leavers-overload-a-starved-elder.md) | open |
 | P35 | [Three liars keep a chunk from its holders](bug-liars-keep-a-chunk-from-its-holders.md) | fixed |
-| P36 | [An elder that was alone in a height repeated itself](bug-lone-elder-repeats-itself.md) | fixed |
+| P36 | [An elder that is alone in a height repeats itself](bug-lone-elder-repeats-itself.md) | open |
 | P37 | [On slow links `audit` failed a sound history, and passed a broken one](bug-audit-pages-too-long.md) | partly fixed |
 | P38 | [Many newcomers on slow links hold each other up, and the leavers too](bug-newcomers-hold-each-other-up.md) | open |
 | J1 | [The sweep passed even if leavers handed nothing over](bug-blind-sweep.md) | fixed |

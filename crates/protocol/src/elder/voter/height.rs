@@ -37,8 +37,6 @@ const TICK: Duration = Duration::from_secs(1);
 const TICKS_PER_PACE: u32 = 10;
 /// ...up to this. A section may be without its quorum for days.
 const SLOWEST_TICK: Duration = Duration::from_secs(5);
-/// How long an elder repeats itself in a height for which nobody has work, and that the others ignore.
-const IGNORED_REPEATS_FOR: Duration = Duration::from_secs(120);
 /// How much of its uplink an elder spends on sending one message to the others again: 1 Mbit/s. If copies
 /// of a large draft came faster than the link carries them, they would share it and none would ever arrive.
 const RESENT_BYTES_PER_TICK: usize = 125_000;
@@ -75,9 +73,6 @@ pub struct Height {
     inbox: Inbox,
     phase: HeightPhase,
     quiet_until: Time,
-    /// When this elder last wished for an entry, and when another did.
-    wished_at: Time,
-    asked_at: Time,
     precommitted: bool,
     /// How long messages have lately taken, there and back. Each step waits that much longer.
     /// The engine's own timeouts grow by half a second a round, and begin anew in each slot. On
@@ -93,9 +88,7 @@ impl Height {
         let (inbox, phase) = (Inbox::new(cx.section), HeightPhase::Asleep(Alarm::Off));
         let quiet_until = cx.now + PAUSE;
         let (precommitted, lag) = (false, Duration::ZERO);
-        let (wished_at, asked_at, error) = (cx.now, cx.now, None);
-        let mut height =
-            Self { inbox, phase, quiet_until, wished_at, asked_at, precommitted, lag, error };
+        let mut height = Self { inbox, phase, quiet_until, precommitted, lag, error: None };
         if !logged.is_empty()
             && let Err(error) = height.replay(cx, log, logged)
         {
@@ -168,9 +161,6 @@ impl Height {
 
     /// Takes an elder's message for this slot.
     pub fn admit(&mut self, cx: &mut Context, log: &mut Log, from: PublicKey, message: Message) {
-        if matches!(message, Message::Heartbeat(_) | Message::Restored(_)) {
-            self.asked_at = cx.now;
-        }
         if let Err(Forgotten) = self.inbox.admit(cx, from, message, self.round()) {
             self.abstain(cx, log);
         }
@@ -178,7 +168,6 @@ impl Height {
 
     /// Asks the others for a height, unless one has started.
     pub fn send_heartbeat(&mut self, cx: &mut Context, log: &mut Log) {
-        self.wished_at = cx.now;
         if let HeightPhase::Asleep(_) = self.phase {
             self.inbox.callers.insert(cx.key.public());
             log.send(cx, Message::Heartbeat(self.slot()), |_| true);
@@ -187,7 +176,6 @@ impl Height {
 
     /// A change is pending. Says whether that is news.
     pub fn wake(&mut self, cx: &Context, absent: &BTreeSet<PublicKey>) -> bool {
-        self.wished_at = cx.now;
         let HeightPhase::Asleep(alarm @ Alarm::Off) = &mut self.phase else { return false };
         let first = self.inbox.proposers.0.iter().find(|key| !absent.contains(key));
         let grace = if first == Some(&cx.key.public()) { Duration::ZERO } else { GRACE };
@@ -431,20 +419,6 @@ impl Height {
             return;
         }
         let Inbox { ballots, work, callers, .. } = &self.inbox;
-        // Those who asked for the height may have forgotten that, and then no repeat by f elders or fewer
-        // wakes them. So with no work and no recent wish we fall silent. Others may have done so, and our
-        // vote alone would not end that. So an elder that wants the entry says so to those it has not heard.
-        let heard = voters(ballots.iter());
-        if heard.len() <= cx.section.authority.tolerated() {
-            let is_recent = |at: Time| cx.now - at < IGNORED_REPEATS_FOR;
-            let wants_entry = work.is_some() || is_recent(self.wished_at);
-            if !wants_entry && !is_recent(self.asked_at.max(running.started)) {
-                return;
-            }
-            if wants_entry && cx.now - running.started >= STALLED_AFTER {
-                log.send(cx, Message::Heartbeat(ballots.slot), |key| !heard.contains(key));
-            }
-        }
         let (ticks, seats) = (running.ticks as usize, cx.section.authority.seats.len());
         let is_due = |message: &Message| {
             ticks.is_multiple_of(1 + codec::encoded_len(message) * seats / RESENT_BYTES_PER_TICK)

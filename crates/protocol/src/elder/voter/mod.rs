@@ -10,8 +10,7 @@
 //!   it [echo](Voter::echo) the others. If all that it has forgotten is its first prevote, it then casts that one again.
 //! - **It confirms a generation only while it has precommitted no value after it.**
 //! - **It is quiet with nothing to decide.** A [`height`] starts for valid work, or at the wish of
-//!   more than f elders, who ask for an empty one now and then to check [`missed_votes`]. An elder whom the
-//!   others leave alone in an empty one stops repeating itself.
+//!   more than f elders, who ask for an empty one now and then to check [`missed_votes`].
 //! - **It believes nothing unchecked**, and what it keeps for a peer is bounded ([`inbox`]).
 //!
 //! Catching up is the node's job, and not the voter's. An elder that has decided sends nothing more
