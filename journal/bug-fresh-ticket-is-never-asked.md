@@ -56,4 +56,4 @@ No fix was tried. To want a new quorum after each handover would end the first. 
 That leaves a plain limit on the pause, at the cost named above, or one that holds only until a newly given ticket has answered, which the node's disk would have to remember.
 
 **The traffic is bounded.** In a section without a quorum, a node that watches a dead one made about 3,430 requests for its own section's map in an hour before its restart, and about 3,630 after it. In the second hour with the quorum back it made four
-(`a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back`). A sealed section was only read: its elders answer a ping at their tip, which ends the quick questions.
+(`a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back`). That count does not show the pace of the questions, which `a_node_that_hears_no_quorum_doubts_its_start_once_a_minute` does. A sealed section was only read: its elders answer a ping at their tip, which ends the quick questions.

@@ -98,6 +98,7 @@ has given `--spare` for what is missing, but the steward could not learn what th
 
 **A second re-founding could go untold.** A node warns in its ninth round without progress, and did not count anew when it passed another re-founding. So one whose warning was spent said nothing of the next name that stayed out.
 It now counts anew (`owners_hear_of_versions_that_stay_out_after_a_second_re_founding_too`, seen to fail). That test also shows that the warning does not come again in an hour.
+A second reader also saw it fail without the fix, and found no fault: the count begins anew only at a start or a re-founding, so the warning cannot be put off for good.
 
 No false warning came for versions that return (`owners_hear_nothing_of_versions_that_come_back`), nor from a node that had only slept while 40 names moved on (`an_owner_whose_node_has_only_slept_through_a_re_founding_hears_of_no_version`).
 By reading, a node that cannot fetch a record for four minutes warns of a version that may be in the history after all. The warning says only that it has not been seen, and `bring-back` lists no link that the history has.

@@ -826,9 +826,9 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The draft of `former_copies_stay_copies_through_power_cuts…` | It failed at seed 6. It read the generation before the hour in which the nodes wait to consent, and now reads it after. | The draft was wrong. Its demand, put back for a run, fails at 9 of the 40 seeds, first at 6. In each the node was cleared at 1,000,000,000, and the section went on for two entries in that hour. All four consents name the slot after those, so the order is younger than the restore, and the node is rightly spared. |
 | The revert of 279ced38 | It took back that commit's tests with its code. | Complete. The tree differs from the one before 279ced38 only by the journal's account and the new test `liars_hide_no_decision_from_copies_that_are_shown_a_forgotten_round`. |
 | `returns_to_a_section_without_names`, again; the simulator's `missed_versions` | Its set-up has moved into `return_without_names`, which a new test shares. The world now notes the versions that nodes warn of. | As strict, by reading: the same steps, and the same two assertions in the same order. The note judges nothing, and draws no random number. |
-| `a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes`, `an_elder_that_is_alone_in_an_empty_height_falls_quiet` | They were the expected failures of H23 and P36, and have lost that mark. | As strict: the bodies are the same. Neither showed all of its bug. [H23](bug-fresh-ticket-is-never-asked.md#the-fourth-attack) has two new expected failures, and [P36's fix](bug-lone-elder-repeats-itself.md#the-attack) needed another. |
+| `a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes`, `an_elder_that_is_alone_in_an_empty_height_falls_quiet` | They were the expected failures of H23 and P36, and have lost that mark. | As strict: the bodies are the same. Neither showed all of its bug. [H23](bug-fresh-ticket-is-never-asked.md#the-fourth-attack) has two new expected failures, and [P36's fix was undone](bug-lone-elder-repeats-itself.md#two-fixes-that-failed), so its test has the mark again. Three tests of that silence went with the fix. |
 | `revoked_and_decided_apart`, before it was first committed | Its draft wrote version 2's record to the holders before it published, and failed. It now only publishes, and the elders store the record. | Sound. With the write put back, the simulator's judge stops the run, as deposed holders have acknowledged it after the re-founding. [The promises](../docs/promises.md) except just that, so no bug is hidden. The twin runs compare entries and states, which no write changes, and the thief's version is still decided and still must stay out. |
-| `a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back`, before it was first committed | Its draft allowed 360 requests an hour, and counted 3,643. The same node makes 3,432 with no restart, as it watches a dead node. The 360 now bound what the restart adds. | Not yet checked by another. |
+| `a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back`, before it was first committed | Its draft allowed 360 requests an hour, and counted 3,643. The same node makes 3,432 with no restart, as it watches a dead node. The 360 now bound what the restart adds. | The draft was wrong, but the new form alone is not as strict. With H23's fix taken out the node makes 3,432 requests before its restart and 3,453 after, so the draft measured the older polling. But that polling also hides the questions: with one every 30 s the test still passes, with fewer requests (3,576 against 3,636), and it passes with no fix. It bounds only the whole traffic. `a_node_that_hears_no_quorum_doubts_its_start_once_a_minute` now pins the pace. |
 | `a_section_outlives_three_elders_that_are_wiped_in_a_minute_of_cuts_and_restarts` | It was [H27](bug-dead-elder-outlasts-a-storm.md)'s expected failure, and has lost that mark. | As strict. The body and the seeds are the same, and it fails when the old rule is put back. |
 | `repair_is_in_time_after_eight_neighbours_have_gone_at_once`, `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` | These expected failures are no longer left to `.ci/run`. | As strict, and run more often. Only `#[ignore]` has gone, and both still fail for the stated reason. |
 | `small_leavers_that_stand_in_for_false_ones_come_to_rest_and_get_away`, checked by another | Its draft killed three liars, two of them among the four elders on one seed. The liars now begin without a seat. | The draft was wrong, by reading. A quorum of four is three, leaving takes an entry, and promise 3 says that a side without a quorum changes nothing. The demands are at least as strict, by its author's account: the draft was never committed, so it could not be compared. It is a little narrower, as one liar with a seat is within the limit and is no longer drawn. This liar lies only about chunks, so its seat should not matter. Seats are looked at only when the liars are chosen, and not again when they are killed. |

@@ -171,3 +171,17 @@ impl Follower {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A count of requests cannot show this, as a stuck section's members make far more for other reasons.
+    #[test]
+    fn a_node_that_hears_no_quorum_doubts_its_start_once_a_minute() {
+        let (mut follower, start) = (Follower::default(), Time::default());
+        follower.restarted(start);
+        let doubts = |second: &u64| follower.doubts_its_start(start + Duration::from_secs(*second));
+        assert!((0..7200).filter(doubts).eq((30..7200).step_by(60)));
+    }
+}
