@@ -67,17 +67,6 @@ pub fn approve_as(
     sign(world, proposal(section), survivors, number)
 }
 
-/// The same for the re-founding with that `number`.
-pub fn approve_as(
-    world: &mut World,
-    section: &Section,
-    survivors: &[HostId],
-    number: u32,
-) -> Approved {
-    wait(world, survivors);
-    sign(world, proposal(section), survivors, number)
-}
-
 /// One member is told, and the others must hear it from that one.
 pub fn deliver(world: &mut World, (entry, contacts): Approved, member: HostId) {
     world.expect_refounding(&entry);
