@@ -2,7 +2,7 @@
 
 **S16. Partly fixed.** The founder's key alone can sign another first handover, which raises the fork alarm for the whole network in any client that is shown it.
 
-Still open: until the staff have run `steward clear-alarm` once after the founding, or there is a checkpoint, whoever has the founding node's key can stop a client's writes to every section. That key can also lead a new client that no honest node answers in time, or a new node that hears of no checkpoint, into another network, where writes are lost. Expected to fail: `the_founders_key_alone_stops_no_writes_once_its_term_has_ended`, `the_founders_key_loses_no_write_of_a_new_publisher_that_no_honest_node_answers`.
+Still open: until the staff have run `steward clear-alarm` once after the founding, or there is a checkpoint, whoever has the founding node's key can stop a client's writes to every section. That key can also lead a new client that no honest node answers in time, or a new node that hears of no checkpoint, into another network, where writes are lost. Expected to fail: `the_founders_key_alone_stops_no_writes_once_its_term_has_ended`, `the_founders_key_loses_no_write_of_a_new_publisher_that_no_honest_node_answers`, `the_founders_key_misleads_no_new_node_that_also_reaches_an_honest_one`.
 
 **How it showed.** An outside review built it in the simulator. It is outside the assumptions only because the first term, with one elder, tolerates no liar.
 
@@ -44,9 +44,18 @@ The cure is a checkpoint, so the staff's guide now has both signers start with t
 **Cost.** A dead node in the ticket costs a party without a map one second, unless a stable contact answers. Without a checkpoint, a new client takes one or two more round trips, and up to 230 KiB from each node. One that then keeps silent costs it two seconds.
 Until there is a checkpoint or the root has spoken, the founder's key stops the writes of every new client whose ticket names a node of the thief's, however old the network is. Before, it lost some of them.
 
-**Limits,** by reading. An honest node that is over a second slower than the thief's is not heard, nor a proof that takes over two. A stable contact's word that there is no checkpoint is taken at once. A new *node* waits for the checkpoint, but compares no proofs.
+**Limits,** by reading. An honest node that is over a second slower than the thief's is not heard, nor a proof that takes over two. A stable contact's word that there is no checkpoint is taken at once. A new *node* waits for the checkpoint, but compares no proofs, which a test now shows.
 Only the first 96 steps are compared, and a founder that has sat alone for longer can fork after those.
 
 ## The attack
 
 The simulator's test and the map's both fail if the founder's terms are not named. The first fix and the argument above were only read beyond that, and nothing was found.
+
+Another developer attacked the comparison of pasts.
+
+- **A fork that the root had ended by a re-founding raised the alarm again,** by running. Anyone can show the founder's two old entries, with no key. The re-founding was left out of the comparison, and a write is refused before it looks anything up.
+  So one liar or two stale nodes in a ticket stopped each new publisher until its first read. A re-founding of all addresses is now followed first (`a_fork_of_the_founder_that_a_re_founding_has_ended_alarms_no_new_map`, which fails without that).
+- **Without a real fork, no alarm and no lock-out was found.** `no_stale_or_spoilt_proof_alarms_a_new_map_or_keeps_it_out` pairs proofs from each stage of a history with splits, a merge and re-foundings, also reversed or spoilt.
+- **A new node is misled,** on real processes, although its invite names a true node too (`the_founders_key_misleads_no_new_node_that_also_reaches_an_honest_one`). No fix was tried: a node would have to make the same comparison before it asks to join.
+- **The wait,** by reading: a liar can add three seconds, once for each client without a map. If all of the ticket's nodes are dead, a checkpoint in the ticket no longer spares the five seconds. A caller that gives up sooner makes the next begin again.
+  Only a gateway's look for a name (2 s) and the lab's observer (3 s) do so, and both go on without it. The tests with a mixed ticket need a true node to answer within a second of the thief's.

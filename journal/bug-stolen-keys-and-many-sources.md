@@ -2,7 +2,7 @@
 
 **S20. Partly fixed.** Strangers at many addresses could stop reads and writes, a used invite lets its thief take a volunteer's place, and the thieves of the service's and the steward's keys do harm that a new key does not undo.
 
-Still open: a stolen invite takes a sleeping volunteer's place, whoever has both of the checkpoint's keys misleads new parties and loses their writes, and a section that the steward's thief has captured needs a re-founding. A checkpoint that repeats a section without a quorum can keep new parties out of it, after a merge and a split. Expected to fail: `no_mix_of_true_points_is_countersigned_while_one_section_is_unconfirmed`, `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_checkpoint_by_both_stolen_keys_misleads_no_new_party`, `a_checkpoint_by_both_stolen_keys_loses_no_write_of_a_publisher_who_reaches_honest_nodes`, `replacing_the_key_wins_back_a_captured_section`.
+Still open: a stolen invite takes a sleeping volunteer's place, whoever has both of the checkpoint's keys misleads new parties and loses their writes, and a section that the steward's thief has captured needs a re-founding. A checkpoint that repeats a section without a quorum can keep new parties out of it, after a merge and a split. A captured section, or a half that is lost just after a split, can hold up all new checkpoints until it is re-founded. Expected to fail: `no_mix_of_true_points_is_countersigned_while_one_section_is_unconfirmed`, `a_captured_section_blocks_no_checkpoint_of_the_others`, `a_half_that_is_lost_after_a_split_blocks_no_checkpoint`, `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_checkpoint_by_both_stolen_keys_misleads_no_new_party`, `a_checkpoint_by_both_stolen_keys_loses_no_write_of_a_publisher_who_reaches_honest_nodes`, `replacing_the_key_wins_back_a_captured_section`.
 
 [SECURITY.md](../SECURITY.md) has each in full. Three of them had tests that asserted the bug as if it were right, and those assertions are now the expected failures.
 
@@ -78,7 +78,16 @@ Another developer broke it in three ways, by running. Each is mended, and its te
 **Still open.** The first of these still works while the half that is repeated has no quorum, as the second signer then has no history to check it by. An honest service can sign the same. It loses nothing, and the next checkpoint
 with that section ends it. A point does not say which split made its prefix, so a fix needs another format. None was tried.
 
-**By reading.** A captured section can now stop all new checkpoints until it is re-founded, by confirming one state to the service and another to the second signer. The steward's key signs no part of a checkpoint, but the steward's *folder* has both keys.
+**One point holds up the whole checkpoint,** as a further attack showed by running. Nothing is lost, but proofs grow, and elders who retire meanwhile can still raise an alarm. A re-founding ends both cases.
+
+- A captured section confirms one state to the service and another to the second signer (`a_captured_section_blocks_no_checkpoint_of_the_others`). A fix would let the second signer keep the last point in place of one that it doubts, which takes another format. None was tried.
+- A section splits, and one half loses its quorum before the next checkpoint. The service repeats the point from before the split, which the other half no longer bears out once it is 512 entries on (`a_half_that_is_lost_after_a_split_blocks_no_checkpoint`).
+  This came with the first mend above. To let that point pass unchecked would again sign mixes that keep new parties out, which is worse.
+
+Otherwise honest proposals were countersigned at each moment of a split and a merge, with either half unconfirmed, unless they would have kept new parties out, and after a re-founding (`an_honest_proposal_is_countersigned…`).
+By reading, one that a re-founding overtakes is refused, and the next comes a day later.
+
+**By reading.** The steward's key signs no part of a checkpoint, but the steward's *folder* has both keys.
 No unit in `dist/` runs a signer. The fuzzer's crate compiles, and its seeds were not run. Nor was `upkeep.py`.
 
 ## Why no fix is possible

@@ -811,7 +811,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_certified_removal_without_evidence_is_invalid` | Its set-up has moved into `Story::remove_without_evidence`, which new tests share. | As strict: the same steps and the same assertion. It passes before and after the fix. |
 | `a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes` | A true checkpoint now comes before the false one. Without one, the founder's key alone decides the outcome by chance. That case is kept as `the_founders_key_loses_no_write_of_a_new_publisher…`, an expected failure. | **Eased, and restored.** The true checkpoint let it pass while its own case still lost writes, and the expected failure that took its place lacked the thief's proposal. It has its old set-up again, and passes since a new client [compares its nodes' pasts](bug-retired-founder.md#a-new-party-that-hears-of-no-checkpoint). The other set-up is now `a_false_checkpoint_after_a_true_one_loses_no_write`. Nor did any test still show the write that the thief of both keys loses: `a_checkpoint_by_both_stolen_keys_loses_no_write…` does. |
 | Every test, scenario and tool that signs a checkpoint: `years.rs` (both), `by_hand.rs`, the map's tests, the fuzzer, the lab, `checkpoints` and `provinces` | A checkpoint needs [a second signature](bug-stolen-keys-and-many-sources.md#a-second-signature), so they now give it. The thieves of the `s48` tests and of the map's tests have both keys. No assertion was removed. | As strict. Each keeps its demands, limits and seeds, and only adds the second signature. `await_checkpoint` demands as much or more, and `a_running_service…`, `a_replaced_services_key…` and `every_signature_check…` demand more. The fixtures differ by the notice's format. The Rust tests of `years.rs`, `by_hand.rs` and the map were run. The scripts and the lab were read, and the fuzzer was compiled. |
-| `a_false_checkpoint_loses_no_write…` again, and `the_founders_key_loses_no_write_of_a_new_publisher_before…` | The first has the set-up and the demand that it had as an expected failure, with its last part in a function that two more tests share. The second has lost its mark as an expected failure. | Not yet checked. |
+| `a_false_checkpoint_loses_no_write…` again, and `the_founders_key_loses_no_write_of_a_new_publisher_before…` | The first has the set-up and the demand that it had as an expected failure, with its last part in a function that two more tests share. The second has lost its mark as an expected failure. | As strict. Compared with its text before the second signature, the first has the same set-up, ticket, command and demand. The second has the same body, with its 40 publishers. Both were run, and pass. Both also pass if the write is refused, as they always did; `once_the_root_has_retired_the_founder…` demands that it is saved. |
 | `copies_after_four_false_stamps`, in `scenarios/strays.rs` | It was split into `with_four_false_stamps` and `copies_left_behind`, for L24's new tests. | As strict. Its two callers take the same steps in the same order, with the same seed, limit and count. |
 | `lying_spares_do_not_let_a_leaver_go_with_a_last_copy_that_it_cannot_read_for_a_while`, `a_chunk_crosses_although_three_of_its_holders_say_that_they_have_it`, `waiting_leavers_stand_in_for_liars_that_say_they_leave` | They were the expected failures of L24, P35 and P28. | As strict. Each has lost only its mark, and lost or changed its comment. |
 | `lying_spares_do_not_let_a_leaver_go_while_its_transfers_to_the_honest_holders_fail` | It was corrected before it was first committed, and not run again without the fix. | Sound. Without the fix it fails, as the leaver goes before an honest holder has the chunk. The draft was never committed, so it could not be compared. |

@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use sectionstore_lab::{Network, wait_for};
-use sectionstore_protocol::{Notices, Ticket, codec};
+use sectionstore_node::Status;
+use sectionstore_protocol::{Invite, Notices, Ticket, codec};
 use serde_json::{Value, json};
 
 use crate::by_hand::{await_adults, join};
@@ -478,6 +479,31 @@ fn the_founders_key_loses_no_write_of_a_new_publisher_that_no_honest_node_answer
         put.is_err() || !chunks().is_empty(),
         "an acknowledged write is not in the true network"
     );
+}
+
+/// Open: journal/bug-retired-founder.md. Each invite names three of the thief's nodes, and then a true one.
+#[test]
+#[should_panic(expected = "a new node has joined the false network")]
+fn the_founders_key_misleads_no_new_node_that_also_reaches_an_honest_one() {
+    let twins = Twins::grow().unwrap();
+    let [ticket, false_ticket] = twins.tickets.clone().map(|it| it.parse::<Ticket>().unwrap());
+    let mut nodes = Vec::new();
+    for name in (0..20).map(|number| format!("new{number}")) {
+        let mut invite: Invite = twins.shell.run("steward invite").unwrap().parse().unwrap();
+        invite.ticket.peers = [&false_ticket.peers[..3], &ticket.peers[..1]].concat();
+        nodes.push(join(&twins.shell, &name, &invite.to_string()));
+        let has_joined_the_false_one = wait_for("its admission", || {
+            let address = Status::read(&twins.shell.path(&name))?.address;
+            let has_it = |ticket| {
+                let status = Shell::new().json(&format!("status --ticket {ticket}"));
+                status.map(|status| status.to_string().contains(&address))
+            };
+            let is_misled = has_it(&twins.tickets[1])?;
+            ensure!(is_misled || has_it(&twins.tickets[0])?, "it is in neither network");
+            Ok(is_misled)
+        });
+        assert!(!has_joined_the_false_one.unwrap(), "a new node has joined the false network");
+    }
 }
 
 #[test]

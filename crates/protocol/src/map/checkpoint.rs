@@ -74,17 +74,25 @@ impl Map {
     /// the alarm if two conflict.
     ///
     /// Had it followed a false proof to its end, the true one could look like a fork from long ago, and only
-    /// be logged. An entry that the root has named goes first, so that its rivals are no alarm.
+    /// be logged. An entry that the root has named goes first, so that its rivals are no alarm. So does a
+    /// re-founding of all addresses, after which the founder's terms no longer count.
     pub fn begin_with(&mut self, network: &Network, proofs: Vec<Correction>) {
         let all = |it: Correction| it.steps.into_iter().chain(it.section.and_then(|s| s.certified));
         let mut entries = Vec::from_iter(proofs.into_iter().flat_map(all));
+        let follow = |map: &mut Self, entry| {
+            let proof = Correction { steps: vec![entry], section: None, contacts: Vec::new() };
+            map.correct(network, &proof).ok();
+        };
+        let orders = entries.extract_if(.., |entry| {
+            entry.approval.is_some() && entry.header.authority.prefix == Prefix::ROOT
+        });
+        orders.for_each(|order| follow(self, order));
         entries.retain(|entry| entry.header.authority.tolerated() == 0);
         entries.sort_by_key(|entry| !self.from_notices.cleared.contains(&entry.header.hash()));
         while let Some(sitting) = self.anchors.get(&Prefix::ROOT).map(|anchor| anchor.authority) {
             let before = entries.len();
             for entry in entries.extract_if(.., |entry| entry.header.authority.id() == sitting) {
-                let proof = Correction { steps: vec![entry], section: None, contacts: Vec::new() };
-                self.correct(network, &proof).ok();
+                follow(self, entry);
             }
             if entries.len() == before {
                 break;

@@ -136,3 +136,80 @@ async fn no_mix_of_true_points_is_countersigned_while_one_section_is_unconfirmed
     let is_signed = story.bears_out(&now[1..], Some(&checkpoint(last)), &mixed).await;
     assert!(!is_signed || lets_in(&story, &mixed, now), "it keeps new parties out");
 }
+
+/// What an honest service proposes after `last`, if a quorum confirms only these sections.
+fn renewed(last: &Checkpoint, confirmed: &[Section]) -> Checkpoint {
+    let fresh = confirmed.iter().map(|it| (it.prefix(), it.into())).collect();
+    Checkpoint::renew(Some(last), &fresh).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_honest_proposal_is_countersigned_whichever_section_is_unconfirmed_if_it_lets_new_parties_in()
+ {
+    let (story, moments) = moments();
+    for (at, now) in moments.iter().enumerate() {
+        for last in moments[..=at].iter().map(|it| checkpoint(it)) {
+            for confirmed in [&now[..], &now[..1], &now[1..]] {
+                let it = renewed(&last, confirmed);
+                let is_signed = story.bears_out(confirmed, Some(&last), &it).await;
+                assert!(is_signed || !lets_in(&story, &it, now), "{it:?} after {last:?}");
+            }
+        }
+    }
+}
+
+impl Story {
+    fn refound(&mut self, section: &Section) -> Section {
+        let cast = &mut self.cast;
+        let own = (1000..).filter(|number| section.prefix().covers(&cast.address(*number)));
+        let seated = Vec::from_iter(own.take(4));
+        let proposal = cast.proposal(section, seated);
+        let entry = proposal.approve(&cast.network, cast.root(), 1).unwrap();
+        self.entries.push(entry.clone());
+        entry.refounded().unwrap()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_honest_proposal_is_countersigned_after_a_re_founding() {
+    let (mut story, root) = Story::begin();
+    let halves = story.split(&root);
+    let proposed = [story.refound(&halves[0]), halves[1].clone()];
+    let later = Vec::from_iter(proposed.iter().flat_map(|it| story.decide(it, Change::empty())));
+    for last in [checkpoint(&[root]), checkpoint(&halves)] {
+        for now in [&proposed[..], &later] {
+            assert!(story.bears_out(now, Some(&last), &renewed(&last, &proposed)).await);
+        }
+    }
+}
+
+/// Open: journal/bug-stolen-keys-and-many-sources.md. It confirms one entry to the service, and its rival to the
+/// second signer.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the sound section gets no checkpoint")]
+async fn a_captured_section_blocks_no_checkpoint_of_the_others() {
+    let (mut story, root) = Story::begin();
+    let halves = story.split(&root);
+    let (last, sound) = (checkpoint(&halves), story.decide(&halves[1], Change::empty()).remove(0));
+    let shown = [story.decide(&halves[0], Change::empty()).remove(0), sound.clone()];
+    let (proposed, rival) = (renewed(&last, &shown), story.prepare_merge(&halves[0]));
+    assert!(story.bears_out(&shown, Some(&last), &proposed).await);
+    let is_signed = story.bears_out(&[rival, sound], Some(&last), &proposed).await;
+    assert!(is_signed, "the sound section gets no checkpoint");
+}
+
+/// Open: journal/bug-stolen-keys-and-many-sources.md. The service repeats the point from before the split, which
+/// the half that lives soon no longer bears out. One such point holds up the whole checkpoint.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no checkpoint is countersigned")]
+async fn a_half_that_is_lost_after_a_split_blocks_no_checkpoint() {
+    let (mut story, root) = Story::begin();
+    let (last, mut alive) = (checkpoint(std::slice::from_ref(&root)), story.split(&root));
+    alive.truncate(1);
+    assert!(story.bears_out(&alive, Some(&last), &renewed(&last, &alive)).await);
+    for _ in 0..513 {
+        alive = story.decide(&alive[0], Change::empty());
+    }
+    let is_signed = story.bears_out(&alive, Some(&last), &renewed(&last, &alive)).await;
+    assert!(is_signed, "no checkpoint is countersigned");
+}

@@ -239,6 +239,71 @@ fn a_new_map_that_is_shown_both_of_the_founders_pasts_takes_the_false_one_only_w
     }
 }
 
+/// The nodes stand anywhere in a history with a split, a merge and re-foundings. A liar can spoil or shuffle a proof.
+#[test]
+fn no_stale_or_spoilt_proof_alarms_a_new_map_or_keeps_it_out() {
+    let [zero, _] = ROOT.children().unwrap();
+    for is_founder_lost in [false, true] {
+        let mut past = Past::new();
+        past.sections = [(ROOT, Section::genesis(past.network()))].into();
+        past.steps.clear();
+        let (mut proofs, ends) = (Vec::new(), [ROOT.first(), prefix("1").first()]);
+        for moment in 0..10 {
+            proofs.extend(ends.map(|address| past.correction(&address, 0)));
+            match moment {
+                0 => (0..20).for_each(|_| past.idle(ROOT)),
+                1 => (0..13).for_each(|_| past.idle(ROOT)),
+                2 => past.grow(ROOT),
+                3 => {
+                    // Its last word may have reached one node, and not the root.
+                    let mut on = past.clone();
+                    on.hand_over(ROOT);
+                    proofs.push(on.correction(&ROOT.first(), 0));
+                    if is_founder_lost { drop(past.refound(ROOT, 1)) } else { past = on }
+                }
+                4 | 6 => past.split(ROOT),
+                5 => past.merge(ROOT),
+                7 => drop(past.refound(zero, 2)),
+                _ => past.idle(zero),
+            }
+        }
+        proofs.dedup();
+        for mut proof in proofs.clone() {
+            proof.steps.reverse();
+            proofs.push(proof.clone());
+            proof.steps.iter_mut().for_each(|step| Arc::make_mut(step).header.parent.0[0] ^= 1);
+            proofs.push(proof);
+        }
+        for pair in proofs.iter().flat_map(|a| proofs.iter().step_by(3).map(move |b| [a, b])) {
+            let mut map = Map::new(past.network());
+            map.begin_with(past.network(), pair.map(Clone::clone).into());
+            assert_eq!(map.forks().count(), 0);
+            let (found, map) = look_up(map, &past, ends[1]);
+            assert_eq!((found, map.forks().count()), (Ok(()), 0));
+        }
+    }
+}
+
+/// Anyone can show both of the founder's pasts again. A write is refused before it looks anything up.
+#[test]
+fn a_fork_of_the_founder_that_a_re_founding_has_ended_alarms_no_new_map() {
+    let (mut past, fork, address) = (Past::new(), Past::invented(1), ROOT.first());
+    let mut replayed = fork.correction(&address, 0);
+    replayed.steps.extend(past.steps.clone());
+    past.refound(ROOT, 1);
+    let once = past.correction(&address, 0);
+    past.refound(ROOT, 2);
+    past.idle(ROOT);
+    let now = past.correction(&address, 0);
+    for shown in [[&replayed, &once, &now], [&now, &once, &replayed]] {
+        let mut map = Map::new(past.network());
+        map.begin_with(past.network(), shown.map(Clone::clone).into());
+        assert!(!map.is_forked(&address));
+        let (found, map) = look_up(map, &past, address);
+        assert_eq!((found, map.forks().count()), (Ok(()), 0));
+    }
+}
+
 #[test]
 fn no_checkpoint_silences_an_alarm_about_sitting_elders_or_clears_one() {
     let (mut past, mut fork, thief) = (Past::new(), Past::new(), Past::invented(8));
