@@ -243,7 +243,7 @@ def fork(net, count):
 
 def look_at_rival(net, who, promise, is_due, *words):
     result, _, _ = net.command(who, 'status', *words, says_all=True, timeout=45)
-    net.note('rival shown', promise=promise, is_due=is_due, **{**result, 'said': result['said'][-400:]})
+    net.note('rival shown', promise=promise, is_due=is_due, **result)
 
 
 @scenario
