@@ -832,3 +832,17 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_section_outlives_three_elders_that_are_wiped_in_a_minute_of_cuts_and_restarts` | It was [H27](bug-dead-elder-outlasts-a-storm.md)'s expected failure, and has lost that mark. | As strict. The body and the seeds are the same, and it fails when the old rule is put back. |
 | `repair_is_in_time_after_eight_neighbours_have_gone_at_once`, `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` | These expected failures are no longer left to `.ci/run`. | As strict, and run more often. Only `#[ignore]` has gone, and both still fail for the stated reason. |
 | `small_leavers_that_stand_in_for_false_ones_come_to_rest_and_get_away`, checked by another | Its draft killed three liars, two of them among the four elders on one seed. The liars now begin without a seat. | The draft was wrong, by reading. A quorum of four is three, leaving takes an entry, and promise 3 says that a side without a quorum changes nothing. The demands are at least as strict, by its author's account: the draft was never committed, so it could not be compared. It is a little narrower, as one liar with a seat is within the limit and is no longer drawn. This liar lies only about chunks, so its seat should not matter. Seats are looked at only when the liars are chosen, and not again when they are killed. |
+
+## The scenarios of the eleventh check
+
+Every change to `testing/promises/*.py` from ff4875c to 0cb6b74, read by a reviewer who wrote none of them. No older scenario has lost a rule, a fault or a limit, and the list of promises is unchanged.
+
+| test | change, and why | verdict |
+|---|---|---|
+| `forks=True`, in `far-fork`, `false-founder` and `two-owners` | They make two histories on purpose, so the judge skipped most of its rules for them. | No easing, as only these new scenarios set it. But it skipped more than it had to: a real fork, a false alarm or a short acknowledgment before the staged fork would have passed. The rules for histories and writes now apply up to that moment. All three pass so. Copies and names are still not judged there. |
+| The rule that a reader raises no alarm | New. | Too weak: a reader that hung passed, and only the last 400 characters of its output were searched. A hang now fails, and all of it is searched. |
+| `slow-audit`, and its three rules | New. | Sound: it failed on ff4875c. It takes the audit's own word for its gaps, and an audit that is killed after 200 s counts as one that has failed. In the twelfth check, the entries replayed were therefore counted by hand, and were complete. |
+| The other eleven scenarios, their rules, `shape` and `delay_packets` | New. | They only add, by reading. `held-up` judges nothing if it catches no write waiting, and `starved` and `outcast` pass if their set-up leaves no chunk short. Their output says how many there were. |
+| `checkpoints`, `provinces` | They also run the second signer (S20). | As strict, and both were now run. Demands, limits and faults are the same. In `checkpoints` the second signer looks every second, so a slow one is not tried. No scenario shows from outside that one key alone moves nobody. |
+
+The two tightenings are that reviewer's own, and nobody else has checked them. They only add demands, and `doctor.py` has three falsified records for them.
