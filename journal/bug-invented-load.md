@@ -37,3 +37,6 @@ On a small disk, the room that it set aside for their made-up chunks could also 
 A first try also waited until they had stalled for a minute, and left the room as it was. One of the twelve still failed.
 
 **Cost.** If every source of a real chunk has just denied 32 others, a newcomer may ask for its promotion before it has that one. Liars that deliver, or say "busy", once in 32 answers are as before.
+
+**The attack on that.** A newcomer wanted 30 real chunks among 2,970 that all of its honest sources had just lost, or had purged before it heard of that. In six runs they denied 60 to 1,562 fetches. Each time it was promoted with all the real chunks that it
+was to hold, as it was without this rule. By reading, an early promotion would lose no copy either: the keeper that it displaces deletes nothing until five have proved theirs.

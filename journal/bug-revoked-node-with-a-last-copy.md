@@ -63,7 +63,7 @@ This is the first of those two ways, and it is in the program. What made the pro
 - Four seconds after a member has stored a copy, by a write or by repair, it asks two other holders for a voucher. One signature covers up to 128 addresses, and comes with the signer's join. If a holder does not answer, the next is asked.
 - An adult signs only for chunks that it has on disk as a holder.
 - The node keeps its vouchers in its journal, so chunks' files are as they were. It drops one with the last of its chunks, and asks another holder if a signer is revoked. At its start it asks for those that it lacks.
-- If a hand-over is refused as revoked, it sends the chunk again with a voucher. A keeper takes it if the signer's invite is live, and if its neighbours have told what they have and none has that chunk.
+- If it knows that its invite and the grant are revoked, or a hand-over is refused as revoked, it sends the chunk with a voucher. A keeper takes it if the signer's invite is live, and if its neighbours have told what they have and none has that chunk.
 
 **What a thief gains.** Its own vouchers end with its invites, and while one of those is live it can [store anyway](bug-revoked-grant-writes.md). An honest holder's voucher lets it put back a chunk which that holder really had, and which
 the section has since lost. That is just what this bug asks for. A voucher names no stamp, so such a chunk may come back under the thief's. A purged chunk is refused as ever.
@@ -80,7 +80,7 @@ the section has since lost. That is just what this bug asks for. A voucher names
 | journal, besides the database's own overhead | 70 bytes | 1 KB |
 | memory | 130 bytes | 1.2 KB |
 
-Each voucher is also one write to the journal, which a vote may wait behind. The capacity does not count the journal. A lying holder can make a node keep one voucher for each chunk, or hold up each page of 128 for 20 s by answering late.
+Each voucher is also one write to the journal, which a vote may wait behind. The capacity does not count the journal. A lying holder can make a node keep one voucher for each chunk, or hold up each page of 1,024 for 90 s by answering late.
 
 **What is left, and whether anything can be tried.**
 
@@ -88,3 +88,26 @@ Each voucher is also one write to the journal, which a vote may wait behind. The
 - *The copy has no voucher.* The node went off within seconds of storing it, or no other holder had it, or it has always been of another section. Only vouchers inside the write would cover an acknowledged chunk from its first moment,
   and that is the prototype above. A copy that is fetched would still have to bring them along.
 - Inheriting lost addresses was not built. It helps only where a keeper outlives the loss, and an inherited list has no signer that the steward could revoke.
+
+## The attack on the vouchers
+
+It found three faults in the simulator. Each is mended, and has a test that failed before.
+
+- **Holders with small allowances never got a large last copy.** The node first sent it without a voucher. A refused upload is rubbish, so 1 MiB shut the node out of a holder with 5 GB a month before the voucher could follow.
+  A node that knows of both revocations now shows the voucher at once (`a_revoked_node_hands_over_a_large_last_copy_to_holders_with_small_allowances`).
+- **A thief could put its stamp on another publisher's chunk at a new keeper that was cut off.** With no neighbour in reach, none was left that it had not heard. It must now have heard one, if it has any
+  (`a_voucher_does_not_let_a_thief_put_its_stamp_on_a_keeper_that_is_cut_off`). By reading, the thief still can while all who have the chunk are silent and another neighbour is not, as in [the first attack](#the-attack).
+- **A lying holder could pad its voucher** by naming one chunk 128 times, and the node kept those 4 KB. One that is longer than the question is now refused (`a_node_keeps_no_voucher_that_a_liar_has_padded`).
+
+Gathering was also too slow for [an old test](changed-tests.md#the-tests-that-were-changed-with-vouchers).
+
+**What held.**
+
+- A voucher brings back no purged chunk, and no copy that a node has deleted to make room, also straight after that node's restart (`a_voucher_brings_back_no_purged_chunk`, `a_voucher_puts_back_no_copy_that_was_deleted_to_make_room`).
+  By reading, a withdrawn chunk that the section has lost can come back, and is then withheld like any other.
+- Six guards were removed in turn: that the signer has the chunk, that its invite is live, its signature, that the voucher names the chunk, that neighbours have been heard, and that none has the chunk. One of the two thieves' tests
+  fails for each. For the signature that took one more forgery.
+- Fourteen nodes with 2,000 chunks asked for no voucher in 1,300 idle seconds, and for none when all restarted. Revoking one of them cost 60 requests with 144 KB in all, and then they were quiet again.
+
+**What it leaves.** That revocation added a sixth to the vouchers, as a revoked signer's are kept until their chunks go. So only the steward can make them grow beyond two for each copy. A voucher for one chunk has 466 bytes.
+The capacity does not count them. By reading, they can use the room that chunks leave free for the journal, and then its reserve. No full disk was tried.

@@ -846,3 +846,14 @@ Every change to `testing/promises/*.py` from ff4875c to 0cb6b74, read by a revie
 | `checkpoints`, `provinces` | They also run the second signer (S20). | As strict, and both were now run. Demands, limits and faults are the same. In `checkpoints` the second signer looks every second, so a slow one is not tried. No scenario shows from outside that one key alone moves nobody. |
 
 The two tightenings are that reviewer's own, and nobody else has checked them. They only add demands, and `doctor.py` has three falsified records for them.
+
+## The tests that were changed with vouchers
+
+These verdicts are by a reviewer who wrote neither [the fix](bug-revoked-node-with-a-last-copy.md#the-fourth-attempt-vouchers-after-the-write) nor the changes.
+
+| test | change, and why | verdict |
+|---|---|---|
+| `neighbours_that_agree_on_30_000_chunks…` | It waited up to 60 s more before it measured, until all vouchers had come. | The old test was right, and that was a change of its timing. It is restored word for word, and the system is fixed: a node asked about 128 chunks at a time and took 16 s. It now asks about 1,024 and takes 4 s. The test counts 441 bytes. |
+| `only_the_farthest_copies_are_deleted…` | It took the node with the most extra copies, and no longer the first. | The old test was wrong. On seeds 51 to 60 its last assertion failed twice with vouchers switched off, and four times with them. Each time the node needed 88% or more of what it stored and shrank its radius, as it should, and in no other run did it shrink. But the change dropped the first node, whose other assertions had held. Both nodes are now tried. The order is demanded of each, unless it needed 85% or more and has shrunk. |
+| `a_node_replaces_the_vouchers_of_those_who_are_revoked_while_it_runs` | Its draft waited in vain for a calm network, and now stops the revoked signers. | It hides no bug of the vouchers. A revoked node that runs stays "joining", which `calm_down` takes for unrest. With vouchers switched off it does the same, and sends the same 350 messages in ten minutes. The harder case is now `a_node_replaces_the_vouchers_of_revoked_nodes_that_keep_running`. It passes, and fails without vouchers. |
+| `a_thief_whose_grant_and_invites_are_all_revoked…` | It passed with the check of a voucher's signature removed, as its one forgery was in the name of a revoked signer. It now also forges one in an elder's name. | Stricter: it fails without that check. |

@@ -11,7 +11,7 @@
 //! to fetch the chunk, and then sends it to one that still lacks it.
 //!
 //! A node whose invite is revoked must show a holder that a chunk under a revoked grant is no new one.
-//! So it sends a refused chunk again with a [voucher](super::vouchers). If that does not help, it gives
+//! So it sends a [voucher](super::vouchers) along, once it knows that. If that does not help, it gives
 //! the chunk to any adult of the section that misses it, which then hands it on.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -269,15 +269,37 @@ impl Handoff {
     pub fn loaded(
         &mut self,
         cx: &mut Context,
-        peers: &Provers,
-        address: Address,
-        chunk: Option<Chunk>,
+        vouchers: &Vouchers,
+        (peers, nonces): (&Provers, &mut Nonces),
+        (address, chunk): (Address, Option<Chunk>),
     ) {
-        if let Some((to, chunk)) = self.loading.remove(&address).zip(chunk) {
-            let timeout = time_to_store(cx, &chunk);
-            let join = self.join.clone();
-            let store = Request::Store { address, chunk: chunk.clone().into(), join };
-            self.sending.insert(peers.call(cx, to, store, timeout), (to, address, Some(chunk)));
+        let Some((to, chunk)) = self.loading.remove(&address).zip(chunk) else { return };
+        // A holder with a small allowance shuts a stranger out for one large upload that it refuses.
+        let invite = self.join.as_ref().map(|join| join.invitation.credential(cx.network));
+        let would_be_refused = invite.is_some_and(|invite| cx.notices.has_revoked(invite))
+            && cx.notices.has_revoked(chunk.stamp.credential());
+        if would_be_refused && vouchers.live(&address).next().is_some() {
+            return self.send_vouched(cx, vouchers, (peers, nonces), to, (address, chunk));
+        }
+        let (timeout, join) = (time_to_store(cx, &chunk), self.join.clone());
+        let store = Request::Store { address, chunk: chunk.clone().into(), join };
+        self.sending.insert(peers.call(cx, to, store, timeout), (to, address, Some(chunk)));
+    }
+
+    /// Does nothing if there is no voucher for the chunk.
+    fn send_vouched(
+        &mut self,
+        cx: &mut Context,
+        vouchers: &Vouchers,
+        (peers, nonces): (&Provers, &mut Nonces),
+        to: Callee,
+        (address, chunk): (Address, Chunk),
+    ) {
+        // Any of them, as this node may not have heard that a signer is revoked.
+        if let Some(voucher) = nonces.rng().choice(Vec::from_iter(vouchers.live(&address))) {
+            let (timeout, voucher) = (time_to_store(cx, &chunk), voucher.clone().into());
+            let store = Request::StoreVouched { address, chunk: chunk.into(), voucher };
+            self.sending.insert(peers.call(cx, to, store, timeout), (to, address, None));
         }
     }
 
@@ -292,14 +314,8 @@ impl Handoff {
             let revoked = wire::Response::Refused(Refusal::Chunk(BadChunk::Revoked));
             if result.as_ref().is_ok_and(|reply| reply.response == revoked) {
                 self.refused.insert(address);
-                // Any of them, as this node may not have heard that a signer is revoked.
-                if let Some(chunk) = chunk
-                    && let Some(voucher) =
-                        nonces.rng().choice(Vec::from_iter(vouchers.live(&address)))
-                {
-                    let (timeout, voucher) = (time_to_store(cx, &chunk), voucher.clone().into());
-                    let store = Request::StoreVouched { address, chunk: chunk.into(), voucher };
-                    self.sending.insert(peers.call(cx, to, store, timeout), (to, address, None));
+                if let Some(chunk) = chunk {
+                    self.send_vouched(cx, vouchers, (peers, nonces), to, (address, chunk));
                 }
             }
             // That is about one chunk. If the adult were passed over for the others, they would go to

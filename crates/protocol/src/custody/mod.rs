@@ -433,7 +433,8 @@ impl Custody {
                     let loaded = (job.address, chunk.clone());
                     leave.loaded(cx, (&self.peers, &self.handoff.join), loaded);
                 }
-                self.handoff.loaded(cx, &self.peers, job.address, chunk);
+                let peers = (&self.peers, &mut self.nonces);
+                self.handoff.loaded(cx, &self.vouchers, peers, (job.address, chunk));
             }
             // This chunk came from `keep`. No reader will find it here, so it goes to its holders
             // at once.

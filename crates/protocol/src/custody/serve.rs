@@ -407,8 +407,9 @@ fn is_vouched_and_gone(
 ) -> bool {
     let (Shown::Voucher(voucher), Some(place)) = (shown, place) else { return false };
     let (heard, unheard): (Vec<_>, Vec<_>) = place.within_reach().partition(|(_, it)| it.heard);
+    let is_alone = !place.iter().any(|(_, neighbour)| neighbour.close);
     // Three liars may never tell.
-    let has_heard = unheard.is_empty() || !heard.is_empty() && unheard.len() < RECEIPTS;
+    let has_heard = is_alone || !heard.is_empty() && unheard.len() < RECEIPTS;
     has_heard
         && storage.catalog.get(chunk).is_none()
         && voucher.chunks.contains(chunk)

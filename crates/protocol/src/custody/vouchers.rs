@@ -19,6 +19,8 @@ use crate::{Address, Hash, Prefix, PublicKey, Time, wire};
 
 /// So that one who is revoked along with this node is not enough. Each costs memory for every copy.
 const SIGNERS: usize = 2;
+/// The chunks that are asked about at once. With one voucher's worth, 30,000 took 16 s of round trips.
+const PAGE: usize = 8 * MAX_VOUCHED;
 /// How long new copies are gathered, so that they share a voucher and a write to the journal.
 const GATHER: Duration = Duration::from_secs(4);
 /// The first wait and the longest before asking again for what too few have vouched for. Most
@@ -161,7 +163,7 @@ impl Vouchers {
         // The chunks of a page prefer the same holders, so that few vouchers are needed.
         let favourite = Address(Hash::of("signers", &(cx.address, self.pass.first())).0);
         let answers = |adult: &Address| place.get(adult).is_none_or(Neighbour::answers);
-        while self.page.len() < MAX_VOUCHED
+        while self.page.len() < PAGE
             && let Some(chunk) = self.pass.pop_first()
         {
             if !storage.catalog.holds(&chunk) {
@@ -199,8 +201,10 @@ impl Vouchers {
         }
         for (key, chunks) in questions {
             let timeout = TIMEOUT + TIME_TO_LIST * 2 * chunks.len() as u32;
-            let call = cx.call(key, Request::Vouch { chunks: chunks.clone() }.into(), timeout);
-            self.calls.insert(call, (key, chunks));
+            for chunks in chunks.chunks(MAX_VOUCHED) {
+                let call = cx.call(key, Request::Vouch { chunks: chunks.to_vec() }.into(), timeout);
+                self.calls.insert(call, (key, chunks.to_vec()));
+            }
         }
     }
 
@@ -215,6 +219,7 @@ impl Vouchers {
         match said(result) {
             Ok(wire::Response::Custody(Response::Voucher(voucher)))
                 if voucher.join.key == key
+                    && voucher.chunks.len() <= asked.len()
                     && voucher.chunks.iter().all(|chunk| asked.contains(chunk))
                     // If all have been deleted meanwhile, nothing would ever drop it.
                     && voucher.chunks.iter().any(|chunk| storage.has_file(chunk))

@@ -401,12 +401,18 @@ fn a_radius_may_grow_often_but_only_by_so_many_steps() {
 
 #[test]
 fn only_the_farthest_copies_are_deleted_and_only_when_room_is_needed() {
-    let (mut world, old) = with_extra_copies(51);
-    // One with few extra copies would also shrink its radius, and so have other ranks.
+    let (world, old) = with_extra_copies(51);
     let needs = |node: &HostId| needed(&world, *node) * 100 / world.disk(*node).used_bytes();
-    let node = old.into_iter().min_by_key(needs).unwrap();
-    assert!(needs(&node) < 85);
+    let roomiest = old.iter().copied().min_by_key(needs).unwrap();
+    assert!(needs(&roomiest) < 85);
+    for node in [old[0], roomiest] {
+        assert_deletes_the_farthest(with_extra_copies(51).0, node);
+    }
+}
+
+fn assert_deletes_the_farthest(mut world: World, node: HostId) {
     let used = world.disk(node).used_bytes();
+    let has_few_extra_copies = needed(&world, node) * 100 / used >= 85;
     let ranks = |w: &World| {
         let rank = |(chunk, _)| nearest(w, &chunk, 20).iter().position(|n| *n == node).unwrap();
         let mut ranks = Vec::from_iter(w.disk(node).files().map(rank));
@@ -420,7 +426,9 @@ fn only_the_farthest_copies_are_deleted_and_only_when_room_is_needed() {
     world.set_capacity(node, used);
     world.run_for(secs(10));
     assert!((used * 91 / 100..=used * 92 / 100).contains(&world.disk(node).used_bytes()));
-    assert!(before.starts_with(&ranks(&world)));
+    // Such a node shrinks its radius, and what lies beyond that goes first, whatever its rank was.
+    let has_shrunk = has_few_extra_copies && radius(&world, node) != Radius::UNLIMITED;
+    assert!(has_shrunk || before.starts_with(&ranks(&world)));
 }
 
 #[test]

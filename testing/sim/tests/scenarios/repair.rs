@@ -326,12 +326,6 @@ fn neighbours_that_agree_on_30_000_chunks_find_that_out_in_2_kib() {
     let mut world = one_section(6, 4, 7);
     world.stock(30_000, 16);
     world.run_for(secs(5));
-    // Those of a real node have come with its chunks.
-    let vouched = |w: &World, node| -> usize {
-        w.disk(node).journal.vouchers.values().map(|voucher| voucher.chunks.len()).sum()
-    };
-    let has_all = |w: &World| w.nodes().into_iter().all(|node| vouched(w, node) == 60_000);
-    world.run_until("every copy has its vouchers", secs(60), has_all);
     let [one, other, ..] = adults(&world)[..] else { unreachable!() };
     let between = world.record(move |e| {
         e.kind == Kind::Custody && [(one, other), (other, one)].contains(&(e.from, e.to))

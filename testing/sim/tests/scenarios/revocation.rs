@@ -8,10 +8,12 @@ use sectionstore_protocol::history::{Invalid, Join};
 use sectionstore_protocol::notice::{Item, List, RoleKey, StewardKey, StewardNotice};
 use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::testing::{key, steward_notice};
-use sectionstore_protocol::voucher::Voucher;
-use sectionstore_protocol::wire::{NoteBody, Refusal, Request, Response, custody};
-use sectionstore_protocol::{Address, Grant, Hash, Invite, Notices, Prefix, Zone};
-use sectionstore_sim::liar::Silent;
+use sectionstore_protocol::voucher::{MAX_VOUCHED, Voucher};
+use sectionstore_protocol::wire::{NoteBody, Refusal, Reply, Request, Response, custody};
+use sectionstore_protocol::{
+    Address, Grant, Hash, Invite, Network, Notices, Prefix, SecretKey, Zone,
+};
+use sectionstore_sim::liar::{Liar, Lies, Silent};
 use sectionstore_sim::{HostId, World, secs};
 
 use crate::refounding::{approve, deliver};
@@ -595,18 +597,23 @@ fn saved_on_a_keeper(seed: u32, seconds: u64) -> (World, Address, HostId) {
     (world, chunk, node)
 }
 
+/// The nodes restart without the chunk or any trace of it.
+fn forget(world: &mut World, nodes: &[HostId], chunk: Address) {
+    nodes.iter().for_each(|node| world.kill(*node));
+    for &node in nodes {
+        world.damage(node, chunk);
+        let mut disk = world.disk(node).clone();
+        disk.execute(DiskOp::Delete(chunk)).unwrap();
+        world.restart_from(node, disk);
+    }
+}
+
 /// The node goes off, and all others lose the chunk and every trace of it. The grant, the node's invite
 /// and `also` are revoked.
 fn forget_and_revoke(world: &mut World, node: HostId, chunk: Address, also: &[Item]) {
     remove(world, &[node]);
     let others = Vec::from_iter(world.members(&root(world)));
-    others.iter().for_each(|other| world.kill(*other));
-    for &other in &others {
-        world.damage(other, chunk);
-        let mut disk = world.disk(other).clone();
-        disk.execute(DiskOp::Delete(chunk)).unwrap();
-        world.restart_from(other, disk);
-    }
+    forget(world, &others, chunk);
     world.calm_down();
     let items = [world.cast().grant().credential().item, world.address(node).0];
     revoke(world, items.iter().chain(also).copied());
@@ -720,6 +727,12 @@ fn a_thief_whose_grant_and_invites_are_all_revoked_stores_nothing_with_vouchers(
     let network = world.network().clone();
     let mut shown = vouchers(&world, keeper, &saved);
     shown.push(Voucher { chunks: addresses.clone(), ..shown[0].clone() });
+    // Both of those signers may be thieves, and this one is not.
+    let honest = elders(&world)[0];
+    let invite = &world.disk(honest).identity.invite;
+    let zone = invite.zone.unwrap_or(Zone::Unknown);
+    let join = Join::new(&network, invite, world.secret_key(honest), zone, 0);
+    shown.push(Voucher::new(&network, world.secret_key(thieves[0]), join, addresses.clone()));
     for &thief in &thieves {
         let (invite, key) = (&world.disk(thief).identity.invite, world.secret_key(thief));
         let join = Join::new(&network, invite, key, invite.zone.unwrap_or(Zone::Unknown), 0);
@@ -788,4 +801,147 @@ fn a_revoked_node_cannot_have_the_chunks_kept_that_it_only_claimed_as_a_member()
     let store = custody::Request::Store { address, chunk: chunk.into(), join: None };
     world.ask(holder, store.into()).unwrap();
     assert!(world.keepers(&address).is_empty(), "a new chunk is kept under the revoked grant");
+}
+
+#[test]
+fn a_voucher_brings_back_no_purged_chunk() {
+    let mut world = one_section(18, 4, 14);
+    let (client, (address, chunk)) = (world.add_client(), world.new_chunk(1024));
+    world.write(client, (address, chunk.clone())).unwrap();
+    world.run_for(secs(10));
+    let voucher = vouchers(&world, world.holders(&address)[0], &address).remove(0);
+    let ((list, pieces), mut notices) = (List::new([address.0]), world.notices().clone());
+    notices.amend_root(world.network(), world.cast().root(), |root| root.purged = list).unwrap();
+    notices.add_pieces(&pieces);
+    world.expect_purge(&[address]);
+    world.announce(&notices);
+    let grant = world.cast().grant().credential().item;
+    revoke(&mut world, [grant]);
+    world.run_for(secs(20));
+    for node in world.nodes() {
+        assert!(world.disk(node).journal.vouchers.is_empty());
+        let answer = world.ask(node, store_vouched(address, chunk.clone(), voucher.clone()));
+        assert_eq!(answer.unwrap().response, Response::Refused(Refusal::Purged));
+    }
+}
+
+#[test]
+fn a_voucher_puts_back_no_copy_that_was_deleted_to_make_room() {
+    let mut world = one_section(19, 4, 14);
+    let client = world.add_client();
+    let chunks = Vec::from_iter((0..200).map(|_| world.new_chunk(1024)));
+    chunks.iter().for_each(|chunk| _ = world.write(client, chunk.clone()).unwrap());
+    let old = world.nodes();
+    world.grow(6);
+    world.run_for(secs(60));
+    let grant = world.cast().grant().credential().item;
+    revoke(&mut world, [grant]);
+    for node in old.into_iter().take(3) {
+        let had = Vec::from_iter(chunks.iter().filter(|it| world.disk(node).has(&it.0)));
+        world.set_capacity(node, world.disk(node).used_bytes() / 2);
+        world.run_for(secs(120));
+        let gone = Vec::from_iter(had.into_iter().filter(|it| !world.disk(node).has(&it.0)));
+        assert!(gone.len() > 20);
+        for restarts in [false, true] {
+            if restarts {
+                world.restart(node);
+            }
+            for (address, chunk) in gone.iter().copied() {
+                let voucher = vouchers(&world, world.holders(address)[0], address).remove(0);
+                let answer = world.ask(node, store_vouched(*address, chunk.clone(), voucher));
+                let answer = answer.unwrap().response;
+                assert!(matches!(answer, Response::Refused(_)), "{restarts}: {answer:?}");
+            }
+        }
+    }
+}
+
+/// It has no neighbour in reach, so none is left that it has not heard.
+#[test]
+fn a_voucher_does_not_let_a_thief_put_its_stamp_on_a_keeper_that_is_cut_off() {
+    let mut world = one_section(16, 4, 14);
+    let (client, (address, chunk)) = (world.add_client(), world.new_chunk(1024));
+    world.write(client, (address, chunk.clone())).unwrap();
+    world.run_for(secs(10));
+    let stolen = Grant::issue(world.network(), world.cast().steward(), key("grant", 1));
+    revoke(&mut world, [stolen.credential().item]);
+    let voucher = vouchers(&world, world.holders(&address)[0], &address).remove(0);
+    let chunk = Chunk { stamp: stolen.stamp(world.network(), address), ..chunk };
+    let store = store_vouched(address, chunk, voucher);
+
+    world.drop_messages(|it| matches!(it.message.custody(), Some(custody::Request::Fetch { .. })));
+    world
+        .drop_messages(|it| matches!(it.message.custody(), Some(custody::Request::Compare { .. })));
+    let newcomer = world.add_node_under(Prefix::of(&address, 12));
+    world.run_until("an admission", secs(60), |world| world.is_member(newcomer));
+    world.run_for(secs(5));
+    let nodes = world.nodes();
+    world.drop_messages(move |it| it.to == newcomer && nodes.contains(&it.from));
+    for _ in 0..30 {
+        world.run_for(secs(2));
+        let answer = world.ask(newcomer, store.clone()).unwrap().response;
+        assert_eq!(answer, Response::Refused(Refusal::Chunk(BadChunk::Revoked)));
+    }
+}
+
+/// They have lost their copies too, and go on asking to join.
+#[test]
+fn a_node_replaces_the_vouchers_of_revoked_nodes_that_keep_running() {
+    let (mut world, chunk, node) = saved_on_a_keeper(12, 10);
+    let first = signers(&world, node, &chunk);
+    revoke(&mut world, first.clone());
+    world.run_for(secs(10));
+    remove(&mut world, &[node]);
+    let others = Vec::from_iter(world.nodes().into_iter().filter(|other| *other != node));
+    forget(&mut world, &others, chunk);
+    world.run_for(secs(60));
+    let items = [world.cast().grant().credential().item, world.address(node).0];
+    revoke(&mut world, items.into_iter().chain(first));
+    world.run_for(secs(1300));
+    assert_hands_over(&mut world, node, chunk);
+}
+
+/// An upload that is refused counts as rubbish, and one of this size shuts its sender out for the hour.
+#[test]
+fn a_revoked_node_hands_over_a_large_last_copy_to_holders_with_small_allowances() {
+    let mut world = one_section(12, 4, 14);
+    let len = world.setup.params.chunk_bytes();
+    let chunk = world.stock(1, len)[0];
+    world.run_for(secs(10));
+    let node = world.keepers(&chunk).into_iter().find(|node| !world.is_elder(*node)).unwrap();
+    forget_and_revoke(&mut world, node, chunk, &[]);
+    for member in world.members(&root(&world)) {
+        world.set_allowance(member, 5_000_000_000, 0);
+    }
+    assert_hands_over(&mut world, node, chunk);
+}
+
+/// Names each chunk as often as a voucher has room for.
+#[derive(Debug)]
+struct Padder(Network, SecretKey);
+
+impl Liar for Padder {
+    fn reply(&mut self, _: &mut Lies, _: &Request, mut reply: Reply) -> Option<Reply> {
+        if let Response::Custody(custody::Response::Voucher(voucher)) = &mut reply.response {
+            let chunks = voucher.chunks.iter().copied().cycle().take(MAX_VOUCHED).collect();
+            **voucher = Voucher::new(&self.0, &self.1, voucher.join.clone(), chunks);
+        }
+        Some(reply)
+    }
+}
+
+#[test]
+fn a_node_keeps_no_voucher_that_a_liar_has_padded() {
+    let mut world = one_section(21, 4, 14);
+    let (client, (address, chunk)) = (world.add_client(), world.new_chunk(1024));
+    let holders = world.holders(&address);
+    for &liar in &holders[..3] {
+        world.corrupt(liar, Padder(world.network().clone(), world.secret_key(liar).clone()));
+    }
+    world.write(client, (address, chunk)).unwrap();
+    world.run_for(secs(60));
+    for &honest in &holders[3..] {
+        let kept = vouchers(&world, honest, &address);
+        assert_eq!(Vec::from_iter(kept.iter().map(|it| it.chunks.len())), [1]);
+    }
 }
