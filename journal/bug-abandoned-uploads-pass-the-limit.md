@@ -2,7 +2,7 @@
 
 **P33. Partly fixed.** The part of an upload that had arrived unread when its sender gave up was never counted.
 
-Still open: a node passes its download limit while more than eight uploads a second are given up, and either limit by QUIC's own packets, such as acknowledgments. Expected to fail: `a_download_limit_holds_however_many_uploads_are_given_up`, `acknowledgments_count_against_an_upload_limit`.
+Still open: a node passes its download limit while more than eight uploads a second are given up, or more than 32 at once, and either limit by QUIC's own packets, such as acknowledgments. Expected to fail: `a_download_limit_holds_however_many_uploads_are_given_up`, `a_download_limit_holds_although_uploads_are_given_up_in_large_bursts`, `acknowledgments_count_against_an_upload_limit`.
 
 **How it showed.** In the outside check's `limits` at seed 1001, a node with a limit of 100 KB/s received 2.8 MB in 20 s. That the limit had just been set did not matter, as a new limit binds a new transport.
 
@@ -44,6 +44,7 @@ and can save that up on a long connection. What waits to be made up for is still
 
 - **More than eight windows a second are over the limit by themselves.** A stream's first window is sent before the node can say anything, and QUIC has one size for all streams. A smaller one would hold far senders under the limit.
   Left to try is a writer that waits to be asked for the bytes, which changes the protocol.
+- **Of a burst, only 32 windows are made up for.** That is the likely cause of the twelfth check's failure. A larger bound was not tried: it moves the edge, and lengthens the stall that a source can leave behind, which a test pins.
 - **The pacer counts messages, and a twentieth more for their packets.** It does not see acknowledgments, handshakes, keep-alives or packets that are sent again. A node with an upload limit of 30 KB/s sent 41 to 65 KB/s while it fetched
   80 to 105 KB/s from leavers, though its messages kept to the limit. A limit on the other direction bounds most of that. Charging QUIC's own count was not tried: it would slow repair and leaving just where they are [late already](bug-repair-stalls-on-slow-uplinks.md).
 

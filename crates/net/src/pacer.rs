@@ -587,6 +587,13 @@ mod tests {
         assert_kept_beside_abandoned(24).await;
     }
 
+    /// Open as well. Seven a second would fit the limit, but they come 42 at once, and 32 are made up for.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the limit is passed")]
+    async fn a_download_limit_holds_although_uploads_are_given_up_in_large_bursts() {
+        assert_kept_beside_abandoned(14).await;
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_source_that_gives_up_all_it_announces_takes_only_its_share_and_not_for_long() {
         let pacer = download();
