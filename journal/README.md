@@ -11,7 +11,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | What went wrong, and how we look for it | |
 |---|---|
 | [bugs.md](bugs.md) | Every bug that was fixed up to 9196d54. Later ones have [a file each](#the-bugs-of-the-last-round). The open ones are in [docs/known-issues.md](../docs/known-issues.md). |
-| [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the last round's fixes cost the commands in time. |
+| [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the last round's fixes cost the commands in time, and what the latest cost in availability and formats. |
 | [simulator.md](simulator.md) | How the simulator works, what it cannot see, and its sweeps. |
 | [checker.md](checker.md) | Judging real processes from outside, and every run. |
 | [planted-bugs.md](planted-bugs.md) | Whether the checks can fail, and which bugs got through. |
@@ -239,6 +239,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | P36 | [An elder that is alone in a height repeats itself](bug-lone-elder-repeats-itself.md) | open |
 | P37 | [On slow links `audit` failed a sound history, and passed a broken one](bug-audit-pages-too-long.md) | partly fixed |
 | P38 | [Many newcomers on slow links hold each other up, and the leavers too](bug-newcomers-hold-each-other-up.md) | open |
+| P39 | [Four lying neighbours kept a newcomer waiting](bug-liars-keep-a-newcomer-waiting.md) | fixed |
 | J1 | [The sweep passed even if leavers handed nothing over](bug-blind-sweep.md) | fixed |
 | J2 | [The simulator carried messages of any size](bug-simulator-carried-any-size.md) | fixed |
 | J3 | [The checker excused disks that were at their capacity](bug-checker-excused-crammed-disks.md) | fixed |

@@ -1,7 +1,10 @@
 # On slow links `audit` failed a sound history, and passed a broken one
 
-**P37. The wrong verdicts are fixed, at the third attempt and by [the attack on it](#the-third-attack). [One liar can still make an audit slow](#the-third-fix).** An audit said that no member gives an entry, although six elders had it and were running. Worse, it took such silence about an old entry for a sign
+**P37. Partly fixed.** An audit said that no member gives an entry, although six elders had it and were running. Worse, it took such silence about an old entry for a sign
 that nodes had dropped it, and passed. This file said "fixed" after the first attempt, [which was not true](#the-first-fix-was-not-enough-and-its-test-was-eased).
+The wrong verdicts are fixed, at [the third attempt](#the-third-fix) and after [the attacks on it](#the-third-attack).
+
+Still open: a liar that alone has kept old entries can hold `audit` up for hours, by giving them one at a time. Expected to fail: `a_member_that_alone_has_kept_old_entries_does_not_set_the_pace`.
 
 **How it showed.** In the outside check's `slow-wild` (seed 1002, at 2eb75a7), during a wave of leavers. Only elders on uplinks of 60 KB/s had the entry, and those links were full. The next audit, 25 s later, passed.
 
@@ -17,7 +20,6 @@ Entries so old that nodes may have dropped them were still asked for once, and a
 
 **The attack.** Another developer found no wrong verdict, but the cost can be large, as the size never grows again. With 1,003 entries and 0.2 s for each request, an audit took 2 s.
 If no member answered for the first 3 s it took 21 s, and after 7 s it took 210 s, at one entry a page. A liar can cause that only while it alone has an entry. Members with 300 B/s to spare still failed the audit, after 42 minutes.
-
 
 ## The first fix was not enough, and its test was eased
 

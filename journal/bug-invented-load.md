@@ -25,18 +25,4 @@ Before the fix, the expected failure passed on one of three other seeds. So the 
 A second developer ran the fix beside the four liars on disks for 12 to 250 chunks, in fifteen runs, four of them with a restart of the newcomer. It was always promoted within 30 s, with at least two thirds of its disk used.
 A disk for 12 chunks did not widen, as it had no room for one more, and grew once the liars had stopped. One for 30 lacked a holder's copy for half a second after its promotion, as it did without liars. Liars that answer "busy" to its fetches were not tried.
 
-## The liars could also keep it waiting
-
-**How it showed.** [Vouchers](bug-revoked-node-with-a-last-copy.md#the-fourth-attempt-vouchers-after-the-write) gave the twelve sections other paths, and in three the newcomer was not promoted within five minutes.
-Over 40 seeds that happened four times with vouchers and once without, and most of the others took between 20 s and two minutes.
-
-**Cause.** A chunk that four neighbours claim was owed however often they denied having it, and a liar is cleared whenever it proves a true claim. So the newcomer had its share only at a moment when enough of them happened to be failing.
-On a small disk, the room that it set aside for their made-up chunks could also leave none for real spares.
-
-**Fix.** A source that has answered 32 fetches in a row with "missing" is not believed until it answers otherwise. Nothing waits for a chunk that only such sources claim, and no room is set aside for what is asked of them.
-A first try also waited until they had stalled for a minute, and left the room as it was. One of the twelve still failed.
-
-**Cost.** If every source of a real chunk has just denied 32 others, a newcomer may ask for its promotion before it has that one. Liars that deliver, or say "busy", once in 32 answers are as before.
-
-**The attack on that.** A newcomer wanted 30 real chunks among 2,970 that all of its honest sources had just lost, or had purged before it heard of that. In six runs they denied 60 to 1,562 fetches. Each time it was promoted with all the real chunks that it
-was to hold, as it was without this rule. By reading, an early promotion would lose no copy either: the keeper that it displaces deletes nothing until five have proved theirs.
+The same liars could also keep a newcomer waiting, which is [P39](bug-liars-keep-a-newcomer-waiting.md).

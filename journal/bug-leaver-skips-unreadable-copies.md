@@ -2,7 +2,7 @@
 
 **L9. Partly fixed.** A leaver owed nothing for a copy that it had set aside after a failed read, and so could take a sound last copy with it.
 
-Still open: as the price of that fix, a node that has a torn or rotten file of a chunk which no other node has never finishes `node leave`, even if that chunk was never saved. Expected to fail: `a_leaver_goes_although_it_has_a_torn_file_of_a_write_that_never_ended`.
+Still open: a node that has a torn or rotten file of a chunk which no other node has never finishes `node leave`, even if that chunk was never saved. That is the price of never leaving with a last copy. Expected to fail: `a_leaver_goes_although_it_has_a_torn_file_of_a_write_that_never_ended`.
 
 **How it showed.** A holder ran out of file descriptors, and the other copies were lost. It was asked to leave, and did so in five seconds, with the record in `damaged/`.
 

@@ -8,7 +8,7 @@ Still open: an elder whom others have asked for an empty entry, and who then for
 
 **Cause.** More than f elders' wish starts a height, and an elder repeats its messages until that is decided. The others ignore one elder's wish, or one liar could keep them busy.
 
-**Not fixed.** The repeats also wake elders that return after a lost quorum. By reading they end within about ten minutes, when the others ask for an empty entry themselves.
+**Not fixed.** [Two fixes](#two-fixes-that-failed) were undone. The repeats also wake elders that return after a lost quorum. By reading they end within about ten minutes, when the others ask for an empty entry themselves.
 
 ## Two fixes that failed
 

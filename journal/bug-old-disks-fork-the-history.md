@@ -2,7 +2,7 @@
 
 **L10. Partly fixed.** Elders that were restored from backups voted before they had caught up, so two publishers were each acknowledged for one version.
 
-Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it, as can two thirds of them restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding; and as the price of a fix, a re-founded section waits for a dead elder if the others were cleared as copies since the last entry before it. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, `a_re_founded_section_of_former_copies_goes_on_although_one_of_them_dies`.
+Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it, as can two thirds of them restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding; and a re-founded section waits for a dead elder if the others had been restored, and were cleared to vote only after the last entry before the re-founding. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, `a_re_founded_section_of_former_copies_goes_on_although_one_of_them_dies`.
 
 ## How it showed
 

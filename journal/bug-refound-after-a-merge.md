@@ -2,7 +2,7 @@
 
 **W1. Partly fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
 
-Still open: As the price of that fix, a section with nearly 4,000 re-foundings in its history cannot be re-founded again, as the order no longer fits a message, and one with many names or bans gets there sooner. A captured section that merges can still list an order below its own number, so that two sections own the same addresses, or hide one, so that a replay stops the merged section. Expected to fail: `an_order_fits_a_message_however_many_came_before_it`, `a_merged_section_stops_although_its_captured_side_lists_an_order_below_its_own`, `a_merged_section_goes_on_although_its_captured_side_hides_an_order_that_it_has_obeyed`.
+Still open: two sections can own the same addresses if a captured section, as it merges, claims to have obeyed a re-founding whose number is below its own. If it hides one that it has obeyed, a replay of that stops the merged section. And a section with nearly 4,000 re-foundings in its history, or fewer if it has many names or bans, cannot be re-founded again, as the root's order no longer fits a message. Expected to fail: `a_merged_section_stops_although_its_captured_side_lists_an_order_below_its_own`, `a_merged_section_goes_on_although_its_captured_side_hides_an_order_that_it_has_obeyed`, `an_order_fits_a_message_however_many_came_before_it`.
 
 **How it showed.** An outside review ran it on real processes, with no liar. Five members of /1 were off while it merged, and came back while all others were off. `steward refound /1` went through. When the others returned, / and /1 each had a quorum.
 

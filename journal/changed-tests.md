@@ -601,7 +601,7 @@ the move to `testing/`, the numbers, comparisons and assertions were counted bef
 | d3b80e3 (not listed before) | A write may be refused after the faults if two of its holders are 80% full. | A full section must refuse. But small disks are always that full, of extra copies, so this loosened the runs on unequal disks too. The section as a whole must now be as full. In the one record of `full` its disks averaged 87 to 91%. |
 | 6ea9db0 | The judge asks no copy of a crammed disk. | The old rule did ask for the impossible. But any lasting fault, in any section, gave the excuse. Now the node's own section must lack a quorum. Its 90% is an estimate, as a census has no lengths. |
 | 6ea9db0 | The library's read of a withdrawn chunk may fail. | The old rule was wrong. But any error passed, and not only "unavailable". Now only that does, and a doctored record has another. |
-| aa7ed80 (5cca777 and 0e2f92e are the same) | A 33rd random run waits for a ranking before its faults. | The old demand was luck. But the new run meets it by itself, so nothing demanded a ranking under faults. The 300 seeds of `.ci/run` now must have one. |
+| aa7ed80 (0e2f92e is the same) | A 33rd random run waits for a ranking before its faults. | The old demand was luck. But the new run meets it by itself, so nothing demanded a ranking under faults. The 300 seeds of `.ci/run` now must have one. |
 
 **Accepted**
 
@@ -824,7 +824,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_state_keeps_no_more_re_foundings_than_the_root_can_have_made`, `forge_for_the_steward` | The first let 19 invented re-foundings stay, and the true one go. Two tests that let none stay have replaced it. The second has one more forgery. `Refounding::KEPT` is now `FEW`, with the same value. | Stricter. The old test bounded the list, and the new ones compare it whole, after a real merge and two real orders. The forgery is one more demand, and the old one follows it unchanged. `FEW` is 16 wherever `KEPT` was. |
 | `refound_parts`, `approve_as` | The first has moved out of its test, to be shared. The second is `approve` with the number as an argument. | As strict: the same body, and `approve` still passes 1. |
 | The draft of `former_copies_stay_copies_through_power_cuts…` | It failed at seed 6. It read the generation before the hour in which the nodes wait to consent, and now reads it after. | The draft was wrong. Its demand, put back for a run, fails at 9 of the 40 seeds, first at 6. In each the node was cleared at 1,000,000,000, and the section went on for two entries in that hour. All four consents name the slot after those, so the order is younger than the restore, and the node is rightly spared. |
-| The revert of 279ced38 | It took back that commit's tests with its code. | Complete. The tree differs from the one before 279ced38 only by the journal's account and the new test `liars_hide_no_decision_from_copies_that_are_shown_a_forgotten_round`. |
+| The revert of a6f3216c | It took back that commit's tests with its code. | Complete. The tree differs from the one before a6f3216c only by the journal's account and the new test `liars_hide_no_decision_from_copies_that_are_shown_a_forgotten_round`. |
 | `returns_to_a_section_without_names`, again; the simulator's `missed_versions` | Its set-up has moved into `return_without_names`, which a new test shares. The world now notes the versions that nodes warn of. | As strict, by reading: the same steps, and the same two assertions in the same order. The note judges nothing, and draws no random number. |
 | `a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes`, `an_elder_that_is_alone_in_an_empty_height_falls_quiet` | They were the expected failures of H23 and P36, and have lost that mark. | As strict: the bodies are the same. Neither showed all of its bug. [H23](bug-fresh-ticket-is-never-asked.md#the-fourth-attack) has two new expected failures, and [P36's fix was undone](bug-lone-elder-repeats-itself.md#two-fixes-that-failed), so its test has the mark again. Three tests of that silence went with the fix. |
 | `revoked_and_decided_apart`, before it was first committed | Its draft wrote version 2's record to the holders before it published, and failed. It now only publishes, and the elders store the record. | Sound. With the write put back, the simulator's judge stops the run, as deposed holders have acknowledged it after the re-founding. [The promises](../docs/promises.md) except just that, so no bug is hidden. The twin runs compare entries and states, which no write changes, and the thief's version is still decided and still must stay out. |
