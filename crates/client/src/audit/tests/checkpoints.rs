@@ -158,18 +158,6 @@ async fn an_honest_proposal_is_countersigned_whichever_section_is_unconfirmed_if
     }
 }
 
-impl Story {
-    fn refound(&mut self, section: &Section) -> Section {
-        let cast = &mut self.cast;
-        let own = (1000..).filter(|number| section.prefix().covers(&cast.address(*number)));
-        let seated = Vec::from_iter(own.take(4));
-        let proposal = cast.proposal(section, seated);
-        let entry = proposal.approve(&cast.network, cast.root(), 1).unwrap();
-        self.entries.push(entry.clone());
-        entry.refounded().unwrap()
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn an_honest_proposal_is_countersigned_after_a_re_founding() {
     let (mut story, root) = Story::begin();

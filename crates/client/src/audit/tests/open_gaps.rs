@@ -27,7 +27,7 @@ impl Story {
         })
     }
 
-    fn refound(&mut self, stopped: &Section) -> Section {
+    pub(super) fn refound(&mut self, stopped: &Section) -> Section {
         let fresh = (1000..).filter(|number| stopped.prefix().covers(&self.cast.address(*number)));
         let fresh = Vec::from_iter(fresh.take(4));
         let proposal = self.cast.proposal(stopped, fresh);
