@@ -120,3 +120,12 @@ An open gap that this walk does not meet now gets a walk of its own (`an_open_ga
 **The growing file of gaps breaks no promise,** by reading. While a member is silent, each `--from-start` adds one record, with the genesis and the heads that have a gap behind them. With `--keep` it adds none for old gaps, as it begins where the kept files end.
 Records only add to what is asked for and replayed, so no verdict is lost. All of them go once that member denies the entries or is removed, as a dead one is. A liar can keep them, which costs that disk space, 83 s for each 32 different gaps,
 and one replay for each record if it gives the entries at last. Nothing bounds an audit's time or its folder, and that a liar can slow an audit is P37's open case.
+
+## The fifth attack
+
+**Mended: an invalid entry still passed if its gap was filled in two goes,** by running. All members lack a later entry, so the gap gets its own walk. The member gives some entries, and falls silent again.
+Only the new gap was noted, so the next walk began there, and the entries between the two were never replayed. Such a walk now notes where it began too
+(`an_open_gap_that_is_filled_in_two_goes_is_read_although_all_members_lack_a_later_entry`, which failed before). Until the rest has come, each audit fetches that stretch again, and counts it as two open gaps.
+No format has changed. Nobody else has attacked this mend.
+
+By reading, the loop over open gaps ends, as each turn takes one off the list. Each has a replay of its own, so a fork between the stretches behind two different gaps is not looked for.

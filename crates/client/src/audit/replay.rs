@@ -168,7 +168,8 @@ pub(super) struct Unread {
     pub start: Bookmark,
     /// Its heads that have entries behind a gap.
     pub heads: Vec<Section>,
-    /// The missing entries that some member has not denied having.
+    /// The missing entries that some member has not denied having. Also those that have come since, lie
+    /// behind another gap, and still lack such an ancestor.
     pub gaps: Vec<(Hash, Prefix)>,
 }
 
@@ -281,7 +282,7 @@ impl<'a> Replay<'a> {
             return Vec::new();
         }
         let incomplete = |found: &Histories| found.gaps.len() + found.unreplayed;
-        let before = incomplete(&self.found);
+        let (before, were_open) = (incomplete(&self.found), self.open.len());
         let mut ordered = self.ancestors(last, entries);
         // An entry's generation is above that of all that it continues.
         ordered.sort_by_key(|entry| entry.header().generation);
@@ -295,7 +296,12 @@ impl<'a> Replay<'a> {
             let conflicting = all.into_iter().find(|it| it.header.hash() == entry);
             self.found.alarm = conflicting.and_then(|it| self.alarm_for(head, it));
         }
-        self.incomplete.extend((incomplete(&self.found) > before).then(|| head.clone()));
+        if is_head {
+            self.incomplete.extend((incomplete(&self.found) > before).then(|| head.clone()));
+        } else if self.open.len() > were_open && !self.open.contains(&last) {
+            // No walk from the head reaches these entries, so the next must begin here again.
+            self.open.push(last);
+        }
         self.unjudged.retain(|hash, _| self.junctions.contains(hash));
         ordered
     }

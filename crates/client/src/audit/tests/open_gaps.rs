@@ -224,3 +224,32 @@ async fn an_open_gap_is_read_although_all_members_lack_a_later_entry_by_then() {
         assert_eq!((found.fault.is_some(), found.open_gaps), (is_invalid, 0), "{found:?}");
     }
 }
+
+/// The same, but the member first gives only the last of them, and is silent again.
+#[tokio::test(start_paused = true)]
+async fn an_open_gap_that_is_filled_in_two_goes_is_read_although_all_members_lack_a_later_entry() {
+    for is_invalid in [false, true] {
+        let (dir, nodes) = (tempfile::tempdir().unwrap(), BehindGap::new(is_invalid));
+        let (BehindGap { story, heads, dropped }, records) = (&nodes, records(&dir, false));
+        assert_eq!(story.audit_with(&nodes, heads, &records).await.open_gaps, 1);
+        let oldest = Cell::new(dropped.get());
+        let members = |section: &Section, key, request: Request| {
+            let has = |entry: &Entry| match entry.header().generation {
+                at if at <= dropped.get() => key == any_member(section) && at >= oldest.get(),
+                at => at > dropped.get() + 3,
+            };
+            let is_silent = key == any_member(section)
+                && matches!(request, Request::Entries { last, .. } if story.entries.iter().any(
+                    |it| it.header().generation < oldest.get() && it.header().hash() == last
+                ));
+            story.answer_with(has, section, &request).filter(|_| !is_silent)
+        };
+        for _ in 0..2 {
+            let found = story.audit_with(&members, heads, &records).await;
+            assert!(found.fault.is_none() && (1..=2).contains(&found.open_gaps), "{found:?}");
+        }
+        oldest.set(0);
+        let found = story.audit_with(&members, heads, &records).await;
+        assert_eq!((found.fault.is_some(), found.open_gaps), (is_invalid, 0), "{found:?}");
+    }
+}
