@@ -857,3 +857,19 @@ These verdicts are by a reviewer who wrote neither [the fix](bug-revoked-node-wi
 | `only_the_farthest_copies_are_deleted…` | It took the node with the most extra copies, and no longer the first. | The old test was wrong. On seeds 51 to 60 its last assertion failed twice with vouchers switched off, and four times with them. Each time the node needed 88% or more of what it stored and shrank its radius, as it should, and in no other run did it shrink. But the change dropped the first node, whose other assertions had held. Both nodes are now tried. The order is demanded of each, unless it needed 85% or more and has shrunk. |
 | `a_node_replaces_the_vouchers_of_those_who_are_revoked_while_it_runs` | Its draft waited in vain for a calm network, and now stops the revoked signers. | It hides no bug of the vouchers. A revoked node that runs stays "joining", which `calm_down` takes for unrest. With vouchers switched off it does the same, and sends the same 350 messages in ten minutes. The harder case is now `a_node_replaces_the_vouchers_of_revoked_nodes_that_keep_running`. It passes, and fails without vouchers. |
 | `a_thief_whose_grant_and_invites_are_all_revoked…` | It passed with the check of a voucher's signature removed, as its one forgery was in the name of a revoked signer. It now also forges one in an elder's name. | Stricter: it fails without that check. |
+
+## The last changes, by a second reader
+
+This reader wrote none of them, and went over every removed or altered line of a test, judge or harness since ff4875c. Those without a row above are here.
+
+| test | change, and why | verdict |
+|---|---|---|
+| `only_the_farthest_copies_are_deleted…`, again | It tried two nodes, and excused one that had shrunk its radius from the order of deleting. | **Eased, and restored.** The old test demanded the order of its first node whatever happened. At its seed neither node shrinks, by running, so nothing needed the excuse. It is gone, and both nodes must keep the order. |
+| `neighbours_that_agree_on_30_000_chunks…` | It was restored. | It equals its text at ff4875c. That file has lost only two `#[ignore]`. |
+| `a_thief_whose_grant_and_invites_are_all_revoked…`, `forget_and_revoke` | The first has one more forgery. A part of the second is now `forget`. | Stricter, and as strict, by reading: the same steps in the same order. |
+| The voter's tests, when P36's fix was undone | `an_elder_that_is_alone…` has its mark again, one test was renamed, and three went. | The voter and its old tests equal ff4875c's, and the renamed test has the same body. Two that went demanded the silence, which the expected failure still does. The third demanded only progress, and passes without the fix, so **it is restored** as `a_lone_elder_repeats_its_vote_once_others_join_its_height`. |
+| `before_the_fork` and the rule that a reader raises no alarm, in `judge.py`; three records in `doctor.py` | They judge what comes before a staged fork, and fail a reader that hangs. | Stricter, by reading. They only add checks, and only scenarios with `forks=True` reach the first. A write that ends after the fork's first fault is not judged. A reader that fails for another reason still counts as raising no alarm. |
+| `unverified-proof.patch` | One line of context, and the line numbers. | The planted bug and its test are the same. The patch applies, and the plant was not run. |
+| The simulator's `message.rs`, its disk and its check of signatures; the fixtures of calls and replies | They know vouchers, and `StoreVouched` counts as a write with its bytes. | As strict or stricter, by reading. Filters and counts of writes now cover it, and a voucher's signatures are checked. |
+| `a_false_checkpoint_misleads_no_new_party`, `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_member_knows_of` | They were expected failures of S20 and L17, and have lost that mark. | As strict: the bodies are the same. The first now needs a thief without the second key, and the one with both has its own expected failure. |
+| `Story::idle`, `answer_with` and `refound`, in the audit's tests | They are shared, and a second `refound` has gone. | No change in what they do. |

@@ -412,7 +412,6 @@ fn only_the_farthest_copies_are_deleted_and_only_when_room_is_needed() {
 
 fn assert_deletes_the_farthest(mut world: World, node: HostId) {
     let used = world.disk(node).used_bytes();
-    let has_few_extra_copies = needed(&world, node) * 100 / used >= 85;
     let ranks = |w: &World| {
         let rank = |(chunk, _)| nearest(w, &chunk, 20).iter().position(|n| *n == node).unwrap();
         let mut ranks = Vec::from_iter(w.disk(node).files().map(rank));
@@ -426,9 +425,7 @@ fn assert_deletes_the_farthest(mut world: World, node: HostId) {
     world.set_capacity(node, used);
     world.run_for(secs(10));
     assert!((used * 91 / 100..=used * 92 / 100).contains(&world.disk(node).used_bytes()));
-    // Such a node shrinks its radius, and what lies beyond that goes first, whatever its rank was.
-    let has_shrunk = has_few_extra_copies && radius(&world, node) != Radius::UNLIMITED;
-    assert!(has_shrunk || before.starts_with(&ranks(&world)));
+    assert!(before.starts_with(&ranks(&world)));
 }
 
 #[test]

@@ -201,6 +201,20 @@ fn an_elder_that_is_alone_in_an_empty_height_falls_quiet() {
     assert_eq!(council.messages_sent, sent, "the lone elder repeats itself");
 }
 
+/// The section needs its vote, which the others have not kept.
+#[test]
+fn a_lone_elder_repeats_its_vote_once_others_join_its_height() {
+    let mut council = Council::new(4, 0, 0);
+    let slot = draft(&council, Change::empty()).header.slot();
+    council.loss_percent = 100;
+    (2..4).for_each(|from| council.inject(from, 1, Message::Heartbeat(slot)));
+    council.run(3 * MINUTE);
+    council.loss_percent = 0;
+    council.crash(3);
+    let goal = council.give_work([0, 2], 1);
+    assert!(finishes(&mut council, goal, MINUTE));
+}
+
 /// This test and the next two guard against the fixes that failed in journal/bug-lone-elder-repeats-itself.md.
 /// If the others had fallen quiet, its vote alone would be too few to wake them.
 #[test]
