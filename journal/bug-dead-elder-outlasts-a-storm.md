@@ -93,3 +93,6 @@ Three misses in place of two gave it one more second, but the storm then kept a 
 If an elder is cut off at the same moment as the quorum, for 30 s, and returns 6 s after it, 3 runs of ten remove it, and none did before. Up to 4 s none does.
 
 On real processes the mended build passed the checker's run under faults, `s10`, `s12`, `s33`, `s38`, and the death of six elders of 19. A return in stages was tried only in the simulator.
+
+**That mend** was attacked by reading alone, and nothing was found. A member counts as a successor until it answers, also if the handover no longer wants it, and so can bear the cost above a little longer.
+While a split is due, so can each of its new elders that is not ready. No verdict comes without two misses beside a quorum.

@@ -21,3 +21,5 @@ Neither before nor after this mend was any of 400 random histories faulted, half
 
 **The limit, by reading.** A section that was re-founded beside its merge is called a fork only if the re-founding is replayed first, and the bookmark has that section.
 So it was before the fix. A re-founding is openly outside promises 3 and 4, and the report names each one.
+
+**A second attack,** on `end_owners_under`, was by reading alone, and found nothing. It tried a re-founded root, re-foundings inside re-founded halves in each order of the heads, and an order that dates its prefix by an older split.

@@ -57,3 +57,5 @@ That leaves a plain limit on the pause, at the cost named above, or one that hol
 
 **The traffic is bounded.** In a section without a quorum, a node that watches a dead one made about 3,430 requests for its own section's map in an hour before its restart, and about 3,630 after it. In the second hour with the quorum back it made four
 (`a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back`). That count does not show the pace of the questions, which `a_node_that_hears_no_quorum_doubts_its_start_once_a_minute` does. A sealed section was only read: its elders answer a ping at their tip, which ends the quick questions.
+
+**Beside [a new party's wait](bug-retired-founder.md#a-new-party-that-hears-of-no-checkpoint)** for its ticket's nodes, nothing changes, by reading. A node waits so only while its journal has no head, and doubts its start only if that has one.

@@ -2,7 +2,7 @@
 
 **W1. Partly fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
 
-Still open: two sections can own the same addresses if a captured section, as it merges, claims to have obeyed a re-founding whose number is below its own. If it hides one that it has obeyed, a replay of that stops the merged section. And a section with nearly 4,000 re-foundings in its history, or fewer if it has many names or bans, cannot be re-founded again, as the root's order no longer fits a message. Expected to fail: `a_merged_section_stops_although_its_captured_side_lists_an_order_below_its_own`, `a_merged_section_goes_on_although_its_captured_side_hides_an_order_that_it_has_obeyed`, `an_order_fits_a_message_however_many_came_before_it`.
+Still open: two sections can own the same addresses if a captured section, as it merges, claims to have obeyed a re-founding whose number is below its own, or below another section's that it borrows. If it hides one that it has obeyed, a replay of that stops the merged section. And a section with nearly 4,000 re-foundings in its history, or fewer if it has many names or bans, cannot be re-founded again, as the root's order no longer fits a message. Expected to fail: `a_merged_section_stops_although_its_captured_side_lists_an_order_below_its_own`, `a_merged_section_stops_although_its_deposed_side_borrows_the_number_of_the_other`, `a_merged_section_goes_on_although_its_captured_side_hides_an_order_that_it_has_obeyed`, `an_order_fits_a_message_however_many_came_before_it`.
 
 **How it showed.** An outside review ran it on real processes, with no liar. Five members of /1 were off while it merged, and came back while all others were off. `steward refound /1` went through. When the others returned, / and /1 each had a quorum.
 
@@ -195,3 +195,12 @@ The first two tests failed before the fixes. None of them has running nodes.
 **Still open.** The first fix does not reach a captured side that has itself been re-founded with a higher number, as it can list any lower order (`a_merged_section_stops_although_its_captured_side_lists_an_order_below_its_own`).
 And if the other side has the higher number, it can hide an order that it has obeyed. A replay then stops the merged section in a map that has not seen that order, until the root re-founds it
 (`a_merged_section_goes_on_although_its_captured_side_hides_an_order_that_it_has_obeyed`). Each takes a whole quorum of liars and two re-foundings. No further fix was tried: the list would have to be proved step by step, and a proof skips steps.
+
+## The ninth attack: a borrowed number
+
+**The first of those fixes can be got round,** by running. A map lets any header count up to the number of another section's order, with that order for a permit. So the captured side need not have been re-founded.
+The deposed elders of /1 borrow the later number of /0 for their seal, have then "reached" their own order, and the merged section goes on beside the re-founded one (`a_merged_section_stops_although_its_deposed_side_borrows_the_number_of_the_other`, expected to fail).
+It still takes a whole quorum of liars and two re-foundings. No fix was tried. To allow a permit only on a merge commit would not do, as a captured section can stage a split and a merge of its own.
+
+By reading, no honest merge loses an order or its permit by those fixes. But only the commit is guarded. A captured side that seals two generations short of a multiple of a thousand million leaves the merged section
+no second entry that a map accepts, until it is re-founded. That was so before, was not run, and is within what [a merge with a captured section](../SECURITY.md#the-odds-that-a-section-is-captured) gives away.

@@ -59,3 +59,6 @@ Another developer attacked the comparison of pasts.
 - **A new node is misled,** on real processes, although its invite names a true node too (`the_founders_key_misleads_no_new_node_that_also_reaches_an_honest_one`). No fix was tried: a node would have to make the same comparison before it asks to join.
 - **The wait,** by reading: a liar can add three seconds, once for each client without a map. If all of the ticket's nodes are dead, a checkpoint in the ticket no longer spares the five seconds. A caller that gives up sooner makes the next begin again.
   Only a gateway's look for a name (2 s) and the lab's observer (3 s) do so, and both go on without it. The tests with a mixed ticket need a true node to answer within a second of the thief's.
+
+**Following a re-founding first** was attacked by reading alone, and nothing was found. A forged order moves nothing and costs one signature check. Two true ones give the same map in either order.
+If the new elders tolerate no liar, their terms are still compared. An order for a part of the addresses ends no alarm for the whole, as in any other map.

@@ -111,3 +111,11 @@ Gathering was also too slow for [an old test](changed-tests.md#the-tests-that-we
 
 **What it leaves.** That revocation added a sixth to the vouchers, as a revoked signer's are kept until their chunks go. So only the steward can make them grow beyond two for each copy. A voucher for one chunk has 466 bytes.
 The capacity does not count them. By reading, they can use the room that chunks leave free for the journal, and then its reserve. No full disk was tried.
+
+**Those mends** were attacked by reading alone, and nothing new was found.
+
+- A node that shows its voucher at once no longer shows its join. That loses nothing with a holder that knows of both revocations. One that does not yet takes the chunk as a publisher's, and may lack room for that until it hears.
+- A voucher that is refused, as by a keeper that has not heard its neighbours yet, still counts as rubbish. With a large chunk and a small allowance, that puts the hand-over off until the keeper lets the node in again.
+- A liar can still name one chunk as often as the question is long. That voucher is no longer than an honest one.
+- [P35's resending](bug-liars-keep-a-chunk-from-its-holders.md) goes through the same code, and so carries a voucher. After a refusal, the pass that asks who misses the chunk does not use up its turn to be sent again.
+- The journal's records for vouchers touch neither its mark nor the owner's word that it is no backup, also when they are written together with `Trusted` or `Distrusted`.

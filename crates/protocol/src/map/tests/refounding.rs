@@ -723,3 +723,30 @@ fn a_merged_section_goes_on_although_its_captured_side_hides_an_order_that_it_ha
     offer(&past, &mut map, order).ok();
     assert!(map.bypassed_refounding(&ROOT.last()).is_none(), "a replay stops the merged section");
 }
+
+/// Open: journal/bug-refound-after-a-merge.md. Any header may count up to another section's number, with that order
+/// for a permit.
+#[test]
+#[should_panic(expected = "two sections own /1")]
+fn a_merged_section_stops_although_its_deposed_side_borrows_the_number_of_the_other() {
+    let (mut past, [zero, one]) = (Past::new(), ROOT.children().unwrap());
+    past.split(ROOT);
+    let order = past.clone().refound(one, 1).certified;
+    let permit = past.refound(zero, 2).refounded().unwrap().refoundings.last().copied();
+    past.prepare_merge(zero);
+    past.prepare_merge(one);
+    let mut captured = past.sections[&one].clone();
+    let state = Arc::make_mut(&mut captured.state);
+    state.generation = 2 * JUMP;
+    state.refoundings.extend(&order.approval.as_ref().unwrap().refoundings);
+    let reports = past.cast.reports(&captured, &[Observation::SiblingWaits]);
+    let (seal, mut sealed) = past.cast.decide(&captured, Change::Seal { reports });
+    let mut draft = Draft { header: seal.header().clone(), change: seal.change };
+    draft.header.permit = permit.map(Box::new);
+    let seal = past.cast.certify(draft).certified;
+    past.sections.insert(one, Section { certified: Some(seal.clone()), ..sealed.remove(0) });
+    past.steps.push(seal);
+    past.show(&mut Map::new(past.network()), one).unwrap();
+    past.absorb_seal(ROOT);
+    assert!(past.stops_for(order), "two sections own /1");
+}
