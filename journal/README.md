@@ -239,7 +239,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | P36 | [An elder that is alone in a height repeats itself](bug-lone-elder-repeats-itself.md) | open |
 | P37 | [On slow links `audit` failed a sound history, and passed a broken one](bug-audit-pages-too-long.md) | partly fixed |
 | P38 | [Many newcomers on slow links hold each other up, and the leavers too](bug-newcomers-hold-each-other-up.md) | open |
-| P39 | [Four lying neighbours kept a newcomer waiting](bug-liars-keep-a-newcomer-waiting.md) | fixed |
+| P39 | [Four lying neighbours kept a newcomer waiting](bug-liars-keep-a-newcomer-waiting.md) | partly fixed |
 | J1 | [The sweep passed even if leavers handed nothing over](bug-blind-sweep.md) | fixed |
 | J2 | [The simulator carried messages of any size](bug-simulator-carried-any-size.md) | fixed |
 | J3 | [The checker excused disks that were at their capacity](bug-checker-excused-crammed-disks.md) | fixed |

@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use sectionstore_protocol::chunk::footprint;
+use sectionstore_protocol::chunk::{Chunk, Slice, footprint, tree};
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::history::{Intent, MemberRequest};
-use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, custody};
+use sectionstore_protocol::wire::{Note, NoteBody, Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Prefix, Radius};
 use sectionstore_sim::liar::{Liar, Lies, Pretender};
 use sectionstore_sim::{Envelope, Fate, HostId, Kind, Message, Setup, World, millis, secs};
@@ -497,6 +497,112 @@ fn join_beside_four_inventors(seed: u32) {
         }
     }
     assert!(world.is_adult(node));
+}
+
+/// How a liar breaks a run of denials.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Evasion {
+    SayBusy,
+    Deliver,
+    /// It also passes every challenge on the chunks that it denies.
+    DeliverAndProve,
+}
+
+/// Denies having the chunks that it has offered, but never 32 times in a row, so it is still believed.
+struct Evader {
+    evasion: Evasion,
+    withheld: BTreeMap<Address, Chunk>,
+    fetches: u32,
+}
+
+impl std::fmt::Debug for Evader {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "Evader({:?})", self.evasion)
+    }
+}
+
+impl Evader {
+    fn answer(&mut self, request: &Request) -> Option<Response> {
+        let proves = self.evasion == Evasion::DeliverAndProve;
+        Some(match request {
+            Request::Custody(custody::Request::Fetch { address, .. }) => {
+                let chunk = self.withheld.get(address)?;
+                self.fetches += 1;
+                match (self.fetches % 32, self.evasion) {
+                    (1.., _) => custody::Response::Missing.into(),
+                    (0, Evasion::SayBusy) => Response::Refused(Refusal::Busy),
+                    (0, _) => custody::Response::Chunk(Box::new(chunk.clone())).into(),
+                }
+            }
+            Request::Custody(custody::Request::ListShare { prefix, .. })
+                if proves && prefix.depth() == Prefix::MAX_DEPTH =>
+            {
+                let (address, _) = self.withheld.range(prefix.range()).next()?;
+                custody::Response::List { chunks: vec![(*address, LEN as u32)], more: false }.into()
+            }
+            Request::Read { address, range: Some(range) } if proves => {
+                let bytes = &self.withheld.get(address)?.bytes[..];
+                Response::Slice(Slice::cut(*address, bytes, LEN as u32, &tree(bytes), range).ok()?)
+            }
+            _ => return None,
+        })
+    }
+}
+
+impl Liar for Evader {
+    fn reply(&mut self, _: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        Some(Reply { response: self.answer(request).unwrap_or(reply.response), ..reply })
+    }
+}
+
+#[test]
+fn four_neighbours_that_say_busy_once_in_32_answers_do_not_keep_a_newcomer_waiting() {
+    for seed in 49..61 {
+        assert!(is_promoted_beside_four_evaders(seed, Evasion::SayBusy), "seed {seed}");
+    }
+}
+
+/// P39. Liars that only deliver succeed on about one seed in 200, and far more often if they also prove.
+#[test]
+#[should_panic(expected = "still a newcomer after five minutes")]
+fn four_neighbours_that_deliver_once_in_32_answers_do_not_keep_a_newcomer_waiting() {
+    let mut runs = vec![(207, Evasion::Deliver)];
+    runs.extend((49..61).map(|seed| (seed, Evasion::DeliverAndProve)));
+    runs.retain(|(seed, evasion)| !is_promoted_beside_four_evaders(*seed, *evasion));
+    assert!(runs.is_empty(), "still a newcomer after five minutes: {runs:?}");
+}
+
+/// Like [`join_beside_four_inventors`], with the same limit. But to deliver one now and then, the liars
+/// must offer real chunks, which nobody else has.
+fn is_promoted_beside_four_evaders(seed: u32, evasion: Evasion) -> bool {
+    let mut world = one_section(seed, 13, 20);
+    world.stock(200, LEN);
+    let room = 10 * world.nodes().into_iter().map(|n| world.disk(n).used_bytes()).max().unwrap();
+    let node = add_ranked(&mut world, Prefix::ROOT, false);
+    world.set_capacity(node, room);
+    let address = world.address(node);
+    let liars = nearest(&world, &address, 4);
+    world.filter(move |e| match e.from == node && e.is_fetch() {
+        true => Fate::Delay(millis(500)),
+        false => Fate::Deliver,
+    });
+    let contents = (0_u128..).map(u128::to_be_bytes);
+    let near = contents.filter(|bytes| Address::of_chunk(bytes).0[0] == address.0[0]);
+    let withheld =
+        BTreeMap::from_iter(near.take(1000).map(|it| world.chunk_of(it.to_vec().into())));
+    let chunks = withheld.keys().map(|address| (*address, 1 << 20)).collect();
+    let request = Request::from(custody::Request::Offer { chunks });
+    for liar in &liars {
+        world.corrupt(*liar, Evader { evasion, withheld: withheld.clone(), fetches: 0 });
+    }
+    let start = world.now();
+    while !world.is_adult(node) && world.now() - start < secs(300) {
+        liars.iter().for_each(|liar| world.inject_call(*liar, node, request.clone()));
+        world.run_for(millis(250));
+    }
+    assert!(world.is_member(node));
+    assert_eq!(radius(&world, node), Radius::UNLIMITED);
+    world.is_adult(node)
 }
 
 /// A section whose chunks are as long as they may be, so that a disk for a hundred is a small one.
