@@ -2,7 +2,7 @@
 
 **P29. Partly fixed.** After many neighbours had gone, the few that were left spent three quarters of their uplinks on other things than copies. Now it is about half.
 
-Still open: where uplinks are as slow as 10 KB/s and seven or more neighbours go at once, their chunks can stay below five copies for about three times as long as the links need, and far longer if the few that are left are elders or the quorum is gone. Expected to fail: `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes`.
+Still open: where uplinks are as slow as 10 KB/s and seven or more neighbours go at once, their chunks can stay below five copies for three to nine times as long as the links need, and far longer if the few that are left are elders or the quorum is gone. Expected to fail: `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes`.
 
 **How it showed.** In `testing/promises/run worst-drops 1` on a0e0073: 150 real processes, chunks of 16 KiB, and upload limits of 10 KB/s. Nothing was lost, and every record could be read at the end.
 
@@ -42,6 +42,8 @@ These are two such runs, on a machine with a load of 300 to 600. Their keys diff
 
 With the fix, on 1297f3d, `worst-drops` at seed 1 still broke the promise. Of 258 short chunks, 40 were still short after 182 s, and none after 207 s. The loss of the elders left no chunk short that time, so it showed nothing.
 Later runs were slower. One on ff4875c was heading for three times what the links need, where this file and the README had said twice.
+One on c6f02ea, with an elder among the four that were left, had mended a seventh of what the links carry after 261 s. The keys differ between runs, so that neither shows nor excludes that vouchers have slowed it.
+Ten simulated drops of seven neighbours on such links left 26 of 2,541 chunks short after two minutes with that code, and 16 with the code of ff4875c, which had no vouchers.
 
 **Tests.** `a_spare_that_is_late_causes_no_challenge`, `a_slow_holder_that_is_named_does_not_fail_its_challenges` and `a_busy_source_is_asked_for_spares_less_and_less_often`.
 
