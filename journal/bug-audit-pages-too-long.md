@@ -5,6 +5,7 @@ that nodes had dropped it, and passed. This file said "fixed" after the first at
 The wrong verdicts are fixed, at [the third attempt](#the-third-fix) and after [the attacks on it](#the-third-attack).
 
 Still open: a liar that alone has kept old entries can hold `audit` up for hours, by giving them one at a time. Expected to fail: `a_member_that_alone_has_kept_old_entries_does_not_set_the_pace`.
+Such a liar can also [multiply the open gaps](#the-sixth-attack), which the last mend has made possible. Expected to fail: `a_member_that_withholds_other_entries_each_time_does_not_multiply_the_open_gaps`.
 
 **How it showed.** In the outside check's `slow-wild` (seed 1002, at 2eb75a7), during a wave of leavers. Only elders on uplinks of 60 KB/s had the entry, and those links were full. The next audit, 25 s later, passed.
 
@@ -126,6 +127,27 @@ and one replay for each record if it gives the entries at last. Nothing bounds a
 **Mended: an invalid entry still passed if its gap was filled in two goes,** by running. All members lack a later entry, so the gap gets its own walk. The member gives some entries, and falls silent again.
 Only the new gap was noted, so the next walk began there, and the entries between the two were never replayed. Such a walk now notes where it began too
 (`an_open_gap_that_is_filled_in_two_goes_is_read_although_all_members_lack_a_later_entry`, which failed before). Until the rest has come, each audit fetches that stretch again, and counts it as two open gaps.
-No format has changed. Nobody else has attacked this mend.
+No format has changed.
 
 By reading, the loop over open gaps ends, as each turn takes one off the list. Each has a replay of its own, so a fork between the stretches behind two different gaps is not looked for.
+
+## The sixth attack
+
+A developer who wrote none of the code attacked that last mend, and changed no shipped code.
+
+**Open, and caused by the mend: the file of gaps and an audit's time can nearly double with each audit,** by running. A gap's own walk now leaves two gaps: where it began, and where it stopped.
+If the next walk stops sooner, the older gap gets its own walk too, and each of the two leaves a record with two gaps. Records are never merged, not even equal ones, and are walked in turn.
+It takes a stretch that only one member has, a later entry that all lack, and that member withholding different entries in each audit. It needs no `--from-start`, and no new entry.
+
+| audit, with a third of 43 entries withheld | 1 | 5 | 10 | 15 |
+|---|---|---|---|---|
+| bytes in the file | 306 | 2,888 | 59,734 | 1,256,455 |
+| seconds on the test's clock, on which silence takes no time | 8 | 96 | 1,848 | 38,736 |
+
+Expected to fail: `a_member_that_withholds_other_entries_each_time_does_not_multiply_the_open_gaps`, which makes ten audits. Without the mend it passes, with 4,401 bytes and 8 s each time.
+No verdict was wrong, so the mend stays: without it an invalid entry passes. By reading, the records go once that member gives or denies all the entries, or is removed.
+Not tried: to merge the records that have the same start, which should leave at most one gap for each entry.
+
+**What held.** No false fault and no gap forgotten unread, in 20 histories of one section, half of them invalid, whose gap was filled in random pieces over five audits
+(`an_open_gap_that_is_filled_in_random_pieces_is_judged_rightly_in_the_end`, which fails without the mend). Splits and merges within such a gap were only read.
+By reading, no loop is endless: the gap that a walk notes goes into the next audit's list, and not into the one that is being worked off.

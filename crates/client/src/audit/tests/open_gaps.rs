@@ -253,3 +253,84 @@ async fn an_open_gap_that_is_filled_in_two_goes_is_read_although_all_members_lac
         assert_eq!((found.fault.is_some(), found.open_gaps), (is_invalid, 0), "{found:?}");
     }
 }
+
+/// An open gap of 40 entries or more, which only one member has. All lack some later entries.
+struct Patchy {
+    nodes: BehindGap,
+    dir: tempfile::TempDir,
+}
+
+impl Patchy {
+    async fn new(is_invalid: bool) -> Self {
+        let (mut story, root) = Story::begin();
+        let mut old = story.idle(&root, 30);
+        if is_invalid {
+            old = story.remove_without_evidence(&old).remove(0);
+        }
+        let old = story.idle(&old, 10);
+        let heads = [story.idle(&old, KEEP)];
+        let nodes = BehindGap { story, heads, dropped: old.generation.into() };
+        let dir = tempfile::tempdir().unwrap();
+        let found = nodes.story.audit_with(&nodes, &nodes.heads, &records(&dir, false)).await;
+        assert_eq!(found.open_gaps, 1);
+        Self { nodes, dir }
+    }
+
+    /// That member is silent when it is asked for a generation that it `withholds`.
+    async fn audit(&self, withholds: impl Fn(u64) -> bool) -> Histories {
+        let BehindGap { story, heads, dropped } = &self.nodes;
+        let members = |section: &Section, key, request: Request| {
+            let is_keeper = key == any_member(section);
+            let has = |entry: &Entry| match entry.header().generation {
+                at if at <= dropped.get() => is_keeper && !withholds(at),
+                at => at > dropped.get() + 3,
+            };
+            let is_withheld = |last| {
+                let mut headers = story.entries.iter().map(Entry::header);
+                headers.any(|it| {
+                    it.generation <= dropped.get() && withholds(it.generation) && it.hash() == last
+                })
+            };
+            let is_silent =
+                is_keeper && matches!(request, Request::Entries { last, .. } if is_withheld(last));
+            story.answer_with(has, section, &request).filter(|_| !is_silent)
+        };
+        story.audit_with(&members, heads, &records(&self.dir, false)).await
+    }
+
+    fn bytes_of_gaps(&self) -> u64 {
+        let mut files = std::fs::read_dir(self.dir.path()).unwrap().map(|it| it.unwrap().path());
+        let gaps = files.find(|path| path.extension().is_some_and(|it| it == "gaps"));
+        gaps.unwrap().metadata().unwrap().len()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_gap_that_is_filled_in_random_pieces_is_judged_rightly_in_the_end() {
+    for seed in 0..20 {
+        let (is_invalid, mut dice) = (seed % 2 == 1, fastrand::Rng::with_seed(seed));
+        let (gap, mut is_faulted) = (Patchy::new(is_invalid).await, false);
+        for _ in 0..4 {
+            let withheld = BTreeSet::from_iter((0..100).filter(|_| dice.u8(..6) == 0));
+            is_faulted |= gap.audit(|at| withheld.contains(&at)).await.fault.is_some();
+        }
+        let found = gap.audit(|_| false).await;
+        is_faulted |= found.fault.is_some();
+        assert_eq!((is_faulted, found.open_gaps), (is_invalid, 0), "seed {seed}: {found:?}");
+    }
+}
+
+/// P37. The history stands still, and the member withholds another third of its entries in each audit.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the file of gaps keeps growing")]
+async fn a_member_that_withholds_other_entries_each_time_does_not_multiply_the_open_gaps() {
+    let (gap, mut sizes) = (Patchy::new(false).await, Vec::new());
+    for day in 0..10 {
+        let began = Instant::now();
+        assert_eq!(gap.audit(|at| (at + 2 * day) % 3 == 0).await.fault, None);
+        sizes.push((gap.bytes_of_gaps(), began.elapsed().as_secs()));
+    }
+    // One record for each entry would be enough, however they are cut up.
+    let most = sizes[0].0 * gap.nodes.dropped.get();
+    assert!(sizes.iter().all(|it| it.0 <= most), "the file of gaps keeps growing: {sizes:?}");
+}
