@@ -151,3 +151,10 @@ Not tried: to merge the records that have the same start, which should leave at 
 **What held.** No false fault and no gap forgotten unread, in 20 histories of one section, half of them invalid, whose gap was filled in random pieces over five audits
 (`an_open_gap_that_is_filled_in_random_pieces_is_judged_rightly_in_the_end`, which fails without the mend). Splits and merges within such a gap were only read.
 By reading, no loop is endless: the gap that a walk notes goes into the next audit's list, and not into the one that is being worked off.
+
+**The outside check on 24ea2aab,** which has the mend. Each scenario ran once, both at the same time and on four cores, which also compiled these tests. Neither is meant to fill a gap in two goes, so they show only that the mend broke nothing else there.
+
+| scenario | seed | seconds | the machine's load | verdict |
+|---|---|---|---|---|
+| `slow-audit` | 1301 | 312 | 15 to 51 | no violation. Of its 18 audits on bad links, four passed, eight failed and six were stopped after 200 s. |
+| `audit` | 1 | 145 | 30 to 51 | no violation |
