@@ -5,7 +5,6 @@ that nodes had dropped it, and passed. This file said "fixed" after the first at
 The wrong verdicts are fixed, at [the third attempt](#the-third-fix) and after [the attacks on it](#the-third-attack).
 
 Still open: a liar that alone has kept old entries can hold `audit` up for hours, by giving them one at a time. Expected to fail: `a_member_that_alone_has_kept_old_entries_does_not_set_the_pace`.
-Such a liar can also [multiply the open gaps](#the-sixth-attack), which the last mend has made possible. Expected to fail: `a_member_that_withholds_other_entries_each_time_does_not_multiply_the_open_gaps`.
 
 **How it showed.** In the outside check's `slow-wild` (seed 1002, at 2eb75a7), during a wave of leavers. Only elders on uplinks of 60 KB/s had the entry, and those links were full. The next audit, 25 s later, passed.
 
@@ -135,7 +134,7 @@ By reading, the loop over open gaps ends, as each turn takes one off the list. E
 
 A developer who wrote none of the code attacked that last mend, and changed no shipped code.
 
-**Open, and caused by the mend: the file of gaps and an audit's time can nearly double with each audit,** by running. A gap's own walk now leaves two gaps: where it began, and where it stopped.
+**Caused by the mend, and since fixed: the file of gaps and an audit's time could nearly double with each audit,** by running. A gap's own walk now leaves two gaps: where it began, and where it stopped.
 If the next walk stops sooner, the older gap gets its own walk too, and each of the two leaves a record with two gaps. Records are never merged, not even equal ones, and are walked in turn.
 It takes a stretch that only one member has, a later entry that all lack, and that member withholding different entries in each audit. It needs no `--from-start`, and no new entry.
 
@@ -144,9 +143,10 @@ It takes a stretch that only one member has, a later entry that all lack, and th
 | bytes in the file | 306 | 2,888 | 59,734 | 1,256,455 |
 | seconds on the test's clock, on which silence takes no time | 8 | 96 | 1,848 | 38,736 |
 
-Expected to fail: `a_member_that_withholds_other_entries_each_time_does_not_multiply_the_open_gaps`, which makes ten audits. Without the mend it passes, with 4,401 bytes and 8 s each time.
+The test is `a_member_that_withholds_other_entries_each_time_does_not_multiply_the_open_gaps`, which makes ten audits. Without the mend it passes, with 4,401 bytes and 8 s each time.
 No verdict was wrong, so the mend stays: without it an invalid entry passes. By reading, the records go once that member gives or denies all the entries, or is removed.
-Not tried: to merge the records that have the same start, which should leave at most one gap for each entry.
+
+**The fix** (`Unread::joined`). The records that such walks leave are joined if they have the same start, so that each entry is in them at most once. The test failed before, and passes unchanged. No format has changed.
 
 **What held.** No false fault and no gap forgotten unread, in 20 histories of one section, half of them invalid, whose gap was filled in random pieces over five audits
 (`an_open_gap_that_is_filled_in_random_pieces_is_judged_rightly_in_the_end`, which fails without the mend). Splits and merges within such a gap were only read.

@@ -145,7 +145,7 @@ pub async fn check_histories(
         }
     }
     found.open_gaps = gaps_of(&unread).len();
-    writer.finish(&end, &unread)?;
+    writer.finish(&end, &Unread::joined(unread))?;
     Ok(found)
 }
 

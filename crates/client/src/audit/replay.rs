@@ -179,6 +179,20 @@ impl Unread {
         let gaps = end.sections.iter().map(|head| (head.head(), head.prefix())).collect();
         Self { start: Bookmark::genesis(network), heads: end.sections.clone(), gaps }
     }
+
+    /// Joins those that have the same start and no heads. Each walk from a gap can leave one such, so
+    /// they would multiply. Those with heads stay apart, as one replay cannot follow a chain twice.
+    pub fn joined(all: Vec<Self>) -> Vec<Self> {
+        let (mut joined, headless): (Vec<_>, Vec<_>) =
+            all.into_iter().partition(|it| !it.heads.is_empty());
+        let mut by_start = BTreeMap::new();
+        for Self { start, gaps, .. } in headless {
+            by_start.entry(start.heads()).or_insert((start, BTreeSet::new())).1.extend(gaps);
+        }
+        let unread = |(start, gaps)| Self { start, heads: Vec::new(), gaps: Vec::from_iter(gaps) };
+        joined.extend(by_start.into_values().map(unread));
+        joined
+    }
 }
 
 /// Where a walk back begins.

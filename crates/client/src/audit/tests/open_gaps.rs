@@ -322,7 +322,6 @@ async fn an_open_gap_that_is_filled_in_random_pieces_is_judged_rightly_in_the_en
 
 /// P37. The history stands still, and the member withholds another third of its entries in each audit.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the file of gaps keeps growing")]
 async fn a_member_that_withholds_other_entries_each_time_does_not_multiply_the_open_gaps() {
     let (gap, mut sizes) = (Patchy::new(false).await, Vec::new());
     for day in 0..10 {
