@@ -2,9 +2,10 @@
 
 **P37. Partly fixed.** An audit said that no member gives an entry, although six elders had it and were running. Worse, it took such silence about an old entry for a sign
 that nodes had dropped it, and passed. This file said "fixed" after the first attempt, [which was not true](#the-first-fix-was-not-enough-and-its-test-was-eased).
-The wrong verdicts are fixed, at [the third attempt](#the-third-fix) and after [the attacks on it](#the-third-attack).
+Those wrong verdicts are fixed, at [the third attempt](#the-third-fix) and after [the attacks on it](#the-third-attack).
 
 Still open: a liar that alone has kept old entries can hold `audit` up for hours, by giving them one at a time. Expected to fail: `a_member_that_alone_has_kept_old_entries_does_not_set_the_pace`.
+Also open, and a wrong verdict: [an open gap can be forgotten unread](#the-seventh-attack). Expected to fail: `an_open_gap_that_a_walk_has_passed_is_read_although_all_members_then_lack_a_later_entry`.
 
 **How it showed.** In the outside check's `slow-wild` (seed 1002, at 2eb75a7), during a wave of leavers. Only elders on uplinks of 60 KB/s had the entry, and those links were full. The next audit, 25 s later, passed.
 
@@ -143,7 +144,7 @@ It takes a stretch that only one member has, a later entry that all lack, and th
 | bytes in the file | 306 | 2,888 | 59,734 | 1,256,455 |
 | seconds on the test's clock, on which silence takes no time | 8 | 96 | 1,848 | 38,736 |
 
-The test is `a_member_that_withholds_other_entries_each_time_does_not_multiply_the_open_gaps`, which makes ten audits. Without the mend it passes, with 4,401 bytes and 8 s each time.
+The test is `a_member_that_withholds_other_entries_each_time_does_not_multiply_the_open_gaps`, which made ten audits then, and makes 15 now. Without the mend it passed, with 4,401 bytes and 8 s each time.
 No verdict was wrong, so the mend stays: without it an invalid entry passes. By reading, the records go once that member gives or denies all the entries, or is removed.
 
 **The fix** (`Unread::joined`). The records that such walks leave are joined if they have the same start, so that each entry is in them at most once. The test failed before, and passes unchanged. No format has changed.
@@ -158,3 +159,29 @@ By reading, no loop is endless: the gap that a walk notes goes into the next aud
 |---|---|---|---|---|
 | `slow-audit` | 1301 | 312 | 15 to 51 | no violation. Of its 18 audits on bad links, four passed, eight failed and six were stopped after 200 s. |
 | `audit` | 1 | 145 | 30 to 51 | no violation |
+
+## The seventh attack
+
+A developer who wrote none of the code attacked `Unread::joined` (1ab0e902), and changed no shipped code.
+
+**Open: an open gap can still be forgotten unread, so that an invalid entry passes,** by running. Only one member has a stretch. One audit's walk begins at A and stops at B. The next walk from A passes B, and stops at C.
+Only A and C are noted, and nothing between them has been replayed. If all members then lack an entry between A and B, the walks from A and C close both gaps. Nobody asks for B, though the member gives it and all before it.
+Expected to fail: `an_open_gap_that_a_walk_has_passed_is_read_although_all_members_then_lack_a_later_entry`. Of its six places for B, two show the bug: the gaps are walked in the order of their hashes, and B is kept if it comes first.
+By reading, the join did not cause this: before it, A was always walked first. A run on the commit before did not compile in time. A liar gains nothing by it, as it could deny having the entries.
+No fix was tried, for lack of time. One to try: a walk that ends at an open gap keeps the open gaps that it has passed.
+
+**What held,** in tests that were not kept:
+
+- No false fault or fork, and no gap left at the end, in 20 series of eight audits of a history with splits, a merge and a re-founding. Entries were withheld and lost at random, and every third audit was from the start.
+- The right verdict in six histories, half of them invalid, whose gap was filled in random pieces over nine audits.
+- Over 30 audits with a random third of the entries withheld, the file grew from 306 to at most 884 bytes (4,401 while it still had a head), and an audit from 8 to at most 144 s on the test's clock.
+  Both were still rising slowly. By reading, they end at one gap and one walk for each entry.
+
+The test of growth now makes 15 audits, as its draft did, and passes within four seconds.
+
+**The outside check on 1ab0e902,** which has the join. Each scenario ran once, both at the same time and on four cores, which also compiled these tests. Neither is meant to make records that are joined.
+
+| scenario | seed | seconds | the machine's load | verdict |
+|---|---|---|---|---|
+| `slow-audit` | 1301 | 325 | 10 to 59 | no violation |
+| `audit` | 1 | 284 | up to 59 | no violation |

@@ -324,7 +324,7 @@ async fn an_open_gap_that_is_filled_in_random_pieces_is_judged_rightly_in_the_en
 #[tokio::test(start_paused = true)]
 async fn a_member_that_withholds_other_entries_each_time_does_not_multiply_the_open_gaps() {
     let (gap, mut sizes) = (Patchy::new(false).await, Vec::new());
-    for day in 0..10 {
+    for day in 0..15 {
         let began = Instant::now();
         assert_eq!(gap.audit(|at| (at + 2 * day) % 3 == 0).await.fault, None);
         sizes.push((gap.bytes_of_gaps(), began.elapsed().as_secs()));
@@ -332,4 +332,30 @@ async fn a_member_that_withholds_other_entries_each_time_does_not_multiply_the_o
     // One record for each entry would be enough, however they are cut up.
     let most = sizes[0].0 * gap.nodes.dropped.get();
     assert!(sizes.iter().all(|it| it.0 <= most), "the file of gaps keeps growing: {sizes:?}");
+}
+
+/// P37. The second walk passes the first one's gap, and so forgets it. The third stops short of it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an invalid entry has passed")]
+async fn an_open_gap_that_a_walk_has_passed_is_read_although_all_members_then_lack_a_later_entry() {
+    let mut passed = Vec::new();
+    // The invalid entry is the tenth before `top`. The order of the walks depends on the hashes.
+    for back in 4..10 {
+        let gap = Patchy::new(true).await;
+        let BehindGap { story, heads, dropped } = &gap.nodes;
+        let top = dropped.get();
+        for withheld in [top - back, top - 20] {
+            assert_eq!(gap.audit(|at| at == withheld).await.fault, None);
+        }
+        let members = |section: &Section, key, request: Request| {
+            let has = |entry: &Entry| match entry.header().generation {
+                at if at <= top => key == any_member(section) && at != top - 2,
+                at => at > top + 3,
+            };
+            story.answer_with(has, section, &request)
+        };
+        let found = story.audit_with(&members, heads, &records(&gap.dir, false)).await;
+        passed.extend(found.fault.is_none().then_some(back));
+    }
+    assert!(passed.is_empty(), "an invalid entry has passed: {passed:?}");
 }
