@@ -34,3 +34,10 @@ P32's mend does run on nodes that are short of room, where it can pass a slow pr
 
 **Why it is not fixed.** It was found too late to try a fix. Sources could serve a few newcomers at a time, or newcomers could count each other, as nodes that return together do for 20 s.
 The second risks promoting a node that lacks part of its share. Its kin are [P29](bug-repair-stalls-on-slow-uplinks.md), [P34](bug-leavers-overload-a-starved-elder.md) and [H21](bug-leavers-starve-their-proofs.md).
+
+## A wait that is not traced
+
+On c6f02ea, `slow-wild` 1002 was stopped 1,059 s after its last fault, when 13 of 83 leavers had not gone. They were still trickling out, and no chunk was short. All nodes that stay had been adults for long, so the cause is not the one above.
+
+To see whether the latest fixes to leaving had caused it, 16 mass leaves were simulated with that code and with ff4875c's: 40 or 70 adults on uplinks of 30 KB/s, of which 6 to 16 stay, up to ten of those with 1.5 MB.
+All leavers went in all of them, after 72 to 649 s with the fixes and 72 to 659 s without. The largest difference was 347 s against 299. The fewer of those who stay had room, the longer it tended to take. None built the real run's wait, so that has no test.
