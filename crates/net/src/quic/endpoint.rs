@@ -126,6 +126,7 @@ pub fn stream_window(config: &Config) -> u32 {
     limited.and_then(|bytes| u32::try_from(bytes).ok()).map_or(window, |bytes| bytes.min(window))
 }
 
+#[expect(deprecated, reason = "iroh says that `send_fairness` does nothing, but noq 1.6 obeys it")]
 fn quic(config: &Config, estimator: &Arc<UplinkEstimator>) -> QuicTransportConfigBuilder {
     let (window, calls, notes) = match config.role {
         PartyRole::Node => (NARROW_WINDOW, CALL_STREAMS, NOTE_STREAMS),

@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddrV4};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use iroh_relay::http::RELAY_PROBE_PATH;
+use iroh_relay::http::RELAY_PROBE_RELATIVE_PATH;
 use sectionstore_protocol::PublicKey;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout};
@@ -68,7 +68,7 @@ impl Sources {
 
     /// Whether `relay` is there.
     pub async fn answers(&self, relay: SocketAddrV4, patience: Duration) -> bool {
-        self.head(format!("https://{relay}{RELAY_PROBE_PATH}"), patience).await.is_ok()
+        self.head(format!("https://{relay}/{RELAY_PROBE_RELATIVE_PATH}"), patience).await.is_ok()
     }
 
     /// The first try may meet a kept connection that has ended, as when our own address has changed.
