@@ -61,6 +61,15 @@ pub enum Error {
     TooDifferent(u64),
     #[error("this grant is for no name: ask the steward for one that is")]
     NamelessGrant,
+    #[error("too few of the network's nodes have been upgraded to keep registers")]
+    NoRegisters,
+    #[error(
+        "the network has as many registers as it takes, and none for this grant: ask the steward \
+         for a grant that has been used before"
+    )]
+    TooManyRegisters,
+    #[error("the network has not taken the list in time")]
+    ListingTooSlow,
     #[error("cannot change {path:?}, as it {reason}")]
     BadPath { path: String, reason: &'static str },
     #[error("not found: this link is for a network with another chunk size; check the ticket")]
@@ -142,7 +151,7 @@ pub enum Flaw {
 fn standing(cause: PublishError) -> &'static str {
     match cause {
         PublishError::Refused(_) => "not published",
-        PublishError::Undecided(_) => "not known to be published",
+        PublishError::Undecided(_) | PublishError::TooSoon => "not known to be published",
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::{
     ChunkSource, CollectionVersion, Error, FileLink, FolderEntry, Link, Publisher, Reader, Sink,
-    folder,
+    folder, register,
 };
 
 /// Stands in for a network.
@@ -100,6 +100,19 @@ impl Memory {
         let record = stamped.expect("the grant is for a name").version;
         self.state().chunks.insert(record.address(), record.encode());
         CollectionVersion::new(record)
+    }
+
+    /// Saves the version after `previous` of a made-up grant's register, with a list of `links`.
+    pub fn save_page(
+        &self,
+        previous: Option<&CollectionVersion>,
+        links: &[Link],
+    ) -> CollectionVersion {
+        let cast = Cast::new(Params::default());
+        let (stamped, list) = register::next_page(&cast.network, &cast.grant(), previous, links);
+        let chunks = [stamped.version.encode(), list];
+        self.state().chunks.extend(chunks.map(|chunk| (Address::of_chunk(&chunk), chunk)));
+        CollectionVersion::new(stamped.version)
     }
 
     fn stalled(&self, chunk: &Address) -> Option<WriteError> {

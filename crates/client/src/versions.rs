@@ -21,6 +21,11 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// So one that was decided this long ago is known to every gateway that says what is newest.
 pub const GATEWAY_LAG: Duration = Duration::from_secs(5);
 
+/// A new version's time.
+pub(crate) fn now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
+}
+
 /// One state of a named collection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CollectionVersion {
@@ -207,8 +212,7 @@ impl Client {
     ) -> Result<StampedVersion, Error> {
         let (previous, link) =
             (previous.map(|version| &*version.record), codec::encode(edit.link()));
-        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-        let stamped = grant.version(self.network(), previous, link.into(), time);
+        let stamped = grant.version(self.network(), previous, link.into(), now());
         let stamped = stamped.ok_or(Error::NamelessGrant)?;
         publisher.put_chunks(edit.unsaved().into_iter().chain([stamped.version.encode()])).await?;
         Ok(stamped)

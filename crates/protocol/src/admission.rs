@@ -172,13 +172,36 @@ impl Grant {
         link: Bytes,
         time: u64,
     ) -> Option<StampedVersion> {
-        let ((name, grant), publisher) = (self.name.clone()?, self.key.public());
+        Some(self.sign_version(network, self.name.clone()?, previous, link, time))
+    }
+
+    /// The same for its register, which every grant has.
+    pub fn listing(
+        &self,
+        network: &Network,
+        previous: Option<&Version>,
+        link: Bytes,
+        time: u64,
+    ) -> StampedVersion {
+        let register = (Name::register(&self.public()), Version::UNGRANTED);
+        self.sign_version(network, register, previous, link, time)
+    }
+
+    fn sign_version(
+        &self,
+        network: &Network,
+        (name, grant): (Name, Signature),
+        previous: Option<&Version>,
+        link: Bytes,
+        time: u64,
+    ) -> StampedVersion {
+        let publisher = self.key.public();
         let number = previous.map_or(1, |previous| previous.number.saturating_add(1));
         let earlier = previous.map(Version::earlier_of_next).unwrap_or_default();
         let mut version =
             Version { name, number, earlier, link, time, publisher, grant, signature: grant };
         version.signature = network.sign(&self.key, &version.statement());
-        Some(StampedVersion { stamp: self.stamp(network, version.address()), version })
+        StampedVersion { stamp: self.stamp(network, version.address()), version }
     }
 
     /// Whether a steward of this network signed it. It may have been revoked since.

@@ -8,6 +8,9 @@
 //! A version names the one before it, and a few earlier ones as in a skip list. So a reader finds any
 //! of n versions in log n reads. Elders check all of these pointers, or a publisher could make an old
 //! number lead to other bytes.
+//!
+//! Each grant also has a *register*: a name that follows from the grant's key, so that it needs no
+//! signature by the steward. Its versions list the links that were saved without a name.
 
 use std::fmt;
 use std::str::FromStr;
@@ -30,7 +33,16 @@ pub fn most_names(prefix: Prefix) -> usize {
     (2 * MAX_NAMES).checked_shr(prefix.depth().into()).unwrap_or(0).clamp(24, MAX_NAMES)
 }
 
-/// What a collection is called. It needs no escaping in a URL or a shell, and is no link.
+/// How many registers the section of `prefix` takes, beside its names. The parts add up to no more than
+/// the root's for four splits, so that merged states still fit a message.
+pub fn most_registers(prefix: Prefix) -> usize {
+    512usize.checked_shr(prefix.depth().into()).unwrap_or(0).max(24)
+}
+
+/// A register is called this and so many hex digits. Programs of protocol 4 must find that a name.
+const REGISTER: (&str, usize) = ("register.", 30);
+
+/// What a collection or a register is called. It needs no escaping in a URL or a shell, and is no link.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Name(String);
@@ -38,8 +50,10 @@ pub struct Name(String);
 /// Text that is no [`Name`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "a name is up to {} of a-z, 0-9, `-`, `_` and `.`, starts with a letter or digit, and does not start with \"link\" and a digit",
-    Name::MAX_BYTES
+    "a name is up to {} of a-z, 0-9, `-`, `_` and `.`, starts with a letter or digit, and does not start with \"link\" and a digit, nor is it \"{}\" and {} hex digits",
+    Name::MAX_BYTES,
+    REGISTER.0,
+    REGISTER.1
 )]
 pub struct BadName;
 
@@ -55,6 +69,19 @@ impl Name {
     /// Which section decides its versions.
     pub fn address(&self, network: &Network) -> Address {
         Address(Hash::of("name address", &(network.id(), self)).0)
+    }
+
+    /// The register of the grant with this key.
+    pub fn register(grant: &PublicKey) -> Self {
+        let (start, digits) = REGISTER;
+        Self(format!("{start}{}", &Address(Hash::of("register", grant).0).to_string()[..digits]))
+    }
+
+    /// Whether it is some grant's register, and so no collection.
+    pub fn is_register(&self) -> bool {
+        self.0.strip_prefix(REGISTER.0).is_some_and(|digits| {
+            digits.len() == REGISTER.1 && digits.bytes().all(|digit| digit.is_ascii_hexdigit())
+        })
     }
 
     /// Whether `text` starts as a link does, of this release or a later one.
@@ -76,11 +103,12 @@ impl TryFrom<String> for Name {
     }
 }
 
+/// What people type is a collection's name. So no URL, command or grant can be for a register.
 impl FromStr for Name {
     type Err = BadName;
 
     fn from_str(text: &str) -> Result<Self, BadName> {
-        text.to_owned().try_into()
+        Self::try_from(text.to_owned()).ok().filter(|name| !name.is_register()).ok_or(BadName)
     }
 }
 
@@ -123,7 +151,7 @@ pub struct Version {
     pub time: u64,
     /// The key of the publisher's grant.
     pub publisher: PublicKey,
-    /// On the name and that key, by the steward's key that has issued the grant.
+    /// On the name and that key, by the steward's key that has issued the grant. All zeros in a register.
     pub grant: Signature,
     /// The publisher's.
     pub signature: Signature,
@@ -157,6 +185,14 @@ pub fn earlier_numbers(number: u64) -> impl Iterator<Item = u64> {
 impl Version {
     /// The smallest chunk size, so that a version fits a chunk in every network.
     pub const MAX_BYTES: usize = 1024;
+
+    /// The [`Self::grant`] of a register's version. No key makes this signature.
+    pub(crate) const UNGRANTED: Signature = Signature([0; 32], [0; 32]);
+
+    /// Whether it is for its publisher's own register, and so does without the steward's signature.
+    pub fn is_listing(&self) -> bool {
+        self.grant == Self::UNGRANTED && self.name == Name::register(&self.publisher)
+    }
 
     /// Its chunk.
     pub fn encode(&self) -> Bytes {
@@ -215,7 +251,8 @@ impl StampedVersion {
 
     /// What a notice would revoke its grant for this name by.
     pub fn credential(&self) -> Credential {
-        self.stamp.credential().publishing(&self.version.name)
+        let grant = self.stamp.credential();
+        if self.version.is_listing() { grant } else { grant.publishing(&self.version.name) }
     }
 
     /// Whether it fits a chunk, and a publisher with a grant for its name has signed and stamped it.
@@ -224,11 +261,12 @@ impl StampedVersion {
         let Self { version, stamp } = self;
         codec::encoded_len(version) <= Version::MAX_BYTES
             && stamp.publisher == version.publisher
-            && network.verify_cached(
-                &stamp.issuer.key,
-                &NameGranted(&version.name, version.publisher),
-                &version.grant,
-            )
+            && (version.is_listing()
+                || network.verify_cached(
+                    &stamp.issuer.key,
+                    &NameGranted(&version.name, version.publisher),
+                    &version.grant,
+                ))
             && network.verify(&version.publisher, &version.statement(), &version.signature)
             && stamp.verify(network, version.address())
     }
@@ -279,6 +317,38 @@ mod tests {
         assert!(!own.verify(network));
         assert!(!own.version(network, None, Bytes::new(), 0).unwrap().verify(network));
         assert_tamper_proof(&grant, |grant| grant.verify(network));
+    }
+
+    #[test]
+    fn a_register_is_decoded_as_a_name_but_cannot_be_typed() {
+        let register = Name::register(&key("grant", 0).public());
+        assert!(register.is_register());
+        assert_eq!(codec::decode::<Name>(&codec::encode(&register)).unwrap(), register);
+        assert_eq!(register.as_str().parse::<Name>(), Err(BadName));
+        for name in ["register", "register.1911", &format!("register.{}", "x".repeat(30))] {
+            assert!(!name.parse::<Name>().unwrap().is_register());
+        }
+    }
+
+    #[test]
+    fn only_its_own_grant_writes_to_a_register() {
+        let cast = Cast::new(Params::default());
+        let (network, grant) = (&cast.network, cast.grant());
+        let own = cast.listing(0, None, "one");
+        assert_tamper_proof(&own, |own| own.verify(network));
+        assert_eq!(own.credential(), grant.credential());
+        let signed_by = |number, name: &Name| {
+            let (secret, name) = (key("grant", number), name.clone());
+            let mut version = Version { name, publisher: secret.public(), ..own.version.clone() };
+            version.signature = network.sign(&secret, &version.statement());
+            let grant = Grant::issue(network, cast.steward(), secret);
+            StampedVersion { stamp: grant.stamp(network, version.address()), version }
+        };
+        assert!(signed_by(0, &own.version.name).verify(network));
+        assert!(!signed_by(1, &own.version.name).verify(network));
+        assert!(!signed_by(0, &"maps".parse().unwrap()).verify(network));
+        let forged = Grant::issue(network, &impostor(network, &key("grant", 7)), key("grant", 7));
+        assert!(!forged.listing(network, None, Bytes::new(), 0).verify(network));
     }
 
     #[test]

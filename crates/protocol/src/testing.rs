@@ -188,6 +188,12 @@ impl Cast {
         version.expect("the grant is for a name")
     }
 
+    /// The version after `previous` of the register of grant `number`. That of [`Self::grant`] is 0.
+    pub fn listing(&self, number: u32, previous: Option<&Version>, link: &str) -> StampedVersion {
+        let grant = Grant::issue(&self.network, &self.steward, key("grant", number));
+        grant.listing(&self.network, previous, link.to_owned().into(), 0)
+    }
+
     /// The request of node `number` to join `section`.
     pub fn join(&mut self, section: &Section, number: u32, zone: Option<Zone>) -> Join {
         let node = key("node", number);

@@ -33,6 +33,9 @@ pub enum OpOutcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum PublishError {
+    /// Only for a register. An elder that has not said so may still have it decided.
+    #[error("the register has had many versions lately, and now takes one in 30 s")]
+    TooSoon,
     #[error("the section refuses it: {0}")]
     Refused(Invalid),
     /// An elder may have it, and then it can still be decided.

@@ -4,6 +4,8 @@
 //! nothing: the operation ends when a certified state has the name at that number or beyond. The
 //! version there may be a competitor's, which the caller tells from the [`Head`].
 //!
+//! A collection's version outwaits the elders' throttle. A register's does not: its links can go with the next.
+//!
 //! While so few elders have answered that all of those may be liars, it also goes through other members.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +31,8 @@ pub(super) struct Publish {
     refusals: BTreeMap<PublicKey, (Tip, Invalid)>,
     /// The elders that have answered it themselves.
     answered: BTreeSet<PublicKey>,
+    /// Those whose throttle holds it back.
+    throttling: BTreeSet<PublicKey>,
     /// The open calls that go through another member.
     forwarded: BTreeSet<CallId>,
     /// The generation that a quorum has said to be current since this began.
@@ -43,6 +47,7 @@ impl Publish {
             stamped,
             refusals: BTreeMap::new(),
             answered: BTreeSet::new(),
+            throttling: BTreeSet::new(),
             forwarded: BTreeSet::new(),
             confirmed: None,
             is_confirming: false,
@@ -58,8 +63,12 @@ impl Publish {
                 let is_direct = !self.forwarded.remove(&id);
                 if let Some(Reply { tip, response }) = result.ok().filter(|_| is_direct) {
                     self.answered.insert(from);
-                    if let Response::Refused(Refusal::Invalid(why)) = response {
-                        self.refusals.insert(from, (tip, why));
+                    match response {
+                        Response::Refused(Refusal::Invalid(why)) => {
+                            self.refusals.insert(from, (tip, why));
+                        }
+                        Response::Refused(Refusal::TooSoon) => _ = self.throttling.insert(from),
+                        _ => {}
                     }
                 }
             }
@@ -122,6 +131,11 @@ impl Publish {
         if let Some(head) = section.names.get(&version.name).filter(|h| h.number >= version.number)
         {
             return Some(Ok(*head));
+        }
+        // One elder that takes it is enough, so it waits until most have said no.
+        let throttling = self.throttling.iter().filter(|key| section.authority.has(key));
+        if version.name.is_register() && throttling.count() >= section.authority.quorum() {
+            return Some(Err(PublishError::TooSoon));
         }
         // The version is refused only if more than f elders say so, as one of those is honest. They
         // must be at our generation: a refusal from any other says nothing about this state.

@@ -21,6 +21,7 @@ mod shedding;
 mod state;
 #[cfg(test)]
 mod tests;
+mod versions;
 
 pub use ancestry::Ancestry;
 pub use change::{

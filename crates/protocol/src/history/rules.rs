@@ -8,7 +8,6 @@ use super::{
     Header, Intent, Join, Member, MemberRequest, MergePart, Observation, Ready, Report, Role, Seat,
     SeatIndex, Section, State, are_quorum,
 };
-use crate::names::{Version, most_names};
 use crate::network::HOLDERS;
 use crate::radius::Coverage;
 use crate::{Address, Hash, Network, Params, Prefix, PublicKey, Radius, Signature, codec};
@@ -340,17 +339,6 @@ impl State {
         ensure(left.is_none_or(|left| left >= self.planned_copies(params)), Invalid::TooFewAdults)?;
         self.set_role(address, Role::Adult, to);
         Ok(())
-    }
-
-    /// Whether `version` can become its name's newest. Checks no signature.
-    pub fn check_version(&self, network: &Network, version: &Version) -> Result<(), Invalid> {
-        ensure(self.prefix().covers(&version.name.address(network)), Invalid::WrongSection)?;
-        let head = self.names.get(&version.name);
-        ensure(version.follows(head), Invalid::NotNext)?;
-        ensure(
-            head.is_some() || self.names.len() < most_names(self.prefix()),
-            Invalid::TooManyNames,
-        )
     }
 
     /// The address that `evidence` would ban. Checks no signature.

@@ -2,6 +2,7 @@ mod certificates;
 mod evidence;
 mod names;
 mod refounding;
+mod registers;
 mod revocation;
 mod rules;
 mod sizes;
