@@ -1,8 +1,8 @@
 # A leaver skipped the copies that it could not read
 
-**L9. Partly fixed.** A leaver owed nothing for a copy that it had set aside after a failed read, and so could take a sound last copy with it.
+**L9. Fixed.** A leaver owed nothing for a copy that it had set aside after a failed read, and so could take a sound last copy with it.
 
-Still open: a node that has a torn or rotten file of a chunk which no other node has never finishes `node leave`, even if that chunk was never saved. That is the price of never leaving with a last copy. Expected to fail: `a_leaver_goes_although_it_has_a_torn_file_of_a_write_that_never_ended`.
+A node that has a torn or rotten file of a chunk which no other node has is never told that it may go. [The command ends all the same](#the-command-ends), and names the file.
 
 **How it showed.** A holder ran out of file descriptors, and the other copies were lost. It was asked to leave, and did so in five seconds, with the record in `damaged/`.
 
@@ -22,12 +22,30 @@ so one bad transfer is enough. And a file that has only lost its end reads as co
 ## A torn copy of what was never saved
 
 In `sim names --seed 927100114` at afa53a55, a section lost power just as its elders stored a new version's record, and each was left with a torn file. The simulator's publishers do not save a record first, as real ones do, so there was no other copy.
-One of those elders later asked to leave, and waited for ever. A node cannot tell such a file from the last copy of a saved chunk. The expected failure gets there by a power cut during a write whose publisher dies.
+One of those elders later asked to leave, and waited for ever. A node cannot tell such a file from the last copy of a saved chunk. `a_leaver_stays_for_a_torn_file_of_a_write_that_never_ended_and_names_it` gets there by a power cut during a write whose publisher dies.
 
-## Why the rest is not fixed
+## Why the node does not go
 
 The obvious fix is to mark a file as whole before its receipt is given, and to owe nothing for one without the mark. The real store already does so: a file gets its name only once it is whole and synced, and what a power cut tears stays in `tmp`.
 The simulator's disk is harsher, and can leave a torn file under the chunk's name, as a disk does that lies about its syncs. Such a disk can tear a file that has been acknowledged, too.
 
 So any bad file that a node finds may be of a chunk that it has given a receipt for. Nobody tells a holder whether the publisher got its other receipts. A node with a bad file of a chunk that was never saved therefore sees
 just what it would if the chunk was saved, its other copies are lost, and this one will read well tomorrow. If it ever leaves in the first case, it loses data in the second.
+
+## The command ends
+
+That argument is about the node, and we had let it bind the owner too: `node leave` printed "1 chunk to go" for ever. Now it ends with exit code 3 once every sound chunk has its four proofs, and prints the unreadable files.
+`node status` and the node's page say the same. The node runs on, and leaves by itself if a file reads well again or its chunk is put again.
+
+The obvious test, "all that is owed is set aside", is wrong. A leaver owes the chunks that it began with, and turns to those that have come since only when the first are all safe, which here is never.
+So the node now turns to them when only unreadable copies are left, and takes its word back whenever it stores another.
+
+| option | why, or why not |
+|---|---|
+| Stay open to writes, and wait for a moment with nothing sound owed | With a write each second there is no such moment. |
+| Stay closed | The keepers of a rotten chunk are neighbours, and two closed holders block writes. |
+| **Close for 50 s, at most every ten minutes** | Taken. Without writes it never closes. |
+
+It waits 20 s for others to prove the unreadable chunks, so one that the neighbours have ends in an ordinary leave. The status names the first 1,000 files, and counts all.
+
+**Tests.** `a_leaver_names_its_unreadable_copy_only_once_four_others_have_each_sound_chunk`, and on real processes `node_leave_ends_with_3_and_names_the_file_if_every_copy_of_a_chunk_is_rotten`.

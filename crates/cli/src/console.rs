@@ -84,8 +84,23 @@ pub fn failure(error: &anyhow::Error) -> ExitCode {
     } else {
         note(format_args!("error: {}", one_line(&line)));
     }
-    ExitCode::FAILURE
+    error.downcast_ref().map_or(ExitCode::FAILURE, |Exit { code, .. }| ExitCode::from(*code))
 }
+
+/// A failure that has an exit code of its own.
+#[derive(Debug)]
+pub struct Exit {
+    pub code: u8,
+    pub message: String,
+}
+
+impl Display for Exit {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for Exit {}
 
 /// Prints help that was asked for, or what is wrong with the command line.
 pub fn misuse(error: &clap::Error) -> ExitCode {

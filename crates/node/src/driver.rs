@@ -449,6 +449,7 @@ impl<T: Tap> Driver<T> {
             let notices = self.node.notices();
             (status.owed, status.notices) = (self.node.owed(), notices.versions());
             status.held_up = self.node.held_up();
+            status.unreadable = self.node.unreadable().map(ToString::to_string).collect();
             status.relays = notices.steward().relays.iter().map(|relay| relay.socket).collect();
             status.traffic = Traffic::of(&self.meter);
             status.seconds_up = self.epoch.elapsed().as_secs();

@@ -68,6 +68,9 @@ pub struct Status {
     pub owed: Option<u64>,
     /// What it waits for then, other than for copies and proofs to arrive.
     pub held_up: Option<HeldUp>,
+    /// Once every sound chunk is handed over: the addresses of the first thousand copies that it
+    /// cannot read, and that too few others have. Those keep it from leaving.
+    pub unreadable: Vec<String>,
     /// The protocol by whose rules its section decides.
     pub rules: u32,
     /// Why it must be upgraded, if it must.

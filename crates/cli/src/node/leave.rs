@@ -1,22 +1,28 @@
 //! `node leave`: asks the node to leave, and shows how far it has got.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use sectionstore_node::Status;
 use sectionstore_protocol::custody::HeldUp;
 use sectionstore_protocol::node::Standing;
+use serde_json::json;
 use tokio::time::{Duration, Instant, sleep};
 
 use super::start_command;
-use crate::console::{count, note};
+use super::status::NodeProblem;
+use crate::console::{Console, Exit, count, note, quoted};
 use crate::signals;
 
 /// The last step takes a second or two, unless the section has no quorum.
 const LAST_STEP: Duration = Duration::from_secs(60);
+/// Where a node's folder has the copies that are set aside.
+const DAMAGED: &str = "damaged";
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// The exit code if every sound chunk is handed over, and unreadable copies keep the node.
+const KEPT_BY_UNREADABLE: u8 = 3;
 
-pub async fn leave(dir: &Path) -> Result<()> {
+pub async fn leave(dir: &Path, console: Console) -> Result<()> {
     let start = start_command(dir);
     // The status outlives its process, whose id may by now be another's.
     let runs = |status: &Status| signals::runs_on(status.pid, dir);
@@ -29,6 +35,14 @@ pub async fn leave(dir: &Path) -> Result<()> {
     let (mut shown, mut since) = (String::new(), Instant::now());
     while runs(&status) {
         let latest = Status::read(dir)?;
+        if let Some(NodeProblem { what, advice }) = unreadable(dir, &latest) {
+            let files = Vec::from_iter(latest.unreadable.iter().map(|it| file_of(dir, it)));
+            let files = Vec::from_iter(files.iter().map(|file| file.display().to_string()));
+            console.report(&json!({ "left": false, "unreadable": files }), files.join("\n"))?;
+            return Err(
+                Exit { code: KEPT_BY_UNREADABLE, message: format!("{what} {advice}") }.into()
+            );
+        }
         if latest.leaving && step(&latest) != shown {
             (shown, since) = (step(&latest), Instant::now());
             note(format_args!("Leaving: {shown}"));
@@ -47,7 +61,32 @@ pub async fn leave(dir: &Path) -> Result<()> {
     let left = Status::read(dir)?.standing == Standing::Left;
     ensure!(left, "the node stopped before it had left: its section will find it missing");
     note(format_args!("The node has left. Its folder is as it was. To rejoin:\n  {start}"));
+    if console.json {
+        console.report(&json!({ "left": true, "unreadable": [] }), "")?;
+    }
     Ok(())
+}
+
+/// What the owner must know, if only copies that the node cannot read keep it from leaving.
+pub fn unreadable(dir: &Path, status: &Status) -> Option<NodeProblem> {
+    let files = status.owed.filter(|_| status.leaving && !status.unreadable.is_empty())?;
+    let what = format!(
+        "Every sound chunk is handed over, but the node has not left: it cannot read {} that too \
+         few others have.",
+        count(files, "file")
+    );
+    let advice = format!(
+        "You may stop the node. Keep the folder {}, and tell the steward, as such a file may be the \
+         last copy of a record.",
+        quoted(&dir.join(DAMAGED))
+    );
+    Some(NodeProblem { what, advice })
+}
+
+/// The file of an unreadable copy. A failing disk may have refused to move it.
+fn file_of(dir: &Path, chunk: &str) -> PathBuf {
+    let unmoved = dir.join("chunks").join(chunk);
+    if unmoved.exists() { unmoved } else { dir.join(DAMAGED).join(chunk).with_extension("bad") }
 }
 
 /// What a leaving node waits for.
@@ -55,6 +94,9 @@ pub fn step(status: &Status) -> String {
     let Some(owed) = status.owed else {
         return "the chunks are handed over, and the elders are asked to let the node go".into();
     };
+    if !status.unreadable.is_empty() {
+        return format!("all is handed over but {}", count(owed, "unreadable file"));
+    }
     let reason = status.held_up.map(|reason| match reason {
         HeldUp::Admission => "the node must first be admitted to its section",
         HeldUp::Adults => {

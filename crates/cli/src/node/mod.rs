@@ -153,7 +153,7 @@ impl Args {
             Some(Command::Key(NodeDir { dir })) => {
                 return console.word("key", Store::reserve_key(dir)?);
             }
-            Some(Command::Leave(NodeDir { dir })) => return leave::leave(dir).await,
+            Some(Command::Leave(NodeDir { dir })) => return leave::leave(dir, console).await,
             Some(Command::Capacity { size, folder }) => return set_capacity(&folder.dir, *size),
             Some(Command::Limit { which, value, folder }) => {
                 return set_limit(&folder.dir, *which, value);

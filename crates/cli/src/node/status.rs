@@ -73,6 +73,7 @@ fn problems(dir: &Path, status: &Status, running: bool) -> Result<Vec<NodeProble
         let seat = of_seat(status);
         [
             of_history(status),
+            super::leave::unreadable(dir, status),
             of_release(status),
             of_place(status),
             seat,

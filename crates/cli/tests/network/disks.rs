@@ -44,6 +44,37 @@ fn s42_a_copy_that_cannot_be_read_is_mended_without_a_reader() -> Result<()> {
 }
 
 #[test]
+fn node_leave_ends_with_3_and_names_the_file_if_every_copy_of_a_chunk_is_rotten() -> Result<()> {
+    let network = start("--nodes 6 --elders 4 --merge-at 6 --spares 1 --cache-mib 0");
+    let (shell, nodes) = (Shell::of(&network), network.nodes()?);
+    let (_, chunks) = network.fill(3, 1000, nodes.len())?;
+    let rotten = chunks.first().unwrap();
+    nodes.iter().try_for_each(|node| network.pause(node))?;
+    for node in &nodes {
+        let mut bytes = fs::read(file_of(node, rotten))?;
+        bytes[0] ^= 1;
+        fs::write(file_of(node, rotten), bytes)?;
+    }
+    nodes.iter().try_for_each(|node| network.resume(node))?;
+    wait_until("the copy to be set aside", || Ok(set_aside(&nodes[0])? == 1))?;
+    let file = fs::read_dir(nodes[0].dir.join("damaged"))?.next().unwrap()?.path();
+
+    let dir = nodes[0].dir.display();
+    let plain = shell.command(&format!("node leave --dir {dir}")).output()?;
+    assert_eq!(plain.status.code(), Some(3), "{plain:?}");
+    assert_eq!(String::from_utf8(plain.stdout)?.trim(), file.to_str().unwrap());
+    let json = shell.command(&format!("node leave --json --dir {dir}")).output()?;
+    let report: serde_json::Value = serde_json::from_slice(&json.stdout)?;
+    let expected = serde_json::json!({ "left": false, "unreadable": [file] });
+    assert_eq!((json.status.code(), report), (Some(3), expected));
+    let status = shell.command(&format!("node status --dir {dir}")).output()?;
+    let status = String::from_utf8(status.stdout)?;
+    assert!(status.contains("the node has not left: it cannot read 1 file"), "{status}");
+    assert!(file.exists());
+    Ok(())
+}
+
+#[test]
 fn s42_a_last_copy_is_set_aside_and_counts_again_once_it_reads_well_after_a_restart() -> Result<()>
 {
     let (network, content) = (start(FIVE), Content { seed: 42, len: 1000 });

@@ -26,6 +26,9 @@
 //! The node goes on taking writes until the chunks that it began with are safe. Then it closes: it
 //! refuses further ones, and hands over those that have come meanwhile. If that drags on, it takes
 //! writes again.
+//!
+//! A copy that it cannot read and that nobody else proves keeps it for ever, as that may be the last, and
+//! read well tomorrow. Once only such copies are left, it [names them](Leave::unreadable) for its owner.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -58,6 +61,13 @@ const KEEPERS_FIRST_FOR: Duration = Duration::from_secs(180);
 const SENDS_AFTER: Duration = Duration::from_secs(180);
 /// How long an adult that is out of view counts as leaving, after it has refused a proof.
 const REFUSAL_LASTS: Duration = Duration::from_secs(120);
+
+/// The time for others to prove a chunk whose copy it cannot read: four rounds.
+const UNPROVED_AFTER: Duration = Duration::from_secs(20);
+/// A node that only unreadable copies keep may stay for months, so it closes no more often than this.
+const CLOSES_EVERY: Duration = Duration::from_secs(600);
+/// So many unreadable copies are named. A failing disk can have far more than a status should hold.
+const MOST_NAMED: usize = 1000;
 
 /// What holds a leaving node up, other than the time that copying and proving take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,6 +112,12 @@ pub struct Leave {
     stalled_since: Option<Time>,
     /// Since when it has owed chunks, and none has got its proofs without being sent.
     waiting_since: Option<Time>,
+    /// Since when it has lacked proofs for unreadable copies, once the sound ones that it began with were safe.
+    unreadable_since: Option<Time>,
+    /// Whether that has lasted, and every sound chunk that has come since is safe too.
+    has_only_unreadable: bool,
+    /// When it may next close in order to get there.
+    closes_from: Time,
     /// What the last whole pass over the owed chunks has met, and what this one has.
     held_up: (Option<HeldUp>, Option<HeldUp>),
 }
@@ -124,7 +140,7 @@ impl Leave {
             is_unsafe |= provers.extract_if(.., |key| !staying.contains(key)).count() > 0;
         }
         if is_unsafe {
-            self.owed = None;
+            (self.owed, self.has_only_unreadable) = (None, false);
         }
         self.leavers = leavers(neighbours).copied().collect();
         self.is_needed = cx.section.is_adult(&cx.address)
@@ -138,6 +154,7 @@ impl Leave {
 
     /// A chunk has been stored, which may have been on its way when the node closed.
     pub fn handle_stored(&mut self, chunk: &Address) {
+        self.has_only_unreadable &= self.is_proved(chunk);
         if self.is_closed() && !self.is_proved(chunk) {
             self.owed = None;
         }
@@ -166,6 +183,11 @@ impl Leave {
     /// How many chunks were not safe at the last look.
     pub fn left_to_prove(&self) -> Option<u64> {
         self.owed.as_ref().map(|owed| owed.len() as u64)
+    }
+
+    /// The first of the copies that it cannot read, if nothing else keeps the node. Otherwise none.
+    pub fn unreadable(&self) -> impl Iterator<Item = &Address> {
+        self.owed.iter().filter(|_| self.has_only_unreadable).flatten().take(MOST_NAMED)
     }
 
     pub fn held_up(&self) -> Option<HeldUp> {
@@ -218,7 +240,7 @@ impl Leave {
         }
         if self.owed.is_none() && !(self.is_closed() && storing()) {
             let owed = self.unsafe_chunks(storage);
-            self.todo = Vec::from_iter(owed.iter().copied());
+            (self.todo, self.has_only_unreadable) = (Vec::from_iter(owed.iter().copied()), false);
             let closes = owed.is_empty() && !self.is_needed;
             self.closed_at = self.closed_at.or(closes.then_some(cx.now));
             self.owed = Some(owed).filter(|_| !closes || !storing());
@@ -226,6 +248,7 @@ impl Leave {
         if self.attempt_at.take_if(|at| *at <= cx.now).is_some() && self.todo.is_empty() {
             let still = self.unsafe_chunks(storage);
             self.owed.iter_mut().for_each(|owed| owed.retain(|chunk| still.contains(chunk)));
+            self.look_past_unreadable(cx.now, storage, still);
             self.todo.extend(self.owed.iter().flatten());
             self.held_up = (self.held_up.1, None);
             // The last chunk may just have ceased to be owed.
@@ -233,6 +256,24 @@ impl Leave {
                 self.look(cx, storage);
             }
         }
+    }
+
+    /// If all that is owed is unreadable, goes on to the chunks that have come since and are `still` unsafe.
+    fn look_past_unreadable(&mut self, now: Time, storage: &Storage, still: BTreeSet<Address>) {
+        self.has_only_unreadable = false;
+        let Some(owed) = self.owed.as_ref().filter(|_| !self.is_needed) else { return };
+        if owed.is_empty() || owed.iter().any(|chunk| !storage.set_aside().contains_key(chunk)) {
+            return;
+        }
+        let since = *self.unreadable_since.get_or_insert(now);
+        if *owed == still {
+            self.has_only_unreadable = now - since >= UNPROVED_AFTER;
+            return;
+        }
+        if !self.is_closed() && self.closes_from <= now {
+            (self.closed_at, self.closes_from) = (Some(now), now + CLOSES_EVERY);
+        }
+        self.owed = Some(still);
     }
 
     fn is_proved(&self, chunk: &Address) -> bool {

@@ -530,6 +530,11 @@ impl Custody {
         if self.repair.is_some() { leave.held_up() } else { Some(HeldUp::Admission) }
     }
 
+    /// The copies that a leaving node cannot read, once nothing else keeps it.
+    pub fn unreadable(&self) -> impl Iterator<Item = &Address> {
+        self.leave.iter().filter(|_| self.repair.is_some()).flat_map(|leave| leave.unreadable())
+    }
+
     fn files(&self) -> u64 {
         self.storage.catalog.usage().0 + self.storage.set_aside().len() as u64
     }

@@ -1,5 +1,7 @@
 //! A node that leaves by its own wish takes no needed copy with it.
 
+use std::time::Duration;
+
 use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::custody::HeldUp;
 use sectionstore_protocol::disk::DiskOp;
@@ -423,12 +425,12 @@ fn a_leaver_waits_for_a_last_copy_that_reads_wrong_until_others_have_the_chunk()
     world.run_until("it has left", secs(180), |w| has_left(w, leaver));
 }
 
-/// It cannot tell that file from the last copy of a saved chunk. Open: journal/bug-leaver-skips-unreadable-copies.md.
+/// It cannot tell that file from the last copy of a saved chunk.
 #[test]
-#[should_panic(expected = "a torn file keeps the leaver")]
-fn a_leaver_goes_although_it_has_a_torn_file_of_a_write_that_never_ended() {
+fn a_leaver_stays_for_a_torn_file_of_a_write_that_never_ended_and_names_it() {
     let mut world = one_section(63, 4, 12);
     let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let torn = chunk.0;
     let holders = world.holders(&chunk.0);
     holders.iter().for_each(|holder| world.slow_disk(*holder, Some(secs(2))));
     world.begin_write(client, chunk);
@@ -443,10 +445,49 @@ fn a_leaver_goes_although_it_has_a_torn_file_of_a_write_that_never_ended() {
     world.calm_down();
     world.leave(holders[0]);
     world.run_for(secs(900));
-    if !has_left(&world, holders[0]) {
-        assert_eq!(world.node(holders[0]).unwrap().held_up(), Some(HeldUp::Unreadable));
-        panic!("a torn file keeps the leaver");
+    assert!(!has_left(&world, holders[0]));
+    assert_eq!(world.node(holders[0]).unwrap().held_up(), Some(HeldUp::Unreadable));
+    assert_eq!(unreadable(&world, holders[0]), [torn]);
+}
+
+fn unreadable(world: &World, leaver: HostId) -> Vec<Address> {
+    world.node(leaver).unwrap().unreadable().copied().collect()
+}
+
+/// It takes writes while it waits, and a publisher gives it one each second.
+#[test]
+fn a_leaver_names_its_unreadable_copy_only_once_four_others_have_each_sound_chunk() {
+    let (mut world, rotten, leaver) = last_copy(64);
+    world.stock(40, 1024);
+    world.damage(leaver, rotten);
+    let client = world.add_client();
+    assert!(world.read(client, rotten).is_err());
+    world.leave(leaver);
+    let near = Prefix::of(&world.address(leaver), 8);
+    for second in 0.. {
+        if !unreadable(&world, leaver).is_empty() {
+            break;
+        }
+        assert!(second < 120, "it has not named the copy");
+        let chunk = chunk_under(&mut world, near);
+        world.write(client, chunk).unwrap();
+        world.run_for(secs(1));
     }
+    assert_eq!(unreadable(&world, leaver), [rotten]);
+    for (chunk, _) in world.disk(leaver).files() {
+        let others = world.keepers(&chunk).into_iter().filter(|node| *node != leaver);
+        assert!(others.count() >= 4, "{chunk} is not handed over");
+    }
+
+    // It takes writes again, and is not content with its earlier word.
+    assert_waits(&mut world, leaver, 60);
+    let chunk = chunk_under(&mut world, near);
+    let late = chunk.0;
+    world.begin_write(client, chunk);
+    world.step_until("it has the chunk", secs(5), |w| w.disk(leaver).has(&late));
+    world.run_for(Duration::from_millis(100));
+    assert_eq!(unreadable(&world, leaver), []);
+    world.run_until("it names the copy again", secs(60), |w| unreadable(w, leaver) == [rotten]);
 }
 
 #[test]

@@ -190,7 +190,7 @@ pub fn leave(_: &NodeSite) -> Result<Markup> {
 
 pub fn leaving() -> Markup {
     let body = html! {
-        p { a href="./" { "Your node's page" } " shows how far it has got. Once the node has left, that no longer opens." }
+        p { a href="./" { "Your node's page" } " shows how far it has got. Once the node has left, that no longer opens. It also tells you if you must keep files that the node cannot read." }
         p {
             "Then start the program once more, as you did to join, and say that you do not want to join "
             "again. It no longer starts with the machine after that, and names the folder to delete."
