@@ -1,10 +1,11 @@
 //! The answers that are not what was asked for: a status, and one line of text. A browser gets a page.
 
 use axum::body::to_bytes;
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use maud::html;
 use sectionstore_client::{BadReference, Error};
+use sectionstore_protocol::client::WriteError;
 
 use crate::html;
 
@@ -25,6 +26,19 @@ pub(crate) enum Problem {
     Changed,
     #[error("an upload in HTTP/1.0 needs the header Content-Length")]
     NoLength,
+    #[error(
+        "not saved: with {0}, the body may be only a part of a file. Uploads cannot be resumed or sent in parts: \
+         send all of the file, as `curl --data-binary @FILE` does"
+    )]
+    Part(String),
+    #[error(
+        "not saved: by its {0}, the body is a form or is compressed. Send the file itself, as `curl --data-binary @FILE` does"
+    )]
+    Wrapped(HeaderName),
+    #[error(
+        "not saved: the header {0} cannot be checked. It should have an MD5, SHA-1, SHA-256 or SHA-512, in base64 or hex"
+    )]
+    Checksum(HeaderName),
     #[error("uploads need this gateway's token, in the header \"Authorization: Bearer TOKEN\"")]
     Token,
     #[error("a section's prefix is made of 0 and 1")]
@@ -50,9 +64,11 @@ pub(crate) enum Problem {
 impl Problem {
     pub fn status(&self) -> StatusCode {
         match self {
-            Self::Link(_) | Self::Prefix | Self::Client(Error::Flawed(..) | Error::Input(_)) => {
-                StatusCode::BAD_REQUEST
-            }
+            Self::Link(_)
+            | Self::Prefix
+            | Self::Part(_)
+            | Self::Checksum(_)
+            | Self::Client(Error::Flawed(..) | Error::Input(_)) => StatusCode::BAD_REQUEST,
             Self::Client(
                 Error::NoSuchPath(_)
                 | Error::NoSuchName(_)
@@ -66,7 +82,11 @@ impl Problem {
             Self::Changed => StatusCode::PRECONDITION_FAILED,
             Self::NoLength => StatusCode::LENGTH_REQUIRED,
             Self::Token => StatusCode::UNAUTHORIZED,
-            Self::ReadOnly => StatusCode::FORBIDDEN,
+            Self::Wrapped(_) => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            // The gateway's grant is revoked or void, which no waiting mends.
+            Self::ReadOnly | Self::Client(Error::NotSaved(WriteError::Chunk(_))) => {
+                StatusCode::FORBIDDEN
+            }
             Self::Client(_) | Self::Busy | Self::Late | Self::CutOff | Self::Unwalked => {
                 StatusCode::SERVICE_UNAVAILABLE
             }

@@ -246,3 +246,18 @@ fn a_gateway_that_is_cut_off_with_one_node_serves_no_record() -> Result<()> {
     assert_eq!(status()?, "503");
     Ok(())
 }
+
+#[test]
+fn a_gateway_whose_grant_is_revoked_does_not_say_to_try_again() -> Result<()> {
+    let network = start("--nodes 6 --elders 4");
+    let (curl, dev) = (Curl::at(&network)?, network.dev()?);
+    curl.upload(b"before", &[])?;
+    let steward = network.dir().join("steward");
+    curl.shell.run(&format!("steward revoke {} --yes --dir {}", dev.grant, steward.display()))?;
+    let post = || curl.ask("/upload", &["-H", &curl.token, "--data-binary", "after"]);
+    wait_until("a refusal", || Ok(post()?.status != "201"))?;
+    let refusal = post()?;
+    assert_eq!(refusal.status, "403", "{}", refusal.text());
+    assert!(refusal.text().contains("revoked") && !refusal.headers.contains("retry-after"));
+    Ok(())
+}

@@ -8,6 +8,7 @@ mod names;
 mod pages;
 mod read_ahead;
 mod slow;
+mod upload;
 
 use std::fs;
 

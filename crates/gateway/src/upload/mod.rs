@@ -1,22 +1,23 @@
 //! `POST /upload`: the body is cut into chunks and saved as it arrives.
 
-use std::io;
+mod claims;
+
 use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::http::request::Parts;
-use axum::http::{StatusCode, Version, header};
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, post};
-use futures_util::TryStreamExt;
 use sectionstore_client::{Error, Publisher, Reader};
 use sectionstore_protocol::io::Source;
 use serde_json::json;
 use tokio_io_timeout::TimeoutReader;
 use tokio_util::io::StreamReader;
 
+use self::claims::Claims;
 use crate::budget::Budget;
 use crate::problem::Problem;
 use crate::shared::Shared;
@@ -60,17 +61,10 @@ impl Uploader {
     ) -> Result<Response, Problem> {
         let source = request.extensions.get().copied().unwrap_or(Source::of(None));
         self.token.check(source, &request.headers).await?;
-        // Its sender may mean the body to end with the connection, but the server takes it to have none.
-        if request.version < Version::HTTP_11
-            && !request.headers.contains_key(header::CONTENT_LENGTH)
-        {
-            return Err(Problem::NoLength);
-        }
+        let claims = Claims::of(request)?;
         let length = body.size_hint().upper().unwrap_or(u64::MAX);
         let _lease = self.budget.lease(length.min(MOST_HELD_BYTES)).await?;
-        let mut input = TimeoutReader::new(StreamReader::new(
-            body.into_data_stream().map_err(io::Error::other),
-        ));
+        let mut input = TimeoutReader::new(StreamReader::new(claims.check(body)));
         input.set_timeout(Some(STALL));
         let refused = deny.takedowns();
         let link = self.publisher.clone().refusing(refused.clone()).put_stream(pin!(input)).await?;
