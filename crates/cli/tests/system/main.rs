@@ -23,6 +23,7 @@ mod shell;
 mod staff;
 mod takedowns;
 mod unplugged;
+mod upgrade;
 mod usb_disk;
 mod village;
 mod volunteers;

@@ -1,0 +1,194 @@
+//! A network that the last release has founded and filled, run by this build. In the shell, `./old` is that release.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use sectionstore_lab::{wait_for, wait_until};
+use sectionstore_protocol::release::PROTOCOL;
+
+use crate::shell::{Job, Shell, free_port, printed};
+
+const NODES: usize = 9;
+const OLD: &str = "./old";
+const NEW: &str = "sectionstore";
+
+struct Archive {
+    jobs: BTreeMap<String, Job>,
+    /// The arguments of each node and gateway, which an upgrade leaves as they are.
+    lines: BTreeMap<String, String>,
+    /// Where the gateway listens.
+    url: String,
+}
+
+fn node(index: usize) -> String {
+    format!("node{index}")
+}
+
+fn shell_with_old_program() -> Result<Shell> {
+    let build = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/upgrade/build");
+    let (shell, folder) = (Shell::new(), printed(Command::new(build))?);
+    std::os::unix::fs::symlink(Path::new(&folder).join("sectionstore"), shell.path("old"))?;
+    Ok(shell)
+}
+
+impl Archive {
+    /// By the last release's guide, with all that its staff can leave behind.
+    fn found(shell: &Shell) -> Result<Self> {
+        let (founder, gateway) = (free_port(), free_port());
+        shell.script(&format!(
+            "umask 077
+             ./old steward init --address 127.0.0.1:{founder} --founder-dir node0 --elders 7 --chunk-kib 16 > ticket
+             cp ticket first-ticket
+             for i in $(seq {NODES}); do ./old steward invite > invite$i; done"
+        ))?;
+        let mut lines = BTreeMap::from_iter((1..=NODES).map(|i| {
+            let listen = format!("--listen 127.0.0.1:{}", free_port());
+            (node(i), format!("node --dir node{i} --invite invite{i} --no-page {listen}"))
+        }));
+        lines.insert(node(0), format!("node --dir node0 --no-page --listen 127.0.0.1:{founder}"));
+        let flags = "--ticket ticket --map-dir gateway-map --cache-mib 0";
+        lines.insert("gateway".into(), format!("gateway --listen 127.0.0.1:{gateway} {flags}"));
+        let url = format!("http://127.0.0.1:{gateway}");
+        let mut archive = Self { jobs: BTreeMap::new(), lines, url };
+        (0..NODES).for_each(|i| archive.start(shell, OLD, &node(i)));
+        await_whole(shell, OLD, NODES)?;
+        shell.script(
+            "umask 077; export SECTIONSTORE_TICKET=ticket SECTIONSTORE_GRANT=grant
+             ./old steward clear-alarm --yes
+             ./old status --fresh-ticket > fresh && mv fresh ticket
+             ./old steward grant --name archive > grant
+             ./old steward grant --label thief > stolen
+             mkdir -p folder/deep scans/1911
+             fill() { head -c $1 /dev/urandom > $2; }
+             fill 200000 file; fill 50000 folder/a; fill 900 folder/deep/b; fill 0 folder/empty; fill 3000 secret
+             for it in file folder secret; do ./old put $it > $it.link; done
+             for n in 1 2 3; do fill 40000 scans/1911/page-$n; ./old put scans --into archive; cp -r scans scans@$n; done
+             ./old steward withdraw $(< secret.link) --yes
+             ./old steward revoke stolen --yes",
+        )?;
+        wait_for("the old audit", || shell.script("./old audit --keep kept --ticket ticket"))?;
+        archive.start(shell, OLD, "gateway");
+        wait_for("the old gateway", || read(shell, &archive.url))?;
+        Ok(archive)
+    }
+
+    fn start(&mut self, shell: &Shell, program: &str, name: &str) {
+        let command = shell.bash(&format!("{program} {}", self.lines[name]));
+        self.jobs.insert(name.into(), shell.start(command, &format!("{name}.log")));
+    }
+
+    fn stop(&mut self, name: &str, signal: Signal) -> Result<()> {
+        self.jobs.remove(name).context("it does not run")?.end(signal).map(drop)
+    }
+
+    /// Everything that the staff, publishers and readers had must work as it did.
+    fn examine(&mut self, shell: &Shell) -> Result<()> {
+        await_whole(shell, NEW, NODES)?;
+        wait_until("the new rules", || {
+            Ok(shell.json("status --ticket ticket")?["sections"][0]["protocol"] == PROTOCOL)
+        })?;
+        for program in [OLD, NEW] {
+            shell.script(&format!(
+                "export SECTIONSTORE_TICKET=ticket SECTIONSTORE_GRANT=grant
+                 same() {{ rm -rf got; {program} get $1 -o got ${{@:3}}; diff -r $2 got; }}
+                 same $(< file.link) file; same $(< folder.link) folder
+                 for n in 1 2 3; do same archive@$n scans@$n; done
+                 same archive scans --ticket first-ticket --map-dir $(mktemp -dp .)
+                 [[ $({program} put folder) == $(< folder.link) ]]"
+            ))?;
+        }
+        let secret = shell.script("cat secret.link")?;
+        shell.refuses(&format!("get {secret} -o no --ticket ticket"), "taken down");
+        shell.refuses("put file --ticket ticket --grant stolen", "revoked");
+        ensure!(shell.run("steward withdraw --list --ticket ticket")?.contains(&secret));
+        ensure!(shell.run("steward ledger")?.contains("thief"));
+
+        self.start(shell, NEW, "gateway");
+        wait_for("the new gateway", || read(shell, &self.url))?;
+        let status = format!("curl -so /dev/null -w %{{http_code}} {}/a/{secret}", self.url);
+        ensure!(shell.script(&status)? == "451");
+
+        self.start(shell, NEW, &node(NODES));
+        await_whole(shell, NEW, NODES + 1)?;
+        shell.script(
+            "export SECTIONSTORE_TICKET=ticket SECTIONSTORE_GRANT=grant
+             sectionstore put folder --into archive/1912
+             ./old get archive/1912 -o later && diff -r folder later
+             ./old put file --into archive/file
+             sectionstore get archive@5/file -o - | cmp - file
+             sectionstore steward grant > new-grant; sectionstore steward invite
+             sectionstore checkpoint --once --key steward/service-key
+             sectionstore steward withdraw --undo 1 --yes",
+        )?;
+        wait_for("the record that is no longer withdrawn", || {
+            shell.script(&format!("sectionstore get {secret} -o - --ticket ticket | cmp - secret"))
+        })?;
+        wait_for("the audit", || shell.run("audit --keep kept --from-start --ticket ticket"))?;
+        Ok(())
+    }
+}
+
+fn await_whole(shell: &Shell, program: &str, adults: usize) -> Result<()> {
+    wait_until("all adults, and a quorum of their elders", || {
+        let map = shell.script(&format!("{program} status --json --members --ticket ticket"))?;
+        let section = &serde_json::from_str::<serde_json::Value>(&map)?["sections"][0];
+        let count = |role: &str| section[role].as_array().map(Vec::len);
+        Ok((count("adults"), count("elders")) == (Some(adults), Some(7))
+            && section["confirmed"] == true)
+    })
+}
+
+/// By a link, and by a name.
+fn read(shell: &Shell, url: &str) -> Result<String> {
+    shell.script(&format!(
+        "curl -sSf {url}/a/$(< file.link) | cmp - file
+         curl -sSf {url}/c/archive@3/1911/page-3 | cmp - scans/1911/page-3"
+    ))
+}
+
+#[test]
+fn a_network_of_the_last_release_is_upgraded_at_once() -> Result<()> {
+    let shell = shell_with_old_program()?;
+    let mut archive = Archive::found(&shell)?;
+    archive.stop("gateway", Signal::TERM)?;
+    (0..NODES).try_for_each(|i| archive.stop(&node(i), Signal::TERM))?;
+    (0..NODES).for_each(|i| archive.start(&shell, NEW, &node(i)));
+    archive.examine(&shell)
+}
+
+#[test]
+fn a_network_of_the_last_release_is_upgraded_node_by_node_and_no_read_fails() -> Result<()> {
+    let shell = shell_with_old_program()?;
+    let mut archive = Archive::found(&shell)?;
+    let (url, is_done) = (archive.url.clone(), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            let rounds = (0..).take_while(|_| !is_done.load(Ordering::Relaxed));
+            rounds.map(|_| read(&shell, &url)).collect::<Result<Vec<_>>>()
+        });
+        let upgraded = (0..NODES).rev().try_for_each(|i| {
+            archive.stop(&node(i), [Signal::TERM, Signal::KILL][i % 2])?;
+            archive.start(&shell, NEW, &node(i));
+            wait_for("the node", || shell.run(&format!("node status --dir node{i}")))?;
+            await_whole(&shell, OLD, NODES)?;
+            for program in [OLD, NEW] {
+                let put = format!("{program} put - --ticket ticket --grant grant");
+                let link =
+                    shell.script(&format!("head -c 20000 /dev/urandom | tee new | {put}"))?;
+                shell.script(&format!("curl -sSf {url}/a/{link} | cmp - new"))?;
+            }
+            anyhow::Ok(())
+        });
+        is_done.store(true, Ordering::Relaxed);
+        let reads = reader.join().unwrap().context("a read has failed")?.len();
+        upgraded?;
+        ensure!(reads > NODES, "only {reads} reads");
+        Ok(())
+    })?;
+    archive.stop("gateway", Signal::TERM)?;
+    archive.examine(&shell)
+}
