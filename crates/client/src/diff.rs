@@ -1,11 +1,14 @@
 //! What differs between two folders. Whatever they share is passed over unread.
+//!
+//! A name that has only changed its [spelling](crate::spelling) is the same name.
 
 use std::cmp::{Ordering, Reverse};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::folder::{MAX_NESTING, Page, Run};
 use crate::reader::walk;
-use crate::{Error, Flaw, FolderEntry, FolderLink, Link, Reader};
+use crate::{Error, Flaw, FolderEntry, FolderLink, Link, Reader, spelling};
 
 /// A path that has been added, replaced or removed. A folder that only one side has is one difference.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,9 +74,16 @@ impl Reader {
         let [mut old, mut new] =
             folders.map(|folder| Remaining(vec![DiffItem::Run(Run::whole(folder))]));
         let mut jobs = Vec::new();
+        let inner = |name: &str| [&*path, if path.is_empty() { "" } else { "/" }, name].concat();
+        let mut judge = |a: Option<FolderEntry>, b: Option<FolderEntry>| {
+            let path = inner(b.as_ref().or(a.as_ref()).map_or("", |entry| &entry.name));
+            jobs.extend(compare(path, [a, b].map(|entry| Some(entry?.link)), nesting + 1, found));
+        };
+        // The entries that only one side has, while the other may yet have another spelling.
+        let mut unpaired = BTreeMap::<String, [Vec<FolderEntry>; 2]>::new();
         loop {
             let order = match (old.0.last(), new.0.last()) {
-                (None, None) => return Ok(jobs),
+                (None, None) => break,
                 (Some(DiffItem::Run(a)), Some(DiffItem::Run(b))) if a.link == b.link => {
                     drop((old.0.pop(), new.0.pop()));
                     continue;
@@ -84,17 +94,28 @@ impl Reader {
             };
             let (a, b) =
                 tokio::try_join!(old.step(self, order.is_le()), new.step(self, order.is_ge()))?;
-            if let Some(name) = a.as_ref().or(b.as_ref()).map(|entry| &entry.name) {
-                let path = [&*path, if path.is_empty() { "" } else { "/" }, name].concat();
-                let links = [a, b].map(|entry| Some(entry?.link));
-                if links[0] != links[1] {
-                    allowance.spend(&path)?;
-                }
-                jobs.extend(compare(path, links, nesting + 1, found));
-            } else {
+            let Some(name) = a.as_ref().or(b.as_ref()).map(|entry| &entry.name) else {
                 allowance.spend("")?;
+                continue;
+            };
+            if a == b {
+                continue;
+            }
+            allowance.spend(&inner(name))?;
+            if a.is_some() != b.is_some() && spelling::may_vary(name) {
+                let sides = unpaired.entry(spelling::canonical(name).into()).or_default();
+                sides[0].extend(a);
+                sides[1].extend(b);
+            } else {
+                judge(a, b);
             }
         }
+        for [mut old, mut new] in unpaired.into_values() {
+            while !old.is_empty() || !new.is_empty() {
+                judge(old.pop(), new.pop());
+            }
+        }
+        Ok(jobs)
     }
 }
 

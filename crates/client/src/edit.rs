@@ -65,8 +65,23 @@ impl Edit {
         }
     }
 
+    /// `path` as it is [spelt](crate::spelling) here, as far as it exists.
+    pub async fn as_stored(&self, path: &str) -> Result<String, Error> {
+        let (mut names, mut next) = (Vec::new(), Some(self.root.clone()));
+        for name in path.split('/').filter(|name| !name.is_empty()) {
+            let entry = match next {
+                Some(Link::Folder(folder)) => self.overlay(true).find(folder, name).await?,
+                _ => None,
+            };
+            names.push(entry.as_ref().map_or(name, |entry| &entry.name).to_owned());
+            next = entry.map(|entry| entry.link);
+        }
+        Ok(names.join("/"))
+    }
+
     /// Puts `link` at `path` in place of whatever is there, and makes the folders on the way. With
     /// none, it removes what is there. All chunks under `link` must have been saved.
+    /// A name that exists in another spelling keeps that spelling.
     pub async fn set(&mut self, path: &str, link: Option<Link>) -> Result<(), Error> {
         let bad = |reason| Error::BadPath { path: path.to_owned(), reason };
         let names = Vec::from_iter(path.split('/').filter(|name| !name.is_empty()));
@@ -85,17 +100,21 @@ impl Edit {
                 Some(Link::File(_)) => return Err(bad("leads through a file")),
                 None => self.empty_folder(),
             };
-            folders.push(folder);
-            next = reader.find(folder, name).await?;
+            let entry = reader.find(folder, name).await?;
+            folders.push((folder, entry.as_ref().map_or(*name, |entry| &entry.name).to_owned()));
+            next = entry.map(|entry| entry.link);
         }
         let on_the_way = Size { bytes: 0, entries: names.len() as u64 };
-        let sizes =
-            folders.first().map(|top| top.size).into_iter().chain(link.as_ref().map(Link::size));
+        let sizes = folders
+            .first()
+            .map(|(top, _)| top.size)
+            .into_iter()
+            .chain(link.as_ref().map(Link::size));
         Size::total(sizes.chain([on_the_way])).ok_or(bad("would hold more than can be counted"))?;
 
         let mut link = link;
-        for (folder, name) in folders.into_iter().zip(names).rev() {
-            link = Some(Link::Folder(self.set_entry(folder, name, link).await?));
+        for (folder, name) in folders.into_iter().rev() {
+            link = Some(Link::Folder(self.set_entry(folder, &name, link).await?));
         }
         self.root = link.unwrap_or_else(|| Link::Folder(self.empty_folder()));
         Ok(())

@@ -17,7 +17,7 @@ use crate::manifest::{Emit, Manifest};
 use crate::{Error, Flaw, FolderLink, Link};
 
 /// The limit of common file systems. Two such entries fit the smallest chunk.
-const MAX_NAME_BYTES: usize = 255;
+pub(crate) const MAX_NAME_BYTES: usize = 255;
 /// Folders within folders. Far beyond real archives, and it bounds the memory of a walk.
 pub const MAX_NESTING: u32 = 128;
 /// Index pages above a page. Even the longest names in the smallest chunks come at least two to an
@@ -84,6 +84,11 @@ impl Run {
     /// No name in it comes before this.
     pub fn first(&self) -> &str {
         self.first.as_deref().unwrap_or_default()
+    }
+
+    /// All names in it come before this, unless it is the last.
+    pub fn next(&self) -> Option<&str> {
+        self.next.as_deref()
     }
 
     /// The memory that its two names take.

@@ -10,13 +10,13 @@
 //! target may be any of the link's folders, or one above this run's.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_os::{FileExt, names};
 use sectionstore_protocol::{Address, Hash};
 use tokio::sync::OnceCell;
@@ -28,10 +28,12 @@ use crate::names::RequiredPaths;
 use crate::progress::ProgressCounter;
 use crate::reader::walk;
 use crate::window::Window;
-use crate::{Error, FileLink, Flaw, Link, Reader, TransferProgress, scan};
+use crate::{Error, FileLink, Flaw, FolderLink, Link, Reader, TransferProgress, scan, spelling};
 
 /// The disk that an entry is reckoned to take beside its bytes, as an empty folder takes a block.
 const ENTRY_BYTES: u64 = 4096;
+/// Of one page's entries. Each may take a lookup in the network.
+const RENAMES_AT_ONCE: usize = 8;
 /// What a hidden name has before and after its hex digits, of which there are at least 16.
 const PARTIAL: (&str, &str) = (".sectionstore-", ".part");
 
@@ -42,7 +44,8 @@ impl Reader {
     /// that name. What else a folder holds is left alone, but for the half files of earlier runs. Nothing is written through a symbolic
     /// link within a target folder, nor over anything but a plain file. It fails on a disk that
     /// takes two of the names for one, as those do that ignore case. On Windows, the names that it
-    /// forbids are [escaped](sectionstore_os::names).
+    /// forbids are [escaped](sectionstore_os::names). What the target has under another [spelling] of a name
+    /// is renamed, so that it gets no twin.
     ///
     /// It goes on past what the reader's [filter](Self::with_filter) refuses as taken down, and then
     /// fails with [`Error::PartlyTakenDown`].
@@ -66,6 +69,7 @@ impl Reader {
             left_out: Mutex::default(),
             leftovers: Mutex::default(),
             has_sign: OnceCell::new(),
+            spelt: Mutex::default(),
         };
         // A link that leads nowhere should leave nothing behind.
         if let Link::Folder(folder) = link {
@@ -74,7 +78,10 @@ impl Reader {
         let (root, target) = (link.clone(), target.to_owned());
         let job = blocking(move || first_job(root, target)).await?;
         match &job {
-            GetJob::Run(..) => get.note_all_leftovers().await?,
+            GetJob::Run(path, run, _) => {
+                get.note_all_leftovers().await?;
+                get.note_spellings(path, run.link).await?;
+            }
             // What lies beside a single file may be another command's, and may not be listable.
             GetJob::Entry(path, Link::File(_), _) => {
                 let folder = path.parent().unwrap_or(path);
@@ -141,9 +148,43 @@ struct Get<'a> {
     /// The half files that were there before, or are left out. Those that this run does not finish are removed.
     leftovers: Mutex<BTreeSet<PathBuf>>,
     has_sign: OnceCell<()>,
+    /// The names that were on the disk before and may have other spellings, by their folder's path and their
+    /// canonical spelling. Each has the link that its folder is to become.
+    spelt: Mutex<HashMap<PathBuf, (FolderLink, Vec<String>)>>,
 }
 
 impl Get<'_> {
+    async fn note_spellings(&self, folder: &Path, link: FolderLink) -> Result<(), Error> {
+        let path = folder.to_owned();
+        let found = blocking(move || {
+            let entries = fs::read_dir(&path).map_err(Error::at(&path))?.flatten();
+            let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
+            Ok(Vec::from_iter(names.filter(|name| spelling::may_vary(name))))
+        });
+        let found = found.await?;
+        let mut spelt = self.spelt.lock().expect("nothing panics under this lock");
+        for name in found {
+            let key = folder.join(&*spelling::canonical(&name));
+            spelt.entry(key).or_insert((link, Vec::new())).1.push(name);
+        }
+        Ok(())
+    }
+
+    /// Renames what `folder` has under another spelling of `name`, unless that belongs to a twin.
+    async fn respell(&self, folder: &Path, name: &String) -> Result<(), Error> {
+        let key = folder.join(&*spelling::canonical(name));
+        let found = self.spelt.lock().expect("nothing panics under this lock").remove(&key);
+        let Some((link, found)) = found.filter(|(_, found)| !found.contains(name)) else {
+            return Ok(());
+        };
+        let other = names::from_disk(found[0].clone());
+        if self.reader.find(link, &other).await?.is_some_and(|twin| twin.name == other) {
+            return Ok(());
+        }
+        let (from, to) = (folder.join(&found[0]), folder.join(name));
+        blocking(move || fs::rename(&from, to).map_err(Error::at(&from))).await
+    }
+
     /// Notes the half files in `folder` whose names begin with `start`.
     async fn note_leftovers(&self, folder: &Path, start: String) -> Result<(), Error> {
         let folder = folder.to_owned();
@@ -226,6 +267,7 @@ impl Get<'_> {
                 let (is_new, path) = blocking(|| Ok((make_folder(&path)?, path))).await?;
                 if !is_new {
                     self.note_leftovers_of_runs_into(&path).await?;
+                    self.note_spellings(&path, folder).await?;
                 }
                 Ok(vec![GetJob::Run(path, Run::whole(folder), nesting)])
             }
@@ -240,6 +282,13 @@ impl Get<'_> {
                         // A folder may have been saved with a half file in it.
                         self.leftovers().remove(&folder.join(&entry.name));
                     }
+                    let varying = entries.iter().filter(|entry| spelling::may_vary(&entry.name));
+                    let renames =
+                        Vec::from_iter(varying.map(|entry| self.respell(&folder, &entry.name)));
+                    stream::iter(renames)
+                        .buffer_unordered(RENAMES_AT_ONCE)
+                        .try_collect::<()>()
+                        .await?;
                     let mut names = self.names.lock().expect("nothing panics under this lock");
                     names.add(&folder, &entries)?;
                     (entries.into_iter())

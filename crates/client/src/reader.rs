@@ -182,29 +182,17 @@ impl Reader {
     }
 
     /// The link of `path` under `link`. Names are separated by `/`; no names give `link` itself.
+    /// A name may have any [spelling](crate::spelling).
     pub async fn resolve(&self, link: &Link, path: &str) -> Result<Link, Error> {
         let mut link = link.clone();
         for name in path.split('/').filter(|name| !name.is_empty()) {
             let found = match link {
-                Link::Folder(folder) => self.find(folder, name).await?,
+                Link::Folder(folder) => self.find(folder, name).await?.map(|entry| entry.link),
                 Link::File(_) => None,
             };
             link = found.ok_or_else(|| Error::NoSuchPath(path.to_owned()))?;
         }
         Ok(link)
-    }
-
-    pub(crate) async fn find(&self, folder: FolderLink, name: &str) -> Result<Option<Link>, Error> {
-        let mut next = Some(Run::whole(folder));
-        while let Some(run) = next {
-            next = match self.page(&run).await? {
-                Page::Index(runs) => runs.into_iter().find(|run| run.covers(name)),
-                Page::Entries(entries) => {
-                    return Ok(entries.into_iter().find(|e| e.name == name).map(|e| e.link));
-                }
-            };
-        }
-        Ok(None)
     }
 
     /// The address of every chunk under `link`, manifests too. Only the manifests are fetched.

@@ -1,5 +1,6 @@
 //! Cutting what is on disk into chunks. Everything here blocks.
 
+use std::collections::HashSet;
 use std::fs::{self, File, Metadata};
 use std::io::Read;
 use std::path::Path;
@@ -11,7 +12,7 @@ use sectionstore_protocol::Address;
 use crate::file::{Builder, Shape};
 use crate::folder::{self, MAX_NESTING, is_safe_name};
 use crate::manifest::Emit;
-use crate::{Error, FileLink, FolderEntry, Link};
+use crate::{Error, FileLink, FolderEntry, Link, spelling};
 
 /// What is to be saved. It is listed first, so that nothing is sent unless all of it can be.
 pub(crate) enum Tree {
@@ -83,7 +84,17 @@ impl Tree {
             let metadata = fs::symlink_metadata(&path).map_err(Error::at(&path))?;
             Ok((name, Self::of(&path, &metadata, nesting + 1)?))
         });
-        entries.collect::<Result<_, _>>().map(Self::Folder)
+        let entries: Vec<(String, Self)> = entries.collect::<Result<_, _>>()?;
+        // They are saved, as a folder that was fetched must get its link again.
+        let mut seen = HashSet::new();
+        let mut names = entries.iter().map(|(name, _)| name).filter(|it| spelling::may_vary(it));
+        if let Some(twin) = names.find(|name| !seen.insert(spelling::canonical(name))) {
+            tracing::warn!(
+                "{path:?} has two entries called {twin:?}, which differ only in how their accents \
+                 are stored: both are saved, so merge them if they are meant to be one"
+            );
+        }
+        Ok(Self::Folder(entries))
     }
 
     /// The length of all its files.

@@ -7,12 +7,12 @@ use crate::{Difference, Edit, FolderEntry};
 
 type Listing = BTreeMap<String, Link>;
 
-fn file(number: u64) -> Link {
+pub fn file(number: u64) -> Link {
     let top = vec![sectionstore_protocol::Address::of_chunk(&number.to_le_bytes())];
     Link::File(FileLink { bytes: number % 1000 + 1, top })
 }
 
-fn folder(memory: &Memory, listing: &Listing) -> Link {
+pub fn folder(memory: &Memory, listing: &Listing) -> Link {
     memory.save_folder(listing.clone().into_iter().map(|(name, link)| FolderEntry { name, link }))
 }
 
@@ -20,7 +20,7 @@ async fn commit(memory: &Arc<Memory>, edit: &Edit) {
     memory.publisher().put_chunks(edit.unsaved()).await.unwrap();
 }
 
-async fn differences(memory: &Arc<Memory>, old: &Link, new: &Link) -> Vec<Difference> {
+pub async fn differences(memory: &Arc<Memory>, old: &Link, new: &Link) -> Vec<Difference> {
     let found = Mutex::new(Vec::new());
     memory.reader().diff(old, new, u64::MAX, &|d| found.lock().unwrap().push(d)).await.unwrap();
     let mut found = found.into_inner().unwrap();

@@ -6,6 +6,7 @@ mod files;
 mod folders;
 mod formats;
 mod hostile;
+mod spellings;
 mod waits;
 
 use std::collections::BTreeMap;
