@@ -59,6 +59,8 @@ pub(crate) enum Problem {
         "unavailable: this gateway has yet to find all that its deny list covers; try again later"
     )]
     Unwalked,
+    #[error("unavailable: this gateway's operator must mend its deny list; try again later")]
+    UnclearDenyList,
 }
 
 impl Problem {
@@ -87,9 +89,12 @@ impl Problem {
             Self::ReadOnly | Self::Client(Error::NotSaved(WriteError::Chunk(_))) => {
                 StatusCode::FORBIDDEN
             }
-            Self::Client(_) | Self::Busy | Self::Late | Self::CutOff | Self::Unwalked => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::Client(_)
+            | Self::Busy
+            | Self::Late
+            | Self::CutOff
+            | Self::Unwalked
+            | Self::UnclearDenyList => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 }

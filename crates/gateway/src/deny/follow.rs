@@ -1,4 +1,4 @@
-//! Reads the deny list's file, follows its lines down to their chunks, and says what each does.
+//! Watches the deny list's file, follows its lines down to their chunks, and says what each does.
 //!
 //! A line's paths are refused as soon as it has been read. A line that has been taken out stays in
 //! force until every line of the file is well formed and leads to something, as a slip of the hand
@@ -14,13 +14,14 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use sectionstore_client::cover::{self, LineOutcome, TakedownLine, Target};
-use sectionstore_client::{Error, Link, Reader, Reference, Root};
+use sectionstore_client::{Error, Link, Reader, spelling};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::notice::Takedowns;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
+use super::list::ParsedList;
 use super::named::{Expansion, NamedLine};
 use super::{DenyList, Reach, Walk, saved};
 use crate::metrics::Metrics;
@@ -50,20 +51,17 @@ pub(super) struct DenyFollower<'a> {
     lines: Vec<TakedownLine>,
     /// Those that are in the file, with their numbers there.
     listed: HashMap<Location, usize>,
+    /// The lines of the file that start with a link, as they are written there.
+    written: HashMap<Location, usize>,
+    /// The stored paths that such a line stands for, if it has accents: one, or one for each twin. With each, whether
+    /// all folders on the way could be read.
+    stored: HashMap<Location, (Vec<Location>, bool)>,
     /// Those in force that start with a name, each with its number if it is in the file.
     named: HashMap<NamedLine, (Option<usize>, Expansion)>,
-    /// How many others in the file are malformed.
+    /// How many lines of the file are malformed or in doubt.
     malformed: usize,
     /// Those whose chunks need not be held back during the next search.
     followed: HashSet<Location>,
-}
-
-/// The lines of the file that are well formed, with their numbers, and what is wrong with the others.
-#[derive(Default)]
-pub(super) struct ParsedList {
-    pub places: HashMap<Location, usize>,
-    pub named: HashMap<NamedLine, usize>,
-    pub mistakes: Vec<String>,
 }
 
 impl<'a> DenyFollower<'a> {
@@ -85,6 +83,8 @@ impl<'a> DenyFollower<'a> {
             metrics,
             lines,
             listed,
+            written: HashMap::new(),
+            stored: HashMap::new(),
             named,
             malformed: 0,
             followed,
@@ -94,16 +94,21 @@ impl<'a> DenyFollower<'a> {
     pub async fn watch(&mut self, file: &Path) -> Infallible {
         loop {
             let (seen, path) = (stamp(file).await, file.to_owned());
-            let ParsedList { places, named, mistakes } =
-                (tokio::task::spawn_blocking(move || read(&path)).await)
-                    .expect("reading does not panic");
-            mistakes.iter().for_each(|mistake| error!("{mistake}; no line is lifted"));
+            let collection = self.names.collection_name().cloned();
+            let read = move || ParsedList::read(&path, collection.as_ref());
+            let ParsedList { places, named, mistakes, doubts, mentions } =
+                tokio::task::spawn_blocking(read).await.expect("reading does not panic");
+            mistakes.iter().for_each(|it| error!("{it}; no record is served until that is mended"));
+            doubts.iter().for_each(|doubt| error!("{doubt}; no line is lifted"));
+            mentions.iter().for_each(|mention| warn!("{mention}"));
             self.named.values_mut().for_each(|(number, _)| *number = None);
             for (line, number) in named {
                 self.named.entry(line).or_default().0 = Some(number);
             }
-            (self.listed, self.malformed) = (places, mistakes.len());
+            self.stored.retain(|place, _| places.contains_key(place));
+            (self.written, self.malformed) = (places, mistakes.len() + doubts.len());
             self.enforce_listed();
+            self.list.denied_mut().is_unclear = !mistakes.is_empty();
             let changed = async {
                 while stamp(file).await == seen {
                     sleep(LOOK_EVERY).await;
@@ -118,6 +123,13 @@ impl<'a> DenyFollower<'a> {
 
     /// Puts in force every line of the file, and those that its lines with names stand for.
     fn enforce_listed(&mut self) {
+        self.listed.clear();
+        for (place, number) in &self.written {
+            let stored =
+                self.stored.get(place).map(|(all, _)| &all[..]).filter(|it| !it.is_empty());
+            let stored = stored.unwrap_or(std::slice::from_ref(place));
+            self.listed.extend(stored.iter().map(|at| (at.clone(), *number)));
+        }
         for (number, found) in self.named.values() {
             self.listed.extend(found.places.iter().filter_map(|at| Some((at.clone(), (*number)?))));
         }
@@ -171,6 +183,7 @@ impl<'a> DenyFollower<'a> {
         self.metrics.deny_mistakes.set((unresolved + mistakes) as i64);
         let is_done = !must_retry
             && self.lines.iter().all(|line| line.target != Target::Unknown)
+            && self.stored.values().all(|(_, is_whole)| *is_whole)
             && (unresolved == 0 || self.named.is_empty());
         let pause = PAUSE_PER_ATTEMPT * began.elapsed();
         let patience = if is_done { Duration::MAX } else { RETRY_AFTER.saturating_sub(pause) };
@@ -197,6 +210,31 @@ impl<'a> DenyFollower<'a> {
         self.reader.clone().with_filter(check)
     }
 
+    /// Finds how the paths of the lines with links are stored, and counts those that may have unknown twins.
+    async fn find_spellings(&mut self) -> usize {
+        let reader = &self.reader();
+        let due = self.written.iter().filter(|(place, _)| {
+            spelling::may_vary(&place.path) && !self.stored.get(place).is_some_and(|it| it.1)
+        });
+        let searches = due.map(|(place, number)| async move {
+            let (mut all, mut is_whole) = (Vec::new(), true);
+            for (path, link) in reader.resolve_twins(&place.root, &place.path).await {
+                if let Err(cause) = link {
+                    error!("line {number} of the deny list cannot be followed in every spelling yet: {cause}");
+                    is_whole = false;
+                }
+                all.push(Location { root: place.root.clone(), path });
+            }
+            (place.clone(), (all, is_whole))
+        });
+        let found: Vec<_> = stream::iter(Vec::from_iter(searches))
+            .buffer_unordered(RESOLVED_AT_ONCE)
+            .collect()
+            .await;
+        self.stored.extend(found);
+        self.stored.values().filter(|(_, is_whole)| !is_whole).count()
+    }
+
     /// Finds what the lines with names stand for, and counts those in the file that lead to nothing.
     async fn expand(&mut self) -> usize {
         let (list, names, reader) = (self.list, self.names, &self.reader());
@@ -221,7 +259,7 @@ impl<'a> DenyFollower<'a> {
     /// Finds what each line leads to, and counts those in the file that lead to nothing. If there are
     /// none, it drops the lines that have been taken out.
     async fn resolve(&mut self) -> usize {
-        let unexpanded = self.expand().await;
+        let unexpanded = self.find_spellings().await + self.expand().await;
         let (reader, listed) = (&self.reader(), &self.listed);
         let resolving =
             Vec::from_iter(self.lines.iter_mut().map(|line| resolve(line, reader, listed)));
@@ -426,31 +464,4 @@ fn name(line: &TakedownLine, listed: &HashMap<Location, usize>) -> String {
 /// What changes when the file does, or who may read it.
 async fn stamp(file: &Path) -> Option<impl PartialEq + use<>> {
     Some(sectionstore_os::revision(&tokio::fs::metadata(file).await.ok()?))
-}
-
-pub(super) fn read(file: &Path) -> ParsedList {
-    let (mut listed, name) = (ParsedList::default(), file.display());
-    let text = std::fs::read_to_string(file).unwrap_or_else(|cause| {
-        listed.mistakes.push(format!("cannot read the deny list {name}: {cause}"));
-        String::new()
-    });
-    let lines = text.lines().map(str::trim).zip(1..);
-    for (line, at) in lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#')) {
-        match line.parse() {
-            Ok(Reference { root: Root::Link(root), path }) => {
-                listed.places.insert(Location { root, path }, at);
-            }
-            // A mistyped link may well be a name, and would take nothing down.
-            Ok(Reference { root: Root::Name(_, None), .. }) if !line.contains('/') => {
-                listed
-                    .mistakes
-                    .push(format!("line {at} of {name} is no link: a whole collection is NAME/"));
-            }
-            Ok(Reference { root: Root::Name(name, number), path }) => {
-                listed.named.insert(NamedLine { name, number, path }, at);
-            }
-            Err(cause) => listed.mistakes.push(format!("line {at} of {name}: {cause}")),
-        }
-    }
-    listed
 }

@@ -9,9 +9,11 @@
 //! makes a line with its name unfinished again, and may end what the collection has spared: see [`moves`].
 //!
 //! What the steward has withdrawn is refused on every path, the collection's too, and before any cache.
-//! A gateway that cannot know what that is serves no record: see [`notices`].
+//! A gateway that cannot know what that is serves no record: see [`notices`]. Nor does one whose
+//! [`list`] has a line that it cannot understand.
 
 mod follow;
+mod list;
 mod moves;
 mod named;
 mod notices;
@@ -39,6 +41,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::follow::DenyFollower;
+use self::list::ParsedList;
 use self::moves::Standing;
 use self::named::NamedLine;
 use self::notices::Heard;
@@ -113,6 +116,8 @@ struct Denied {
     held_back: HashSet<String>,
     /// Whether there is a line that is neither walked nor held back.
     has_unwalked: bool,
+    /// Whether the file has a line that cannot be understood, or cannot be read at all.
+    is_unclear: bool,
     /// What the network's notices have taken down.
     takedowns: Takedowns,
     heard: Heard,
@@ -193,7 +198,7 @@ impl DenyList {
     /// Reads the list in `file`, all of which must be well formed. It spares what `collection`
     /// reaches, or else the newest version of the gateway's collection, if that has a name.
     pub fn open(file: PathBuf, collection: Option<Link>) -> io::Result<Self> {
-        let follow::ParsedList { places, named, mistakes } = follow::read(&file);
+        let ParsedList { places, named, mistakes, .. } = ParsedList::read(&file, None);
         if !mistakes.is_empty() {
             return Err(io::Error::other(mistakes.join("; ")));
         }
@@ -305,6 +310,8 @@ impl DenyList {
         let denied = self.denied();
         if !denied.heard.is_current() {
             Err(Problem::CutOff)
+        } else if denied.is_unclear {
+            Err(Problem::UnclearDenyList)
         } else if denied.has_unwalked && denied.collection.as_ref() != Some(root) {
             Err(Problem::Unwalked)
         } else {

@@ -5,6 +5,7 @@
 
 use std::collections::HashSet;
 
+use sectionstore_client::spelling::canonical;
 use sectionstore_client::{Error, Link, Name, Reader, Reference, Root};
 use sectionstore_protocol::names::Head;
 
@@ -37,7 +38,8 @@ impl NamedLine {
 
     /// Whether it covers `path` in this version, or in the newest.
     pub fn covers(&self, name: &Name, number: Option<u64>, path: &str) -> bool {
-        let rest = path.strip_prefix(&self.path);
+        let path = canonical(path);
+        let rest = path.strip_prefix(&*canonical(&self.path));
         self.name == *name
             && self.number.is_none_or(|own| Some(own) == number)
             && rest.is_some_and(|rest| {
@@ -86,23 +88,27 @@ impl NamedLine {
         let (mut is_walked, mut result) = (true, Ok(()));
         // The newest first, as that is the one that readers come to.
         for number in (first..=self.number.unwrap_or(latest.number())).rev() {
-            let look = async {
-                let root = names.before(&latest, number).await?.link().clone();
-                let target = reader.resolve(&root, &self.path).await?;
-                Ok((Location { root, path: self.path.clone() }, target))
+            let (root, twins) = match names.before(&latest, number).await {
+                Ok(it) => {
+                    (Some(it.link().clone()), reader.resolve_twins(it.link(), &self.path).await)
+                }
+                Err(cause) => (None, vec![(String::new(), Err(cause))]),
             };
-            match look.await {
-                Ok((place, target)) => {
-                    found.places.extend(found.targets.insert(target).then_some(place))
-                }
-                Err(Error::NoSuchPath(_) | Error::Flawed(..)) => {}
-                Err(cause @ Error::TakenDown(chunk)) => {
-                    hidden.push(chunk);
-                    result = result.and(Err(cause));
-                }
-                Err(cause) => {
-                    is_walked &= number <= walked;
-                    result = Err(cause);
+            for (path, target) in twins {
+                match target {
+                    Ok(target) => {
+                        let root = root.clone().filter(|_| found.targets.insert(target));
+                        found.places.extend(root.map(|root| Location { root, path }));
+                    }
+                    Err(Error::Flawed(..)) => {}
+                    Err(cause @ Error::TakenDown(chunk)) => {
+                        hidden.push(chunk);
+                        result = result.and(Err(cause));
+                    }
+                    Err(cause) => {
+                        is_walked &= number <= walked;
+                        result = Err(cause);
+                    }
                 }
             }
         }

@@ -542,3 +542,88 @@ async fn while_the_collection_is_searched_other_records_are_served_too() {
     archive.deny(&[&bag]).await;
     assert_eq!(archive.status(&other).await, 200);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_list_denies_its_record_however_it_is_saved() {
+    let archive = Archive::new().await;
+    let (url, list) = (archive.url("a/data/scan"), archive.dir.path().join("denied"));
+    let line = &url[3..];
+    let wide = format!("\u{feff}# Müller\r\n{line}\r\n");
+    for (bytes, mistakes) in [
+        (format!("\u{feff}{line}\r\n").into_bytes(), 0),
+        (wide.encode_utf16().flat_map(u16::to_le_bytes).collect(), 0),
+        ([&b"# M\xfcller\r\n"[..], line.as_bytes()].concat(), 0),
+        (format!("# Complaint\r{line}\r").into(), 0),
+        (format!("# Complaint 17{line}\n").into(), 1),
+        (format!("# Complaint 17.https://archive.example{url}\n").into(), 1),
+    ] {
+        fs::write(&list, &bytes).unwrap();
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!((archive.status(&url).await, archive.mistakes()), (451, mistakes), "{bytes:?}");
+        assert_eq!(archive.status(&archive.url("b/data/scan")).await, 200);
+        archive.deny(&[&format!("#{line}"), &format!("# Lifted: {url}"), "# and/or"]).await;
+        assert_eq!((archive.status(&url).await, archive.mistakes()), (200, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_served_while_a_line_cannot_be_understood() {
+    let archive = Archive::new().await;
+    let (url, list) = (archive.url("a/data/scan"), archive.dir.path().join("denied"));
+    let line = &url[3..];
+    for bytes in [
+        format!("\"{line}\"").into_bytes(),
+        format!("{line},").into(),
+        format!("{line}\tComplaint 17").into(),
+        format!("{line} # Complaint 17").into(),
+        format!("box/letter{line}").into(),
+        format!("https://a.example/c/box/x?viewhttps://a.example{url}").into(),
+        [line.as_bytes(), b"\xfc"].concat(),
+        [Vec::from("# 17"), line.encode_utf16().flat_map(u16::to_le_bytes).collect()].concat(),
+    ] {
+        fs::write(&list, &bytes).unwrap();
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!((archive.status(&url).await, archive.mistakes()), (503, 1), "{bytes:?}");
+        let refusal = DenyList::open(list.clone(), None).err().unwrap().to_string();
+        assert!(refusal.starts_with(&format!("line 1 of {}", list.display())), "{refusal}");
+        archive.deny(&[]).await;
+        assert_eq!(archive.status(&url).await, 200);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_covers_every_spelling_of_its_path_and_both_twins() {
+    let memory = Memory::new(CHUNK);
+    let files = [
+        ("Mu\u{308}ller/letter", b"old".into()),
+        ("Mu\u{308}ller/note", b"note".into()),
+        ("M\u{fc}ller/letter", b"new".into()),
+        ("map", b"map".into()),
+    ];
+    let root = folder(&memory, &files).await;
+    for start in ["box".to_owned(), root.to_string()] {
+        let (dir, lines) = (
+            tempfile::tempdir().unwrap(),
+            format!("{start}/M\u{fc}ller/letter\n{start}/M\u{fc}ller/note"),
+        );
+        let list = dir.path().join("denied");
+        fs::write(&list, lines).unwrap();
+        let deny = DenyList::open(list.clone(), None).unwrap().into();
+        let site = Site::with(Config { deny, ..Config::default() }, memory.clone()).await;
+        site.publish("box", &root);
+        let _following = site.follow_deny_list();
+        until(&site, "/c/box/map", 200).await;
+        for (path, bytes) in &files[..3] {
+            let path = path.replace('\u{308}', "%CC%88").replace('\u{fc}', "%C3%BC");
+            for way in
+                [format!("/c/box/{path}"), format!("/a/{root}/{path}"), site.save(bytes).await]
+            {
+                assert_eq!(site.get(&way, &[]).await.status(), 451, "{way} under {start}");
+            }
+        }
+        // No line counts as a mistake, which would keep this one from being lifted.
+        fs::write(&list, format!("{start}/M\u{fc}ller/note")).unwrap();
+        until(&site, &site.save(b"old").await, 200).await;
+        assert_eq!(site.get(&site.save(b"note").await, &[]).await.status(), 451);
+    }
+}
