@@ -16,6 +16,7 @@ use crate::access::Access;
 use crate::console::{Console, count, note};
 use crate::secret;
 use crate::steward::{SECOND_KEY_WORD, SERVICE_KEY_WORD};
+use crate::words;
 
 /// How often it looks whether someone else uses the key or a checkpoint waits for it, and tries again after
 /// a failure.
@@ -41,7 +42,7 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
-        let word = std::fs::read_to_string(&self.key)
+        let word = words::read(&self.key)
             .with_context(|| format!("cannot read the service's key in {}", self.key.display()))?;
         secret::ensure_private(&self.key)?;
         let dir = &self.access.map_dir().context("this needs a folder: name one with --map-dir")?;

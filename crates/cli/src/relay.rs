@@ -90,7 +90,7 @@ fn key(dir: &Path) -> Result<SecretKey> {
         secret::create(&path, &codec::to_word(KEY_WORD, &secret::fresh_key()?))?;
     }
     secret::ensure_private(&path)?;
-    let word = std::fs::read_to_string(&path);
+    let word = words::read(&path);
     Ok(codec::from_word(KEY_WORD, &word.with_context(|| format!("cannot read {path:?}"))?)?)
 }
 

@@ -9,7 +9,8 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use clap::{Arg, Command};
+use clap::{Arg, ArgAction, Command};
+use sectionstore_client::text::{self, NOT_UTF8, UNDECODED};
 use toml::{Table, Value};
 
 use crate::secret;
@@ -21,18 +22,22 @@ pub const SECRETS: [&str; 3] = ["invite", "grant", "token"];
 
 /// `cli` with the variables, and with the values of the file that `--config` names in `args`.
 pub fn apply(mut cli: Command, args: &[OsString]) -> Result<Command> {
-    let mut file = path(&cli, args).map(|path| read(&path)).transpose()?.unwrap_or_default();
+    let path = path(&cli, args);
+    let mut file = path.as_deref().map(read).transpose()?.unwrap_or_default();
+    let name = path.unwrap_or_default().display().to_string();
     for service in SERVICES {
         let table = match file.remove(service) {
             Some(Value::Table(table)) => table,
-            Some(_) => bail!("the settings of `{service}` go under the line [{service}]"),
+            Some(_) => {
+                bail!("in {name}, the settings of `{service}` go under the line [{service}]")
+            }
             None => Table::new(),
         };
         let command = cli.find_subcommand(service).expect("there is such a command");
-        check(command, &table).with_context(|| format!("under [{service}]"))?;
+        check(command, &table).with_context(|| format!("in {name}, under [{service}]"))?;
         cli = cli.mut_subcommand(service, |command| fill(command, service, &table));
     }
-    check(&cli, &file).context("above the first [table]")?;
+    check(&cli, &file).with_context(|| format!("in {name}, above the first [table]"))?;
     Ok(cli.mut_args(|arg| default(arg, &file)))
 }
 
@@ -43,12 +48,11 @@ fn path(cli: &Command, args: &[OsString]) -> Option<PathBuf> {
 }
 
 fn read(path: &Path) -> Result<Table> {
-    let text = std::fs::read_to_string(path);
+    let text = text::read(path);
     let text = text.with_context(|| format!("cannot read the settings in {}", path.display()))?;
     // The parser's own report would quote the line, which may hold a secret.
     let file: Table = text.parse().map_err(|error: toml::de::Error| {
-        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-        let line = before.matches('\n').count() + 1;
+        let line = text::line_at(&text, error.span().map_or(0, |span| span.start));
         anyhow!("line {line} of {} is no TOML: {}", path.display(), error.message())
     })?;
     let mut keys = file.values().filter_map(Value::as_table).flat_map(Table::keys);
@@ -61,10 +65,28 @@ fn read(path: &Path) -> Result<Table> {
 /// A misspelt limit must not be ignored.
 fn check(command: &Command, table: &Table) -> Result<()> {
     let known = Vec::from_iter(command.get_arguments().filter_map(Arg::get_long));
-    for key in table.keys() {
-        ensure!(known.contains(&&**key), "no setting is called `{key}`: use {}", known.join(", "));
+    for (key, value) in table {
+        let arg = command.get_arguments().find(|arg| arg.get_long() == Some(key));
+        let arg =
+            arg.with_context(|| format!("no setting is called `{key}`: use {}", known.join(", ")))?;
+        let values = values(value);
+        ensure!(
+            values.len() == 1 || matches!(arg.get_action(), ArgAction::Append),
+            "`{key}` takes one value, and no list"
+        );
+        ensure!(!values.iter().any(|value| value.contains(UNDECODED)), "`{key}` {NOT_UTF8}");
+        // To TOML, "D:\temp" has a tab in it.
+        ensure!(
+            !values.iter().any(|value| value.trim().contains(char::is_control)),
+            "`{key}` has a control character: put a path with backslashes in single quotes"
+        );
     }
     Ok(())
+}
+
+fn values(value: &Value) -> Vec<String> {
+    let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    value.as_array().map_or_else(|| vec![text(value)], |values| values.iter().map(text).collect())
 }
 
 /// `node status` and `node leave` take their folder from the node's settings.
@@ -80,11 +102,8 @@ fn fill(command: Command, service: &str, table: &Table) -> Command {
 }
 
 fn default(arg: Arg, table: &Table) -> Arg {
-    let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-    let values = match arg.get_long().and_then(|long| table.get(long)) {
-        Some(Value::Array(values)) => values.iter().map(text).collect(),
-        Some(value) => vec![text(value)],
-        None => return arg,
+    let Some(values) = arg.get_long().and_then(|long| table.get(long)).map(values) else {
+        return arg;
     };
     // `--help` would show a secret.
     let hide = arg.get_action().takes_values();

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::{
     Client, CollectionVersion, Edit, Error, GATEWAY_LAG, Grant, Link, Name, Publisher, Reader,
-    Reference, Root,
+    Reference, Root, escape, spelling,
 };
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::Takedowns;
@@ -155,6 +155,7 @@ impl Publishing {
                 );
             }
             if shown.is_none() {
+                warn_of_twins(&reader, &old, &found).await;
                 shown = Some(self.confirm(&edit, &old, change).await?);
             }
             let now = client.await_takedowns(&publisher).await.context("not published")?;
@@ -230,6 +231,23 @@ impl Publishing {
     }
 }
 
+/// A change is to one twin alone, as that is the only way to merge them.
+async fn warn_of_twins(reader: &Reader, old: &Link, steps: &Steps) {
+    for (path, _) in steps.iter().filter(|(path, _)| spelling::may_vary(path)) {
+        let mut twins = reader.resolve_twins(old, path).await;
+        twins.retain(|(_, link)| link.is_ok());
+        if twins.len() > 1 {
+            let urls =
+                twins.iter().map(|(path, _)| Vec::from_iter(path.split('/').map(escape)).join("/"));
+            note(format_args!(
+                "warning: several entries look like {path:?}, and this changes only one. They differ in \
+                 how their accents are stored, as their URLs show: {}",
+                Vec::from_iter(urls).join(" and ")
+            ));
+        }
+    }
+}
+
 /// Comes between a version's decision and its announcement. Any round in which a quorum has confirmed
 /// an earlier version began before that decision, so afterwards no gateway goes by such a round.
 pub async fn outwait_gateways() {
@@ -301,10 +319,11 @@ impl CollectionChange {
             Self::Move { from, to } => {
                 let link = edit.get(from).await?.ok_or_else(|| Error::NoSuchPath(from.clone()))?;
                 let to = inside(edit, to, from.rsplit('/').next()).await?;
+                let (from, to) = (edit.as_stored(from).await?, edit.as_stored(&to).await?);
                 let is_within = from.is_empty() || to.starts_with(&format!("{from}/"));
                 ensure!(!is_within, "a folder cannot be moved into itself");
                 ensure!(edit.get(&to).await?.is_none(), "{to:?} exists already: remove it first");
-                vec![(from.clone(), None), (to, Some(link))]
+                vec![(from, None), (to, Some(link))]
             }
         })
     }

@@ -1,7 +1,6 @@
 //! Where a user's node is, for a volunteer who names no folder.
 
 use std::ffi::OsString;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -15,8 +14,8 @@ pub fn home() -> PathBuf {
 
 /// The folder that was chosen at the first start, if one was.
 pub fn chosen() -> Option<PathBuf> {
-    let line = fs::read_to_string(home().join("folder")).ok()?;
-    Some(line.trim_end_matches(['\r', '\n']).into())
+    let line = sectionstore_client::text::read(&home().join("folder")).ok()?;
+    Some(line.trim_end_matches('\n').into())
 }
 
 pub fn default_dir() -> PathBuf {

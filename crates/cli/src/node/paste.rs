@@ -2,19 +2,16 @@
 //!
 //! Its checksum tells where it ends, so nothing is guessed.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use sectionstore_client::text;
 use sectionstore_protocol::Invite;
 use sectionstore_protocol::codec::WordError;
 
+use crate::words::{self, is_start, pieces};
+
 const KIND: &str = "invite";
-/// Room for a long e-mail.
-const MAX_FILE_BYTES: u64 = 64 << 10;
-/// The first line of an invite is longer than this, and a word such as "invite2027" is not.
-const LEAST_START: usize = 30;
 /// E-mail breaks lines before this column. So a shorter piece of an invite is no error: more lines
 /// are about to be pasted.
 const MAIL_COLUMNS: usize = 80;
@@ -27,7 +24,7 @@ impl Paste {
     /// Takes another line. `None` says that more may follow, and that nothing need be said.
     pub fn add(&mut self, line: &str) -> Result<Option<Invite>> {
         for piece in pieces(line) {
-            if is_start(piece) {
+            if is_start(KIND, piece) {
                 self.0.clear();
             } else if self.0.is_empty() {
                 continue;
@@ -53,28 +50,12 @@ impl Paste {
 
 /// The one invite in a file, such as a saved e-mail.
 pub fn read(path: &Path) -> Result<Invite> {
-    let mut bytes = Vec::new();
-    let read = File::open(path).and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes));
-    read.with_context(|| format!("cannot read {}", path.display()))?;
-    // Windows may save text as UTF-16, which for an invite only adds zeros.
-    let text = String::from_utf8_lossy(&bytes).replace('\0', "");
-    match pieces(&text).filter(|piece| is_start(piece)).count() {
-        0 => bail!("there is no invite in that file"),
-        1 => Paste::default().add(&text)?.context("the invite in that file is cut short"),
-        _ => bail!("that file has several invites, and only one is for you"),
-    }
+    let text = text::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(has_start(&text), "there is no invite in that file");
+    words::find(KIND, &text)
 }
 
 /// Whether an invite starts in `text`.
 pub fn has_start(text: &str) -> bool {
-    pieces(text).any(is_start)
-}
-
-fn pieces(text: &str) -> impl Iterator<Item = &str> {
-    text.split(|c: char| !c.is_ascii_alphanumeric()).filter(|piece| !piece.is_empty())
-}
-
-fn is_start(piece: &str) -> bool {
-    let version = piece.strip_prefix(KIND).and_then(|rest| rest.chars().next());
-    piece.len() >= LEAST_START && version.is_some_and(|version| version.is_ascii_digit())
+    pieces(text).any(|piece| is_start(KIND, piece))
 }

@@ -20,6 +20,7 @@ use super::ledger::{self, Issued};
 use super::undone::Undone;
 use crate::console::note;
 use crate::secret::{self, fresh_key};
+use crate::words;
 
 pub const KEY_FILE: &str = "key";
 /// Where `dev` has the root key, in the folder. `init` puts it beside that, with this as its extension.
@@ -69,7 +70,7 @@ impl RootKey {
         let path = self.root_key.clone().or(Some(dir.join(ROOT_KEY_FILE)).filter(|it| it.exists()));
         let path = path.map_or_else(|| beside(dir), Ok)?;
         let name = path.display();
-        let word = std::fs::read_to_string(&path).with_context(|| {
+        let word = words::read(&path).with_context(|| {
             format!(
                 "this needs the root key, which is not in {name}: name its file with --root-key"
             )
@@ -182,14 +183,12 @@ impl Steward {
     /// Reads the steward's folder.
     pub fn open(dir: &Path) -> Result<Self> {
         let path = dir.join(KEY_FILE);
-        let word = std::fs::read_to_string(&path).with_context(|| {
-            match dir.join(NOTICE_FILE).exists() {
-                true => format!(
-                    "cannot read {}: restore it, or run `steward replace-key steward`",
-                    path.display()
-                ),
-                false => no_folder(dir),
-            }
+        let word = words::read(&path).with_context(|| match dir.join(NOTICE_FILE).exists() {
+            true => format!(
+                "cannot read {}: restore it, or run `steward replace-key steward`",
+                path.display()
+            ),
+            false => no_folder(dir),
         })?;
         let key: StewardKey = codec::from_word(KEY_WORD, &word)?;
         secret::ensure_private(&path)?;
@@ -204,8 +203,7 @@ impl Steward {
 
     /// The same with `key`, for which the root has yet to vouch.
     pub fn open_without_key(dir: &Path, key: SecretKey) -> Result<Self> {
-        let ticket =
-            std::fs::read_to_string(dir.join(TICKET_FILE)).with_context(|| no_folder(dir))?;
+        let ticket = words::read(&dir.join(TICKET_FILE)).with_context(|| no_folder(dir))?;
         let ticket: Ticket = ticket.parse()?;
         let network = Network::new(ticket.genesis.clone())?;
         let notices = Notices::newest(&network, [&read_notices(&dir.join(NOTICE_FILE))?]);
@@ -351,6 +349,6 @@ fn no_folder(dir: &Path) -> String {
 /// The notices in `file`, unchecked.
 pub fn read_notices(file: &Path) -> Result<Notices> {
     let name = file.display();
-    let word = std::fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?;
+    let word = words::read(file).with_context(|| format!("cannot read {name}"))?;
     codec::from_word(NOTICE_WORD, &word).with_context(|| format!("in {name}"))
 }

@@ -2,20 +2,27 @@
 //!
 //! It has no secrets, so it is of no use to a thief. It is what tells the steward's own invites from a
 //! thief's when the key is replaced, and so each is written here before it is printed.
+//!
+//! People edit it, to merge two or to mend a label. So it is read as any run of JSON objects, and it is replaced
+//! whole and in UTF-8, as what was appended would have to match the editor's encoding.
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use sectionstore_client::spelling;
+use sectionstore_client::text::{self, NOT_UTF8, UNDECODED};
 use sectionstore_protocol::notice::{Credential, Item};
 use sectionstore_protocol::{Address, Grant, Invite, Network, Zone};
 use serde::{Deserialize, Serialize};
 
+use crate::console::note;
 use crate::{secret, words};
 
 pub const FILE: &str = "ledger";
+/// Held while the ledger is replaced.
+const LOCK_FILE: &str = "ledger.lock";
 /// The fewest hex digits that name an entry. The network's page shows this many.
 const ID_DIGITS: usize = 8;
 
@@ -104,29 +111,20 @@ pub fn create(dir: &Path, founder: &Issued) -> Result<()> {
 
 /// Adds `entries`, durably.
 pub fn append(dir: &Path, entries: &[Issued]) -> Result<()> {
-    let (mut file, whole_lines) = open(dir)?;
-    let mut lines = String::new();
+    let (path, lock) = (dir.join(FILE), File::create(dir.join(LOCK_FILE)));
+    let lock = lock.and_then(|file| file.lock().map(|()| file));
+    let _lock = lock.with_context(|| format!("cannot write {}", path.display()))?;
+    let mut lines = load(&path)?.0;
     for entry in entries {
-        lines += &(serde_json::to_string(entry)? + "\n");
+        lines = lines + "\n" + &serde_json::to_string(entry)?;
     }
-    // A line that a loss of power has cut short was never acted on.
-    file.set_len(whole_lines.len() as u64)?;
-    let written = file.write_all(lines.as_bytes()).and_then(|()| file.sync_all());
-    written.with_context(|| format!("cannot write {}", dir.join(FILE).display()))
+    secret::replace(&path, lines.trim_start())
 }
 
 /// All entries as they stand, in the order in which they were issued.
 pub fn read(dir: &Path) -> Result<Vec<Issued>> {
     let (mut entries, mut places) = (Vec::new(), HashMap::new());
-    for (number, line) in (1..).zip(String::from_utf8_lossy(&open(dir)?.1).lines()) {
-        let entry =
-            serde_json::from_str(line).ok().filter(|e: &Issued| e.id.parse::<Address>().is_ok());
-        let entry = entry.with_context(|| {
-            format!(
-                "line {number} of {} is damaged: mend it, or restore it from a backup",
-                dir.join(FILE).display()
-            )
-        })?;
+    for entry in load(&dir.join(FILE))?.1 {
         match *places.entry(entry.id.clone()).or_insert(entries.len()) {
             place if place < entries.len() => entries[place] = entry,
             _ => entries.push(entry),
@@ -135,18 +133,39 @@ pub fn read(dir: &Path) -> Result<Vec<Issued>> {
     Ok(entries)
 }
 
-/// The locked file, and its whole lines.
-fn open(dir: &Path) -> Result<(File, Vec<u8>)> {
-    let (path, mut bytes) = (dir.join(FILE), Vec::new());
-    let mut open = || {
-        let mut file = File::options().read(true).append(true).open(&path)?;
-        file.lock()?;
-        file.read_to_end(&mut bytes).map(|_| file)
-    };
-    let file = open()
-        .with_context(|| format!("cannot read {}: restore it from a backup", path.display()))?;
-    bytes.truncate(bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |last| last + 1));
-    Ok((file, bytes))
+/// The text of all whole entries, and those entries.
+fn load(path: &Path) -> Result<(String, Vec<Issued>)> {
+    let name = path.display();
+    let text = text::read(path)
+        .with_context(|| format!("cannot read {name}: restore it from a backup"))?;
+    // A loss of power can leave zeros, and joining two files a byte order mark.
+    let mut text = text.trim_end_matches('\0').replace('\u{feff}', "");
+    let (mut stream, mut entries, mut end) =
+        (serde_json::Deserializer::from_str(&text).into_iter::<Issued>(), Vec::new(), 0);
+    while let Some(entry) = stream.next() {
+        let rest = text[end..].trim_start();
+        let line = || format!("line {} of {name}", text::line_at(&text, text.len() - rest.len()));
+        let damaged = || format!("{} is damaged: mend it, or restore it from a backup", line());
+        // Earlier releases appended, and printed nothing before the line was whole.
+        if entry.as_ref().is_err_and(|error| error.is_eof()) && !rest.contains('\n') {
+            note(format_args!(
+                "warning: {} is cut short, and does not count. Unless a crash did that, mend this and put \
+                 it back: {rest}",
+                line()
+            ));
+            break;
+        }
+        let mut entry = entry.with_context(damaged)?;
+        let id = entry.id.parse::<Address>().ok();
+        entry.id = id.context("its id is not 64 hex digits").with_context(damaged)?.to_string();
+        let kind = ["invite", "grant", "unknown"].into_iter().find(|kind| *kind == entry.kind);
+        kind.context("its kind is not \"invite\" or \"grant\"").with_context(damaged)?;
+        ensure!(!text[end..stream.byte_offset()].contains(UNDECODED), "{} {NOT_UTF8}", line());
+        entries.push(entry);
+        end = stream.byte_offset();
+    }
+    text.truncate(end);
+    Ok((text, entries))
 }
 
 /// What `given` names: a label, the start of an id, or an invite or a grant, itself or in a file.
@@ -155,7 +174,7 @@ pub fn find(ledger: &[Issued], network: &Network, given: &str) -> Result<Vec<Iss
     let those = |wanted: &dyn Fn(&Issued) -> bool| {
         Vec::from_iter(ledger.iter().filter(|e| wanted(e)).cloned())
     };
-    let labelled = those(&|entry| entry.label.as_deref() == Some(given));
+    let labelled = those(&|entry| entry.label.as_ref().is_some_and(|it| spelling::same(it, given)));
     let numbered = those(&|entry| given.len() >= ID_DIGITS && entry.id.starts_with(given));
     if !labelled.is_empty() {
         return Ok(labelled);
@@ -167,6 +186,8 @@ pub fn find(ledger: &[Issued], network: &Network, given: &str) -> Result<Vec<Iss
     let entry = if let Ok(id) = given.parse::<Address>() {
         Issued { kind: "unknown".into(), id: id.to_string(), ..Issued::default() }
     } else if let Ok(grant) = words::parse::<Grant>("grant", given) {
+        let has_both = words::parse::<Invite>("invite", given).is_ok();
+        ensure!(!has_both, "that has both a grant and an invite: give one at a time");
         ensure!(grant.verify(network), "that grant {foreign}");
         Issued::of_grant(&grant, None)
     } else if let Ok(invite) = words::parse::<Invite>("invite", given) {

@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::console::{note, program, quoted};
 use crate::secret;
+use crate::words;
 
 /// Its section is the one that all commands go by. Through splits and merges, its entries are one chain.
 const WITNESS: Address = Address([0; 32]);
@@ -111,7 +112,7 @@ impl LastLook {
 
 impl Unchecked {
     fn read(path: &Path) -> Result<Option<Self>> {
-        let read = || match fs::read_to_string(path) {
+        let read = || match words::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
             word => Ok(Some(codec::from_word(UNCHECKED, &word?)?)),
         };

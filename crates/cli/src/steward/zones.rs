@@ -9,18 +9,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ipnet::IpNet;
+use sectionstore_client::text;
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::zone::Block;
 
 use super::announce::Announcement;
-use crate::console::{Console, count, quoted};
+use crate::console::{Console, count, note, quoted};
 
 /// Other networks in a gap of up to a /16 (a /32 in IPv6) between two ranges of one provider count as
 /// that provider's. That costs their few nodes some rank, and saves a third of the rows.
 const GAP_V4: u128 = 1 << 16;
 const GAP_V6: u128 = 1 << 96;
+/// Lines above the first row. A file with more is no table.
+const MOST_HEADINGS: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,10 +46,10 @@ impl Args {
         let mut rows = Vec::new();
         for file in &self.files {
             let name = quoted(file);
-            let bytes = std::fs::read(file).with_context(|| format!("cannot read {name}"))?;
-            rows.extend(
-                parse(&String::from_utf8_lossy(&bytes)).with_context(|| format!("in {name}"))?,
-            );
+            let text = text::read(file).with_context(|| format!("cannot read {name}"))?;
+            let (blocks, headings) = parse(&text).with_context(|| format!("in {name}"))?;
+            headings.iter().for_each(|at| note(format_args!("Line {at} of {name} is a heading.")));
+            rows.extend(blocks);
         }
         let (read, blocks) = (rows.len(), condense(rows, self.least_addresses));
         ensure!(
@@ -76,34 +79,92 @@ impl Args {
     }
 }
 
-/// A row begins `FIRST LAST NUMBER` or `NETWORK/BITS NUMBER`, with tabs or commas between. The first
-/// may be a heading. Number 0 stands for addresses that are not routed.
-fn parse(text: &str) -> Result<Vec<Block>> {
-    let row = |line: &str| {
-        let mut fields = line.split(['\t', ',']).map(str::trim);
-        let start = fields.next()?;
-        let (first, last): (IpAddr, IpAddr) = match start.parse::<IpNet>() {
-            Ok(network) => (network.network(), network.broadcast()),
-            Err(_) => (start.parse().ok()?, fields.next()?.parse().ok()?),
+/// The rows, and the numbers of the lines above them that have no address. A row begins `FIRST LAST NUMBER` or
+/// `NETWORK/BITS NUMBER`, with tabs, commas or semicolons between. Number 0 stands for addresses that are not routed.
+fn parse(text: &str) -> Result<(Vec<Block>, Vec<usize>)> {
+    let delimiter = text.lines().find_map(|line| {
+        let (first, _) = line.split_once(['\t', ',', ';'])?;
+        is_address(bare(first)).then(|| line.as_bytes()[first.len()])
+    });
+    let delimiter = delimiter.unwrap_or(b',');
+    let mut reader = csv::ReaderBuilder::new();
+    // Tables with tabs escape nothing, and providers' names have stray quotes.
+    reader.delimiter(delimiter).quoting(delimiter != b'\t').has_headers(false).flexible(true);
+    let (mut blocks, mut headings) = (Vec::new(), Vec::new());
+    for record in reader.from_reader(text.as_bytes()).records() {
+        let record = record?;
+        let fields = Vec::from_iter(record.iter().map(bare));
+        // The reader's position is before any blank lines.
+        let number = || {
+            let rest = &text[record.position().map_or(0, |at| at.byte() as usize)..];
+            text::line_at(text, text.len() - rest.trim_start_matches('\n').len())
         };
-        let provider = fields.next()?.trim_start_matches("AS").parse().ok()?;
-        (first.is_ipv4() == last.is_ipv4() && first <= last).then_some(Block {
-            first,
-            last,
-            provider,
-        })
-    };
-    let mut blocks = Vec::new();
-    for (number, line) in (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()) {
-        let block = row(line);
         ensure!(
-            block.is_some() || number == 1,
-            "line {number} begins neither with two addresses and an AS number nor with a network and one"
+            !record.as_slice().contains('\n'),
+            "line {} has a quote that does not end there, and may hide rows: take the quote out",
+            number()
         );
-        blocks.extend(block.filter(|block| block.provider != 0));
+        if fields.iter().all(|field| field.is_empty()) {
+            continue;
+        }
+        let is_heading = || {
+            !fields[0].starts_with(|c: char| c.is_ascii_digit())
+                && !record
+                    .iter()
+                    .flat_map(|it| it.split(['\t', ',', ';', ' ']))
+                    .any(|it| is_address(bare(it)))
+        };
+        match row(&fields) {
+            Some((_, rest)) if hides_a_row(rest) => {
+                bail!("line {} has two rows: put a line break between them", number())
+            }
+            Some((block, _)) => blocks.push(block),
+            None if blocks.is_empty() && is_heading() => {
+                ensure!(
+                    headings.len() < MOST_HEADINGS,
+                    "no row begins with an address: is it still packed?"
+                );
+                headings.push(number());
+            }
+            None => bail!(
+                "line {} begins neither with two addresses and an AS number nor with a network and \
+                 one: mend it or take it out",
+                number()
+            ),
+        }
     }
+    blocks.retain(|block| block.provider != 0);
     ensure!(!blocks.is_empty(), "there is no row with an AS number");
-    Ok(blocks)
+    Ok((blocks, headings))
+}
+
+/// The block with which `fields` begin, and the other fields.
+fn row<'a>(fields: &'a [&'a str]) -> Option<(Block, &'a [&'a str])> {
+    let (first, last, rest): (IpAddr, IpAddr, _) = match fields[0].parse::<IpNet>() {
+        Ok(network) => (network.network(), network.broadcast(), &fields[1..]),
+        Err(_) => (fields[0].parse().ok()?, fields.get(1)?.parse().ok()?, &fields[2..]),
+    };
+    let block = Block { first, last, provider: provider(rest.first()?)? };
+    (first.is_ipv4() == last.is_ipv4() && first <= last).then_some((block, &rest[1..]))
+}
+
+/// Whether an address and an AS number follow each other, as where a file without a last line end was joined to another.
+fn hides_a_row(fields: &[&str]) -> bool {
+    let ends_with_address =
+        |field: &str| field.char_indices().any(|(at, _)| is_address(&field[at..]));
+    fields.windows(2).any(|pair| provider(pair[1]).is_some() && ends_with_address(pair[0]))
+}
+
+fn provider(field: &str) -> Option<u32> {
+    field.trim_start_matches("AS").parse().ok()
+}
+
+fn is_address(field: &str) -> bool {
+    field.parse::<IpAddr>().is_ok() || field.parse::<IpNet>().is_ok()
+}
+
+fn bare(field: &str) -> &str {
+    field.trim_matches(|c| text::is_blank(c) || c == '"')
 }
 
 /// The ranges of the providers that have the `least` IPv4 addresses or more, in order and without
@@ -156,7 +217,7 @@ mod tests {
 
     fn table(text: &str, least: u64) -> Vec<String> {
         let show = |Block { first, last, provider }| format!("{first} {last} {provider}");
-        condense(parse(text).unwrap(), least).into_iter().map(show).collect()
+        condense(parse(text).unwrap().0, least).into_iter().map(show).collect()
     }
 
     #[test]
@@ -181,6 +242,27 @@ mod tests {
             assert!(error.to_string().starts_with("line 2 "), "{bad}");
         }
         assert!(parse("<html>").is_err());
+    }
+
+    #[test]
+    fn a_table_has_all_its_rows_as_spreadsheets_save_it() {
+        for text in [
+            "\"1.0.0.0/24\",\"7\",\"A, Inc.\"\n\"2.0.0.0/24\",\"8\",\"B\"",
+            "Providers, 2027;;\n;;\nnetwork;number;name\n1.0.0.0/24;7;A, Inc.\n2.0.0.0/24; AS8 ;B\n;;\n",
+            "1.0.0.0\t1.0.0.255\t7\tUS\t\"A\n2.0.0.0\t2.0.0.255\t8\tUS\tB\"\n",
+        ] {
+            assert_eq!(table(text, 0), ["1.0.0.0 1.0.0.255 7", "2.0.0.0 2.0.0.255 8"], "{text}");
+        }
+    }
+
+    #[test]
+    fn no_row_is_lost_in_silence() {
+        for bad in
+            ["1.0.0.0/24,x", "x1.0.0.0,1.0.0.9,7", "1.0.0.0/24,7,\"A", "1.0.0.0/24,7,A3.0.0.0/8,9"]
+        {
+            let error = parse(&format!("\n{bad}\n2.0.0.0/24,8,B\n")).unwrap_err();
+            assert!(error.to_string().starts_with("line 2 "), "{bad}: {error}");
+        }
     }
 
     #[test]

@@ -18,6 +18,7 @@ mod dev;
 // Only Linux gives loopback more than one address.
 #[cfg(target_os = "linux")]
 mod disks;
+mod edited;
 mod flood;
 mod formats;
 mod gateway;

@@ -25,6 +25,7 @@ use super::folder::{RootKey, Steward, StewardDir};
 use crate::access::Access;
 use crate::console::{Console, count, note, program, quoted};
 use crate::secret;
+use crate::words;
 
 /// The kinds of word in the file, before and after it is signed.
 const GATHERED: &str = "consents";
@@ -168,7 +169,7 @@ impl Args {
         let ready = || plans.iter().filter_map(|(_, plan)| plan.as_ref().ok());
         let (steward, path) = (Steward::open(&self.folder.dir)?, self.folder.dir.join(NUMBER_FILE));
         let root = self.root.read(&self.folder.dir, &steward.network)?;
-        let used = if path.exists() { std::fs::read_to_string(&path)? } else { "0".into() };
+        let used = if path.exists() { words::read(&path)? } else { "0".into() };
         let used: u32 =
             used.trim().parse().with_context(|| format!("{} is damaged", quoted(&path)))?;
         let mut number =
@@ -229,7 +230,7 @@ impl Args {
     /// The plans in `file`: those of the sections that are named, or else all.
     fn read<T: DeserializeOwned>(&self, kind: &'static str, file: &Path) -> Result<Plans<T>> {
         let name = file.display();
-        let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?;
+        let text = words::read(file).with_context(|| format!("cannot read {name}"))?;
         let mut plans: Vec<(Prefix, Plan<T>)> =
             codec::from_word(kind, &text).with_context(|| {
                 format!("{name} is not ready for this (--gather, --sign, then --deliver)")
