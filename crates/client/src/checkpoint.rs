@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
+use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::notice::{BadNotice, Checkpoint, Proposal, SecondKey};
 use sectionstore_protocol::{Notices, Prefix, SecretKey, codec};
@@ -67,6 +68,10 @@ impl Service<'_> {
         let (sound, repeated) = self.scan().await?;
         let mut notices = self.notices(last.as_ref()).await?;
         self.check_map(&notices).await?;
+        // The founder's key may have misled both signers, and the checkpoint would outlast its retirement.
+        if notices.root().founding.blocks_writes() {
+            return Err(Error::NotSaved(WriteError::FounderNotRetired));
+        }
         let fresh = BTreeMap::from_iter(sound.iter().map(|s| (s.prefix(), s.into())));
 
         // The countersigner repeats only what it has signed. And the network's proposal may be a thief's.

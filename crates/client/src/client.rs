@@ -79,6 +79,7 @@ pub struct Client {
     /// Whom a client without a map asks for a checkpoint, before its first operation.
     first_peers: Option<Arc<[Peer]>>,
     has_asked: Arc<OnceCell<()>>,
+    had_roots_notice: bool,
     pub(crate) scanning: Scanning,
     publishing: Publishing,
 }
@@ -131,10 +132,19 @@ impl Client {
             transports.push(transports[0].sibling(entropy()?.into()).await.map_err(cannot_start)?);
         }
         let first_peers = machine.map().is_blank().then(|| ticket.peers[..].into());
+        let had_roots_notice = machine.notices().versions().root != Default::default();
         let (commands, queue) = mpsc::unbounded_channel();
         let (endpoints, proofs) = (Endpoints::new(transports), ProofLog::new(network.clone()));
         tokio::spawn(Driver::new(machine, endpoints, proofs, map_file).run(queue));
-        Ok(Self { network, commands, first_peers, has_asked: Arc::default(), scanning, publishing })
+        Ok(Self {
+            network,
+            commands,
+            first_peers,
+            has_asked: Arc::default(),
+            had_roots_notice,
+            scanning,
+            publishing,
+        })
     }
 
     /// Gives the last copies of saved chunks a moment to arrive, saves the map and ends the
@@ -188,12 +198,24 @@ impl Client {
         self.write_with(address, chunk, WriteOptions { ask_first, patient: false }).await
     }
 
+    async fn has_roots_notice(&self) -> Result<bool, Error> {
+        self.look(|driver| driver.notices().versions().root != Default::default()).await
+    }
+
     async fn write_with(
         &self,
         address: Address,
         chunk: Chunk,
         options: WriteOptions,
     ) -> Result<WriteProof, Error> {
+        // Every network is founded with a root's notice, which says whether writes must wait. The thief
+        // of the founder's key would leave that out of a ticket.
+        if !self.had_roots_notice && !self.has_roots_notice().await? {
+            self.locate(address).await?;
+            if !self.has_roots_notice().await? {
+                return Err(Error::NotSaved(WriteError::FounderNotRetired));
+            }
+        }
         match self.op(move |machine, now| machine.write(now, address, chunk, options)).await? {
             OpOutcome::Written(result) => result.map_err(Error::NotSaved),
             other => unreachable!("a write ended in {other:?}"),

@@ -62,13 +62,15 @@ impl Saved {
         if !other.is_for(network) {
             return;
         }
+        let before = self.notices.brief();
         self.notices.merge(network, &other.notices);
-        for map in [&mut self.map, &mut other.map] {
-            map.handle_notices(&self.notices);
-            map.recheck(None);
-        }
+        self.map.follow(network, &before, &self.notices);
+        other.map.follow(network, &other.notices, &self.notices);
         self.map.compare_with(network, &other.map);
-        self.map.merge(&other.map);
+        // A mixture could have the true founding, and a section of a false one.
+        if !self.map.awaits_root() {
+            self.map.merge(&other.map);
+        }
         let sections = self.map.anchors().values().filter_map(|anchor| anchor.last_seen.as_ref());
         let members = sections.flat_map(|section| section.members.values());
         for contact in members.filter_map(|member| other.book.get(&member.key)) {
@@ -103,11 +105,11 @@ impl Client {
     ) -> Self {
         let saved = saved.filter(|saved| saved.is_for(&network));
         let mut notices = saved.as_ref().map(|saved| saved.notices.clone()).unwrap_or_default();
+        let before = notices.brief();
         notices.merge(&network, &ticket.notices);
         let (mut map, book) = saved
             .map_or_else(|| (Map::new(&network), Book::default()), |saved| (saved.map, saved.book));
-        map.handle_notices(&notices);
-        map.recheck(None);
+        map.follow(&network, &before, &notices);
         let mut nonces = Nonces::new(seed);
         let peers = ticket.peers.clone();
         let resolver = Resolver::new(network.clone(), map, book, peers, nonces.rng());
@@ -193,10 +195,9 @@ impl Client {
     /// Takes notices that the driver has come by. Only what is later and authentic counts.
     pub fn handle_notices(&mut self, now: Time, notices: &Notices) {
         self.shared.now = now;
+        let before = self.notices.brief();
         if self.notices.merge(&self.shared.network, notices) {
-            let map = self.shared.resolver.map_mut();
-            map.handle_notices(&self.notices);
-            map.recheck(None);
+            self.shared.resolver.map_mut().follow(&self.shared.network, &before, &self.notices);
         }
     }
 

@@ -78,6 +78,11 @@ pub enum WriteError {
     Fork,
     #[error(transparent)]
     Lookup(LookupError),
+    #[error(
+        "the founder's key is not known to be retired: the steward must run `steward clear-alarm` \
+         once, and then give you a fresh ticket"
+    )]
+    FounderNotRetired,
 }
 
 /// What a client has done so far.

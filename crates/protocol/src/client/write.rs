@@ -225,6 +225,7 @@ impl Write {
             let obstacle = self.obstacle(cx.map());
             let patience = match obstacle {
                 WriteError::TooFewAdults | WriteError::Chunk(_) => BRIEF,
+                WriteError::FounderNotRetired => BRIEF,
                 WriteError::Full | WriteError::FullInOutage => BRIEF,
                 WriteError::Lookup(LookupError::NoAnswer) => OFFLINE,
                 _ => MAX_TIME,
@@ -584,6 +585,7 @@ impl Write {
                 (Err(error), _) => WriteError::Lookup(error),
                 (Ok(()), None) => WriteError::Lookup(LookupError::NoRoute),
                 (Ok(()), Some(section)) if section.sealed => WriteError::Sealed,
+                (Ok(()), Some(section)) if section.takes_writes() => WriteError::FounderNotRetired,
                 (Ok(()), Some(_)) => WriteError::TooFewAdults,
             };
         };
@@ -620,5 +622,5 @@ fn is_still_held(proof: &WriteProof, holders: &BTreeMap<PublicKey, Holder>) -> b
 }
 
 fn writable<'a>(map: &'a Map, address: &Address) -> Option<&'a Section> {
-    map.section(address).filter(|section| section.takes_writes())
+    map.section(address).filter(|section| section.takes_writes() && map.is_past_founding(address))
 }

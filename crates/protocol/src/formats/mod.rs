@@ -117,6 +117,7 @@ fn notices(cast: &Cast, section: &Section) -> Notices {
         cleared: vec![NONCE],
         least_protocol: FIRST_PROTOCOL,
         purges: 1,
+        founding: Default::default(),
     };
     notices.amend_root(network, cast.root(), |notice| *notice = roots).unwrap();
     let stewards = StewardNotice {

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::anchor::Anchor;
 use super::trust::{Correction, Map, TermEndCause};
 use crate::history::{Generation, Header, Section};
-use crate::notice::{Checkpoint, Epoch, Point};
+use crate::notice::{Checkpoint, Epoch, Founding, Point};
 use crate::{Address, Hash, Network, Notices, Prefix};
 
 /// Nodes no longer keep the entries of a term that ended this many generations ago, so a fork by
@@ -29,7 +29,8 @@ const LONG_AGO: Generation = 4096;
 pub(super) struct FromNotices {
     checkpoint: Option<(Epoch, Checkpoint)>,
     /// See [`RootNotice::cleared`](crate::notice::RootNotice::cleared).
-    cleared: BTreeSet<Hash>,
+    pub cleared: BTreeSet<Hash>,
+    pub founding: Founding,
     /// Whether the map has changed since [`Map::take_moved`] in a way that its steps do not show.
     pub moved: bool,
 }
@@ -48,6 +49,7 @@ impl Map {
         self.from_notices.checkpoint =
             notices.service().checkpoint().cloned().map(|points| (epoch, points));
         self.from_notices.cleared = notices.root().cleared.iter().copied().collect();
+        self.from_notices.founding.clone_from(&notices.root().founding);
         let mut forks = std::mem::take(&mut self.forks);
         forks.retain(|_, fork| !self.is_cleared(&fork.conflicting.header));
         self.forks = forks;

@@ -3,6 +3,7 @@
 mod anchor;
 mod checkpoint;
 mod forks;
+mod founding;
 mod merge;
 #[cfg(test)]
 mod tests;

@@ -198,6 +198,7 @@ impl Map {
     /// Accepts as much of a correction as holds. What is known already is not verified again.
     pub fn correct(&mut self, network: &Network, correction: &Correction) -> Result<(), Rejected> {
         for step in &correction.steps {
+            self.check_retired(&step.header)?;
             self.compare(network, step, None)?;
             match self.accept_entry(step, || step.verify(network)) {
                 // After a merge, a proof may start before the checkpoint of the other side.
@@ -209,6 +210,7 @@ impl Map {
         match &correction.section {
             Some(section @ Section { certified: Some(certified), .. }) => {
                 check_state(section, certified)?;
+                self.check_retired(&certified.header)?;
                 self.compare(network, certified, Some(section))?;
                 self.accept_section(section, certified, || certified.verify(network))
             }

@@ -63,8 +63,33 @@ pub struct RootNotice {
     /// What is withdrawn until the steward's key above has signed a notice. Otherwise whoever passed this
     /// notice on without that one would lift every withdrawal. Its pieces come with that one.
     pub withdrawn: List,
-    /// How often `purged` has changed. [`Notices::amend_root`](super::Notices::amend_root) counts it.
+    /// How often `purged` or the retired terms have changed.
+    /// [`Notices::amend_root`](super::Notices::amend_root) counts it.
     pub purges: u32,
+    /// What the root says of the founder's key. A notice that says nothing keeps the bytes that it had
+    /// without this field, which works only while this field is the last.
+    #[serde(skip_serializing_if = "Founding::is_unsaid")]
+    pub founding: Founding,
+}
+
+/// The root's word on the terms in which one key decided alone, as the founder's does at first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founding {
+    /// Whether nothing is saved until those terms are retired. A network's first notice says so.
+    pub is_required: bool,
+    /// Their ids. [`RootNotice::cleared`] has the entry that ended each.
+    pub retired: Vec<Hash>,
+}
+
+impl Founding {
+    /// Whether the terms must be retired, and are not yet.
+    pub fn blocks_writes(&self) -> bool {
+        self.is_required && self.retired.is_empty()
+    }
+
+    fn is_unsaid(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 impl RootNotice {
@@ -79,9 +104,9 @@ impl Series for RootNotice {
         (self.contacts.len() <= Self::MAX_CONTACTS).then_some(()).ok_or(BadNotice::Contacts)
     }
 
-    /// An old copy of the steward's folder can sign any number, and must not undo a purge or bring a
-    /// stolen key back by that. Purges count first: keys can be replaced offline, but a purge is always
-    /// built on the network's notice, and so names its keys too. Then come the steward's and the
+    /// An old copy of the steward's folder can sign any number, and must not undo a purge or the
+    /// founder's retirement, or bring a stolen key back by that. The first two count first: keys can be replaced
+    /// offline, but those are always built on the network's notice, and so name its keys too. Then come the steward's and the
     /// service's epochs. Where a count no longer fits, the number decides.
     fn rank(&self) -> Option<Epoch> {
         let epoch = |key: Option<RoleKey>| key.map_or(0, |key| key.epoch.min(0xff));

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{
     Batch, Change, Intent, MemberRequest, Section, SignedVote, Vote, VoteKind,
 };
 use sectionstore_protocol::map::Correction;
+use sectionstore_protocol::notice::RootNotice;
 use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, Response};
 use sectionstore_protocol::{Prefix, Radius};
 use sectionstore_sim::liar::{Liar, Lies, Refuser};
@@ -85,26 +87,54 @@ fn the_founders_key_alone_stops_no_writes_once_the_root_has_retired_it() {
     show_the_founders_other_past(true);
 }
 
+/// Open for a trial, and for a network of 0.3.0 whose staff do nothing: journal/bug-retired-founder.md.
 #[test]
 #[should_panic(expected = "writes to /0 and /1")]
-fn the_founders_key_alone_stops_no_writes_once_its_term_has_ended() {
+fn the_founders_key_alone_stops_no_writes_in_a_network_that_need_not_retire_it() {
     show_the_founders_other_past(false);
+}
+
+/// The publisher has the alarm before the root speaks, and has nothing to lose by it.
+#[test]
+fn the_founders_key_alone_stops_no_writes_once_a_network_takes_any() {
+    let mut world = sides(Setup::new(46).sections(4, 8, 7), [10, 10]);
+    amend_root(&mut world, |notice| notice.founding.is_required = true);
+    let (staff, publisher) = (world.add_client(), world.add_client());
+    assert_eq!(write_to_both_sides(&mut world, staff), [Err(WriteError::FounderNotRetired); 2]);
+    world.locate(publisher, world.address(world.nodes()[0])).unwrap();
+    show_other_past(&mut world, publisher);
+    assert_eq!(write_to_both_sides(&mut world, publisher), [Err(WriteError::Fork); 2]);
+
+    let founding = world.client(staff).map().founding(world.network()).unwrap();
+    amend_root(&mut world, |it| (it.founding.retired, it.cleared) = founding.into_iter().unzip());
+    assert_eq!(write_to_both_sides(&mut world, publisher), [Ok(()), Ok(())]);
+    show_other_past(&mut world, publisher);
+    assert_eq!(write_to_both_sides(&mut world, publisher), [Ok(()), Ok(())]);
+}
+
+fn amend_root(world: &mut World, change: impl FnOnce(&mut RootNotice)) {
+    let mut notices = world.notices().clone();
+    notices.amend_root(world.network(), world.cast().root(), change).unwrap();
+    world.announce(&notices);
 }
 
 fn show_the_founders_other_past(is_retired: bool) {
     let mut world = sides(Setup::new(46).sections(4, 8, 7), [10, 10]);
-    let (founder, publisher) = (world.nodes()[0], world.add_client());
+    let publisher = world.add_client();
     world.save(publisher, 8);
     if is_retired {
         // As `steward clear-alarm` does.
         let ends = Vec::from_iter(world.client(publisher).map().uncleared_lone_terms());
-        let mut notices = world.notices().clone();
-        notices.amend_root(world.network(), world.cast().root(), |n| n.cleared = ends).unwrap();
-        world.announce(&notices);
+        amend_root(&mut world, |notice| notice.cleared = ends);
     }
+    show_other_past(&mut world, publisher);
+    let writes = write_to_both_sides(&mut world, publisher);
+    assert_eq!(writes, [Ok(()), Ok(())], "writes to /0 and /1");
+}
 
-    // Another first handover, which only the founder's key has signed.
-    let mut cast = world.cast().clone();
+/// Another first handover, which only the founder's key has signed.
+fn show_other_past(world: &mut World, publisher: HostId) {
+    let (founder, mut cast) = (world.nodes()[0], world.cast().clone());
     let (_, grown) = cast.grow(&Section::genesis(world.network()), 9000..9010);
     let (handover, next) = cast.decide(&grown, cast.succession(&grown).unwrap());
     let (steps, section) =
@@ -115,12 +145,13 @@ fn show_the_founders_other_past(is_retired: bool) {
         _ = world.locate(publisher, world.address(founder));
     }
     world.reform(founder);
+}
 
-    let writes = ["0", "1"].map(|side| {
-        let chunk = chunk_under(&mut world, prefix(side));
+fn write_to_both_sides(world: &mut World, publisher: HostId) -> [Result<(), WriteError>; 2] {
+    ["0", "1"].map(|side| {
+        let chunk = chunk_under(world, prefix(side));
         world.write(publisher, chunk).map(drop)
-    });
-    assert_eq!(writes, [Ok(()), Ok(())], "writes to /0 and /1");
+    })
 }
 
 /// Its lie is told by hand.

@@ -3,6 +3,7 @@
 mod branches;
 mod checkpoints;
 mod forks;
+mod founding;
 mod lookups;
 mod merges;
 mod proofs;

@@ -1,8 +1,11 @@
-//! Clearing a fork alarm, which only the root can do. For the founder's terms it can do so in advance.
+//! Clearing a fork alarm, and retiring the founder's key. Only the root can do either.
+
+mod founding;
 
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
 use sectionstore_protocol::Notices;
+use sectionstore_protocol::notice::RootNotice;
 use serde_json::json;
 
 use super::announce::store_and_deliver;
@@ -55,8 +58,23 @@ impl Args {
                     entries.push(entry);
                 }
             }
+            steward.take_roots(&client.notices().await?);
+            let RootNotice { founding: said, cleared, .. } = steward.notices.root();
+            let terms = map.founding(client.network()).filter(|_| said.retired.is_empty());
+            let (terms, ends): (Vec<_>, Vec<_>) = terms.into_iter().flatten().unzip();
+            if said.blocks_writes() {
+                let last = ends.last().context(
+                    "one key still decides alone: wait for four adults, and run this again",
+                )?;
+                founding::check(client, &sections, *last).await.context("nothing is signed")?;
+            }
+            for end in ends {
+                if !entries.contains(&end) && !cleared.contains(&end) {
+                    entries.push(end);
+                }
+            }
             ensure!(
-                !entries.is_empty(),
+                !entries.is_empty() || !terms.is_empty(),
                 "this map has no alarm, and no founder's term that has ended and is yet to be cleared: \
                  wait for four adults, or name another map with --map-dir"
             );
@@ -70,17 +88,23 @@ impl Args {
             ));
             ensure!(self.yes, "nothing is signed: if this map is on the true branch, add --yes");
 
-            steward.take_roots(&client.notices().await?);
             let Steward { network, notices, .. } = &mut steward;
-            notices.amend_root(network, &root, |notice| notice.cleared.extend(&entries))?;
+            notices.amend_root(network, &root, |notice| {
+                notice.cleared.extend(&entries);
+                notice.founding.retired.extend(&terms);
+            })?;
             store_and_deliver(client, steward, Notices::root_alone)
                 .await?
                 .run(client, self.patience)
                 .await?;
-            Ok(entries.len())
+            Ok((entries.len(), !terms.is_empty()))
         };
-        let cleared = self.access.run(clear).await?;
-        console
-            .report(&json!({ "cleared": cleared }), format!("Cleared {}", count(cleared, "alarm")))
+        let (cleared, retired) = self.access.run(clear).await?;
+        let text = match retired {
+            true => "The founder's key is retired. Publish a fresh ticket: `status --fresh-ticket`"
+                .into(),
+            false => format!("Cleared {}", count(cleared, "alarm")),
+        };
+        console.report(&json!({ "cleared": cleared, "retired_founder": retired }), text)
     }
 }
