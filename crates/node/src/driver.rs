@@ -9,6 +9,7 @@ use sectionstore_net::{Incoming, Meter, Transport};
 use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::custody::Limits;
+use sectionstore_protocol::disk::Journal;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::names::Head;
@@ -69,6 +70,7 @@ impl<T: Tap> Driver<T> {
     pub async fn start(
         config: &Config,
         mut store: Store,
+        is_vouched: bool,
         controls: watch::Receiver<Controls>,
         meter: Meter,
         tap: impl FnOnce(&Boot) -> T,
@@ -125,7 +127,7 @@ impl<T: Tap> Driver<T> {
         let boot = Boot {
             network,
             identity,
-            journal,
+            journal: Journal { is_vouched, ..journal },
             chunks,
             set_aside,
             lost,
@@ -168,6 +170,7 @@ impl<T: Tap> Driver<T> {
         let publisher = tokio::spawn(status::publish(dir, self.status.subscribe()));
         let outcome = self.drive().await;
         self.transport.read_meter();
+        self.follow_stall();
         self.report(|_| {});
         let Self { transport, disk, status, .. } = self;
         let last = status.borrow().clone();
@@ -347,7 +350,7 @@ impl<T: Tap> Driver<T> {
         let zone = section.members.get(&self.address).map(|member| member.zone.to_string());
         self.report(|status| {
             (status.prefix, status.generation, status.zone) = (prefix, generation, zone);
-            status.rules = section.protocol;
+            (status.rules, status.elders) = (section.protocol, elders);
         });
     }
 

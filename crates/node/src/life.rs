@@ -84,8 +84,8 @@ pub async fn run_tapped<T: Tap>(
     let ledger = TrafficLedger::open(config.dir.clone(), first.monthly_traffic);
     let ledger = ledger.await.map_err(Error::Ledger)?;
     let (controls, (finish, done)) = (watch::Sender::new(first), oneshot::channel());
-    let life =
-        Life { config: &config, controls: controls.subscribe(), meter: ledger.meter.clone() };
+    let (meter, is_vouched) = (ledger.meter.clone(), store.journal.is_vouched());
+    let life = Life { config: &config, controls: controls.subscribe(), meter, is_vouched };
     let bookkeeper = tokio::spawn(ledger.keep(controls.subscribe(), done));
     let outcome = tokio::select! {
         outcome = life.live(store, tap) => outcome,
@@ -145,6 +145,8 @@ struct Life<'a> {
     config: &'a Config,
     controls: watch::Receiver<Controls>,
     meter: Meter,
+    /// Whether the owner's word holds for the next time on the network.
+    is_vouched: bool,
 }
 
 impl Life<'_> {
@@ -166,9 +168,10 @@ impl Life<'_> {
                 continue;
             }
             let (controls, meter) = (self.controls.clone(), self.meter.clone());
+            let is_vouched = std::mem::take(&mut self.is_vouched);
             let run = async {
-                let driver = Driver::start(self.config, store, controls, meter, &tap).await?;
-                driver.run(self.config.dir.clone()).await
+                let driver = Driver::start(self.config, store, is_vouched, controls, meter, &tap);
+                driver.await?.run(self.config.dir.clone()).await
             };
             last = match run.await {
                 Ok((Exit::ForNow, status)) => status,
@@ -181,6 +184,10 @@ impl Life<'_> {
                 }
                 Err(error) => return Err(error),
             };
+            // Nothing else would clear a sole elder after a pause or a change of rate. The process has
+            // kept its disk, and a backup that is written over the folder is noticed as a copy.
+            self.is_vouched =
+                (last.standing, last.elders, last.stall) == (Standing::Elder, 1, None);
             let Some(reopened) = self.reopen().await? else { break };
             store = reopened;
             sleep(BETWEEN_RUNS).await;
@@ -198,8 +205,14 @@ impl Life<'_> {
                 warn!("{trouble}");
             }
         };
+        let mut was_gone = false;
         loop {
             let Controls { folder, stop, .. } = *self.controls.borrow_and_update();
+            // A word that turns up under a running node is fresh, whichever user has given it. But a disk
+            // that has been away may have come back as an image.
+            was_gone |= folder == Condition::Gone;
+            self.is_vouched &= folder != Condition::Gone;
+            self.is_vouched |= folder == Condition::Vouched && !was_gone;
             if stop {
                 return Ok(None);
             } else if folder == Condition::Gone {
@@ -214,7 +227,9 @@ impl Life<'_> {
                          needs again. To take disk back, use `node capacity`"
                     ));
                 }
-                match open(&config).await {
+                let opened = open(&config).await;
+                self.is_vouched |= opened.as_ref().is_ok_and(|store| store.journal.is_vouched());
+                match opened {
                     Ok(store) if folder == Condition::Whole => return Ok(Some(store)),
                     // Until the next look, the node would take it for broken still.
                     Ok(_) => {}

@@ -83,6 +83,8 @@ pub struct Status {
     pub zone: Option<String>,
     /// The generation that it has reached.
     pub generation: u64,
+    /// How many elders its section has.
+    pub elders: usize,
     /// Why it has not been admitted, while it is no member.
     pub refusal: Option<String>,
     /// The alarm, once it has seen two certified histories.

@@ -106,6 +106,10 @@ async fn join_come_back_and_leave(outcome: Standing) {
     let node = Running::start(config(dir.path(), Some(invite)));
     let before = standing(dir.path(), outcome).await;
     node.stop().await;
+    if outcome == Standing::Elder {
+        // It is the only one.
+        Store::vouch(dir.path()).unwrap();
+    }
 
     let node = Running::start(config(dir.path(), None));
     let after = standing(dir.path(), outcome).await;

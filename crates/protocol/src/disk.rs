@@ -87,7 +87,7 @@ pub enum Record {
 pub struct Journal {
     /// Whether it seems to be a copy, such as a backup, and so may lack votes that the node has cast.
     pub is_copy: bool,
-    /// Whether its owner has said, since the last head, that it is no backup.
+    /// Whether it is known, for this start, to be no backup and no snapshot: its owner has said so, or its key is new.
     pub is_vouched: bool,
     /// If it has been a copy, and a section has cleared it: the last generation of that section's history
     /// that the original can have seen.

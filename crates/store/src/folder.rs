@@ -9,7 +9,7 @@ use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::{Invite, Network, Notices, PublicKey, SecretKey, Ticket, codec};
 
 use crate::format::{self, Format};
-use crate::{Chunks, JournalFile, StoreError, files, mark};
+use crate::{Chunks, JournalFile, StoreError, files, word};
 
 /// Holds a node's key from when it is asked for until the invite comes.
 const RESERVED_KEY: &str = "node-key";
@@ -50,7 +50,7 @@ impl Condition {
         let missing = SUBFOLDERS.into_iter().find(|name| !dir.join(name).is_dir());
         if !dir.join(JOURNAL).exists() {
             Self::Gone
-        } else if mark::has_word(dir) {
+        } else if word::waits(dir) {
             Self::Vouched
         } else {
             missing.map_or(Self::Whole, Self::Lacks)
@@ -59,7 +59,7 @@ impl Condition {
 }
 
 impl Store {
-    /// Sets up `dir` for a node whose key is chosen already, as the founder's is.
+    /// Sets up `dir` for a node whose key is chosen already, as the founder's is, and vouches for its first start.
     pub fn create(dir: &Path, identity: &Identity) -> Result<Self, StoreError> {
         let network = network_of(&identity.invite)?;
         let folder = Folder::lock(dir)?;
@@ -67,7 +67,8 @@ impl Store {
             return Err(StoreError::Exists(dir.into()));
         }
         folder.set_up(&network, identity, true)?;
-        folder.open(None)
+        let store = folder.open(None)?;
+        Self::vouch(dir).map(|()| store)
     }
 
     /// Opens `dir`. If it holds no node, it is set up with `invite` and a fresh key, and keeps
@@ -78,6 +79,7 @@ impl Store {
             return Err(StoreError::NoInvite(dir.into()));
         }
         let folder = Folder::lock(dir)?;
+        let mut is_new = false;
         if !folder.has_node()? {
             let (invite, network) = invite.zip(network).ok_or_else(|| match folder.format {
                 Some(_) => StoreError::LostJournal(dir.into()),
@@ -85,7 +87,8 @@ impl Store {
             })?;
             // A reserved key may have come back with a backup from before the node's first start.
             let reserved = folder.reserved_key()?;
-            let (is_new, key) = (reserved.is_none(), reserved.unwrap_or_else(fresh_key));
+            is_new = reserved.is_none();
+            let key = reserved.unwrap_or_else(fresh_key);
             if invite.node.is_some_and(|node| node != key.public()) {
                 return Err(StoreError::OtherNodeKey(dir.into()));
             }
@@ -96,7 +99,10 @@ impl Store {
         if files::remove(&reserved).map_err(StoreError::at(&reserved))? {
             files::sync_parent(&reserved).map_err(StoreError::at(dir))?;
         }
-        folder.open(invite)
+        let mut store = folder.open(invite)?;
+        // A key that has just been made has no past that it could have forgotten.
+        store.journal.is_vouched |= is_new;
+        Ok(store)
     }
 
     /// The key that the node in `dir` will have, so that the steward can name it in the invite.
@@ -125,13 +131,13 @@ impl Store {
         unless_full(self.journal.set_identity(&self.identity), "the ticket")
     }
 
-    /// Gives the owner's word that the node in `dir` has not run since this copy of its folder was
-    /// made. It may be running.
+    /// Gives the owner's word that the node in `dir` has not run from any later state of its folder. The word is
+    /// good for one opening. The node may be running.
     pub fn vouch(dir: &Path) -> Result<(), StoreError> {
         if !Self::is_set_up(dir) {
             return Err(StoreError::NoInvite(dir.into()));
         }
-        mark::give_word(dir).map_err(StoreError::at(dir))
+        word::give(dir).map_err(StoreError::at(dir))
     }
 
     /// Whether `dir` holds a node. It may be running.

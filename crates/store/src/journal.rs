@@ -15,8 +15,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
 
-use crate::mark::{self, Mark, Recorded};
+use crate::mark::{Mark, Recorded};
 use crate::watched::{self, WatchedFile};
+use crate::word::{self, Word};
 use crate::{StoreError, files, format};
 
 /// Values of which only the latest counts, by name.
@@ -54,6 +55,7 @@ pub struct JournalFile {
     /// None while the journal is taken for a copy. The record of it then stays as it is, so the next
     /// opening finds the same.
     mark: Option<Mark>,
+    pub(crate) is_vouched: bool,
     _lock: Arc<File>,
 }
 
@@ -96,7 +98,8 @@ impl JournalFile {
         // On an overlay file system, the first opening for writing makes it another file.
         let file = File::options().write(true).open(&path);
         let id = file.and_then(|_| files::id(&path)).map_err(StoreError::at(&path))?;
-        let mut journal = Self { path, id, database: None, next: 0, mark: None, _lock: lock };
+        let mut journal =
+            Self { path, id, database: None, next: 0, mark: None, is_vouched: false, _lock: lock };
         journal.keep_reserve();
         if journal.read(|read| latest(read, format::KEY))? > Some(format::VERSION) {
             return Err(StoreError::Newer(journal.path));
@@ -111,9 +114,10 @@ impl JournalFile {
         let (recorded, dir) =
             (journal.read(|read| latest(read, "mark"))?, folder_of(&journal.path));
         journal.mark = Mark::find(dir, recorded).map_err(StoreError::at(dir))?;
-        if mark::take_word(dir).map_err(StoreError::at(dir))? {
+        let word = word::take(dir).map_err(StoreError::at(dir))?;
+        journal.is_vouched = word == Word::Whole;
+        if word != Word::Absent && journal.mark.is_none() {
             journal.append(&[Record::Trusted])?;
-            journal.with(|database| set(database, "vouched", &true))?;
         }
         Ok(journal)
     }
@@ -136,13 +140,18 @@ impl JournalFile {
         self.with(|database| set(database, "port", &port))
     }
 
+    /// Whether this opening has used up the owner's whole word, or has made the key.
+    pub fn is_vouched(&self) -> bool {
+        self.is_vouched
+    }
+
     /// What a node starts from.
     pub fn load(&mut self) -> Result<Journal, StoreError> {
-        let is_copy = self.mark.is_none();
+        let (is_copy, is_vouched) = (self.mark.is_none(), self.is_vouched);
         self.read(|read| {
             Ok(Journal {
                 is_copy,
-                is_vouched: latest(read, "vouched")?.unwrap_or_default(),
+                is_vouched,
                 cleared_at: latest(read, "cleared")?,
                 base: latest(read, "base")?,
                 old_steps: log(read, OLD_STEPS)?,
@@ -343,7 +352,6 @@ fn write(
                 }
                 Record::Head(section) => {
                     votes.retain(|_, _| false)?;
-                    latest.remove("vouched")?;
                     latest.insert("head", &*codec::encode(section))
                 }
                 Record::Gaps(gaps) => latest.insert("gaps", &*codec::encode(gaps)),
@@ -351,7 +359,7 @@ fn write(
                 Record::Routes(routes) => latest.insert("routes", &*codec::encode(routes)),
                 Record::Notices(notices) => latest.insert("notices", &*codec::encode(notices)),
                 Record::Abandoned(heads) => latest.insert("abandoned", &*codec::encode(heads)),
-                Record::Trusted => latest.remove("vouched"),
+                Record::Trusted => Ok(None),
                 Record::Cleared(at) => latest.insert("cleared", &*codec::encode(at)),
                 Record::Distrusted if mark.is_none() => latest.remove("mark"),
                 Record::Distrusted => Ok(None),

@@ -6,7 +6,7 @@
 //! | `lock` | nothing; a running node holds a lock on it |
 //! | `journal.redb` | the node's key together with its votes and history: see [`JournalFile`] |
 //! | `mark-N` | nothing; it shows whether the journal is a copy: see `mark.rs` |
-//! | `no-backup` | the owner's word that a copy is the latest, until the folder is next opened |
+//! | `no-backup` | half of the owner's word that the folder is the latest, until the folder is next opened |
 //! | `reserve` | space that is given up, a little at a time, when the journal finds the disk full |
 //! | `chunks/` | one file for each chunk: see [`Chunks`] |
 //! | `damaged/` | copies that could not be read, as `ADDRESS.bad`, until they are replaced |
@@ -26,6 +26,7 @@ mod journal;
 mod mark;
 mod watched;
 mod whereabouts;
+mod word;
 
 pub use chunks::{Chunks, free_bytes};
 pub use error::StoreError;

@@ -17,14 +17,11 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use sectionstore_os::{FileId, file_id};
-use sectionstore_protocol::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
 
 const PREFIX: &str = "mark-";
-/// The owner's word that the folder is no backup.
-const WORD: &str = "no-backup";
 
 /// What the journal records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,32 +75,6 @@ impl Mark {
             self.path = path;
         }
     }
-}
-
-/// Leaves the owner's word in `dir`. The file names itself, so that a copy of it says nothing.
-pub fn give_word(dir: &Path) -> io::Result<()> {
-    let temporary = dir.join(format!("{WORD}.new"));
-    files::remove(&temporary)?;
-    fs::File::create(&temporary)?;
-    fs::write(&temporary, codec::encode(&file_id(&temporary)?))?;
-    files::rename(&temporary, &dir.join(WORD))
-}
-
-/// Whether a word waits in `dir`, be it valid or not.
-pub fn has_word(dir: &Path) -> bool {
-    dir.join(WORD).exists()
-}
-
-/// Takes the word away, and says whether there was a valid one. It is good for one opening.
-pub fn take_word(dir: &Path) -> io::Result<bool> {
-    let path = dir.join(WORD);
-    let is_valid = match fs::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
-        said => said? == codec::encode(&file_id(&path)?),
-    };
-    files::remove(&path)?;
-    files::sync_parent(&path)?;
-    Ok(is_valid)
 }
 
 fn identify(path: &Path) -> io::Result<(FileId, Option<SystemTime>)> {

@@ -712,10 +712,27 @@ fn an_owners_word_is_good_for_one_folder_and_not_for_its_copies() {
     Store::vouch(&moved).unwrap();
     shell(scratch.path(), "cp -pR moved backup");
     assert!(!is_copy(&moved) && !is_copy(&moved) && is_copy(&backup));
-    let mut journal = Store::open(&moved, None).unwrap().journal;
-    assert!(journal.load().unwrap().is_vouched);
-    journal.append(&[Record::Head(Section::genesis(&cast().network))]).unwrap();
-    assert!(!journal.load().unwrap().is_vouched);
+}
+
+/// A second name for the word's file brings that very file back, as a snapshot of the disk does.
+#[test]
+fn an_owners_word_is_good_for_one_start_also_if_a_snapshot_brings_it_back() {
+    let scratch = tempdir().unwrap();
+    let dir = scratch.path().join("node");
+    let is_vouched = || Store::open(&dir, None).unwrap().journal.load().unwrap().is_vouched;
+    vote_in(&dir);
+    assert!(!is_vouched());
+    for is_given_again in [false, true] {
+        Store::vouch(&dir).unwrap();
+        shell(scratch.path(), "ln node/no-backup snapshot");
+        if is_given_again {
+            Store::vouch(&dir).unwrap();
+        }
+        assert!(is_vouched());
+        assert!(!is_vouched());
+        shell(scratch.path(), "mv snapshot node/no-backup");
+        assert!(!is_vouched());
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@
 use sectionstore_protocol::consensus::{Message, Proposal};
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::Change;
+use sectionstore_protocol::disk::Journal;
 use sectionstore_protocol::node::{Boot, Event, Node};
 use sectionstore_protocol::wire::{Note, NoteBody};
 use sectionstore_protocol::{Signature, Time, codec};
@@ -68,7 +69,8 @@ fn boot(scene: &NodeScene) -> Boot {
         release: Default::default(),
         network: scene.network.clone(),
         identity: scene.disk.identity.clone(),
-        journal: scene.disk.journal.clone(),
+        // Its tape has no answers to a roll call, and it must get as far as voting.
+        journal: Journal { is_vouched: true, ..scene.disk.journal.clone() },
         chunks: scene.disk.files().collect(),
         set_aside: scene.disk.set_aside().collect(),
         lost: Vec::new(),

@@ -63,7 +63,9 @@ impl File {
 
 impl Disk {
     pub(crate) fn new(identity: Identity) -> Self {
-        let (journal, entries, positions, files, set_aside) = Default::default();
+        let (entries, positions, files, set_aside) = Default::default();
+        // Its key is new.
+        let journal = Journal { is_vouched: true, ..Journal::default() };
         Self {
             identity,
             journal,
@@ -236,7 +238,7 @@ impl Disk {
                 (self.journal.head, self.journal.votes, self.journal.gaps) = Default::default();
             }
             Record::Head(section) => {
-                (self.journal.head, self.journal.is_vouched) = (Some(section), false);
+                self.journal.head = Some(section);
                 self.journal.votes = Vec::new();
             }
             Record::Vote(logged) => self.journal.votes.push(logged),
@@ -247,7 +249,7 @@ impl Disk {
             Record::Voucher(id, voucher) => _ = self.journal.vouchers.insert(id, voucher),
             Record::DropVoucher(id) => _ = self.journal.vouchers.remove(&id),
             Record::Abandoned(heads) => self.journal.abandoned = heads,
-            Record::Trusted => (self.journal.is_copy, self.journal.is_vouched) = (false, false),
+            Record::Trusted => self.journal.is_copy = false,
             Record::Cleared(at) => self.journal.cleared_at = Some(at),
             Record::Distrusted => self.journal.is_copy = true,
         }

@@ -24,6 +24,8 @@ pub fn describe(status: &Status, page: &mut MetricsPage) {
         ),
         ("elder_abstaining", "Whether it abstains until the next entry", Stall::Abstaining),
         ("elder_copied", "Whether it does not vote as its folder is a copy", Stall::Copied),
+        ("elder_awaiting_adults", "Whether too few adults have answered it", Stall::AwaitsAdults),
+        ("elder_awaiting_owner", "Whether it waits for `node vouch`", Stall::AwaitsOwner),
         ("elder_awaiting_disk", "Whether its votes wait for its disk", Stall::Disk),
         ("elder_awaiting_quorum", "Whether an entry is overdue", Stall::NoQuorum),
     ] {

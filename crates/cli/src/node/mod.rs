@@ -77,7 +77,7 @@ enum Command {
     Pause(NodeDir),
     /// End a pause
     Resume(NodeDir),
-    /// Say that this folder was moved, and is no backup: the node has run from no other copy since
+    /// Say that this folder is the node's latest, and no backup or snapshot, so that it votes without waiting
     Vouch(NodeDir),
     /// Before the first start, print the node's key, for an invite that no other node can use
     Key(NodeDir),

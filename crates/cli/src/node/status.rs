@@ -157,6 +157,13 @@ fn of_seat(status: &Status) -> Option<NodeProblem> {
             "This passes by itself, unless too many elders are away. If the folder was only moved, \
              run `node vouch`. Never do that for a backup."
         }
+        Stall::AwaitsAdults => {
+            "This passes by itself when they are back or removed. If they are gone for good, run \
+             `node vouch`. Never do that for a backup or a snapshot."
+        }
+        Stall::AwaitsOwner => {
+            "Run `node vouch` now, while the node runs. Never do that for a backup or a snapshot."
+        }
         Stall::Disk => "Check that its disk works and has room.",
         Stall::NoQuorum => "Keep the node running. If this lasts an hour, tell the steward.",
     };

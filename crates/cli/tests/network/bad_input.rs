@@ -101,6 +101,7 @@ fn a_folder_in_use_from_another_network_or_of_a_newer_format_is_left_alone() -> 
     shell.refuses("node --dir founder", "upgrade");
     shell.write("founder/format", format);
 
+    shell.run("node vouch --dir founder")?;
     let founder = shell.spawn("node --dir founder", "log");
     founder.says("Elder")?;
     let after = Shell::new().json(&format!("status --ticket {ticket}"))?;

@@ -153,6 +153,32 @@ fn a_copy_of_the_founder_admits_nobody_until_its_owner_vouches_for_it() -> Resul
     })
 }
 
+/// A second name for the word's file brings that very file back, as an image from before the first start would.
+#[test]
+fn a_founder_that_restarts_admits_nobody_until_its_owner_vouches_for_it() -> Result<()> {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    shell.script("ln founder/no-backup image")?;
+    let status = |dir| Status::read(&shell.path(dir));
+    let first = shell.spawn("node --dir founder", "first.log");
+    wait_until("its seat", || Ok(status("founder")?.standing == Standing::Elder))?;
+    drop(first);
+    shell.script("mv image founder/no-backup")?;
+
+    let founder = shell.spawn("node --dir founder", "log");
+    let join = format!("node --dir volunteer --invite {}", shell.run("steward invite")?);
+    let _volunteer = shell.spawn(&join, "others.log");
+    founder.says("`node vouch`")?;
+    sleep(ALONE);
+    let said = shell.command("node status --dir founder").output()?;
+    assert!(String::from_utf8(said.stdout)?.contains("Run `node vouch` now"));
+    assert_eq!(status("founder")?.generation, 0);
+
+    // The inner half alone, as when the node is a service under another user.
+    shell.script("touch founder/no-backup")?;
+    wait_until("the admission", || Ok(status("volunteer")?.standing == Standing::Adult))
+}
+
 /// The files keep their places, so the node's looks at its folder show nothing.
 #[test]
 fn a_backup_that_is_written_over_a_paused_node_is_a_copy() -> Result<()> {

@@ -142,6 +142,12 @@ impl Chain {
         section.prefix().depth() == 0 && self.is_member() && section.keys().len() == 1
     }
 
+    /// Whether it has the only seat, in a network that is meant to have more.
+    pub fn is_sole_elder(&self) -> bool {
+        let authority = &self.section.authority;
+        authority.seats.len() == 1 && authority.has(&self.key()) && self.network.params().elders > 1
+    }
+
     pub fn knows_rules(&self) -> bool {
         self.release.knows_rules(self.section.protocol)
     }

@@ -1,5 +1,7 @@
 //! Nodes come back with old disks: copies, which they notice, and snapshots, which they cannot.
 
+mod snapshots;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -78,10 +80,7 @@ fn a_quorum_that_has_forgotten_with_it_does_not_clear_an_elder_with_an_old_disk(
     }
 }
 
-/// Each sees just what it would if it had been switched off at the time of the snapshot, and the
-/// other f elders had died. Then it would have to vote.
 #[test]
-#[should_panic(expected = "fork: ")]
 fn more_than_f_elders_that_come_back_from_snapshots_fork_nothing() {
     restore_beside_those_cut_off(7, 0, World::restart_from);
 }

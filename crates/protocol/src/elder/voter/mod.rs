@@ -64,6 +64,15 @@ pub enum VoterEvent {
     Failed(String),
 }
 
+/// What its node knows of the disk that it has started from.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Start {
+    /// Whether the journal is a copy. The voter then waits for [`Voter::trust`] or [`Voter::echo`].
+    pub is_copy: bool,
+    /// Whether too few adults have answered. The voter then waits for [`Voter::release`].
+    pub is_held: bool,
+}
+
 /// One elder's part in deciding entries.
 pub struct Voter {
     height: Height,
@@ -74,6 +83,7 @@ pub struct Voter {
     vote_recovery: Option<VoteRecovery>,
     /// Whether the journal is a copy, which may lack votes of any slot.
     is_copy: bool,
+    is_held: bool,
     confirmations: Confirmations,
     missed_votes: MissedVotes,
     absent: BTreeSet<PublicKey>,
@@ -81,26 +91,19 @@ pub struct Voter {
 }
 
 impl Voter {
-    /// `logged` is the log of the slot after `cx.section`. An elder that is `restarted` may have
-    /// voted in an earlier run of the program.
-    pub fn new(cx: &mut Context, logged: Vec<Logged>, restarted: bool) -> Self {
-        Self::start(cx, logged, restarted, false)
-    }
-
-    /// The same for an elder whose journal is a copy.
-    pub fn from_copy(cx: &mut Context, logged: Vec<Logged>) -> Self {
-        Self::start(cx, logged, true, true)
-    }
-
-    fn start(cx: &mut Context, logged: Vec<Logged>, restarted: bool, is_copy: bool) -> Self {
+    /// `logged` is the log of the slot after `cx.section`. With a `start`, the elder may have voted in an
+    /// earlier run of the program.
+    pub fn new(cx: &mut Context, logged: Vec<Logged>, start: Option<Start>) -> Self {
+        let Start { is_copy, is_held } = start.unwrap_or_default();
         let mut log = Log::default();
         let mut voter = Self {
             height: Height::new(cx, &mut log, logged),
             recent_votes: RecentVotes::default(),
             early: BTreeMap::new(),
             log,
-            vote_recovery: restarted.then(|| VoteRecovery::new(cx)),
+            vote_recovery: start.map(|_| VoteRecovery::new(cx)),
             is_copy,
+            is_held,
             confirmations: Confirmations::default(),
             missed_votes: MissedVotes::new(cx.now),
             absent: BTreeSet::new(),
@@ -187,6 +190,12 @@ impl Voter {
         self.vote_recovery.as_ref()?.all_originals()
     }
 
+    /// Enough adults have answered since the node's start.
+    pub fn release(&mut self, cx: &mut Context) {
+        self.is_held = false;
+        self.advance(cx);
+    }
+
     /// The journal is no longer taken for a copy.
     pub fn trust(&mut self, cx: &mut Context) {
         self.is_copy = false;
@@ -254,6 +263,8 @@ impl Voter {
             self.height.stall(now, &self.log)
         } else if self.is_copy {
             Some(Stall::Copied)
+        } else if self.has_recovered() {
+            Some(Stall::AwaitsAdults)
         } else {
             Some(Stall::RecoveringVotes)
         }
@@ -340,8 +351,11 @@ impl Voter {
     }
 
     fn may_sign(&self) -> bool {
-        (!self.is_copy || self.height.echoes())
-            && self.vote_recovery.as_ref().is_none_or(VoteRecovery::is_satisfied)
+        !self.is_held && (!self.is_copy || self.height.echoes()) && self.has_recovered()
+    }
+
+    fn has_recovered(&self) -> bool {
+        self.vote_recovery.as_ref().is_none_or(VoteRecovery::is_satisfied)
     }
 
     /// Hands an elder's message to its slot, or back if that is neither this one nor a recent one.

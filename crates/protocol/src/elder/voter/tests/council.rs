@@ -129,7 +129,9 @@ impl Council {
         elder.section = elder.disk.head.clone();
         elder.out.tip = elder.section.tip();
         let log = elder.disk.votes.clone();
-        self.lend(i, |voter, cx| *voter = Some(Voter::new(cx, log, restarted)));
+        self.lend(i, |voter, cx| {
+            *voter = Some(Voter::new(cx, log, restarted.then(Default::default)))
+        });
         self.settle(i);
     }
 

@@ -78,14 +78,15 @@ impl Solo {
     pub fn start(&mut self, restarted: bool) {
         (self.appends, self.calls) = Default::default();
         let log = self.log.clone();
-        self.lend(|voter, cx| *voter = Some(Voter::new(cx, log, restarted)));
+        self.lend(|voter, cx| *voter = Some(Voter::new(cx, log, restarted.then(Default::default))));
     }
 
     /// The same from a disk that it knows to be a copy. Every other elder says that it holds no vote of its.
     pub fn start_as_copy(&mut self) {
         (self.appends, self.calls) = Default::default();
         let (log, own) = (self.log.clone(), self.own);
-        self.lend(|voter, cx| *voter = Some(Voter::from_copy(cx, log)));
+        let start = crate::elder::Start { is_copy: true, is_held: false };
+        self.lend(|voter, cx| *voter = Some(Voter::new(cx, log, Some(start))));
         for elder in (0..7).filter(|elder| *elder != own) {
             self.answer(elder, self.section.tip(), Response::OwnVotes(Vec::new()));
         }
