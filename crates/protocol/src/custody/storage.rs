@@ -28,6 +28,9 @@ use crate::{Address, Hash, Time};
 /// The rest before each pass over the copies that are set aside. It starts short, as many errors
 /// pass at once, and doubles, as a failing read is hard on a disk.
 const SALVAGE_REST: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
+/// A purge may name half a million copies, and most events look through all jobs. Readers are also
+/// refused while many are open. So few of its deletions are jobs at once, and half of the disk's writers stay free.
+const PURGED_AT_ONCE: usize = 8;
 
 /// What to do with a chunk.
 #[derive(Clone, Debug)]
@@ -158,6 +161,14 @@ impl SetAside {
     }
 }
 
+/// The files of purged copies, which have left the catalog and wait for their turn to be deleted.
+#[derive(Clone, Debug, Default)]
+struct Purged {
+    lens: Vec<(Address, u32)>,
+    /// The room that they take up.
+    bytes: u64,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Storage {
     /// What is stored, and what should be. Only this type changes what is *held*.
@@ -172,6 +183,7 @@ pub struct Storage {
     /// Bytes in files that could not be deleted.
     leaked: u64,
     aside: SetAside,
+    purged: Purged,
     running: BTreeMap<DiskId, Job>,
     waiting: VecDeque<Job>,
 }
@@ -236,7 +248,8 @@ impl Storage {
 
     /// The room, as it is while the work that has been asked for goes on.
     pub fn room(&self) -> DiskBudget {
-        let mut room = DiskBudget { capacity: self.capacity, load: self.load, used: self.used() };
+        let used = self.used() + self.purged.bytes;
+        let mut room = DiskBudget { capacity: self.capacity, load: self.load, used };
         for job in self.jobs() {
             match &job.work {
                 Work::Store(chunk) => {
@@ -290,19 +303,40 @@ impl Storage {
 
     /// Deletes a copy, even one that is set aside. From now on it is neither served nor claimed.
     pub fn discard(&mut self, cx: &mut Context, address: Address) {
-        let aside = self.aside.remove(&address);
-        if let Some(len) = self.catalog.release(address).or(aside) {
+        if let Some(len) = self.release(address) {
             self.submit(cx, address, Work::Delete(len), Purpose::Nobody);
         }
     }
 
-    /// Deletes those of `chunks` that have been purged. That needs no proofs.
-    fn purge(&mut self, cx: &mut Context, mut chunks: Vec<Address>) {
-        chunks.retain(|chunk| self.catalog.takedowns.is_purged(chunk));
-        if !chunks.is_empty() {
-            chunks.iter().for_each(|chunk| self.discard(cx, *chunk));
-            let takedowns = self.catalog.takedowns.clone();
-            self.catalog.forget(|chunk, _| takedowns.is_purged(chunk));
+    /// Gives the length of the file that is left behind, if there is one.
+    fn release(&mut self, address: Address) -> Option<u32> {
+        let aside = self.aside.remove(&address);
+        self.catalog.release(address).or(aside)
+    }
+
+    /// Forgets purged `chunks` at once, and has their files deleted in turn. That needs no proofs.
+    fn purge(&mut self, mut chunks: Vec<Address>) {
+        for chunk in &chunks {
+            if let Some(len) = self.release(*chunk) {
+                self.purged.lens.push((*chunk, len));
+                self.purged.bytes += footprint(len);
+            }
+        }
+        chunks.sort_unstable();
+        self.catalog.forget(|chunk, _| chunks.binary_search(chunk).is_ok());
+    }
+
+    fn delete_purged(&mut self, cx: &mut Context) {
+        let is_deletion = |job: &&Job| matches!(job.work, Work::Delete(_));
+        while let Some(&(address, len)) = self.purged.lens.last()
+            && self.jobs().filter(is_deletion).count() < PURGED_AT_ONCE
+        {
+            self.purged.lens.pop();
+            self.purged.bytes -= footprint(len);
+            // It may have been stored again, under a notice of the root that does not list it.
+            if !self.expects(&address) || self.catalog.takedowns.is_purged(&address) {
+                self.submit(cx, address, Work::Delete(len), Purpose::Nobody);
+            }
         }
     }
 
@@ -320,7 +354,8 @@ impl Storage {
         if has_changed {
             let is_here = |chunk: &Address| self.knows(chunk);
             let purged = self.catalog.takedowns.all(Takedown::Purged).filter(is_here).collect();
-            self.purge(cx, purged);
+            self.purge(purged);
+            self.delete_purged(cx);
         }
         has_changed
     }
@@ -380,7 +415,9 @@ impl Storage {
                 self.load.add(footprint(chunk.bytes.len() as u32));
                 self.catalog.hold(address, chunk.bytes.len() as u32);
                 // It may have been on its way when the notice came.
-                self.purge(cx, vec![address]);
+                if self.catalog.takedowns.is_purged(&address) {
+                    self.purge(vec![address]);
+                }
             }
             (Work::Store(_), Err(_)) => self.stuck = true,
             (Work::Delete(_), Ok(_)) => self.stuck = false,
@@ -396,6 +433,7 @@ impl Storage {
             }
         }
         self.start(cx, address);
+        self.delete_purged(cx);
         Some((job, result))
     }
 
@@ -455,8 +493,36 @@ impl Storage {
 mod tests {
     use super::*;
     use crate::history::Section;
+    use crate::notice::List;
     use crate::testing::{Cast, key};
-    use crate::{Params, Time};
+    use crate::{Notices, Params, Time};
+
+    #[test]
+    fn a_large_purge_is_forgotten_at_once_and_deleted_a_few_files_at_a_time() {
+        let cast = Cast::new(Params::default());
+        let chunks = Vec::from_iter((0..5000u32).map(|n| Address::of_chunk(&n.to_be_bytes())));
+        let (kept, purged) = chunks.split_first().unwrap();
+        let ((list, pieces), mut notices) =
+            (List::new(purged.iter().map(|chunk| chunk.0)), Notices::default());
+        notices.amend_root(&cast.network, cast.root(), |root| root.purged = list).unwrap();
+        notices.add_pieces(&pieces);
+        let (network, key, address) = (&cast.network, &key("node", 0), cast.address(0));
+        let (section, book, notices) = (&Section::genesis(network), &Default::default(), &notices);
+        let (now, out) = (Time::default(), &mut Default::default());
+        let cx = &mut Context { now, network, key, address, section, book, notices, out };
+        let mut storage = Storage::new(None, chunks.iter().map(|chunk| (*chunk, 10)).collect());
+
+        assert!(storage.follow_notices(cx));
+        assert!(storage.catalog.holds(kept) && !purged.iter().any(|chunk| storage.knows(chunk)));
+        let mut deleted = BTreeSet::new();
+        while let Some(id) = storage.running.keys().next().copied() {
+            let left = chunks.len() - deleted.len();
+            assert_eq!(storage.jobs().count(), PURGED_AT_ONCE.min(left - 1));
+            assert_eq!(storage.room().used, left as u64 * footprint(10));
+            deleted.insert(storage.finish(cx, id, Ok(Done::Durable)).unwrap().0.address);
+        }
+        assert_eq!(deleted, purged.iter().copied().collect());
+    }
 
     #[test]
     fn a_file_that_a_failed_store_has_left_is_not_vouched_for() {
