@@ -10,6 +10,7 @@ mod require;
 mod revoke;
 mod rivals;
 mod root;
+mod suspects;
 mod undone;
 mod withdraw;
 mod withdrawals;
@@ -44,6 +45,8 @@ pub enum Command {
     Ledger(revoke::ShowLedger),
     /// Take back grants or invites
     Revoke(revoke::Revoke),
+    /// Show the members that bring chunks under a revoked grant
+    Suspects(suspects::Suspects),
     /// Revoke an invite and print another for the same person, as after a dead disk
     Reissue(revoke::Reissue),
     /// Name all of the network's stable contacts, which keep old tickets and invites working
@@ -153,6 +156,7 @@ impl Command {
             Self::Relays(relays) => relays.run(console).await,
             Self::Ledger(ledger) => ledger.run(console),
             Self::Revoke(revoke) => revoke.run(console).await,
+            Self::Suspects(args) => args.run(console).await,
             Self::Reissue(reissue) => reissue.run(console).await,
             Self::Contacts(contacts) => contacts.run(console).await,
             Self::ReplaceKey(replace) => replace.run(console).await,

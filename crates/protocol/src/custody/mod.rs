@@ -19,10 +19,11 @@
 //!
 //! The other parts: `serve` and `inventory` answer requests, with bytes or "not here". `refusers` is
 //! how an elder finds that an adult will not store, and `outage` says if a disk may be full only for
-//! now. `catalog` knows which chunks the node has or has heard of, and `storage` owns it and the work
+//! now. `bringers` notes who brings chunks under a revoked grant. `catalog` knows which chunks the node has or has heard of, and `storage` owns it and the work
 //! on the disk. `peers` and `proofs` ask other adults on behalf of the rules above. This file hands
 //! each event to its part, and the messages are in [`wire::custody`].
 
+mod bringers;
 mod catalog;
 mod evict;
 mod flags;
@@ -273,6 +274,7 @@ impl Custody {
         match request {
             Request::List { prefix, after } => return Ok(catalog.list(prefix, after, |_| true)),
             Request::Lost { after } => return Ok(catalog.list_lost(after)),
+            Request::Bringers => return Ok(self.storage.bringers.list(catalog)),
             // These cost a pass over the catalog, so they are for members only. A member whose
             // admission we have not heard of yet will ask again.
             Request::ListShare { .. } | Request::Compare { .. } if !cx.section.knows(&from) => {

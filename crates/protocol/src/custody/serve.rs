@@ -11,6 +11,7 @@ use super::storage::{Job, Purpose, Question, RequestKind, Shown, Storage, Work};
 use super::vouchers;
 use crate::chunk::{self, Chunk, Slice, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
+use crate::history::Join;
 use crate::io::{Context, Origin};
 use crate::names::Version;
 use crate::network::{HOLDERS, RECEIPTS};
@@ -192,6 +193,9 @@ impl Server {
                 if !storage.fits(address, chunk) {
                     storage.turned_away();
                     return Err(Refusal::Full);
+                }
+                if let Some(member) = invite_of(cx, from, shown) {
+                    storage.bringers.note(cx, &storage.catalog, (*address, chunk), member);
                 }
                 Work::Store(Chunk::clone(chunk))
             }
@@ -462,13 +466,22 @@ fn sender(cx: &Context, from: &Origin, shown: &Shown) -> Sender {
     if cx.section.knows(&from.key) {
         return Sender::Node;
     }
-    let join = if let Shown::Join(join) = shown { Some(join) } else { None };
-    let join = join.filter(|join| join.key == from.key && join.verify(cx.network));
-    match join.map(|join| cx.is_live(join.invitation.credential(cx.network))) {
+    match own_join(cx, from, shown).map(|join| cx.is_live(join.invitation.credential(cx.network))) {
         Some(Some(true)) => Sender::Node,
         Some(_) => Sender::RevokedNode,
         None => Sender::Stranger,
     }
+}
+
+fn own_join<'a>(cx: &Context, from: &Origin, shown: &'a Shown) -> Option<&'a Join> {
+    let Shown::Join(join) = shown else { return None };
+    (join.key == from.key && join.verify(cx.network)).then_some(join)
+}
+
+/// The address by which the steward could revoke the sender.
+fn invite_of(cx: &Context, from: &Origin, shown: &Shown) -> Option<Address> {
+    let shown = || Some(own_join(cx, from, shown)?.invitation.address(cx.network));
+    cx.section.member_with(&from.key).map(|(address, _)| *address).or_else(shown)
 }
 
 fn is_as_small_as_a_version(copy: &Known) -> bool {

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, Range};
 use std::time::Duration;
 
+use super::bringers::Bringers;
 use super::catalog::Catalog;
 use super::outage::Outage;
 use super::room::{DiskBudget, Load, Watermark};
@@ -178,6 +179,7 @@ pub struct Storage {
     capacity: Option<u64>,
     pub load: Load,
     pub outage: Outage,
+    pub bringers: Bringers,
     /// Whether the last store failed, and no room has been made since.
     stuck: bool,
     /// Bytes in files that could not be deleted.

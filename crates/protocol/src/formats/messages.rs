@@ -70,6 +70,7 @@ fn custody_requests(parts: &Parts) -> Vec<custody::Request> {
         Request::LostStamp { address },
         Request::Vouch { chunks: vec![address] },
         Request::StoreVouched { address, chunk: Box::new(parts.chunk()), voucher: voucher(parts) },
+        Request::Bringers,
     ]
 }
 
@@ -145,6 +146,7 @@ fn custody_responses(parts: &Parts) -> Vec<custody::Response> {
         Response::Stock(stats),
         Response::Stamp(Box::new(parts.chunk().stamp)),
         Response::Voucher(voucher(parts)),
+        Response::Brought(vec![(ADDRESS, OTHER)]),
     ]
 }
 

@@ -13,6 +13,8 @@ use crate::{Address, Hash, Prefix, Release, Share, Stamp};
 
 /// The most addresses in one message: 70 KB, which takes a slow link a few seconds.
 pub const PAGE: usize = 2048;
+/// The most chunks in a [`Response::Brought`], which is then as long.
+pub const MAX_BROUGHT: usize = PAGE / 2;
 /// The time to allow for each address in a list, which may get a kilobyte a second of a slow
 /// and busy link.
 pub(crate) const TIME_TO_LIST: Duration = Duration::from_millis(40);
@@ -71,6 +73,9 @@ pub enum Request {
     /// Like [`Request::Store`], for a chunk that was refused as revoked. It is taken from anyone if the
     /// voucher names it, the signer's invite is live, and the callee can get it from no neighbour.
     StoreVouched { address: Address, chunk: Box<Chunk>, voucher: Box<Voucher> },
+    /// Who has brought the latest chunks that the node has taken under a revoked grant, and that it knew of
+    /// fewer than four copies of? Gives [`Response::Brought`]. Protocol 4 lacks it.
+    Bringers,
 }
 
 /// Why a chunk is fetched, the most pressing first.
@@ -100,7 +105,7 @@ impl Request {
                 Priority::Spare
             }
             Self::Prove { .. } | Self::Stamp { .. } | Self::LostStamp { .. } => Priority::Scrub,
-            Self::Vouch { .. } => Priority::Scrub,
+            Self::Vouch { .. } | Self::Bringers => Priority::Scrub,
         }
     }
 }
@@ -144,6 +149,11 @@ pub enum Response {
     Stock(Stats),
     Stamp(Box<Stamp>),
     Voucher(Box<Voucher>),
+    /// Each chunk with the member that it came from. It is the node's own word.
+    Brought(
+        #[serde(deserialize_with = "crate::codec::at_most::<MAX_BROUGHT, _, _>")]
+        Vec<(Address, Address)>,
+    ),
 }
 
 impl From<Response> for super::Response {

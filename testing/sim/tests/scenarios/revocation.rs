@@ -398,6 +398,33 @@ fn one_member_cannot_have_new_chunks_kept_under_a_revoked_grant() {
 }
 
 #[test]
+fn nodes_say_who_has_brought_a_new_chunk_under_a_revoked_grant_and_nothing_of_ordinary_repair() {
+    let mut world = one_section(6, 4, 14);
+    let (client, grant) = (world.add_client(), world.cast().grant());
+    let saved = world.save(client, 30);
+    world.run_for(secs(60));
+    revoke(&mut world, [grant.credential().item]);
+    let newcomers = [(); 4].map(|()| world.add_node());
+    world.run_until("promotions", secs(180), |w| newcomers.iter().all(|node| w.is_adult(*node)));
+    assert!(saved.iter().any(|it| world.keepers(it).iter().any(|node| newcomers.contains(node))));
+
+    let (address, chunk) = world.new_chunk(1024);
+    let [holder, member, ..] = world.holders(&address)[..] else { panic!() };
+    let store = custody::Request::Store { address, chunk: chunk.into(), join: None };
+    world.inject_call(member, holder, store.into());
+    world.run_for(secs(120));
+    let (mut passed_on, first) = (0, (address, world.address(member)));
+    for node in world.nodes() {
+        let reply = world.ask(node, custody::Request::Bringers.into()).unwrap().response;
+        let Response::Custody(custody::Response::Brought(brought)) = reply else { panic!() };
+        assert!(brought.iter().all(|(chunk, _)| *chunk == address), "repair is noted");
+        assert!(node != holder || brought == [first], "{brought:?}");
+        passed_on += brought.iter().filter(|(_, from)| *from == world.address(holder)).count();
+    }
+    assert!(passed_on > 0, "no fetched copy is noted");
+}
+
+#[test]
 fn a_list_that_nobody_has_is_never_adopted_and_does_not_hold_up_the_root() {
     let mut world = one_section(7, 4, 8);
     let (client, honest) = (world.add_client(), world.nodes());

@@ -410,6 +410,7 @@ impl Fetcher {
                 }
                 if storage.fits(&address, &chunk) && !storage.expects(&address) {
                     self.storing.insert(address);
+                    storage.bringers.note(cx, &storage.catalog, (address, &chunk), source);
                     storage.submit(cx, address, Work::Store(*chunk), Purpose::Fetch);
                 }
                 return Ok(());
