@@ -50,6 +50,10 @@ pub enum Error {
     )]
     UnconfirmedSection(Prefix),
     #[error(
+        "too many members of section /{0} are silent to tell what it stores; try again once they are back or removed"
+    )]
+    UnheardSection(Prefix),
+    #[error(
         "it has too many chunks to go through at once, or too many that are missing or repeated"
     )]
     TooVast,

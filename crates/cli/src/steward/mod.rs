@@ -1,15 +1,18 @@
 //! The steward's commands. Signing needs no network, so the keys can stay on an offline machine. What
 //! does need one, as [`announce`] and parts of [`refound`], needs no key.
 
+mod adopt;
 mod announce;
 mod clear;
 mod folder;
 mod ledger;
+mod purge;
 mod refound;
 mod require;
 mod revoke;
 mod rivals;
 mod root;
+mod session;
 mod suspects;
 mod undone;
 mod withdraw;
@@ -62,7 +65,9 @@ pub enum Command {
     /// Have all nodes and gateways refuse a record to readers. This can be undone
     Withdraw(withdraw::Withdraw),
     /// Have all nodes delete what has been withdrawn, for good. This needs the root key
-    Purge(withdraw::Purge),
+    Purge(purge::Purge),
+    /// List the records that 0.3.0 or the library has saved without a name
+    Adopt(adopt::Adopt),
     /// Ask all who run an older protocol to upgrade, and print a ticket that spreads the news
     RequireProtocol(require::Args),
     /// As a last resort, give new elders to sections whose quorum is gone for good
@@ -149,6 +154,7 @@ impl Command {
             Self::Refound(args) => args.run(console).await,
             Self::Withdraw(args) => args.run(console).await,
             Self::Purge(args) => args.run(console).await,
+            Self::Adopt(args) => args.run(console).await,
             Self::ClearAlarm(args) => args.run(console).await,
             Self::Init(init) => init.run(console),
             Self::Invite(invites) => invites.run(console),

@@ -1,5 +1,7 @@
 //! What a withdrawal and a purge must leave alone, whatever publishers do to steer them.
 
+mod nameless;
+
 use std::collections::BTreeSet;
 use std::fs;
 
@@ -47,7 +49,12 @@ impl Archive {
         self.shell.run(&format!("put {folder} --into {name}/{folder} --grant {name}.grant"))
     }
 
+    /// As if the earlier withdrawals were a minute old, so that no purge waits for gateways' notes.
     fn steward(&self, line: &str) -> Result<String> {
+        let file = self.shell.path("steward/withdrawals.json");
+        if let Ok(noted) = fs::read_to_string(&file) {
+            fs::write(file, noted.replace("signed_at", "was_signed_at"))?;
+        }
         self.shell.run(&format!("steward {line} --yes"))
     }
 
@@ -211,9 +218,10 @@ fn a_purge_that_was_never_signed_does_not_ride_on_the_next() -> Result<()> {
     archive.scan("box/scan", 3000)?;
     archive.scan("illegal", 3000)?;
     archive.add("letters", "box")?;
-    let moved = shell.script("mkdir moved; cp -r box moved/kept; sectionstore put moved")?;
+    shell.script("mkdir moved; cp -r box moved/kept")?;
     archive.steward("withdraw letters/box/scan")?;
     archive.steward(&format!("withdraw {}", shell.run("put illegal")?))?;
+    let moved = archive.save_unlisted("moved")?;
     let file = shell.path("steward/withdrawals.json");
     let mut noted: serde_json::Value = serde_json::from_slice(&fs::read(&file)?)?;
     noted["all"][0]["purged"] = std::mem::replace(&mut noted["all"][0]["withdrawn"], json!([]));

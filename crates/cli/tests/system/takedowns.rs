@@ -52,6 +52,13 @@ impl Archive {
         })
     }
 
+    /// A `put` would give the same, but make it a record of its own, which spares.
+    fn link(&self, what: &str) -> Result<String> {
+        self.shell.script("rm -rf got")?;
+        let got = self.shell.json(&format!("get {what} -o got"))?;
+        Ok(serde_json::from_value(got["link"].clone())?)
+    }
+
     fn chunks(&self, file: &str) -> Result<BTreeSet<Address>> {
         let address = |chunk| sectionstore_protocol::Address::of_chunk(chunk).to_string().parse();
         let bytes = fs::read(self.shell.path(file))?;
@@ -62,7 +69,7 @@ impl Archive {
 #[test]
 fn a_withdrawn_bag_is_refused_to_all_repaired_meanwhile_and_comes_back_whole() -> Result<()> {
     let mut archive = Archive::new()?;
-    let own = format!("/a/{}", archive.shell.run("put box-17/scan")?);
+    let own = format!("/a/{}", archive.link("letters/box-17/scan")?);
     let scan = ["/c/letters/box-17/scan", "/c/letters@1/box-17/scan?view", &own];
     archive.gives("200", &scan)?;
     let shown = archive.shell.script("! sectionstore steward withdraw letters/box-17 2>&1")?;
@@ -80,7 +87,7 @@ fn a_withdrawn_bag_is_refused_to_all_repaired_meanwhile_and_comes_back_whole() -
     assert!(archive.shell.run("audit letters")?.contains("TAKEN DOWN \"box-17/\""));
 
     // Once no other bag needs the file that they share, it goes too. It comes back with either.
-    let shared = format!("/a/{}", archive.shell.run("put box-18/bagit.txt")?);
+    let shared = format!("/a/{}", archive.link("letters/box-18/bagit.txt")?);
     archive.shell.run("steward withdraw letters/box-18 --yes")?;
     archive.gives("451", &[&shared])?;
     archive.shell.run("steward withdraw --undo 2 --yes")?;
@@ -195,7 +202,7 @@ fn until_it_asks(shell: &Shell, line: &str) -> Result<Job> {
     Ok(job)
 }
 
-/// A stranger's folder has a scan that a long `put` has saved too, but not yet published.
+/// A stranger's folder has a folder that a long `put` has saved too, but not yet published.
 #[test]
 fn a_put_publishes_nothing_that_was_purged_while_it_ran() -> Result<()> {
     let archive = Archive::new()?;
@@ -205,9 +212,9 @@ fn a_put_publishes_nothing_that_was_purged_while_it_ran() -> Result<()> {
     shell.script("mkdir many; touch many/{a..z}")?;
     shell.run("put many --into letters/many --grant grant")?;
     let put = until_it_asks(shell, "put new --into letters --grant grant")?;
-    shell.script("cp -r new junk; echo bad > junk/bad")?;
+    shell.script("mkdir junk; cp -r new junk/; echo bad > junk/bad")?;
     shell.run(&format!("steward withdraw {} --yes", shell.run("put junk")?))?;
-    assert!(shell.run("steward purge 1 --yes")?.contains("deletes 3 chunks"));
+    assert!(shell.run("steward purge 1 --yes")?.contains("deletes 4 chunks"));
     let scan = archive.chunks("new/scan")?;
     wait_until("no copy", || Ok(archive.network.census()?.chunks().is_disjoint(&scan)))?;
     shell.write("go", "");
@@ -220,11 +227,11 @@ fn a_put_publishes_nothing_that_was_purged_while_it_ran() -> Result<()> {
 /// The command waits for "yes" as long as the steward likes.
 #[test]
 fn purge_races_a_version() -> Result<()> {
-    let Archive { network, shell, .. } = &Archive::new()?;
-    shell.script("mkdir draft; head -c 9000 /dev/urandom > draft/scan")?;
-    let saved = shell.run("put draft")?;
+    let archive @ Archive { network, shell, .. } = &Archive::new()?;
+    shell.script("mkdir -p draft/in; head -c 9000 /dev/urandom > draft/in/scan")?;
     shell.script("echo bad > draft/bad")?;
     let draft = shell.run("put draft")?;
+    let saved = archive.link(&format!("{draft}/in"))?;
     shell.run(&format!("steward withdraw {draft} --yes"))?;
     let purge = until_it_asks(shell, "steward purge 1")?;
     // As by a `put --into` that had sent these chunks before they were withdrawn.
@@ -235,6 +242,6 @@ fn purge_races_a_version() -> Result<()> {
     assert_eq!(purge.count("has been published meanwhile"), 1);
     shell.run("steward withdraw --undo 1 --yes")?;
     wait_until("the scan", || {
-        Ok(shell.script("sectionstore get drafts/scan -o - | cmp - draft/scan").is_ok())
+        Ok(shell.script("sectionstore get drafts/scan -o - | cmp - draft/in/scan").is_ok())
     })
 }

@@ -196,7 +196,7 @@ async fn a_purge_reads_what_versions_share_once_and_names_those_that_it_cannot_r
     let look = async |newest: &CollectionVersion, sparing: &Sparing| {
         let heads = [(newest.name().clone(), newest.head())].into();
         let lines = std::slice::from_ref(&line);
-        let cover = cover_names(&memory.reader(), lines, sparing, &heads).await.unwrap().0;
+        let cover = cover_names(&memory.reader(), lines, sparing, (&heads, None)).await.unwrap().0;
         let unread = BTreeSet::from_iter(cover.unread_in.iter().map(|root| root.to_string()));
         (cover.lines[0].covered.len(), Vec::from_iter(unread).join(" "))
     };
@@ -239,7 +239,8 @@ async fn purge_among(
     let heads = [(newest.name().clone(), newest.head())].into();
     let given_up = given_up.iter().map(|root| root.parse().unwrap()).collect();
     let sparing = Sparing { earlier_versions: true, given_up, ..Sparing::default() };
-    let mut cover = cover_names(&memory.reader(), &[line], &sparing, &heads).await.unwrap().0;
+    let mut cover =
+        cover_names(&memory.reader(), &[line], &sparing, (&heads, None)).await.unwrap().0;
     let unread = BTreeSet::from_iter(cover.unread_in.iter().map(|root| root.to_string()));
     (cover.lines.remove(0).covered, Vec::from_iter(unread))
 }

@@ -28,9 +28,8 @@ impl Bringers {
         member: Address,
     ) {
         // That is ordinary repair.
-        let is_backed = catalog
-            .get(&address)
-            .is_some_and(|it| it.was_held || it.claims.count() as usize >= RECEIPTS);
+        let is_backed =
+            catalog.get(&address).is_some_and(|it| it.was_held || it.claims.count() >= RECEIPTS);
         if !is_backed && cx.check_grant(&chunk.stamp) == Err(Refusal::Chunk(BadChunk::Revoked)) {
             self.0.push_back((address, member));
             self.0.drain(..self.0.len().saturating_sub(MAX_BROUGHT));

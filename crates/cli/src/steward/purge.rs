@@ -1,0 +1,289 @@
+//! `steward purge`, which has nodes delete what has been withdrawn, and cannot be undone.
+//!
+//! It deletes only chunks that the chosen withdrawals were shown to have, and that no other record needs. It
+//! refuses unless it can be sure of that, shows what is left, and signs only after the steward's word.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use sectionstore_client::adopt::Seeking;
+use sectionstore_client::cover::{LineOutcome, TakedownLine};
+use sectionstore_client::{Client, Link, NetworkCover, Reference, Root, Sparing};
+use sectionstore_protocol::notice::List;
+use sectionstore_protocol::{Address, Name, Notices};
+use serde_json::json;
+
+use super::adopt;
+use super::announce::store_and_deliver;
+use super::folder::{RootKey, Steward};
+use super::session::SharedFlags;
+use super::withdrawals::{LOST, UNRECORDED, Withdrawal, Withdrawals};
+use crate::console::{self, Console, count, note};
+
+/// How old a withdrawal must be. By then publishers have heard of it, and gateways have sent the notes of
+/// what they had acknowledged before. A small file can be seen in no other way.
+const NOTES_ARRIVE_WITHIN: Duration = Duration::from_secs(35);
+/// How often a purge looks for further versions after the steward's word, before it gives up.
+const LAST_LOOKS: usize = 8;
+/// A look that takes no longer leaves no more time for a version than the notice takes to spread.
+const QUICK_LOOK: Duration = Duration::from_secs(3);
+/// So many unread versions are named in an error.
+const MOST_NAMED: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Purge {
+    /// The withdrawals, as `steward withdraw --list` shows them
+    #[arg(value_name = "NUMBER", required = true)]
+    numbers: Vec<u64>,
+    /// Spare this record too. That is needed only for one that is not listed, and is small or lies inside what is purged
+    #[arg(long, value_name = "LINK")]
+    spare: Vec<Link>,
+    /// Go on although a part of NAME@VERSION, of any version of NAME, or of a LINK cannot be read. What that part shares with these is lost
+    #[arg(long, value_name = "VERSION")]
+    give_up: Vec<Root>,
+    /// Go on although a section has been re-founded. Check first that `log` shows every name's versions
+    #[arg(long)]
+    after_refounding: bool,
+    #[command(flatten)]
+    root_key: RootKey,
+    #[command(flatten)]
+    common: SharedFlags,
+}
+
+impl Purge {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let work = async |client: &Client, steward, withdrawals| {
+            self.purge(client, steward, withdrawals, console).await
+        };
+        self.common.run(work).await
+    }
+
+    /// It deletes only what the steward's own record has. The notice's list may be a thief's.
+    async fn purge(
+        &self,
+        client: &Client,
+        mut steward: Steward,
+        mut withdrawals: Withdrawals,
+        console: Console,
+    ) -> Result<()> {
+        let dir = &self.common.folder.dir;
+        let root_key = self.root_key.read(dir, &steward.network)?;
+        let chosen = self.numbers.iter().map(|number| withdrawals.index(*number));
+        let chosen = chosen.collect::<Result<BTreeSet<_>>>()?;
+        ensure!(
+            chosen.iter().all(|at| withdrawals.all[*at].what != UNRECORDED),
+            "that withdrawal was not made in this folder, and may be a thief's: withdraw the records \
+             that you mean by name, undo it, and purge those"
+        );
+        ensure!(
+            chosen.iter().all(|at| !withdrawals.all[*at].what.starts_with(LOST)),
+            "those chunks were withdrawn as lost, so a purge could delete only what has come back: \
+             undo that withdrawal if they have, and withdraw what should go by its link or path"
+        );
+        await_notes(chosen.iter().map(|at| &withdrawals.all[*at])).await;
+        // Publishers keep away only from what is withdrawn, and may publish after the last look.
+        let takedowns = client.takedowns().await?;
+        let mut lines = Vec::from_iter(chosen.iter().map(|at| withdrawals.all[*at].line(true)));
+        lines.iter_mut().for_each(|line| line.holds_in_versions = line.outlasts_edits(&takedowns));
+        let mut sparing = self.sparing(&steward, &withdrawals, &chosen);
+        let found = self.cover(client, &lines, &sparing).await?;
+        let notices = &mut steward.notices;
+        let (last, mut purged) = (notices.root().purged.clone(), withdrawals.purged());
+        purged.extend(notices.items(&last).map(|item| Address(*item)));
+        ensure!(
+            notices.missing().all(|piece| !last.pieces().contains(&piece))
+                || List::new(purged.iter().map(|chunk| chunk.0)).0 == last,
+            "the list of earlier purges has not come from the network: try again"
+        );
+
+        let others = withdrawals.all.iter().enumerate().filter(|(at, _)| !chosen.contains(at));
+        let shared = BTreeSet::from_iter(others.flat_map(|(_, other)| other.withdrawn.clone()));
+        let covered = found.cover.lines.iter().flat_map(|line| &line.covered);
+        let mut goes = BTreeSet::from_iter(covered.filter(|c| !shared.contains(c)).copied());
+        ensure!(
+            goes.iter().all(|chunk| takedowns.of(chunk).is_some()),
+            "nothing is purged, as nodes still serve some of this: run `steward withdraw --again` first"
+        );
+        let sifted = client.sift(goes.difference(&purged).copied().collect(), Duration::MAX).await;
+        goes.retain(|chunk| !sifted.needed.contains(chunk) && !sifted.unread.contains(chunk));
+        let (mut text, mut shown, mut warnings) = (Vec::new(), Vec::new(), Vec::new());
+        for ((at, line), outcome) in chosen.iter().zip(&lines).zip(&found.cover.lines) {
+            let withdrawal = &mut withdrawals.all[*at];
+            let before = withdrawal.withdrawn.len();
+            withdrawal.purged.extend(withdrawal.withdrawn.extract_if(.., |c| goes.contains(c)));
+            text.push(deletion(withdrawal, before - withdrawal.withdrawn.len(), outcome));
+            shown.push(withdrawal.describe(outcome.spared));
+            if !line.holds_in_versions && outcome.spared > 0 {
+                warnings.push(editable(withdrawal));
+            }
+        }
+        let unread = format!(
+            "no node gives {} now, and what cannot be read is not purged: try again later",
+            count(sifted.unread.len(), "chunk")
+        );
+        let has_any = chosen.iter().any(|at| !withdrawals.all[*at].purged.is_empty());
+        ensure!(has_any || sifted.unread.is_empty(), "{unread}");
+        warnings.extend((!sifted.unread.is_empty()).then_some(unread));
+        text.extend(warnings.iter().map(|warning| format!("Careful: {warning}")));
+        console.report(&json!({ "withdrawals": shown, "warnings": warnings }), text.join("\n"))?;
+        console::confirm(
+            self.common.yes,
+            "this cannot be undone, and the same bytes can never be saved again",
+        )
+        .await?;
+        sparing.looked_at = found.heads;
+        self.look_again(client, &lines, sparing, &goes).await?;
+
+        purged.extend(withdrawals.purged());
+        let (list, pieces) = List::new(purged.iter().map(|chunk| chunk.0));
+        notices.amend_root(&steward.network, &root_key, |notice| notice.purged = list)?;
+        notices.add_pieces(&pieces);
+        // First, so that the same command can finish what a failure has left.
+        withdrawals.save(dir)?;
+        store_and_deliver(client, steward, Notices::root_alone)
+            .await?
+            .run(client, self.common.patience)
+            .await?;
+        note(
+            "Nodes delete their copies within seconds, and those that are off when they next start.",
+        );
+        Ok(())
+    }
+
+    /// Only the `chosen` withdrawals cover paths. Any other may be undone, and so spares what it has.
+    fn sparing(
+        &self,
+        steward: &Steward,
+        withdrawals: &Withdrawals,
+        chosen: &BTreeSet<usize>,
+    ) -> Sparing {
+        let seeking = Seeking {
+            adopters: adopt::adopters(steward),
+            disowned: chosen.iter().filter_map(|at| withdrawals.all[*at].written_by).collect(),
+            is_thorough: true,
+            patience: None,
+        };
+        let mut sparing = Sparing {
+            links: [withdrawals.spare(), self.spare.clone()].concat(),
+            nameless: Some(seeking),
+            earlier_versions: true,
+            given_up: self.give_up.iter().cloned().collect(),
+            ..Sparing::default()
+        };
+        for (_, other) in withdrawals.all.iter().enumerate().filter(|(at, _)| !chosen.contains(at))
+        {
+            // One that was given by a link is in no version, and may be junk that nobody can read.
+            if let (None, Some((.., link))) = (other.named(), &other.place)
+                && !sparing.links.contains(link)
+            {
+                sparing.links.push(link.clone());
+                sparing.given_up.insert(Root::Link(link.clone()));
+            }
+        }
+        sparing
+    }
+
+    /// Fails unless all that could spare a chunk is known.
+    async fn cover(
+        &self,
+        client: &Client,
+        lines: &[TakedownLine],
+        sparing: &Sparing,
+    ) -> Result<NetworkCover> {
+        let found = client.cover(lines, sparing).await?;
+        ensure!(
+            !found.is_refounded || self.after_refounding,
+            "nothing is purged, as a re-founding may have lost names or set them back: check that `ls` \
+             and `log` show them all, give --spare for any link that is missing, and add --after-refounding"
+        );
+        let Some(cause) = found.cover.unread.as_ref().or(found.doubt.as_ref()) else {
+            return Ok(found);
+        };
+        let roots = BTreeSet::from_iter(found.cover.unread_in.iter().map(Root::to_string));
+        let flags = roots.iter().take(MOST_NAMED).map(|root| format!(" --give-up {root}"));
+        let advice = match String::from_iter(flags) {
+            flags if flags.is_empty() => flags,
+            flags => format!(
+                ". If that stays so, and what cannot be read may lose what it shares with this, add{flags} \
+                 (a name alone stands for all of its versions)"
+            ),
+        };
+        bail!("nothing is purged, as it is not known what the other records use: {cause}{advice}")
+    }
+
+    /// Fails if a version or a record that has come since the first look needs any of what `goes`.
+    async fn look_again(
+        &self,
+        client: &Client,
+        lines: &[TakedownLine],
+        mut sparing: Sparing,
+        goes: &BTreeSet<Address>,
+    ) -> Result<()> {
+        // The search for records without a name reads all over again, which is of use only after a pause.
+        sparing.nameless.take_if(|_| self.common.yes);
+        let mut moved = BTreeSet::new();
+        for _ in 0..LAST_LOOKS {
+            if sparing.nameless.is_none() {
+                sparing.links.clear();
+            }
+            let began = Instant::now();
+            let NetworkCover { cover, heads, .. } = self.cover(client, lines, &sparing).await?;
+            let covered = BTreeSet::from_iter(cover.lines.iter().flat_map(|line| &line.covered));
+            ensure!(
+                goes.iter().all(|chunk| covered.contains(chunk)),
+                "nothing is purged, as a version or record that has been published meanwhile uses some of this: \
+                 run it again, to see what is left"
+            );
+            let is_given_up =
+                |name: &&_| self.give_up.contains(&Root::Name(Name::clone(name), None));
+            let names = heads.keys().filter(|name| sparing.looked_at.get(name) != heads.get(name));
+            moved = names.filter(|name| !is_given_up(name)).map(Name::to_string).collect();
+            sparing.nameless = None;
+            if moved.is_empty() || began.elapsed() < QUICK_LOOK {
+                return Ok(());
+            }
+            sparing.looked_at = heads;
+        }
+        bail!(
+            "nothing is purged, as versions of {} come faster than they can be read: have their \
+             publishers wait, or add --give-up NAME",
+            Vec::from_iter(moved).join(", ")
+        )
+    }
+}
+
+async fn await_notes(chosen: impl Iterator<Item = &Withdrawal>) {
+    let signed = chosen.filter(|it| !it.is_one_chunk()).filter_map(|it| it.signed_at).max();
+    let left =
+        signed.map(|at| NOTES_ARRIVE_WITHIN.saturating_sub(at.elapsed().unwrap_or_default()));
+    if let Some(left) = left.filter(|left| !left.is_zero()) {
+        note(format_args!(
+            "Waiting {} s for gateways to list their latest uploads.",
+            left.as_secs()
+        ));
+        tokio::time::sleep(left).await;
+    }
+}
+
+/// What a purge does to `withdrawal`, from which it has taken the chunks that are `gone`.
+fn deletion(withdrawal: &Withdrawal, gone: usize, outcome: &LineOutcome) -> String {
+    let Withdrawal { number, what, withdrawn, .. } = withdrawal;
+    let example = outcome.spared_in.clone().zip(outcome.spared_by.as_deref());
+    let example = example.map(|(root, path)| Reference::new(root, path).to_string());
+    format!(
+        "Purging withdrawal {number} ({what}) deletes {}. {} stay withdrawn, as another record or withdrawal has them too{}.",
+        count(gone, "chunk"),
+        withdrawn.len(),
+        String::from_iter(example.map(|example| format!(", as at {example:?}")))
+    )
+}
+
+/// Why versions spare what `withdrawal` has, even by the paths that it names.
+fn editable(Withdrawal { number, what, .. }: &Withdrawal) -> String {
+    format!(
+        "withdrawal {number} ({what}) purges nothing that a version has at that path, as it was given by a folder \
+         or version that is not withdrawn itself, which a publisher may edit or restore at any moment. \
+         Withdraw those records by NAME/path or by their own links too, and purge both."
+    )
+}

@@ -1,0 +1,50 @@
+//! What the commands share that read the network with the steward's key: `withdraw`, `purge` and `adopt`.
+
+use anyhow::Result;
+use sectionstore_client::Client;
+
+use super::folder::{Steward, StewardDir, lock};
+use super::rivals::Patience;
+use super::undone::Undone;
+use super::withdrawals::Withdrawals;
+use crate::access::Access;
+
+#[derive(clap::Args)]
+pub struct SharedFlags {
+    #[command(flatten)]
+    pub folder: StewardDir,
+    #[command(flatten)]
+    access: Access,
+    #[command(flatten)]
+    pub patience: Patience,
+    /// Do not ask before it acts
+    #[arg(long)]
+    pub yes: bool,
+}
+
+impl SharedFlags {
+    /// Runs `work` with a client that may read withdrawn chunks, and has the network's notices.
+    pub async fn run(
+        &self,
+        work: impl AsyncFnOnce(&Client, Steward, Withdrawals) -> Result<()>,
+    ) -> Result<()> {
+        let (dir, _lock) = (&self.folder.dir, lock(&self.folder.dir)?);
+        let mut steward = Steward::open(dir)?;
+        steward.ensure_own(&self.access.ticket()?)?;
+        // The folder's own ticket has its notices, which the client would pass on before it could compare.
+        let carried = self.access.ticket()?.notices;
+        if carried == steward.notices.brief() {
+            let ask = async |client: &Client| Ok(client.notices_of_network().await?);
+            let theirs = self.access.quiet(&carried)?.run(ask).await?;
+            Undone::by(&steward.notices, &theirs, &steward.network).refuse(false)?;
+        }
+        let access = self.access.clone().with_key(steward.key.secret.clone());
+        let work = async |client: &Client| {
+            client.fetch_notices().await?;
+            steward.take_roots(&client.notices().await?);
+            let withdrawals = Withdrawals::load(dir)?.without_unsigned_purges(&steward.notices);
+            work(client, steward, withdrawals).await
+        };
+        access.run(work).await
+    }
+}

@@ -1,0 +1,154 @@
+//! Records without a name, listed or not, and what the steward is told.
+
+use anyhow::Result;
+use sectionstore_client::{Client, Grant};
+use sectionstore_lab::wait_until;
+use serde_json::json;
+
+use super::Archive;
+use crate::start;
+
+impl Archive {
+    /// Makes a folder with a scan of its own, and the `bagit.txt` that all have.
+    fn bag(&self, name: &str) -> Result<()> {
+        self.scan(&format!("{name}/data/scan"), 20_000)?;
+        self.shell.write(&format!("{name}/bagit.txt"), "BagIt-Version: 1.0\n");
+        Ok(())
+    }
+
+    /// Saves as the library does, and as 0.3.0 did: nothing lists the link.
+    pub(super) fn save_unlisted(&self, path: &str) -> Result<String> {
+        let dev = self.network.dev()?;
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let client = Client::connect(&dev.ticket.parse()?, None).await?;
+            let publisher = client.publisher(dev.grant.parse::<Grant>()?)?;
+            let link = publisher.put(&self.shell.path(path), |_| {}).await?;
+            client.close().await;
+            Ok(link.to_string())
+        })
+    }
+
+    fn has_bag(&self, link: &str, name: &str) -> Result<()> {
+        self.has(&format!("{link}/bagit.txt"), &format!("{name}/bagit.txt"))?;
+        self.has(&format!("{link}/data/scan"), &format!("{name}/data/scan"))
+    }
+}
+
+#[test]
+fn a_withdrawal_and_a_purge_spare_a_file_that_a_listed_or_unlisted_record_shares() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    for (number, is_listed) in [(1, true), (2, false)] {
+        let save = |name: &str| {
+            archive.bag(name)?;
+            archive.shell.write(&format!("{name}/bagit.txt"), number.to_string());
+            if is_listed {
+                archive.shell.run(&format!("put {name}"))
+            } else {
+                archive.save_unlisted(name)
+            }
+        };
+        let (a, b) = (save("a")?, save("b")?);
+        let said = archive.steward(&format!("withdraw {a}"))?;
+        let spares = format!(
+            "covers 8 chunks, and spares 1 that other records have too, as at \"{b}/bagit.txt\""
+        );
+        assert!(said.contains(&spares), "{said}");
+        assert_eq!(archive.purge(number, "")?.len(), 8);
+        archive.has_bag(&b, "b")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_purge_spares_a_record_that_was_saved_after_the_withdrawal() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    ["a", "b"].into_iter().try_for_each(|name| archive.bag(name))?;
+    archive.steward(&format!("withdraw {}", archive.shell.run("put a")?))?;
+    let b = archive.save_unlisted("b")?;
+    assert_eq!(archive.chunks(1, "withdrawn")?.len(), 9);
+    assert_eq!(archive.purge(1, "")?.len(), 8);
+    archive.has_bag(&b, "b")
+}
+
+#[test]
+fn adopted_records_spare_even_from_inside_and_can_be_purged_themselves() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    archive.bag("all/b")?;
+    archive.scan("letter", 9000)?;
+    let (b, letter) = (archive.save_unlisted("all/b")?, archive.save_unlisted("letter")?);
+    archive.network.await_repair("every copy", || archive.shell.run("audit"))?;
+    assert!(archive.shell.script("! sectionstore steward adopt 2>&1")?.contains("add --yes"));
+    let found = archive.shell.json("steward adopt --yes")?;
+    assert_eq!((&found["records"], found["loose"].as_array().unwrap().len()), (&json!([b]), 3));
+    let found = archive.shell.json("steward adopt")?;
+    assert_eq!((&found["records"], &found["loose"]), (&json!([]), &json!([])));
+
+    archive.scan("all/bad", 3000)?;
+    archive.steward(&format!("withdraw {}", archive.shell.run("put all")?))?;
+    assert_eq!(archive.purge(1, "")?.len(), 2);
+    archive.has_bag(&b, "all/b")?;
+    archive.steward(&format!("withdraw {letter}"))?;
+    assert_eq!(archive.purge(2, "")?.len(), 3);
+    Ok(())
+}
+
+#[test]
+fn what_mv_and_rm_leave_behind_spares_nothing() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    ["all/a", "all/b", "all/c", "all/d"].into_iter().try_for_each(|name| archive.bag(name))?;
+    for line in ["put all --into letters", "mv letters/b letters/e", "rm letters/c letters/d"] {
+        archive.edit(line)?;
+    }
+    archive.steward("withdraw letters/a")?;
+    assert_eq!(archive.purge(1, "")?.len(), 8);
+    assert_eq!(archive.shell.json("steward adopt")?["records"], json!([]));
+    Ok(())
+}
+
+#[test]
+fn a_purge_is_refused_while_the_holders_of_a_record_may_all_be_silent() -> Result<()> {
+    let archive = Archive::of(start("--nodes 9 --elders 1 --gateways 0"), &[])?;
+    let Archive { network, shell } = &archive;
+    archive.scan("illegal", 3000)?;
+    archive.steward(&format!("withdraw {}", shell.run("put illegal")?))?;
+    let (elders, mut off) = (network.settle()?.elders(), network.nodes()?);
+    off.retain(|node| !elders.contains(&node.address));
+    off[..4].iter().try_for_each(|node| network.kill(node))?;
+    shell.refuses("steward purge 1 --yes", "too many members");
+    network.restart(&off[..4])?;
+    wait_until("a purge", || Ok(archive.steward("purge 1").is_ok()))
+}
+
+#[test]
+fn a_backup_lists_what_only_the_network_knows_to_be_taken_down() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    let shell = &archive.shell;
+    shell.script("cp -aL steward backup; echo one > one; echo two > two")?;
+    archive.steward(&format!("withdraw {} {}", shell.run("put one")?, shell.run("put two")?))?;
+    archive.steward("purge 2")?;
+    let expected =
+        json!({ "withdrawn": [archive.address("one")?], "purged": [archive.address("two")?] });
+    let list = "steward withdraw --list --dir backup";
+    wait_until("both", || Ok(shell.json(list)?["unrecorded"] == expected))?;
+    let row = "-  chunks that were withdrawn with another copy of this folder: 1 chunk withdrawn, 1 purged";
+    assert_eq!(shell.run(list)?.trim(), row);
+    assert_eq!(shell.run("steward withdraw --list")?.lines().count(), 2);
+    Ok(())
+}
+
+#[test]
+fn ordinary_repair_under_a_revoked_grant_makes_no_suspect() -> Result<()> {
+    let archive = Archive::new(&["fired"])?;
+    archive.bag("a")?;
+    archive.shell.run("put a --grant fired.grant")?;
+    archive.steward("revoke fired.grant")?;
+    archive.network.add(1)?;
+    archive.network.await_repair("every copy", || archive.shell.run("audit"))?;
+    let found = archive.shell.json("steward suspects")?;
+    assert_eq!(found["silent"], 0);
+    assert!(
+        found["suspects"].as_array().unwrap().iter().all(|it| it["borne_out"] == false),
+        "{found}"
+    );
+    Ok(())
+}

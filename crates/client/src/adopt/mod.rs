@@ -1,0 +1,285 @@
+//! The records without a name, which a takedown must spare, and *adopting* those that no register lists.
+//!
+//! The *listed* records are in the [registers](crate::register). The *unlisted* ones were saved by an older
+//! release or by the library, or their notes are still on their way. They are found by their manifests, among
+//! the chunks that nothing known reaches (`strays`).
+//!
+//! Chunks say nothing of who was given a link to them. So two kinds of unlisted record cannot be seen:
+//!
+//! - one that lies wholly inside another record, as it is then the same chunks as that part;
+//! - a file of up to four chunks, as its link is all that ties them together. Those of its chunks that no
+//!   other record has are *loose*, and each is adopted as a file by itself.
+
+mod leftovers;
+mod stock;
+mod strays;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use sectionstore_protocol::names::Head;
+use sectionstore_protocol::notice::Takedowns;
+use sectionstore_protocol::{Address, Name, PublicKey};
+use tokio::time::timeout;
+
+pub(crate) use self::stock::Stock;
+use self::stock::{Mark, Stored};
+use self::strays::{Search, Stray, stored_only};
+use crate::cover::{Collection, GivenUp, TakedownLine, Target};
+use crate::{Client, Error, FileLink, Link, Reader, Root, Sparing};
+
+/// So many records share a walk, and with it the manifests that they have in common.
+const RECORDS_IN_A_WALK: usize = 16_384;
+/// The loose chunks that one adoption takes: 100 MiB of links, and half a day of a register's versions.
+const MOST_LOOSE: usize = 1 << 20;
+/// Each reads a byte, or the manifests of one record.
+const CHECKS_AT_ONCE: usize = 64;
+
+/// How the records without a name are looked for.
+#[derive(Clone, Debug, Default)]
+pub struct Seeking {
+    /// The grants under which records have been adopted.
+    pub adopters: Vec<PublicKey>,
+    /// The grants whose registers spare nothing, as all that they have written is being taken down.
+    pub disowned: Vec<PublicKey>,
+    /// Whether every small file is read, as its bytes may also be the manifest of an unlisted record.
+    pub is_thorough: bool,
+    /// How long the members' lists may take, and then the search among them.
+    pub patience: Option<Duration>,
+}
+
+/// What [`Client::unlisted`] has found.
+#[derive(Debug, Default)]
+pub struct Unlisted {
+    /// Folders and large files, of which every chunk is stored.
+    pub records: Vec<Link>,
+    /// A link for each chunk that nothing names: a small file, or a piece of one.
+    pub loose: Vec<Link>,
+    /// Whether there are more loose chunks than those.
+    pub has_more: bool,
+    /// Records that lack chunks. They are being saved, or were never finished, or have had a loss.
+    pub incomplete: Vec<Link>,
+}
+
+/// The records without a name.
+pub(crate) struct Nameless {
+    reader: Reader,
+    takedowns: Takedowns,
+    stock: Arc<Stock>,
+    listed: BTreeMap<Name, Vec<Link>>,
+    strays: Vec<Stray>,
+    /// The registers' own chunks.
+    pub needed: BTreeSet<Address>,
+    /// Why some records may not have been found.
+    pub doubt: Option<Error>,
+    /// The chunks that could not be read, each as a link by which it can be given up.
+    pub unread_in: HashSet<Root>,
+}
+
+impl Client {
+    /// The records that no register, version or one of the `lines` reaches. Fails unless it can be sure of
+    /// them. It needs a client with the [steward's key](Self::connect_as), to read what is withdrawn.
+    pub async fn unlisted(&self, lines: &[TakedownLine]) -> Result<Unlisted, Error> {
+        let seeking = Seeking { is_thorough: true, ..Seeking::default() };
+        let stock = self.stock(&seeking).await?;
+        let scanned = self.scan_and_confirm().await?.complete()?;
+        if let Some(prefix) = scanned.unconfirmed.first() {
+            return Err(Error::UnconfirmedSection(*prefix));
+        }
+        let heads = scanned.sections.iter().flat_map(|section| section.names.clone()).collect();
+        let sparing = Sparing { nameless: Some(seeking), ..Sparing::default() };
+        let network = (self.unpurged_reader().await?, self.takedowns().await?, stock);
+        Nameless::find(network, &heads, lines, &sparing).await?.unlisted().await
+    }
+
+    /// This comes before the names are looked up. A version that came after would pass for a record.
+    pub(crate) async fn stock(&self, seeking: &Seeking) -> Result<(Stock, Option<Error>), Error> {
+        let taken = timeout(seeking.patience.unwrap_or(Duration::MAX), Stock::take(self)).await;
+        taken.unwrap_or_else(|_| Ok((Stock::new()?, Some(Error::TooVast))))
+    }
+}
+
+impl Nameless {
+    /// `heads` are those of all names, the registers too. The `lines` are no records that spare.
+    pub async fn find(
+        (reader, takedowns, (stock, doubt)): (Reader, Takedowns, (Stock, Option<Error>)),
+        heads: &BTreeMap<Name, Head>,
+        lines: &[TakedownLine],
+        sparing: &Sparing,
+    ) -> Result<Self, Error> {
+        let seeking = sparing.nameless.clone().unwrap_or_default();
+        let (listed, strays, needed, unread_in) = Default::default();
+        let stock = Arc::new(stock);
+        let mut found = Self { reader, takedowns, stock, listed, strays, needed, doubt, unread_in };
+        let (registers, names) = heads.clone().into_iter().partition(|it| it.0.is_register());
+        let mut unread = found.read_registers(&registers).await?;
+        seeking.disowned.iter().for_each(|key| drop(found.listed.remove(&Name::register(key))));
+
+        let Self { reader, stock, listed, .. } = &found;
+        let known = lines.iter().filter_map(target).chain(&sparing.links);
+        let known = stream::iter(known.chain(listed.values().flatten()));
+        let search = Search { reader, stock, is_thorough: seeking.is_thorough };
+        match timeout(seeking.patience.unwrap_or(Duration::MAX), search.run(&names, known)).await {
+            Ok(searched) => {
+                let (strays, more) = searched?;
+                found.strays = strays;
+                unread.extend(more);
+            }
+            Err(_) => drop(found.doubt.get_or_insert(Error::TooVast)),
+        }
+        for chunk in unread {
+            let handle = Root::Link(piece(chunk, 1));
+            if sparing.gives_up(&handle) == GivenUp::No && found.takedowns.of(&chunk).is_none() {
+                found.doubt.get_or_insert(Error::Unavailable(chunk));
+                found.unread_in.insert(handle);
+            }
+        }
+        found.leave_out_parts(lines, &seeking).await;
+        Ok(found)
+    }
+
+    /// Gives the chunks that could not be read.
+    async fn read_registers(
+        &mut self,
+        heads: &BTreeMap<Name, Head>,
+    ) -> Result<Vec<Address>, Error> {
+        let mut unread = Vec::new();
+        for (register, head) in heads {
+            let (mut pages, mut links) = (self.reader.pages(register, head, None), Vec::new());
+            while let Some(page) = pages.next().await {
+                // A thief's register must not keep what is no list from being taken down.
+                self.needed.extend(page.list.filter(|_| page.links.is_ok()));
+                self.needed.insert(page.record);
+                match page.links {
+                    Ok(more) => links.extend(more),
+                    Err(Error::Unavailable(chunk)) => unread.push(chunk),
+                    Err(Error::Closed) => return Err(Error::Closed),
+                    Err(_) => {}
+                }
+            }
+            self.listed.insert(register.clone(), links);
+        }
+        self.needed.iter().for_each(|chunk| self.stock.mark(chunk, Mark::Opened));
+        Ok(unread)
+    }
+
+    /// Leaves out what passes for a record only because nothing ties it to the rest of one of the `lines`.
+    async fn leave_out_parts(&mut self, lines: &[TakedownLine], seeking: &Seeking) {
+        // Its parent has been purged, or its line is only a set of chunks.
+        let withdrawn = HashSet::<&Address>::from_iter(lines.iter().flat_map(|line| &line.known));
+        let stock = &self.stock;
+        self.strays.retain(|Stray { manifest, .. }| {
+            !withdrawn.contains(manifest) || stock.is(manifest, Mark::Data)
+        });
+
+        // It has been adopted, and has turned out to be a piece of a file or a thief's work.
+        let mut pieces = HashSet::new();
+        for line in lines {
+            match target(line) {
+                None => pieces.extend(&line.known),
+                Some(link @ Link::File(file))
+                    if file.top.len() > 1 && !self.listed.values().any(|it| it.contains(link)) =>
+                {
+                    let last = self.reader.chunks_around(file, file.bytes.saturating_sub(1)).await;
+                    pieces.extend(last.unwrap_or_else(|_| file.top.clone()));
+                }
+                Some(_) => {}
+            }
+        }
+        for register in seeking.adopters.iter().map(Name::register) {
+            if let Some(adopted) = self.listed.get_mut(&register) {
+                adopted.retain(|link| !link.top().iter().any(|top| pieces.contains(top)));
+            }
+        }
+    }
+
+    /// Those that spare, in groups that share a walk. No publisher can use up the budget of another's.
+    pub fn collections<'a>(
+        &'a self,
+        sparing: &'a Sparing,
+    ) -> impl Iterator<Item = Vec<Collection>> + Send + 'a {
+        // A listed record has been saved whole, so what it lacks may come back, unless that is given up as lost.
+        let (stock, takedowns) = (self.stock.clone(), self.takedowns.clone());
+        let unless_lost = self.reader.clone().with_filter(move |chunk| {
+            let is_lost = !stock.has(&chunk) && takedowns.of(&chunk).is_some();
+            if is_lost { Err(Error::TakenDown(chunk)) } else { Ok(()) }
+        });
+        let collection = |root: Root, link: &Link, reader: &Reader| Collection {
+            given_up: sparing.gives_up(&root),
+            root,
+            link: link.clone(),
+            reader: Some(reader.clone()),
+        };
+        let listed = self.listed.values().flat_map(|links| links.chunks(RECORDS_IN_A_WALK));
+        let listed = listed.map(move |links| {
+            let listed = |link: &Link| collection(Root::Link(link.clone()), link, &unless_lost);
+            Vec::from_iter(links.iter().map(listed))
+        });
+        let stored = stored_only(&self.reader, &self.stock);
+        let strays = self.strays.chunks(RECORDS_IN_A_WALK).map(move |strays| {
+            let spares = |it: &&Stray| it.draft_of.is_none() || sparing.earlier_versions;
+            Vec::from_iter(strays.iter().filter(spares).map(|Stray { link, draft_of, .. }| {
+                collection(draft_of.clone().unwrap_or(Root::Link(link.clone())), link, &stored)
+            }))
+        });
+        // What one walk has met it does not open again, and what is given up would not be reported.
+        listed.chain(strays).flat_map(|mut all| {
+            let apart = |it: &mut Collection| it.given_up != GivenUp::No || it.name().is_some();
+            let apart = Vec::from_iter(all.extract_if(.., apart).map(|it| vec![it]));
+            apart.into_iter().chain([all])
+        })
+    }
+
+    async fn unlisted(self) -> Result<Unlisted, Error> {
+        let Self { reader, takedowns, stock, strays, doubt, .. } = &self;
+        doubt.clone().map_or(Ok(()), Err)?;
+        let (reader, mut found) = (&stored_only(reader, stock), Unlisted::default());
+        strays.iter().for_each(|stray| stock.mark(&stray.manifest, Mark::Opened));
+        let records = strays.iter().filter(|stray| stray.draft_of.is_none());
+        let mut records = stream::iter(records.filter(|it| takedowns.of(&it.manifest).is_none()))
+            .map(async |Stray { link, .. }| (link.clone(), reader.chunks(link).await))
+            .buffered(CHECKS_AT_ONCE);
+        while let Some((link, chunks)) = records.next().await {
+            match chunks {
+                Ok(chunks) if chunks.iter().all(|it| stock.has(it)) => found.records.push(link),
+                Err(cause @ (Error::Unavailable(_) | Error::Closed)) => return Err(cause),
+                _ => found.incomplete.push(link),
+            }
+        }
+
+        let is_loose = |Stored { address, .. }: &Stored| {
+            [Mark::Opened, Mark::Data].iter().all(|mark| !stock.is(address, *mark))
+                && takedowns.of(address).is_none()
+        };
+        // A chunk that so few have was never acknowledged, or is being repaired and is taken the next time.
+        let is_wanted = |chunk: &Stored| is_loose(chunk) && chunk.doubtful_listers().is_none();
+        let mut loose = stock.chunks()?.filter(|chunk| chunk.as_ref().map_or(true, is_wanted));
+        let links = stream::iter(loose.by_ref().take(MOST_LOOSE)).map_ok(|it| measure(reader, it));
+        found.loose = links.try_buffered(CHECKS_AT_ONCE).try_collect().await?;
+        found.has_more = loose.next().is_some();
+        Ok(found)
+    }
+}
+
+fn target(line: &TakedownLine) -> Option<&Link> {
+    if let Target::Found(link) = &line.target { Some(link) } else { None }
+}
+
+/// The link of a file that is this chunk.
+fn piece(chunk: Address, bytes: usize) -> Link {
+    Link::File(FileLink { bytes: bytes as u64, top: vec![chunk] })
+}
+
+/// The same with the chunk's true length, of which the stock has only a member's word.
+async fn measure(reader: &Reader, Stored { address, len, .. }: Stored) -> Result<Link, Error> {
+    let end =
+        reader.source.read(address, Some(len.saturating_sub(1)..len.saturating_add(1)), 1).await?;
+    if len > 0 && end.len() == 1 {
+        return Ok(piece(address, len as usize));
+    }
+    Ok(piece(address, reader.source.read(address, None, 0).await?.len()))
+}

@@ -1,0 +1,190 @@
+//! Which records are found among chunks in memory, and what they spare.
+
+use sectionstore_protocol::testing::key;
+
+use super::*;
+use crate::takedown::cover_names;
+use crate::testing::Memory;
+use crate::{CollectionVersion, Edit, FolderEntry, Sink};
+
+const KIB: usize = 1024;
+
+struct Store {
+    memory: Arc<Memory>,
+    heads: BTreeMap<Name, Head>,
+    rng: fastrand::Rng,
+}
+
+impl Store {
+    fn new() -> Self {
+        Self { memory: Memory::new(KIB), heads: BTreeMap::new(), rng: fastrand::Rng::with_seed(1) }
+    }
+
+    async fn file(&mut self, len: usize) -> Link {
+        let mut bytes = vec![0; len];
+        self.rng.fill(&mut bytes);
+        self.memory.publisher().put_stream(&bytes[..]).await.unwrap()
+    }
+
+    fn folder(&self, entries: &[(&str, &Link)]) -> Link {
+        let entry = |(name, link): &(&str, &Link)| FolderEntry {
+            name: (*name).into(),
+            link: (*link).clone(),
+        };
+        self.memory.save_folder(entries.iter().map(entry))
+    }
+
+    fn decide(&mut self, version: CollectionVersion) -> CollectionVersion {
+        self.heads.insert(version.name().clone(), version.head());
+        version
+    }
+
+    async fn find(&self, lines: &[TakedownLine], sparing: &Sparing) -> Nameless {
+        let (mut stock, all) = (Stock::new().unwrap(), self.memory.state().chunks.clone());
+        stock.add(all.iter().map(|(chunk, bytes)| Stored::backed(*chunk, bytes.len()))).unwrap();
+        let network = (self.memory.reader(), Takedowns::default(), (stock.sorted(), None));
+        Nameless::find(network, &self.heads, lines, sparing).await.unwrap()
+    }
+
+    async fn unlisted(&self) -> Result<Unlisted, Error> {
+        self.find(&[], &seeking(&[])).await.unlisted().await
+    }
+
+    async fn covered(&self, line: TakedownLine, sparing: &Sparing) -> BTreeSet<Address> {
+        let (lines, mut heads) = ([line], self.heads.clone());
+        heads.retain(|name, _| !name.is_register());
+        let (nameless, reader) = (self.find(&lines, sparing).await, self.memory.reader());
+        let found = cover_names(&reader, &lines, sparing, (&heads, Some(&nameless))).await;
+        let mut cover = found.unwrap().0;
+        assert!(cover.unread.is_none() && nameless.doubt.is_none());
+        cover.lines.remove(0).covered.into_iter().collect()
+    }
+
+    async fn chunks(&self, link: &Link) -> BTreeSet<Address> {
+        self.memory.reader().chunks(link).await.unwrap()
+    }
+}
+
+fn seeking(adopters: &[PublicKey]) -> Sparing {
+    let seeking = Seeking { adopters: adopters.into(), is_thorough: true, ..Seeking::default() };
+    Sparing { nameless: Some(seeking), ..Sparing::default() }
+}
+
+fn whole(link: &Link) -> TakedownLine {
+    TakedownLine::new(link.clone(), String::new())
+}
+
+fn set(links: &[Link]) -> HashSet<&Link> {
+    links.iter().collect()
+}
+
+#[tokio::test]
+async fn unlisted_records_are_found_by_their_own_links_and_their_parts_are_not() {
+    let mut store = Store::new();
+    let (large, inner, small) =
+        (store.file(9000).await, store.file(40_000).await, store.file(300).await);
+    let wide = (0..500).map(|n| FolderEntry { name: n.to_string(), link: inner.clone() });
+    let folder = store.folder(&[("wide", &store.memory.save_folder(wide))]);
+    let (named, listed) = (store.file(9001).await, store.file(9002).await);
+    let first =
+        store.decide(store.memory.save_version("maps", None, &store.folder(&[("a", &named)])));
+    store.decide(store.memory.save_version("maps", Some(&first), &store.folder(&[])));
+    let page = store.decide(store.memory.save_page(None, &[listed]));
+    // It has lost a race.
+    store.memory.save_page(Some(&page), std::slice::from_ref(&small));
+    let two = store.file(KIB + 7).await;
+
+    let found = store.unlisted().await.unwrap();
+    assert_eq!(set(&found.records), set(&[large, folder]));
+    assert_eq!(set(&found.loose), set(&[small, piece(two.top()[0], KIB), piece(two.top()[1], 7)]));
+    assert_eq!((found.incomplete, found.has_more), (Vec::new(), false));
+}
+
+#[tokio::test]
+async fn an_unlisted_record_spares_what_it_shares_even_if_it_is_half_written() {
+    let mut store = Store::new();
+    let (shared, own, lost) =
+        (store.file(50).await, store.file(9000).await, store.file(9001).await);
+    let doomed = store.folder(&[("in", &store.folder(&[("own", &own)])), ("shared", &shared)]);
+    let other = store.folder(&[("lost", &lost), ("shared", &shared)]);
+    let expected = &store.chunks(&doomed).await - &store.chunks(&shared).await;
+    assert_eq!(store.covered(whole(&doomed), &seeking(&[])).await, expected);
+
+    store.memory.state().chunks.remove(&lost.top()[0]);
+    assert_eq!(store.covered(whole(&doomed), &seeking(&[])).await, expected);
+    let found = store.unlisted().await.unwrap();
+    assert_eq!((found.records, found.incomplete), (vec![doomed], vec![other]));
+}
+
+#[tokio::test]
+async fn a_file_with_the_bytes_of_an_unlisted_records_page_does_not_hide_that_record() {
+    let mut store = Store::new();
+    let (scan, bad) = (store.file(500).await, store.file(501).await);
+    let victim = store.folder(&[("scan", &scan)]);
+    let page = store.memory.state().chunks[&victim.top()[0]].len();
+    let junk =
+        store.folder(&[("bad", &bad), ("copy", &scan), ("page", &piece(victim.top()[0], page))]);
+    let known = Vec::from_iter(store.chunks(&junk).await);
+    let covered = store.covered(TakedownLine { known, ..whole(&junk) }, &seeking(&[])).await;
+    assert_eq!(covered, [junk.top()[0], bad.top()[0]].into());
+}
+
+#[tokio::test]
+async fn a_listed_record_spares_although_it_lies_inside_but_adopted_pieces_of_a_file_do_not() {
+    let mut store = Store::new();
+    let file = store.file(2 * KIB + 1).await;
+    let pieces = store.unlisted().await.unwrap().loose;
+    let page = store.decide(store.memory.save_page(None, &pieces));
+    assert_eq!(pieces.len(), 3);
+    assert_eq!(store.covered(whole(&file), &seeking(&[])).await, BTreeSet::new());
+    let adopted = seeking(&[page.publisher(), key("grant", 9).public()]);
+    assert_eq!(store.covered(whole(&file), &adopted).await, store.chunks(&file).await);
+    let folder = store.folder(&[("file", &file)]);
+    assert_eq!(store.covered(whole(&folder), &adopted).await, [folder.top()[0]].into());
+}
+
+#[tokio::test]
+async fn what_edits_and_lost_races_have_left_behind_spares_nothing_from_a_withdrawal() {
+    let mut store = Store::new();
+    let [scan, a, b, c] =
+        [store.file(10).await, store.file(11).await, store.file(12).await, store.file(13).await];
+    let sub = store.folder(&[("a", &a), ("b", &b)]);
+    let top = store.folder(&[("box", &store.folder(&[("scan", &scan)])), ("c", &c), ("sub", &sub)]);
+    let mut version = store.decide(store.memory.save_version("maps", None, &top));
+    let edits: [&[_]; 4] = [
+        &[("c", None), ("d", Some(&c))],
+        &[("sub/a", None), ("d", None), ("sub", None)],
+        &[("box/more", Some(&a))],
+        &[("late", Some(&b))],
+    ];
+    for (at, steps) in edits.into_iter().enumerate() {
+        let mut edit = Edit::new(&store.memory.reader(), Some(version.link()));
+        for (path, link) in steps {
+            edit.set(path, link.cloned()).await.unwrap();
+        }
+        for page in edit.unsaved() {
+            store.memory.write(Address::of_chunk(&page), page, Default::default()).await.unwrap();
+        }
+        let next = store.memory.save_version("maps", Some(&version), edit.link());
+        // The last is never decided.
+        version = if at < 3 { store.decide(next) } else { version };
+    }
+    let link = store.memory.reader().resolve(version.link(), "box").await.unwrap();
+    let (named, target) = (Some(version.root()), Target::Found(link.clone()));
+    let line =
+        TakedownLine { named, target, ..TakedownLine::new(version.link().clone(), "box".into()) };
+    assert_eq!(store.covered(line, &seeking(&[])).await, store.chunks(&link).await);
+    let found = store.unlisted().await.unwrap();
+    assert_eq!((found.records, found.loose), (Vec::new(), Vec::new()));
+}
+
+#[tokio::test]
+async fn a_stored_chunk_that_cannot_be_read_is_a_doubt_until_it_is_given_up() {
+    let mut store = Store::new();
+    let scan = store.file(10).await;
+    let page = store.folder(&[("scan", &scan)]).top()[0];
+    store.memory.state().unavailable.insert(page);
+    assert!(matches!(store.unlisted().await, Err(Error::Unavailable(chunk)) if chunk == page));
+    let given_up = store.find(&[], &seeking(&[])).await.unread_in;
+    assert!(store.find(&[], &Sparing { given_up, ..seeking(&[]) }).await.doubt.is_none());
+}
