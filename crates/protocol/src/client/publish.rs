@@ -31,8 +31,8 @@ pub(super) struct Publish {
     refusals: BTreeMap<PublicKey, (Tip, Invalid)>,
     /// The elders that have answered it themselves.
     answered: BTreeSet<PublicKey>,
-    /// Those whose throttle holds it back.
-    throttling: BTreeSet<PublicKey>,
+    /// Those whose throttle holds it back, and at which generation.
+    throttling: BTreeMap<PublicKey, Tip>,
     /// The open calls that go through another member.
     forwarded: BTreeSet<CallId>,
     /// The generation that a quorum has said to be current since this began.
@@ -47,7 +47,7 @@ impl Publish {
             stamped,
             refusals: BTreeMap::new(),
             answered: BTreeSet::new(),
-            throttling: BTreeSet::new(),
+            throttling: BTreeMap::new(),
             forwarded: BTreeSet::new(),
             confirmed: None,
             is_confirming: false,
@@ -67,7 +67,9 @@ impl Publish {
                         Response::Refused(Refusal::Invalid(why)) => {
                             self.refusals.insert(from, (tip, why));
                         }
-                        Response::Refused(Refusal::TooSoon) => _ = self.throttling.insert(from),
+                        Response::Refused(Refusal::TooSoon) => {
+                            _ = self.throttling.insert(from, tip)
+                        }
                         _ => {}
                     }
                 }
@@ -132,8 +134,11 @@ impl Publish {
         {
             return Some(Ok(*head));
         }
-        // One elder that takes it is enough, so it waits until most have said no.
-        let throttling = self.throttling.iter().filter(|key| section.authority.has(key));
+        // One elder that takes it is enough, so it waits until most have said no. Those who are ahead of
+        // our map may have decided this very version, and mean the next.
+        let seats = section.authority.seats.iter();
+        let throttling =
+            seats.filter(|seat| self.throttling.get(&seat.key) == Some(&section.tip()));
         if version.name.is_register() && throttling.count() >= section.authority.quorum() {
             return Some(Err(PublishError::TooSoon));
         }
