@@ -109,7 +109,7 @@ impl Memory {
         links: &[Link],
     ) -> CollectionVersion {
         let cast = Cast::new(Params::default());
-        let (stamped, list) = register::next_page(&cast.network, &cast.grant(), previous, links);
+        let (stamped, list) = register::next_page(&cast.network, &cast.grant(), previous, links, 0);
         let chunks = [stamped.version.encode(), list];
         self.state().chunks.extend(chunks.map(|chunk| (Address::of_chunk(&chunk), chunk)));
         CollectionVersion::new(stamped.version)

@@ -50,8 +50,9 @@ pub(crate) fn next_page(
     grant: &Grant,
     previous: Option<&CollectionVersion>,
     links: &[Link],
+    time: u64,
 ) -> (StampedVersion, Bytes) {
-    let (time, previous) = (now(), previous.map(|version| &*version.record));
+    let previous = previous.map(|version| &*version.record);
     let list = Bytes::from([&MARK[..], &codec::encode(&(time, links))].concat());
     let file = FileLink { bytes: list.len() as u64, top: vec![Address::of_chunk(&list)] };
     (grant.listing(network, previous, codec::encode(&Link::File(file)).into(), time), list)
@@ -100,7 +101,7 @@ impl Client {
             Some(head) => Some(self.reader().version(head.record).await?),
             None => None,
         };
-        let (stamped, list) = next_page(self.network(), grant, previous.as_ref(), links);
+        let (stamped, list) = next_page(self.network(), grant, previous.as_ref(), links, now());
         self.publisher(grant.clone())?.put_chunks([list, stamped.version.encode()]).await?;
         self.decide(stamped).await.map(drop)
     }

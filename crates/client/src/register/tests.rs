@@ -77,7 +77,7 @@ async fn a_page_of_junk_hides_no_other() {
 #[test]
 fn links_are_cut_into_lists_that_fit_a_chunk() {
     let (cast, links) = (Cast::new(Params::default()), Vec::from_iter((0..100).map(link)));
-    let chunk = |links| next_page(&cast.network, &cast.grant(), None, links).1;
+    let chunk = |links| next_page(&cast.network, &cast.grant(), None, links, u64::MAX).1;
     let chunks = Vec::from_iter(lists(&links, 1024).map(chunk));
     assert!(chunks.len() == 15 && chunks.iter().all(|chunk| chunk.len() <= 1024));
     assert_eq!(Vec::from_iter(chunks.iter().flat_map(|chunk| decode_list(chunk).unwrap())), links);

@@ -61,3 +61,15 @@ async fn every_kind_of_manifest_and_a_version_have_their_committed_bytes() {
     let records = [first, second].map(|version| (*version.record).clone());
     fixtures.check("versions", &records, codec::encode, |chunk| codec::decode(chunk).ok());
 }
+
+#[tokio::test]
+async fn a_registers_versions_and_lists_have_their_committed_bytes() {
+    let memory = Memory::new(KIB);
+    let links = save_all(&memory, &[0, 3 * KIB], &[2]).await;
+    let links = Vec::from_iter(links.into_iter().map(|(_, link)| link));
+    let first = memory.save_page(None, &links[..1]);
+    let second = memory.save_page(Some(&first), &links[1..]);
+    let chunks = [first, second].into_iter().flat_map(|it| [it.address(), it.link().top()[0]]);
+    let chunks = Vec::from_iter(chunks.map(|chunk| memory.state().chunks[&chunk].to_vec()));
+    Fixtures::default().check("registers", &chunks, Vec::clone, |chunk| Some(chunk.to_vec()));
+}

@@ -64,6 +64,13 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
     }
     for (name, mut collection) in all {
         collection.contents.insert(0, Files::new());
+        if is_register(&name) {
+            verdict.count("registers: versions decided", collection.decided.len());
+            collection.check_chain(facts, &mut |check, what| {
+                verdict.violate(check, format!("{name}: {what}"))
+            });
+            continue;
+        }
         for fetch in collection.fetches.iter().filter(|fetch| fetch.path.is_none()) {
             if let Found::Files { number, files } = &fetch.found {
                 collection.contents.entry(*number).or_insert_with(|| files.clone());
@@ -83,6 +90,11 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
     }
 }
 
+/// Nobody asks for a register's versions, or reads them as a collection's.
+fn is_register(name: &str) -> bool {
+    name.len() == 39 && name.starts_with("register.")
+}
+
 impl Collection<'_> {
     fn check_chain(&self, facts: &Facts, violate: &mut impl FnMut(Check, String)) {
         let (network, mut previous) = (&facts.network, None);
@@ -97,8 +109,20 @@ impl Collection<'_> {
             }
             previous = Some(content::hash(&codec::encode(version)));
             let address = Address(Hash::of("name address", &(network.id(), name)).0);
+            let is_granted = match name
+                .as_str()
+                .strip_prefix("register.")
+                .filter(|_| is_register(name.as_str()))
+            {
+                Some(digits) => {
+                    Address(Hash::of("register", publisher).0).to_string().starts_with(digits)
+                        && stamp.publisher == *publisher
+                        && stamp.verify(network, content::hash(&codec::encode(version)))
+                }
+                None => network.verify(&stamp.issuer.key, &Named(name, *publisher), grant),
+            };
             let is_signed = stamp.issuer.verify(network)
-                && network.verify(&stamp.issuer.key, &Named(name, *publisher), grant)
+                && is_granted
                 && network.verify(
                     publisher,
                     &Signed(name, *number, earlier, link, *time),
@@ -110,7 +134,7 @@ impl Collection<'_> {
                     format!("version {number} is forged, or in the wrong section"),
                 );
             }
-            if !self.contents.contains_key(number) {
+            if !self.contents.contains_key(number) && !is_register(name.as_str()) {
                 violate(Check::Survival, format!("version {number} was never read whole"));
             }
         }

@@ -1,4 +1,4 @@
-//! Publishers who race for a few names throughout a random run.
+//! Publishers who race for a few names, or a few registers, throughout a random run.
 
 use std::collections::BTreeMap;
 
@@ -16,25 +16,32 @@ const TRIES: usize = 3;
 
 pub(super) struct Publishers {
     clients: [HostId; 2],
+    /// Whether they race for as many grants' registers, and not for the names.
+    lists: bool,
     tried: Vec<(Version, Op)>,
 }
 
 impl Publishers {
-    pub fn new(world: &mut World) -> Self {
-        Self { clients: [world.add_client(), world.add_client()], tried: Vec::new() }
+    pub fn new(world: &mut World, lists: bool) -> Self {
+        Self { clients: [world.add_client(), world.add_client()], lists, tried: Vec::new() }
     }
 
     /// Now and then, both begin the next version of one name.
     pub fn tick(&mut self, world: &mut World) {
         if world.dice.u8(..20) == 0 {
-            let name = NAMES[world.dice.usize(..NAMES.len())];
+            let name = world.dice.usize(..NAMES.len());
             self.clients.into_iter().for_each(|client| _ = self.begin(world, client, name));
         }
     }
 
-    fn begin(&mut self, world: &mut World, client: HostId, name: &str) -> Op {
-        let chain = decided(world).remove(&name.parse().expect("it is a name")).unwrap_or_default();
-        let stamped = world.cast().version(name, chain.last(), &self.tried.len().to_string());
+    fn begin(&mut self, world: &mut World, client: HostId, name: usize) -> Op {
+        let link = self.tried.len().to_string();
+        let after = |previous: Option<&Version>| match self.lists {
+            true => world.cast().listing(name as u32, previous, &link),
+            false => world.cast().version(NAMES[name], previous, &link),
+        };
+        let chain = decided(world).remove(&after(None).version.name).unwrap_or_default();
+        let stamped = after(chain.last());
         let (version, op) = (stamped.version.clone(), world.begin_publish(client, stamped));
         self.tried.push((version, op));
         op
@@ -44,12 +51,12 @@ impl Publishers {
     /// its head, and that every publisher was told the truth.
     pub fn finish(mut self, world: &mut World, tally: &mut Tally) {
         let client = world.add_client();
-        for name in NAMES {
+        for name in 0..NAMES.len() {
             let moves = (0..TRIES).any(|_| {
                 let op = self.begin(world, client, name);
                 matches!(world.finish(op), OpOutcome::Published(Ok(_)))
             });
-            assert!(moves, "a calm network takes no version of {name}");
+            assert!(moves, "a calm network takes no version of name {name}");
         }
         let ends = Vec::from_iter(self.tried.iter().map(|(_, op)| world.finish(*op)));
         let chains = decided(world);

@@ -329,7 +329,10 @@ impl Signatures<'_> {
 
     fn version(&self, StampedVersion { version, stamp }: &StampedVersion) -> Verdict {
         let Version { name, number, earlier, link, time, publisher, grant, signature } = version;
-        self.signed(&stamp.issuer.key, "name", (name, publisher), grant)?;
+        let register = format!("register.{}", Address(Hash::of("register", publisher).0));
+        if name.as_str() != &register[..39] || *grant != Signature([0; 32], [0; 32]) {
+            self.signed(&stamp.issuer.key, "name", (name, publisher), grant)?;
+        }
         self.signed(publisher, "version", (name, number, earlier, link, time), signature)?;
         ensure(stamp.publisher == *publisher, Violation::Forged("version"))?;
         let bytes = codec::encode(version);

@@ -28,6 +28,7 @@ mod old_disks;
 mod outages;
 mod refounding;
 mod refusals;
+mod registers;
 mod repair;
 mod replays;
 mod revocation;

@@ -1,0 +1,56 @@
+//! Registers meet races, faults, liars, revocations and the throttle.
+
+use sectionstore_protocol::client::{OpOutcome, PublishError};
+use sectionstore_protocol::history::Invalid;
+use sectionstore_protocol::names::{Head, StampedVersion};
+use sectionstore_sim::{Batch, Detail, HostId, World, chaos, secs};
+
+use crate::revocation::revoke;
+use crate::words::*;
+
+fn list(world: &mut World, client: HostId, stamped: &StampedVersion) -> Result<Head, PublishError> {
+    let op = world.begin_publish(client, stamped.clone());
+    let OpOutcome::Published(result) = world.finish(op) else { unreachable!("it is a version") };
+    result
+}
+
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn writers_on_one_grant_lose_no_page_under_random_faults_and_liars() {
+    let batch = Batch { arguments: "registers".into(), jobs: None, patience: secs(1800) };
+    let tally = batch.run(0..12, |seed| chaos::run_with_registers(seed, Detail::Nothing));
+    assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
+    for path in ["race: won", "race: lost", "entry: split", "entry: absorb"] {
+        assert!(tally.get(path) > 0, "no run reached {path}");
+    }
+}
+
+#[test]
+fn a_revoked_grants_register_stays_as_it_was() {
+    let mut world = one_section(3, 4, 8);
+    let (client, first) = (world.add_client(), world.cast().listing(0, None, "one"));
+    assert_eq!(list(&mut world, client, &first), Ok(first.version.head()));
+    revoke(&mut world, [first.credential().item]);
+    let second = world.cast().listing(0, Some(&first.version), "two");
+    assert_eq!(list(&mut world, client, &second), Err(PublishError::Refused(Invalid::Revoked)));
+    assert_eq!(root(&world).names.get(&first.version.name), Some(&first.version.head()));
+}
+
+/// Or each `put` in a long loop would wait in vain for as long as it is allowed to.
+#[test]
+fn a_throttled_writer_is_told_so_at_once_and_gets_its_turn_later() {
+    let mut world = one_section(6, 4, 5);
+    let (client, mut next) = (world.add_client(), world.cast().listing(0, None, ""));
+    let waited = loop {
+        let began = world.now();
+        match list(&mut world, client, &next) {
+            Ok(head) => assert!(head.number < 520, "nothing slows it down"),
+            Err(PublishError::TooSoon) => break world.now() - began,
+            Err(other) => panic!("{other}"),
+        }
+        next = world.cast().listing(0, Some(&next.version), "");
+    };
+    assert!(next.version.number > 500 && waited < secs(1), "{:?} after {waited:?}", next.version);
+    world.run_for(secs(30));
+    assert_eq!(list(&mut world, client, &next), Ok(next.version.head()));
+}
