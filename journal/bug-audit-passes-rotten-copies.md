@@ -1,8 +1,8 @@
 # `audit` passed records that had no sound copy
 
-**W5. Partly fixed.** `audit` and the fixity report called files sound of which every copy was damaged.
+**W5. Fixed.** `audit` and the fixity report called files sound of which every copy was damaged.
 
-Still open: `audit` without a link passes although a record that is in no version of any name is gone, if all nodes that had it have since lost their disks or left, so audit such a record by its link. Expected to fail: `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`.
+It also passed when a record without a name was gone from every node. [Registers](registers.md) have closed that for every listed record: see [the end](#the-fix-registers).
 
 **How it showed.** One byte was flipped in all copies of three files of 1 MiB. `get` failed for each, and the report said `sound` or `short`. It also passed a withdrawn record whose copies were all rotten.
 
@@ -115,3 +115,11 @@ By reading, a liar gains no way to fail an audit but the one under "Cost", and c
 
 **The writing in place was attacked by another developer, by reading only.** Nothing broke. It holds the index's lock, and writes only over a sound record with the same address and length, so it cannot bring back a deleted chunk or hit another's record.
 If the index is deleted while the node runs, reads of chunks that are listed without a stamp can each log a warning until the next start.
+
+## The fix: registers
+
+The wrong guess above was that a register "would have the same limit for its own loss". Its head is in a section's certified state, which every member has, and leads by hashes to every page. So a lost page
+is noticed, and fails the audit. The argument assumed that a write tells only its keepers, and that was ours to change.
+
+`put` and gateways now [list](registers.md) each link, and an audit without a link expects all that is listed. Test: `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`.
+The argument still holds for a record that is not listed: one that 0.3.0 or the library has saved and nobody has adopted, or one whose note has not been sent.

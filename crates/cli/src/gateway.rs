@@ -5,12 +5,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use sectionstore_client::register::Notes;
 use sectionstore_client::{Client, Error, Link, Root};
 use sectionstore_gateway::{Config, DenyList, TrustedProxy, Uploads};
 use sectionstore_protocol::{Grant, Hash, Network};
 
 use crate::access::Access;
 use crate::console::{Console, note};
+use crate::transfer::LISTING_LIMIT;
 use crate::words;
 
 pub const USUAL_PORT: u16 = 8080;
@@ -94,6 +96,7 @@ impl Args {
         std::thread::spawn(keep_giving_back);
         let listener = self.bind()?;
         let url = format!("http://{}", listener.local_addr()?);
+        let uploads = config.uploads.clone();
         let serve = async |client: &Client| {
             console.word("url", &url)?;
             note(format_args!("Serving files at {url}/a/LINK and {url}/c/NAME. Ctrl-C stops it."));
@@ -102,7 +105,23 @@ impl Args {
             }
             Ok(sectionstore_gateway::serve(listener, client.clone(), config).await?)
         };
-        self.access.run_until_interrupted(serve).await.map(drop)
+        self.access.run_until_interrupted(serve).await?;
+        if let Some(uploads) = uploads
+            && let Err(cause) = self.list_last(&uploads).await
+        {
+            note(format_args!(
+                "warning: the last uploads are saved, but not listed yet: {cause:#}"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Sends the notes that are left at a stop. The client that served has been closed by then.
+    async fn list_last(&self, Uploads { grant, notes, .. }: &Uploads) -> Result<()> {
+        if notes.waiting().await?.is_empty() {
+            return Ok(());
+        }
+        self.access.run(async |client| Ok(notes.send(client, grant, LISTING_LIMIT).await?)).await
     }
 
     fn open_deny_list(&self, file: &Path, collection: Option<Link>) -> Result<DenyList> {
@@ -120,7 +139,8 @@ impl Args {
         // Before anything is logged, or any script is told that the gateway is up.
         let network = Network::new(self.access.ticket()?.genesis)?;
         ensure!(grant.verify(&network), Error::ForeignGrant);
-        Ok(Some(Uploads { token, grant }))
+        let notes = Notes::new(self.access.map_dir().as_deref(), &network);
+        Ok(Some(Uploads { token, grant, notes }))
     }
 
     fn bind(&self) -> Result<tokio::net::TcpListener> {

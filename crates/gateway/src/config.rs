@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use sectionstore_client::register::Notes;
 use sectionstore_client::{Grant, Root};
 
 use crate::deny::DenyList;
@@ -57,4 +58,6 @@ pub struct Uploads {
     pub token: String,
     /// What the gateway stamps their chunks with.
     pub grant: Grant,
+    /// Where their links wait to be listed in that grant's register.
+    pub notes: Notes,
 }

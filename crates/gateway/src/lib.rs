@@ -1,6 +1,6 @@
 //! HTTP for the readers of a Sectionstore network. `docs/http.md` describes the routes.
 //!
-//! The gateway keeps only a cache, and is trusted by no node. It sends only bytes that it has verified,
+//! The gateway keeps only a cache and its latest uploads' links, and is trusted by no node. It sends only bytes that it has verified,
 //! and acknowledges an upload only once every chunk is saved.
 //!
 //! Its memory is the cache, the buffers of [`Config::buffer_mib`] and a little for each
@@ -22,6 +22,7 @@ mod metrics;
 mod monitor;
 mod names;
 mod natural;
+mod notes;
 mod pages;
 mod place;
 mod problem;
@@ -67,8 +68,9 @@ pub async fn serve(
     config: Config,
 ) -> Result<Infallible, Error> {
     let uploader = match &config.uploads {
-        Some(Uploads { token, grant }) => {
-            Some(Uploader::new(client.publisher(grant.clone())?, token, config.buffer_mib))
+        Some(Uploads { token, grant, notes }) => {
+            let publisher = client.publisher(grant.clone())?;
+            Some(Uploader::new(publisher, token, config.buffer_mib).noting(notes.clone()))
         }
         None => None,
     };
@@ -82,6 +84,7 @@ pub async fn serve(
         never = shared.deny.keep_current(client.reader(), &shared.names, &shared.metrics) => Ok(never),
         never = reach::keep_checking(&client, &shared.deny, &shared.is_ready) => Ok(never),
         never = shared.tend_cache() => Ok(never),
+        never = notes::keep_sending(&client, config.uploads.as_ref()) => Ok(never),
         closed = keep_map_warm(&client, &shared) => closed,
         closed = notices => closed,
         closed = shared.names.follow() => closed,

@@ -275,7 +275,8 @@ impl Names {
         let ranked = map.anchors().iter().map(|(prefix, anchor)| {
             let asked =
                 state.asked.range(prefix.truncate(ASKED_BITS).range()).map(|(_, at)| *at).max();
-            let has_names = anchor.last_seen.as_ref().is_some_and(|seen| !seen.names.is_empty());
+            let has_names =
+                anchor.last_seen.as_ref().is_some_and(|seen| seen.collections().next().is_some());
             (Reverse((collection.is_some_and(|at| prefix.covers(&at)), has_names, asked)), *prefix)
         });
         let is_few = map.anchors().len() <= FEW_SECTIONS;
@@ -293,29 +294,31 @@ impl Names {
         let began = (Instant::now(), SystemTime::now());
         let (section, is_confirmed) = self.client.confirmed(address).await?;
         // First, or each new version would make its name unconfirmed for a moment.
-        self.take(&section, began.0).await;
+        let heads = self.take(&section, began.0).await;
         if is_confirmed {
-            self.note_confirmed(section.prefix(), section.generation, section.names.clone(), began);
+            self.note_confirmed(section.prefix(), section.generation, heads, began);
         }
         Ok(())
     }
 
-    /// Reads the records of the section's newest versions. One that cannot be read is tried next time.
-    async fn take(&self, section: &Section, asked: Instant) {
+    /// Reads the records of the section's newest versions. One that cannot be read is tried next time. Gives
+    /// the heads of its collections: registers are not followed.
+    async fn take(&self, section: &Section, asked: Instant) -> BTreeMap<Name, Head> {
+        let heads = section.collections().map(|(name, head)| (name.clone(), *head)).collect();
         let (reader, network) = (&self.client.reader(), self.client.network());
         let covers = |name: &Name| section.prefix().covers(&name.address(network));
-        self.deny.note_heads(&section.names, covers, (section.generation, asked));
+        self.deny.note_heads(&heads, covers, (section.generation, asked));
         let moved = {
             let mut state = self.state();
             state.seen.retain(|name, seen| {
-                section.names.contains_key(name)
+                heads.contains_key(name)
                     || seen.may_be_after(section.generation, asked)
                     || !covers(name)
             });
             let is_seen = |name, head: &Head| {
                 state.seen.get(name).is_some_and(|seen| seen.version.address() == head.record)
             };
-            let moved = section.names.iter().filter(|(name, head)| !is_seen(*name, head));
+            let moved = heads.iter().filter(|(name, head)| !is_seen(*name, head));
             Vec::from_iter(moved.map(|(_, head)| head.record))
         };
         let all = stream::iter(moved).for_each_concurrent(RECORDS_AT_ONCE, |record| async move {
@@ -325,6 +328,7 @@ impl Names {
             }
         });
         timeout(FETCH_WITHIN, all).await.ok();
+        heads
     }
 
     /// Takes the version that a certified state of this generation has, unless a later one has been seen.

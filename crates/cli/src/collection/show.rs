@@ -103,7 +103,7 @@ impl ShowList {
 async fn names(client: &Client, console: Console) -> Result<()> {
     let scanned = client.scan_and_confirm().await?.complete()?;
     crate::access::Unconfirmed::new(&scanned.unconfirmed).warn();
-    let heads = scanned.sections.iter().flat_map(|section| &section.names);
+    let heads = scanned.sections.iter().flat_map(|section| section.collections());
     let (reader, heads) = (&client.reader(), std::collections::BTreeMap::from_iter(heads));
     // One record that cannot be read must not hide the other names.
     let rows = stream::iter(heads).map(|(name, head)| async move {

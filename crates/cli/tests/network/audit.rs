@@ -25,7 +25,8 @@ fn audit_replays_every_section_and_counts_the_copies_that_are_on_disk() -> Resul
     assert_eq!(all["histories"]["splits"], sections - 1);
     assert_eq!((&all["sound"], &all["copies"]["chunks"]), (&json!(true), &json!(chunks.len())));
     assert_eq!(all["copies"]["missing_spares"], 0);
-    assert_eq!(shell.json(&format!("audit {link}"))?["copies"]["chunks"], chunks.len() - sample);
+    let scan = crate::registers::chunks_of_records(&network)?.len() - sample;
+    assert_eq!(shell.json(&format!("audit {link}"))?["copies"]["chunks"], scan);
     Ok(())
 }
 
@@ -221,7 +222,7 @@ fn a_lost_file_whose_manifests_are_lost_too_can_be_withdrawn_by_what_the_audit_s
     shell.write("scan", random(40_000));
     let link = shell.run("put scan")?;
     network.await_repair("every copy", || shell.run("audit"))?;
-    destroy(&network, &(&network.census()?.chunks() - &before))?;
+    destroy(&network, &(&crate::registers::chunks_of_records(&network)? - &before))?;
     std::os::unix::fs::symlink(network.dir().join("steward"), shell.path("steward"))?;
     shell.run(&format!("steward withdraw {link} --yes"))?;
     wait_for("an audit that passes", || {

@@ -158,7 +158,7 @@ fn a_gateway_that_was_killed_serves_from_its_disk_what_no_node_has() -> Result<(
     shell.write("scans/book/page-10.tiff", &pages[1]);
     let sample = network.census()?.chunks();
     let root = shell.run("put scans")?;
-    let book = &network.census()?.chunks() - &sample;
+    let book = &crate::registers::chunks_of_records(&network)? - &sample;
     assert_eq!(book.len(), 8, "six of the pages, and two of the folders");
     network.await_copies(&book, 7)?;
     let read = |url: &str, page: usize| {

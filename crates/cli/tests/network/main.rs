@@ -31,6 +31,7 @@ mod old_disk;
 mod page;
 mod purges;
 mod refound;
+mod registers;
 mod repair;
 mod repetitive;
 mod settings;

@@ -102,7 +102,7 @@ fn a_large_folder_that_is_put_again_mends_what_is_lost() -> Result<()> {
 
     assert_eq!(shell.run("put scans")?, link);
     assert!(network.census()?.copies(&noticed).len() >= 4);
-    assert_eq!(shell.run("put scans --recheck")?, link);
+    assert_eq!(shell.run("put scans")?, link);
     assert!(network.census()?.copies(&unnoticed).len() >= 4);
     Ok(())
 }

@@ -177,7 +177,8 @@ fn tell_batch(network: &Network, batch: &Batch) -> Markup {
             ". "
         }
         @for version in batch.versions.iter().map(|stamped| &stamped.version) {
-            "Published " (version.name) "@" (version.number) ". "
+            @if version.name.is_register() { "Listed saved records. " }
+            @else { "Published " (version.name) "@" (version.number) ". " }
         }
         @if !batch.bans.is_empty() { "Banned " (batch.bans.len()) " for voting twice." }
         @for observation in &batch.observations {

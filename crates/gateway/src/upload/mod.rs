@@ -11,6 +11,7 @@ use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, post};
+use sectionstore_client::register::Notes;
 use sectionstore_client::{Error, Publisher, Reader};
 use sectionstore_protocol::io::Source;
 use serde_json::json;
@@ -34,6 +35,7 @@ pub(crate) struct Uploader {
     token: Token,
     /// Its own, so that uploads cannot shut readers out.
     budget: Budget,
+    notes: Notes,
 }
 
 /// Without an `uploader`, it refuses everyone.
@@ -50,7 +52,12 @@ impl Uploader {
             publisher: publisher.with_window(WINDOW_BYTES),
             token: Token::new(token),
             budget: Budget::new(buffer_mib.div_ceil(4)),
+            notes: Notes::default(),
         }
+    }
+
+    pub fn noting(self, notes: Notes) -> Self {
+        Self { notes, ..self }
     }
 
     async fn post(
@@ -77,6 +84,7 @@ impl Uploader {
                 Reader::new(cache.clone()).with_filter(check.clone()).chunks(&link).await?;
             chunks.into_iter().try_for_each(check)?;
         }
+        crate::notes::add(&self.notes, &link).await;
         metrics.uploaded_bytes.inc_by(link.bytes());
         let location = [(header::LOCATION, format!("a/{link}"))];
         let answer = Json(json!({ "address": link.to_string() }));
