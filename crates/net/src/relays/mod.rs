@@ -101,9 +101,10 @@ impl KnownRelays {
         self.check_requests.subscribe()
     }
 
-    /// Names the network too, as a relay serves only its own.
+    /// Names the network too, as a relay serves only its own. iroh keeps nothing of a URL but its path,
+    /// and sends a token only to relays that it may choose as our home.
     pub fn url(&self, socket: SocketAddrV4) -> RelayUrl {
-        let url = format!("https://{socket}/?token={}", self.network.id());
+        let url = format!("https://{socket}/{}/", self.network.id());
         url.parse().expect("a socket makes a URL")
     }
 

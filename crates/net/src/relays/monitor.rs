@@ -4,9 +4,9 @@
 //! at its home, and at all the others if that takes long. A peer whose home has failed dials in the
 //! same way, and so is found there even by those who have not heard of its new home.
 //!
-//! In iroh, 64 packets that wait for a dead relay hold up those for every other relay, and it goes
-//! on sending there by itself. So the relays are checked whenever something is silent, and an
-//! endpoint that has used a dead one is replaced.
+//! iroh goes on sending to a dead relay by itself, and a connection can take half a minute to leave it.
+//! So the relays are checked whenever something is silent, and an endpoint that has used a dead one is
+//! replaced. `journal/relays.md` has the figures without that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
