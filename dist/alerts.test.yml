@@ -53,6 +53,17 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: a answers over 1% of reads with 503.}
 
+  - name: failing reads of a named collection count too
+    interval: 1m
+    input_series:
+      - {series: 'sectionstore_requests_total{instance="a", route="/c/{*path}", status="503"}', values: 0+5x20}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: SectionstoreReadsFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: a answers over 1% of reads with 503.}
+
   - name: a section that fills up is reported before it refuses publishers
     interval: 1m
     input_series:

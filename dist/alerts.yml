@@ -2,7 +2,7 @@
 # Scrape the gateways as the job "sectionstore". docs/staff.md says what to do about each alert.
 #
 # A gateway that is itself cut off finds every node silent. So the network's troubles are judged by
-# the gateway that sees the least of them.
+# the gateway that sees the least of them. A gateway leaves out a figure that it does not know.
 groups:
   - name: sectionstore
     rules:
@@ -44,8 +44,8 @@ groups:
 
       - alert: SectionstoreReadsFailing
         expr: |
-          sum by (instance) (rate(sectionstore_requests_total{route=~"/a/.*", status="503"}[5m]))
-            / sum by (instance) (rate(sectionstore_requests_total{route=~"/a/.*"}[5m])) > 0.01
+          sum by (instance) (rate(sectionstore_requests_total{route=~"/[ac]/.*", status="503"}[5m]))
+            / sum by (instance) (rate(sectionstore_requests_total{route=~"/[ac]/.*"}[5m])) > 0.01
         for: 5m
         labels: {severity: warning}
         annotations:

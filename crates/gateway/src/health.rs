@@ -1,13 +1,17 @@
 //! One picture of the network: the verified map, judged by what its members have said.
+//!
+//! What has not been said is not known. So a sum over members is a [`Sum`], which knows if it lacks some
+//! of them, and a section is sound only by the word of all its members.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::map::{Anchor, Map};
 use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::wire::custody::Stats;
 use sectionstore_protocol::{Params, Prefix, PublicKey, Release};
+use tokio::time::Instant;
 
 /// The part of its disks that a section's planned copies take when it begins to refuse publishers.
 const PLANNED_FILL: f64 = 0.8;
@@ -27,9 +31,9 @@ pub(crate) enum SectionCondition {
     NoQuorum,
     /// Some of its chunks have fewer than five copies.
     Short,
-    /// Members are silent, or spares and newcomers are fetching.
+    /// Members are silent, new or have just gone, or spares and newcomers are fetching.
     Mending,
-    /// It has not been reached, or its members have not been asked yet.
+    /// It has not been reached, or its members have not answered yet.
     Unknown,
     Sound,
 }
@@ -51,17 +55,47 @@ impl SectionCondition {
     }
 }
 
+/// A figure to which every member adds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sum {
+    Exactly(u64),
+    /// It is above zero, though not all members have been heard.
+    AtLeast(u64),
+    Unknown,
+}
+
+impl Sum {
+    pub fn new(value: u64, is_whole: bool) -> Self {
+        match value {
+            _ if is_whole => Self::Exactly(value),
+            0 => Self::Unknown,
+            _ => Self::AtLeast(value),
+        }
+    }
+
+    pub fn known(self) -> Option<u64> {
+        match self {
+            Self::Exactly(value) | Self::AtLeast(value) => Some(value),
+            Self::Unknown => None,
+        }
+    }
+}
+
 /// Sums over members. Several may lack one chunk, so these count copies and not chunks.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct MemberSums {
+    /// In the sections that have been reached.
     pub members: usize,
-    pub silent: usize,
-    pub copies: u64,
-    pub bytes: u64,
-    /// Copies that members want and lack.
-    pub wanted: u64,
-    /// Those of them whose chunks have fewer than five.
-    pub short: u64,
+    pub answered: usize,
+    silent: usize,
+    copies: u64,
+    bytes: u64,
+    wanted: u64,
+    short: u64,
+    /// Some section has not been reached, so not all members are known.
+    is_unreached: bool,
+    /// Some member has gone so lately that the others may not yet say what they lack.
+    pub is_unsettled: bool,
     /// Members that have no room for chunks that they should hold.
     pub full: usize,
 }
@@ -71,14 +105,61 @@ impl MemberSums {
         let Stats { chunks, bytes, wanted, short, lacks_room, .. } =
             answer.copied().flatten().unwrap_or_default();
         let silent = matches!(answer, Some(None)).into();
-        Self { members: 1, silent, copies: chunks, bytes, wanted, short, full: lacks_room.into() }
+        let (answered, full) = (matches!(answer, Some(Some(_))).into(), lacks_room.into());
+        Self {
+            members: 1,
+            answered,
+            silent,
+            copies: chunks,
+            bytes,
+            wanted,
+            short,
+            full,
+            ..Self::default()
+        }
+    }
+
+    pub fn members(&self) -> Sum {
+        Sum::new(self.members as u64, !self.is_unreached)
+    }
+
+    pub fn silent(&self) -> Sum {
+        Sum::new(
+            self.silent as u64,
+            !self.is_unreached && self.answered + self.silent == self.members,
+        )
+    }
+
+    pub fn copies(&self) -> Sum {
+        Sum::new(self.copies, self.have_all_answered())
+    }
+
+    pub fn bytes(&self) -> Sum {
+        Sum::new(self.bytes, self.have_all_answered())
+    }
+
+    /// Copies that members want and lack.
+    pub fn wanted(&self) -> Sum {
+        Sum::new(self.wanted, self.have_all_answered() && !self.is_unsettled)
+    }
+
+    /// The wanted copies whose chunks have fewer than five.
+    pub fn short(&self) -> Sum {
+        Sum::new(self.short, self.have_all_answered() && !self.is_unsettled)
+    }
+
+    pub fn have_all_answered(&self) -> bool {
+        !self.is_unreached && self.answered == self.members
     }
 
     /// A member may say any number.
     fn plus(self, other: Self) -> Self {
         Self {
             members: self.members + other.members,
+            answered: self.answered + other.answered,
             silent: self.silent + other.silent,
+            is_unreached: self.is_unreached || other.is_unreached,
+            is_unsettled: self.is_unsettled || other.is_unsettled,
             copies: self.copies.saturating_add(other.copies),
             bytes: self.bytes.saturating_add(other.bytes),
             wanted: self.wanted.saturating_add(other.wanted),
@@ -146,18 +227,29 @@ pub(crate) struct NetworkHealth {
     pub most_wanted: u64,
     /// Why this gateway must be upgraded, if it must.
     pub outdated: Option<Outdated>,
+    /// When the members with the oldest answers were asked.
+    pub asked: Option<Instant>,
 }
 
 impl NetworkHealth {
-    pub fn new(params: &Params, map: Map, answers: MemberAnswers, wanted_before: u64) -> Self {
+    /// Under the prefixes that are `unsettled`, the answers may not yet tell of a member's loss.
+    pub fn new(
+        params: &Params,
+        map: Map,
+        answers: MemberAnswers,
+        unsettled: &BTreeSet<Prefix>,
+        wanted_before: u64,
+    ) -> Self {
         let judge = |(prefix, anchor): (&Prefix, &Anchor)| {
             let unknown = SectionHealth {
                 condition: SectionCondition::Unknown,
-                tally: MemberSums::default(),
+                tally: MemberSums { is_unreached: true, ..MemberSums::default() },
                 room: None,
             };
-            let mut verdict =
-                anchor.section().map_or(unknown, |section| judge(section, params, &answers));
+            let is_unsettled = unsettled.iter().any(|other| other.overlaps(*prefix));
+            let mut verdict = anchor
+                .section()
+                .map_or(unknown, |section| judge(section, params, &answers, is_unsettled));
             if map.forks().any(|fork| fork.prefix.overlaps(*prefix)) {
                 verdict.condition = SectionCondition::Forked;
             }
@@ -169,7 +261,7 @@ impl NetworkHealth {
         let total =
             sections.values().map(|v| v.tally).fold(MemberSums::default(), MemberSums::plus);
         let most_wanted = if total.wanted == 0 { 0 } else { wanted_before.max(total.wanted) };
-        Self { map, answers, sections, members, total, most_wanted, outdated: None }
+        Self { map, answers, sections, members, total, most_wanted, outdated: None, asked: None }
     }
 
     pub fn is_silent(&self, member: &PublicKey) -> bool {
@@ -212,10 +304,15 @@ fn count_each<T: Ord>(values: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
     counts
 }
 
-fn judge(section: &Section, params: &Params, answers: &MemberAnswers) -> SectionHealth {
+fn judge(
+    section: &Section,
+    params: &Params,
+    answers: &MemberAnswers,
+    is_unsettled: bool,
+) -> SectionHealth {
     let heard = section.members.values().map(|member| answers.get(&member.key));
-    let tally =
-        heard.clone().map(MemberSums::of_member).fold(MemberSums::default(), MemberSums::plus);
+    let none = MemberSums { is_unsettled, ..MemberSums::default() };
+    let tally = heard.map(MemberSums::of_member).fold(none, MemberSums::plus);
     let seats = section.authority.seats.iter();
     let present = seats.filter(|seat| answers.get(&seat.key) != Some(&None)).count();
     let condition = if present < section.authority.quorum() {
@@ -224,10 +321,12 @@ fn judge(section: &Section, params: &Params, answers: &MemberAnswers) -> Section
         SectionCondition::Short
     } else if tally.silent > 0 || tally.wanted > 0 {
         SectionCondition::Mending
-    } else if heard.flatten().count() * 2 < tally.members {
+    } else if tally.answered * 2 < tally.members {
         SectionCondition::Unknown
-    } else {
+    } else if tally.wanted() == Sum::Exactly(0) {
         SectionCondition::Sound
+    } else {
+        SectionCondition::Mending
     };
     SectionHealth { condition, tally, room: Capacity::estimate(section, params, answers) }
 }

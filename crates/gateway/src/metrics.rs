@@ -119,21 +119,25 @@ fn snapshot(health: &NetworkHealth, traffic: Stats, buffer_bytes: u64) -> Regist
     }
     describe_releases(&mut registry, health);
     let forks = health.map.forks().count() as u64;
+    let (room, percent) =
+        health.tightest().map(|(_, room, bytes)| (bytes, room.percent_full())).unzip();
     for (name, help, value) in [
-        ("buffer_bytes", "Bytes reserved for responses under way", buffer_bytes),
-        ("members", "Nodes in the verified map", total.members as u64),
-        ("silent_members", "Members that did not answer when last asked", total.silent as u64),
-        ("wanted_copies", "Copies that members say they have yet to fetch", total.wanted),
-        ("short_copies", "Those of them whose chunks have fewer than five", total.short),
-        ("forks", "Pairs of certified conflicting entries seen: alert above zero", forks),
+        ("buffer_bytes", "Bytes reserved for responses under way", Some(buffer_bytes)),
+        ("members", "Nodes in the verified map", total.members().known()),
+        (
+            "answering_members",
+            "Members whose word the other figures rest on",
+            Some(total.answered as u64),
+        ),
+        ("silent_members", "Members that did not answer when last asked", total.silent().known()),
+        ("wanted_copies", "Copies that members say they have yet to fetch", total.wanted().known()),
+        ("short_copies", "Those of them whose chunks have fewer than five", total.short().known()),
+        ("forks", "Pairs of certified conflicting entries seen: alert above zero", Some(forks)),
+        ("room_bytes", "New records that fit before some section refuses them", room),
+        ("tightest_section_percent", "How full that section is", percent),
     ] {
-        registry.register(name, help, ConstGauge::new(value.try_into().unwrap_or(i64::MAX)));
-    }
-    if let Some((_, room, bytes)) = health.tightest() {
-        for (name, help, value) in [
-            ("room_bytes", "New records that fit before some section refuses them", bytes),
-            ("tightest_section_percent", "How full that section is", room.percent_full()),
-        ] {
+        // A figure that is not known is left out, as a zero would say that all is well.
+        if let Some(value) = value {
             registry.register(name, help, ConstGauge::new(value.try_into().unwrap_or(i64::MAX)));
         }
     }

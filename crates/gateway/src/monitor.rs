@@ -12,6 +12,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -24,18 +25,23 @@ use sectionstore_protocol::map::{Anchor, Map};
 use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::wire::custody::Stats;
 use sectionstore_protocol::{Prefix, PublicKey};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, warn};
 
 use crate::health::{MemberAnswers, NetworkHealth, SectionCondition};
 
 const TICK: Duration = Duration::from_secs(1);
 const ELDERS_EVERY: Duration = Duration::from_secs(15);
-/// How often the picture of the network is drawn anew. It is drawn sooner if someone has looked at
-/// it since the last time.
+/// How often the picture of the network is drawn anew. It is drawn sooner after a scrape, and at each
+/// tick while a page is open.
 const DRAW_EVERY: Duration = Duration::from_secs(15);
 /// How much more often a section is counted if it has changed or is not sound.
 const TROUBLE_WEIGHS: u32 = 10;
+/// A member's last answer no longer counts once its next is this late, though it is not yet called silent.
+const OVERDUE: Duration = Duration::from_secs(1);
+/// After a member has gone, spares wait for up to 20 s before they fetch, and say until then that they
+/// lack nothing. The rest is for them to hear of the loss and to plan.
+const SETTLES_WITHIN: Duration = Duration::from_secs(25);
 /// Nearly all of the time goes on waiting for members that are gone.
 const SECTIONS_AT_ONCE: usize = 32;
 
@@ -74,6 +80,8 @@ struct Snapshot {
     answers: MemberAnswers,
     /// When each section was last counted, and at which generation.
     counted: BTreeMap<Prefix, (Instant, Generation)>,
+    /// Where members have gone, and when that was seen. It stays until a count that began [`SETTLES_WITHIN`] later.
+    losses: BTreeMap<Prefix, Instant>,
     watched_until: Instant,
     scraped_until: Instant,
     draw_at: Instant,
@@ -86,12 +94,14 @@ impl Monitor {
                 client.network().params(),
                 Map::new(client.network()),
                 HashMap::new(),
+                &Default::default(),
                 0,
             )),
             traffic: Traffic::default(),
             outdated: None,
             answers: HashMap::new(),
             counted: BTreeMap::new(),
+            losses: BTreeMap::new(),
             watched_until: Instant::now(),
             scraped_until: Instant::now(),
             draw_at: Instant::now(),
@@ -102,7 +112,7 @@ impl Monitor {
     /// The latest picture, for someone who will want it kept fresh.
     pub fn watch(&self) -> Arc<NetworkHealth> {
         let mut known = self.known();
-        (known.watched_until, known.draw_at) = (Instant::now() + FOR_PAGE.lasts, Instant::now());
+        known.watched_until = Instant::now() + FOR_PAGE.lasts;
         known.health.clone()
     }
 
@@ -130,7 +140,7 @@ impl Monitor {
                 let traffic = self.client.stats().await?;
                 self.known().traffic = traffic;
                 self.known().forget_if_unseen();
-                if self.known().draw_at <= Instant::now() {
+                if self.is_watched() || self.known().draw_at <= Instant::now() {
                     self.check_release().await?;
                     self.draw(self.client.map().await?);
                 }
@@ -155,21 +165,27 @@ impl Monitor {
 
     /// Makes a new picture from `map` and the answers so far, and logs each new fork.
     pub fn draw(&self, map: Map) {
-        let (before, answers) = {
+        let (before, answers, unsettled) = {
             let mut known = self.known();
             known.draw_at = Instant::now() + DRAW_EVERY;
-            (known.health.clone(), known.answers.clone())
+            known.note_losses(&map);
+            (known.health.clone(), known.answers.clone(), known.losses.keys().copied().collect())
         };
         for fork in map.forks().filter(|fork| before.map.forks().all(|old| old != *fork)) {
             error!("section /{} has two certified histories: tell the steward", fork.prefix);
         }
-        let health =
-            NetworkHealth::new(self.client.network().params(), map, answers, before.most_wanted);
+        let health = NetworkHealth::new(
+            self.client.network().params(),
+            map,
+            answers,
+            &unsettled,
+            before.most_wanted,
+        );
         let mut known = self.known();
-        let health = Arc::new(NetworkHealth { outdated: known.outdated, ..health });
         known.answers.retain(|key, _| health.members.contains(key));
         known.counted.retain(|prefix, _| health.sections.contains_key(prefix));
-        known.health = health;
+        let asked = known.counted.values().map(|(at, _)| *at).min();
+        known.health = Arc::new(NetworkHealth { outdated: known.outdated, asked, ..health });
     }
 
     async fn poll_members(&self) {
@@ -202,20 +218,38 @@ impl Monitor {
         });
         let count = async |section: Option<Section>| {
             let Some(section) = section else { return };
+            let began = Instant::now();
             join_all(section.keys().into_iter().map(|key| self.ask(&section, key))).await;
+            self.note_counted(section.prefix(), began);
         };
         due.for_each_concurrent(SECTIONS_AT_ONCE, count).await;
     }
 
     /// Notes what `member` says, and tells whether it has answered.
     async fn ask(&self, section: &Section, member: PublicKey) -> bool {
-        let answer = glance::stock(&self.client, section, member).await;
+        let mut asking = pin!(glance::stock(&self.client, section, member));
+        let answer = match timeout(OVERDUE, &mut asking).await {
+            Ok(answer) => answer,
+            Err(_) => {
+                if !matches!(self.known().answers.get(&member), Some(None)) {
+                    self.known().answers.remove(&member);
+                }
+                asking.await
+            }
+        };
         self.note(member, answer);
         answer.is_some()
     }
 
     pub fn note(&self, member: PublicKey, answer: Option<Stats>) {
         self.known().answers.insert(member, answer);
+    }
+
+    /// All members under `prefix` have been asked, in a round that `began` then.
+    pub fn note_counted(&self, prefix: Prefix, began: Instant) {
+        self.known()
+            .losses
+            .retain(|at, seen| !at.overlaps(prefix) || began < *seen + SETTLES_WITHIN);
     }
 
     fn known(&self) -> MutexGuard<'_, Snapshot> {
@@ -231,8 +265,22 @@ impl Snapshot {
     }
 
     fn forget_if_unseen(&mut self) {
-        if self.pace().is_none() {
+        if self.pace().is_none() && !self.answers.is_empty() {
             (self.answers, self.counted) = Default::default();
+            // Or the next visitor would get the last one's picture.
+            self.draw_at = Instant::now();
+        }
+    }
+
+    /// Notes the sections that have lost a member since the last picture.
+    fn note_losses(&mut self, map: &Map) {
+        for before in self.health.map.anchors().values().filter_map(Anchor::section) {
+            let has_gone = |address| {
+                map.section(address).is_some_and(|now| !now.members.contains_key(address))
+            };
+            if before.members.keys().any(has_gone) {
+                self.losses.insert(before.prefix(), Instant::now());
+            }
         }
     }
 

@@ -261,3 +261,24 @@ fn a_gateway_whose_grant_is_revoked_does_not_say_to_try_again() -> Result<()> {
     assert!(refusal.text().contains("revoked") && !refusal.headers.contains("retry-after"));
     Ok(())
 }
+
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn the_page_does_not_say_sound_while_the_copies_of_dead_nodes_are_missing() -> Result<()> {
+    let network = start("--nodes 14 --elders 7");
+    let (curl, (_, chunks)) = (Curl::at(&network)?, network.fill(20, CHUNK as u64, 11)?);
+    let is_sound =
+        || Ok::<_, anyhow::Error>(curl.ask("/network", &[])?.text().contains("badge sound"));
+    wait_until("a sound section", is_sound)?;
+    let nodes = network.nodes()?;
+    let (alive, dead) = nodes.split_at(12);
+    dead.iter().try_for_each(|node| network.kill(node))?;
+    wait_until("the loss to show", || Ok(!is_sound()?))?;
+    wait_until("a sound section again", is_sound)?;
+    let census = network.census()?;
+    for chunk in &chunks {
+        let copies = alive.iter().filter(|node| census.has(&node.address, chunk)).count();
+        assert!(copies >= 11, "{chunk} has {copies} copies");
+    }
+    Ok(())
+}

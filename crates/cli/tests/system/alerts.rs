@@ -36,10 +36,17 @@ fn a_gateway_reports_a_lost_quorum_and_missing_copies() -> Result<()> {
     let section = network.map()?.sections.remove(0);
     let scan = sectionstore_lab::Address::of(&std::fs::read(shell.path("scan"))?);
     network.kill(&network.node(&section.closest(&scan)[0])?)?;
-    wait_until("a shortage", || Ok(!metrics()?.contains("\nsectionstore_short_copies 0\n")))?;
+    wait_until("a shortage", || {
+        let is_short = |line: &str| {
+            line.strip_prefix("sectionstore_short_copies ").is_some_and(|it| it != "0")
+        };
+        Ok(metrics()?.lines().any(is_short))
+    })?;
     network.await_repair("no shortage", || shows("sectionstore_short_copies 0"))?;
     for elder in network.settle()?.sections[0].elders.iter().take(2) {
         network.kill(&network.node(elder)?)?;
     }
-    shows("sectionstore_sections{condition=\"no_quorum\"} 1")
+    shows("sectionstore_sections{condition=\"no_quorum\"} 1")?;
+    assert!(!metrics()?.contains("\nsectionstore_short_copies 0\n"), "nobody knows that");
+    Ok(())
 }

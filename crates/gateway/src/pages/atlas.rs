@@ -5,7 +5,7 @@ use maud::{Markup, html};
 use sectionstore_protocol::history::{Role, Section};
 use sectionstore_protocol::{Address, Prefix};
 
-use super::{sign, words};
+use super::{number, sign, sum, words};
 use crate::health::{NetworkHealth, SectionHealth};
 
 /// With more members than this, their dots would hide the sections on a phone.
@@ -73,7 +73,7 @@ fn tile(
     let section = health.map.anchors()[&prefix].section().filter(|_| shows_members(health));
     html! {
         a href={ "/section/" (prefix) } class=(condition.name()) {
-            title { "/" (prefix) ": " (words(*condition)) ", " (tally.members) " members" }
+            title { "/" (prefix) ": " (words(*condition)) ", " (sum(tally.members(), number)) " members" }
             rect x=(x) y=(y) width=(width) height=(height) {}
             @if prefix.depth() <= DEEPEST_NAMED {
                 text x=(x) y=(y) dx="5" dy="15" { "/" (prefix) " " (sign(*condition)) }

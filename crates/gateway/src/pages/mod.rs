@@ -17,7 +17,7 @@ use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::io::{Party, Source};
 use sectionstore_protocol::{Address, Hash, Prefix};
 
-use crate::health::SectionCondition;
+use crate::health::{MemberSums, NetworkHealth, SectionCondition, Sum};
 use crate::html::number;
 use crate::shared::Shared;
 
@@ -112,9 +112,38 @@ fn words(condition: SectionCondition) -> &'static str {
         SectionCondition::NoQuorum => "no quorum",
         SectionCondition::Short => "short of copies",
         SectionCondition::Mending => "mending",
-        SectionCondition::Unknown => "not yet asked",
+        SectionCondition::Unknown => "no answer yet",
         SectionCondition::Sound => "sound",
     }
+}
+
+/// A sum in words, with its number as `show` gives it.
+fn sum(sum: Sum, show: fn(u64) -> String) -> String {
+    match sum {
+        Sum::Exactly(value) => show(value),
+        Sum::AtLeast(value) => format!("at least {}", show(value)),
+        Sum::Unknown => "unknown".to_owned(),
+    }
+}
+
+fn silent(tally: &MemberSums) -> String {
+    match tally.silent() {
+        Sum::Unknown => "not all have answered yet".to_owned(),
+        silent => format!("{} silent", sum(silent, number)),
+    }
+}
+
+/// What the figures rest on: how many members have answered, and when.
+fn basis(health: &NetworkHealth, tally: &MemberSums) -> Markup {
+    html! { p { small {
+        @if tally.answered == 0 { "No node has answered yet." } @else {
+            (number(tally.answered)) " of " (sum(tally.members(), number)) " nodes have answered"
+            @if let Some(asked) = health.asked { ", in the last " (number(asked.elapsed().as_secs() + 1)) "\u{a0}s" }
+            "."
+            @if !tally.have_all_answered() { " What the others have or lack is not known." }
+        }
+        @if tally.is_unsettled { " A node has just gone, and its copies may not be counted as missing yet." }
+    } } }
 }
 
 /// One figure of a row of them.

@@ -8,8 +8,8 @@ use axum::response::Response;
 use maud::{Markup, html};
 use sectionstore_protocol::Prefix;
 
-use super::{Site, atlas, badge, figure, number, section_link};
-use crate::health::{NetworkHealth, SectionCondition, SectionHealth};
+use super::{Site, atlas, badge, basis, figure, number, section_link, silent, sum};
+use crate::health::{NetworkHealth, SectionCondition, SectionHealth, Sum};
 use crate::html::{page, size};
 use crate::waits::RecentWaits;
 
@@ -24,6 +24,7 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
         p { "Every byte that this gateway sends is verified against its link." }
         div #alarms data-live { (alarms(&health)) }
         dl #figures data-live { (figures(&health)) (room(&health)) (reads(&site.shared.metrics.recent_reads)) }
+        div #basis data-live { (basis(&health, &health.total)) }
         div #atlas data-live { (atlas::draw(&health)) (legend(&health)) }
         h2 { label for="link" { "Find a record" } }
         form action="/copies" {
@@ -57,7 +58,8 @@ fn alarms(health: &NetworkHealth) -> Markup {
         @if stopped > 0 {
             p role="alert" {
                 strong { "No quorum. " } "In " (stopped) " of " (health.sections.len()) " sections \
-                too many elders are silent. Reads go on there, but writes wait until they are back."
+                too many elders are silent. Writes there wait until they are back, and a record can be \
+                read only while nodes with its copies answer."
             }
         }
         @if full > 0 {
@@ -72,29 +74,36 @@ fn alarms(health: &NetworkHealth) -> Markup {
 
 fn figures(NetworkHealth { sections, total, most_wanted, .. }: &NetworkHealth) -> Markup {
     let repair = html! {
-        @if total.wanted == 0 { "nothing to fetch" } @else {
-            "of " (number(most_wanted)) " copies still to fetch"
-            progress value=(most_wanted - total.wanted) max=(most_wanted) {}
+        @match total.wanted() {
+            Sum::Exactly(0) => "nothing to fetch",
+            Sum::Exactly(wanted) => {
+                "of " (number(most_wanted)) " copies still to fetch"
+                progress value=(most_wanted - wanted) max=(most_wanted) {}
+            }
+            _ => "copies still to fetch",
         }
     };
     let plural = if sections.len() == 1 { "" } else { "s" };
-    let members = format!("in {} section{plural}; {} silent", sections.len(), number(total.silent));
+    let members = format!("in {} section{plural}; {}", sections.len(), silent(total));
+    let copies =
+        total.copies().known().map(|_| format!("in {} copies", sum(total.copies(), number)));
     html! {
-        (figure("Nodes", number(total.members), members))
-        (figure("Stored", size(total.bytes), format!("in {} copies", number(total.copies))))
-        (figure("Short of five", number(total.short), "copies urgently missing"))
-        (figure("Repair", number(total.wanted), repair))
+        (figure("Nodes", sum(total.members(), number), members))
+        (figure("Stored", sum(total.bytes(), size), copies.unwrap_or_default()))
+        (figure("Short of five", sum(total.short(), number), "copies urgently missing"))
+        (figure("Repair", sum(total.wanted(), number), repair))
     }
 }
 
 fn room(health: &NetworkHealth) -> Markup {
     let Some((prefix, room, bytes)) = health.tightest() else {
-        return figure("Room", "–", "the members are being asked");
+        return figure("Room", "unknown", "too few nodes have answered");
     };
     let tightest = html! {
         "for new records; the tightest section, " (section_link(prefix)) ", is " (room.percent_full()) "% full"
     };
-    figure("Room", size(bytes), tightest)
+    let is_whole = health.sections.values().all(|verdict| verdict.room.is_some());
+    figure("Room", format!("{}{}", if is_whole { "" } else { "at most " }, size(bytes)), tightest)
 }
 
 fn reads(waits: &RecentWaits) -> Markup {
@@ -145,7 +154,7 @@ fn table(health: &NetworkHealth) -> Markup {
             @for (prefix, verdict) in worst.iter().take(ROWS) { (row(health, **prefix, verdict)) }
         }
         @if worst.len() > ROWS {
-            p { small { "The other " (worst.len() - ROWS) " are doing no worse, and are in the picture." } }
+            p { small { "The other " (worst.len() - ROWS) " are in the picture. None is known to be doing worse." } }
         }
     }
 }
@@ -158,9 +167,9 @@ fn row(
     let anchor = &health.map.anchors()[&prefix];
     html! {
         tr {
-            td { (section_link(prefix)) } td { (badge(*condition)) } td .n { (tally.members) }
-            td .n.wide { (anchor.section().map_or(0, |section| section.authority.seats.len())) }
-            td .n.wide { (number(anchor.generation)) } td .n.wide { (number(tally.wanted)) }
+            td { (section_link(prefix)) } td { (badge(*condition)) } td .n { (sum(tally.members(), number)) }
+            td .n.wide { @if let Some(section) = anchor.section() { (section.authority.seats.len()) } }
+            td .n.wide { (number(anchor.generation)) } td .n.wide { (sum(tally.wanted(), number)) }
             td .n { @if let Some(room) = room { (room.percent_full()) "%" } }
         }
     }
@@ -183,8 +192,13 @@ mod tests {
             let stats = Stats { wanted: 1, short: 1, lacks_room, ..Stats::default() };
             let answers =
                 Section::genesis(network).keys().into_iter().map(|key| (key, Some(stats)));
-            let health =
-                NetworkHealth::new(network.params(), Map::new(network), answers.collect(), 0);
+            let health = NetworkHealth::new(
+                network.params(),
+                Map::new(network),
+                answers.collect(),
+                &[].into(),
+                0,
+            );
             alarms(&health).into_string().contains("No room for repair")
         };
         assert!(says_so(true) && !says_so(false));

@@ -9,8 +9,8 @@ use sectionstore_client::audit::glance;
 use sectionstore_protocol::history::{Batch, Change, Entry, Intent, Observation, Role, Section};
 use sectionstore_protocol::{Address, Network, Prefix, Radius};
 
-use super::{Site, Visitor, badge, figure, home, number, section_link, short};
-use crate::health::NetworkHealth;
+use super::{Site, Visitor, badge, basis, figure, home, number, section_link, short, silent, sum};
+use crate::health::{NetworkHealth, Sum};
 use crate::html::{page, size};
 use crate::problem::Problem;
 
@@ -57,7 +57,9 @@ async fn bygone(site: &Site, visitor: Visitor, health: &NetworkHealth, prefix: P
 fn summary(health: &NetworkHealth, section: &Section) -> Markup {
     let verdict = &health.sections[&section.prefix()];
     let (tally, seats) = (verdict.tally, &section.authority.seats);
-    let answering = seats.iter().filter(|seat| !health.is_silent(&seat.key)).count();
+    let answers = Vec::from_iter(seats.iter().filter_map(|seat| health.answers.get(&seat.key)));
+    let answering =
+        Sum::new(answers.iter().copied().flatten().count() as u64, answers.len() == seats.len());
     html! {
         p {
             (badge(verdict.condition))
@@ -70,12 +72,13 @@ fn summary(health: &NetworkHealth, section: &Section) -> Markup {
                 "elders whose quorum was lost. An audit names the entry." }
         }
         dl {
-            (figure("Elders answering", format!("{answering} of {}", seats.len()),
+            (figure("Elders answering", format!("{} of {}", sum(answering, number), seats.len()),
                 format!("a quorum is {}", section.authority.quorum())))
-            (figure("Members", tally.members, format!("{} silent", tally.silent)))
+            (figure("Members", tally.members, silent(&tally)))
             (figure("Generation", number(section.generation), format!("entry {:.8}", section.head())))
-            (figure("Copies to fetch", number(tally.wanted), format!("{} urgently", number(tally.short))))
+            (figure("Copies to fetch", sum(tally.wanted(), number), format!("urgently: {}", sum(tally.short(), number))))
         }
+        (basis(health, &tally))
     }
 }
 
@@ -107,7 +110,7 @@ fn members(health: &NetworkHealth, section: &Section) -> Markup {
                             td .n { (number(stats.wanted)) } td .wide { (stats.release) }
                         }
                         Some(None) => td .n colspan="3" { strong { "silent" } },
-                        None => td .n colspan="3" { small { "not yet asked" } },
+                        None => td .n colspan="3" { small { "no answer yet" } },
                     }
                 }
             }

@@ -50,6 +50,67 @@ async fn the_page_and_the_metrics_show_who_runs_what() {
     }
 }
 
+/// The large figure under `name` on a page.
+fn figure<'a>(page: &'a str, name: &str) -> &'a str {
+    let rest = page.split_once(&format!("<dt>{name}</dt><dd><strong>")).unwrap().1;
+    rest.split_once('<').unwrap().0
+}
+
+/// The figures of the network's page, and the metrics of the silent, the short and the wanted.
+async fn figures(site: &Site) -> String {
+    let page = text(site.get("/network", &[]).await).await;
+    let metrics = text(site.get("/metrics", &[]).await).await;
+    let metric = |name| {
+        let start = format!("sectionstore_{name} ");
+        metrics.lines().find_map(|line| line.strip_prefix(&start)).unwrap_or("-")
+    };
+    let shown = ["Stored", "Short of five", "Repair"].map(|name| figure(&page, name)).join(", ");
+    let counted = ["silent_members", "short_copies", "wanted_copies"].map(metric).join(" ");
+    format!("{shown}; {counted}{}", if page.contains("badge sound") { "; sound" } else { "" })
+}
+
+#[tokio::test]
+async fn what_no_member_has_said_is_not_shown_as_zero_or_as_sound() {
+    let (site, mut cast) = (Site::new(0, 1).await, Cast::new(Params::default()));
+    let section = cast.grow(&Section::genesis(&cast.network), 1..4).1;
+    let keys = Vec::from_iter(section.keys());
+    let after = async |keys: &[PublicKey], answer| {
+        keys.iter().for_each(|key| site.monitor.note(*key, answer));
+        site.monitor.draw(map_of([section.clone()]));
+        figures(&site).await
+    };
+    assert_eq!(after(&[], None).await, "unknown, unknown, unknown; - - -");
+    assert!(!text(site.get("/network", &[]).await).await.contains("0 silent"));
+    let own = text(site.get("/section/", &[]).await).await;
+    assert_eq!(figure(&own, "Elders answering"), "unknown of 1");
+    assert_eq!(figure(&own, "Copies to fetch"), "unknown");
+
+    let well = Stats { chunks: 1, bytes: 10, ..Stats::default() };
+    assert_eq!(after(&keys[1..], Some(well)).await, "at least 30 B, unknown, unknown; - - -");
+    assert_eq!(after(&keys, Some(well)).await, "40 B, 0, 0; 0 0 0; sound");
+    assert_eq!(after(&keys[1..], None).await, "at least 10 B, unknown, unknown; 3 - -");
+    let lacking = Some(Stats { wanted: 7, short: 2, ..well });
+    assert_eq!(after(&keys[..1], lacking).await, "at least 10 B, at least 2, at least 7; 3 2 7");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_section_that_has_lost_a_member_is_not_sound_while_its_spares_wait() {
+    let (site, mut cast) = (Site::new(0, 1).await, Cast::new(Params::default()));
+    let few = cast.grow(&Section::genesis(&cast.network), 1..4).1;
+    let more = cast.grow(&few, 4..6).1;
+    more.keys().into_iter().for_each(|key| site.monitor.note(key, Some(Stats::default())));
+    site.monitor.draw(map_of([more]));
+    let after = async |seconds| {
+        sleep(Duration::from_secs(seconds)).await;
+        site.monitor.note_counted(Prefix::ROOT, Instant::now());
+        site.monitor.draw(map_of([few.clone()]));
+        figures(&site).await
+    };
+    assert_eq!(after(0).await, "0 B, unknown, unknown; 0 - -");
+    assert_eq!(after(20).await, "0 B, unknown, unknown; 0 - -");
+    assert_eq!(after(5).await, "0 B, 0, 0; 0 0 0; sound");
+}
+
 #[test]
 fn a_section_is_as_well_as_its_members_say() {
     let mut cast = Cast::new(Params { elders: 13, ..Params::default() });
@@ -57,8 +118,8 @@ fn a_section_is_as_well_as_its_members_say() {
     let section = cast.decide(&grown, cast.succession(&grown).unwrap()).1.remove(0);
     let map = map_of([section.clone()]);
     let judge = |answers: &MemberAnswers| {
-        NetworkHealth::new(&Default::default(), map.clone(), answers.clone(), 0).sections
-            [&section.prefix()]
+        NetworkHealth::new(&Default::default(), map.clone(), answers.clone(), &[].into(), 0)
+            .sections[&section.prefix()]
             .condition
     };
     assert_eq!(judge(&MemberAnswers::new()), SectionCondition::Unknown);
@@ -114,6 +175,18 @@ fn map_of(sections: impl IntoIterator<Item = Section>) -> Map {
         (prefix, Anchor { authority, generation, head, last_seen: Some(section), epoch: None })
     };
     Map::from_anchors(sections.into_iter().map(anchor).collect()).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_visitor_does_not_get_the_picture_that_the_last_one_left() {
+    let site = Site::new(0, 1).await;
+    let monitor = site.monitor.clone();
+    tokio::spawn(async move { monitor.run().await });
+    site.monitor.watch();
+    sleep(Duration::from_secs(8)).await;
+    assert_eq!(site.monitor.watch().answers.len(), 1);
+    sleep(Duration::from_secs(12)).await;
+    assert_eq!(site.monitor.watch().answers.len(), 0);
 }
 
 #[tokio::test(start_paused = true)]

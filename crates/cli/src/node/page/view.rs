@@ -6,6 +6,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use sectionstore_node::{Limit, Month, Rest, Status, Traffic, is_paused};
 use sectionstore_protocol::Release;
 use sectionstore_protocol::allowance::Level;
+use sectionstore_protocol::node::Standing;
 
 use super::NodeSite;
 use crate::console::count;
@@ -58,6 +59,8 @@ pub fn front(site: &NodeSite) -> Result<Markup> {
             p role="status" { strong { "Pausing…" } }
         } @else if !paused && status.rest == Some(Rest::Paused) {
             p role="status" { strong { "Resuming…" } }
+        } @else if report.problems.is_empty() && matches!(status.standing, Standing::Starting | Standing::Joining) {
+            p role="status" { strong { "Connecting…" } " The node has yet to find its place in the network." }
         } @else if report.problems.is_empty() {
             p.well role="status" { strong { "All is well." } " There is nothing that you need to do." }
         } @else {
@@ -212,6 +215,17 @@ mod tests {
     use sectionstore_protocol::release::Outdated;
 
     use super::*;
+
+    #[test]
+    fn all_is_not_well_until_the_network_has_answered() {
+        let dir = tempfile::tempdir().unwrap();
+        for standing in [Standing::Starting, Standing::Joining, Standing::Adult] {
+            let status = serde_json::to_vec(&Status { standing, ..Status::default() }).unwrap();
+            std::fs::write(dir.path().join("status.json"), status).unwrap();
+            let page = front(&NodeSite { dir: dir.path().into(), given: Vec::new() }).unwrap().0;
+            assert_eq!(page.contains("All is well"), standing == Standing::Adult, "{page}");
+        }
+    }
 
     #[test]
     fn a_node_that_is_too_old_says_so_and_a_peers_words_are_only_text() {
