@@ -7,6 +7,12 @@ use sectionstore_client::{FolderEntry, Link};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
+/// Extensions that archives use, and that have no media type.
+const ARCHIVAL: [&str; 14] = [
+    "alto", "dng", "ead", "hocr", "j2k", "marc", "md5", "mets", "mods", "sha1", "sha256", "sha512",
+    "tei", "xmp",
+];
+
 /// Where a name stands in its folder. Only equal names have equal keys.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SortKey {
@@ -43,12 +49,12 @@ impl SortKey {
     }
 }
 
-/// A name's stem, and its extension with the dot. The end of `scan.017` is no extension.
+/// A name's stem, and its extension with the dot. The ends of `scan.017` and `Letter to J.Smith` are none.
 pub(crate) fn split(name: &str) -> (&str, &str) {
     let is_extension = |end: &str| {
-        end.len() <= 5
-            && end.starts_with(|c: char| c.is_ascii_alphabetic())
-            && end.bytes().all(|byte| byte.is_ascii_alphanumeric())
+        end.starts_with(|c: char| c.is_ascii_alphabetic())
+            && (ARCHIVAL.iter().any(|known| end.eq_ignore_ascii_case(known))
+                || !mime_guess::from_ext(end).is_empty())
     };
     let dot = name.rfind('.').filter(|dot| *dot > 0 && is_extension(&name[dot + 1..]));
     name.split_at(dot.unwrap_or(name.len()))

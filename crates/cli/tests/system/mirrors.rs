@@ -37,3 +37,29 @@ fn the_readers_guide_works_and_wget_and_rclone_mirror_a_collection() -> Result<(
     guide.finish();
     Ok(())
 }
+
+#[test]
+fn a_mirror_takes_up_a_correction_of_the_same_length() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4")?;
+    let (shell, url) = (Shell::of(&network), &network.dev()?.gateways[0].url);
+    fs::create_dir(shell.path("box"))?;
+    shell.write("box/same %41.txt", "never corrected");
+    for (round, year) in [1884, 1885, 1884].into_iter().enumerate() {
+        shell.write("box/ada.txt", format!("born {year}"));
+        let link = shell.run("put box --into sample --yes")?;
+        for (folder, top) in [("link", format!("a/{link}")), ("name", "c/sample".to_owned())] {
+            let mut guide = Guide::open("docs/readers.md");
+            guide.fill("https://archive.example/a/LINK", format!("{url}/{top}"));
+            guide.fill("by-", format!("{folder}-"));
+            let wget = guide.take("wget");
+            shell.script(&wget)?;
+            shell.script(&format!("{} -N", wget.replace("-wget", "-newer")))?;
+            let log = shell.script(&format!("{} -v 2>&1", guide.take("rclone")))?;
+            assert_eq!(log.matches("Copied").count(), if round == 0 { 2 } else { 1 }, "{log}");
+            for program in ["wget", "newer", "rclone"] {
+                shell.script(&format!("diff -r box {folder}-{program} >&2"))?;
+            }
+        }
+    }
+    Ok(())
+}

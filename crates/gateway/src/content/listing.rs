@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use futures_util::stream::BoxStream;
 use maud::html;
-use sectionstore_client::{Error, FolderEntry, FolderLink, Link, escape};
+use sectionstore_client::{Error, FolderEntry, FolderLink, Link, Reference, escape};
 use serde_json::json;
 
 use super::body::{PIECE_BYTES, Pieces};
@@ -65,13 +65,13 @@ pub(crate) struct Listing {
 }
 
 impl Listing {
-    /// Lists the folder at `path`, which starts with its link.
+    /// Lists the folder at `path`, which starts with its link or name. If that name has no number, `numbered` has it.
     pub fn new(
         admitted: Admitted,
         folder: FolderLink,
         format: ListingFormat,
         gzip: Option<Gzip>,
-        path: &str,
+        (path, numbered): (&str, Option<&Reference>),
         budget: Arc<Budget>,
     ) -> Self {
         // Without a final slash, a browser resolves links against the folder's parent.
@@ -80,7 +80,7 @@ impl Listing {
             name => format!("{}/", escape(name)),
         };
         let top = match format {
-            ListingFormat::Html => html_top(path, &base),
+            ListingFormat::Html => html_top(path, &base, numbered),
             ListingFormat::Json => "{\"entries\":[".to_owned(),
         };
         let (admitted, after, waited) = (Arc::new(admitted), Some(String::new()), Duration::ZERO);
@@ -147,12 +147,19 @@ impl Pieces for Listing {
     }
 }
 
-fn html_top(path: &str, base: &str) -> String {
+/// The rows' links stay relative even without a number, as wget and rclone follow no others.
+fn html_top(path: &str, base: &str, numbered: Option<&Reference>) -> String {
     let inner = path.split_once('/').map_or("", |(_, inner)| inner);
     let start = html! {
         (top(&format!("/{inner}")))
         @if !inner.is_empty() { nav { a href={ (base) "../" } { "← Up one folder" } } }
         h1 { "/" (inner) }
+        @if let Some(numbered) = numbered {
+            p {
+                "A correction can change these files at any time. Download them from "
+                a href={ (numbered.url()) "/" } { (numbered.root) } ", which never changes."
+            }
+        }
     };
     start.into_string() + "<table><tr><th>Name</th><th class=n>Size</th><th></th></tr>\n"
 }

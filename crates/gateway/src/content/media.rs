@@ -1,15 +1,14 @@
 //! What kind of content a file is, for `Content-Type`.
 
+use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
+use encoding_rs::{Encoding, UTF_8};
+
 /// Enough for the signatures of common formats, and the least that a holder can prove.
 pub(crate) const SNIFF_BYTES: u64 = 1024;
 
-const TEXT: &str = "text/plain; charset=utf-8";
-
 /// The type that the extension of `path` stands for, if it is a known one.
 pub(crate) fn by_name(path: &str) -> Option<&'static str> {
-    mime_guess::from_path(path)
-        .first_raw()
-        .map(|mime| if mime == "text/plain" { TEXT } else { mime })
+    mime_guess::from_path(path).first_raw()
 }
 
 /// The type of a file that starts with `bytes`.
@@ -17,16 +16,49 @@ pub(crate) fn sniff(bytes: &[u8]) -> &'static str {
     let start = &bytes[..bytes.len().min(SNIFF_BYTES as usize)];
     match infer::get(start) {
         Some(kind) => kind.mime_type(),
-        None if is_text(start) => TEXT,
+        None if is_text(start) => "text/plain",
         None => "application/octet-stream",
     }
 }
 
+/// The `Content-Type` of a file of type `mime` that begins with `start`. For a text, it has the encoding.
+pub(crate) fn labelled(mime: &str, start: &[u8]) -> String {
+    let Some(kind) = mime.strip_prefix("text/") else { return mime.to_owned() };
+    let encoding = encoding(start);
+    // These can name their own encoding, and the header would overrule that with a guess.
+    if ["html", "xml", "css"].contains(&kind) && (start.is_ascii() || encoding != UTF_8) {
+        return mime.to_owned();
+    }
+    format!("{mime}; charset={}", encoding.name().to_ascii_lowercase())
+}
+
+/// The beginning of a text, as a browser would read it from a disk.
+pub(crate) fn decode(start: &[u8]) -> String {
+    encoding(start).decode(start).0.into_owned()
+}
+
+fn encoding(start: &[u8]) -> &'static Encoding {
+    // The detector gives the same answer for UTF-8, but scores every other encoding on the way.
+    let guess = || {
+        if is_utf8(start) {
+            UTF_8
+        } else {
+            let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
+            detector.feed(start, false);
+            detector.guess(None, Utf8Detection::Allow)
+        }
+    };
+    Encoding::for_bom(start).map_or_else(guess, |(encoding, _)| encoding)
+}
+
+/// The last character may have been cut in two.
+fn is_utf8(start: &[u8]) -> bool {
+    str::from_utf8(start).err().is_none_or(|error| error.error_len().is_none())
+}
+
 fn is_text(start: &[u8]) -> bool {
-    // The last character may have been cut in two.
-    let utf8 = str::from_utf8(start).err().is_none_or(|error| error.error_len().is_none());
     let plain = |byte: &u8| !byte.is_ascii_control() || byte.is_ascii_whitespace();
-    !start.is_empty() && utf8 && start.iter().all(plain)
+    !start.is_empty() && is_utf8(start) && start.iter().all(plain)
 }
 
 /// Whether a browser must be kept from running this content as a page of the gateway. That is

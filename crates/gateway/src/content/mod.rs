@@ -9,6 +9,7 @@ mod download;
 mod fairness;
 mod listing;
 pub(crate) mod media;
+mod mirrors;
 mod misses;
 mod popularity;
 mod range;
@@ -26,7 +27,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
-use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Reference, Root, escape};
+use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Reference, Root};
 use sectionstore_protocol::{Hash, io};
 use tokio::time::{Instant, timeout};
 use tracing::warn;
@@ -55,6 +56,8 @@ const SNIFF_WITHIN: Duration = Duration::from_secs(1);
 const IMMUTABLE: &str = "public, max-age=31536000, immutable";
 /// For the newest version of a name, which a cache may keep, but must ask about each time.
 const REVALIDATE: &str = "public, no-cache";
+/// A listing's URL gives JSON, HTML or a page, and a shared cache that ignores `Vary` would mix them up.
+const IMMUTABLE_LISTING: &str = "private, max-age=31536000, immutable";
 
 struct Content {
     shared: Shared,
@@ -120,7 +123,13 @@ impl Content {
         let asked = Reference { path, ..asked };
         let (place, version) = match names.start(&asked).await? {
             Start::At { place, version } => (place, version),
-            Start::Unconfirmed(last_seen) => return Ok(redirect(&last_seen, request)),
+            Start::Unconfirmed(last_seen) => {
+                let why = format!(
+                    "the newest version cannot be confirmed now: {} is the last that was seen",
+                    last_seen.root
+                );
+                return Ok(redirect(&last_seen, request, &why));
+            }
         };
         let newest = version.as_ref().filter(|_| matches!(asked.root, Root::Name(_, None)));
         let lease = if place.path.is_empty() { None } else { Some(budget.lease(0).await?) };
@@ -133,6 +142,16 @@ impl Content {
                 .await;
         }
         let headers = &request.headers;
+        let numbered = newest.map(|version| Reference::new(version.root(), &asked.path));
+        if let (Some(numbered), Link::File(_)) = (&numbered, &link)
+            && mirrors::is_wget(headers)
+        {
+            return Ok(redirect(
+                numbered,
+                request,
+                "a download that is resumed must stay in one version",
+            ));
+        }
         let format = matches!(link, Link::Folder(_))
             .then(|| (ListingFormat::accepted(headers).mime(), Gzip::accepted(headers).is_some()));
         let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format)));
@@ -143,21 +162,27 @@ impl Content {
         let mut response = match &link {
             // What a listing leaves out changes with the deny list, so it has no lasting tag.
             Link::Folder(folder) if !is_tagged => {
-                let listing = self.folder(folder, admitted, whole_path, headers).await?;
+                let listing =
+                    self.folder(folder, admitted, (whole_path, numbered.as_ref()), headers).await?;
                 return Ok(([(header::CACHE_CONTROL, "no-store")], listing).into_response());
             }
             _ if has_tag(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
             Link::File(file) => self.file(file, &admitted, &place, &etag, request, began).await?,
-            Link::Folder(folder) => self.folder(folder, admitted, whole_path, headers).await?,
+            Link::Folder(folder) => {
+                self.folder(folder, admitted, (whole_path, numbered.as_ref()), headers).await?
+            }
         };
         // Only a fetch shows that there is a record for this to match.
         if has_tag(&request.headers, "*") {
             response = StatusCode::NOT_MODIFIED.into_response();
         }
-        let lifetime = if newest.is_some() { REVALIDATE } else { IMMUTABLE };
+        let lifetime = match (newest, &link) {
+            (Some(_), _) => REVALIDATE,
+            (None, Link::File(_)) => IMMUTABLE,
+            (None, Link::Folder(_)) => IMMUTABLE_LISTING,
+        };
         let caching = [(header::ETAG, &*etag), (header::CACHE_CONTROL, lifetime)];
-        let numbered = newest.map(|version| Reference::new(version.root(), &asked.path).url());
-        let numbered = numbered.map(|url| [(header::CONTENT_LOCATION, url)]);
+        let numbered = numbered.map(|it| [(header::CONTENT_LOCATION, it.url())]);
         Ok((caching, numbered, format.map(|_| gzip::VARY), response).into_response())
     }
 
@@ -205,9 +230,11 @@ impl Content {
             [(header::CONTENT_LENGTH, end - start)],
             [(header::ACCEPT_RANGES, "bytes")],
             part.map(content_range).map(|range| [(header::CONTENT_RANGE, range)]),
-            mime.map(|mime| [(header::CONTENT_TYPE, mime)]),
-            media::needs_sandbox(mime).then_some([(header::CONTENT_SECURITY_POLICY, "sandbox")]),
-            name_for_wget(path, &request.headers),
+            mime.clone().map(|mime| [(header::CONTENT_TYPE, mime)]),
+            media::needs_sandbox(mime.as_deref())
+                .then_some([(header::CONTENT_SECURITY_POLICY, "sandbox")]),
+            mirrors::name_for_wget(path, &request.headers),
+            mirrors::date_for_rclone(file, &request.headers),
         );
         Ok((status, headers, self.body(pieces)).into_response())
     }
@@ -219,7 +246,7 @@ impl Content {
         file: &FileLink,
         path: &str,
         range: Range<u64>,
-    ) -> Result<(Option<&'static str>, Bytes, Download), Error> {
+    ) -> Result<(Option<String>, Bytes, Download), Error> {
         let begin = async |range| {
             let budget = self.shared.budget.clone();
             let mut download = Download::new(reader.clone(), budget, file.clone(), range);
@@ -229,12 +256,17 @@ impl Content {
         let has_start = range.start == 0 && range.end >= SNIFF_BYTES.min(file.bytes());
         if named.is_some() || has_start {
             let (first, rest) = begin(range).await?;
-            return Ok((Some(named.unwrap_or_else(|| media::sniff(&first))), first, rest));
+            let mime = named.unwrap_or_else(|| media::sniff(&first));
+            let mime = if has_start { media::labelled(mime, &first) } else { mime.to_owned() };
+            return Ok((Some(mime), first, rest));
         }
         let start = timeout(SNIFF_WITHIN, begin(0..SNIFF_BYTES.min(file.bytes())));
         let ((first, rest), start) = tokio::try_join!(begin(range), start.map(Ok))?;
         // The range is right without a type, and a missing one contradicts no other response.
-        let mime = start.ok().and_then(Result::ok).map(|(first, _)| media::sniff(&first));
+        let mime = start
+            .ok()
+            .and_then(Result::ok)
+            .map(|(first, _)| media::labelled(media::sniff(&first), &first));
         Ok((mime, first, rest))
     }
 
@@ -242,14 +274,14 @@ impl Content {
         &self,
         folder: &FolderLink,
         admitted: Admitted,
-        path: &str,
+        at: (&str, Option<&Reference>),
         request: &HeaderMap,
     ) -> Result<Response, Problem> {
         let budget = &self.shared.budget;
         let lease = budget.lease(0).await?;
         let (format, gzip) = (ListingFormat::accepted(request), Gzip::accepted(request));
         let encoding = gzip.is_some().then_some(gzip::ENCODING);
-        let mut listing = Listing::new(admitted, *folder, format, gzip, path, budget.clone());
+        let mut listing = Listing::new(admitted, *folder, format, gzip, at, budget.clone());
         let first = listing.next().await?.unwrap_or_default();
         let headers = [
             (header::CONTENT_TYPE, format.mime()),
@@ -289,18 +321,14 @@ impl Content {
 }
 
 /// Sends a reader who has asked for the newest version to one by its number, for now.
-fn redirect(to: &Reference, request: &Parts) -> Response {
+fn redirect(to: &Reference, request: &Parts, why: &str) -> Response {
     let slash = if request.uri.path().ends_with('/') { "/" } else { "" };
     let query = request.uri.query().map(|query| format!("?{query}")).unwrap_or_default();
     let headers = [
         (header::LOCATION, format!("{}{slash}{query}", to.url())),
         (header::CACHE_CONTROL, "no-store".to_owned()),
     ];
-    let why = format!(
-        "the newest version cannot be confirmed now: {} is the last that was seen\n",
-        to.root
-    );
-    (StatusCode::TEMPORARY_REDIRECT, headers, why).into_response()
+    (StatusCode::TEMPORARY_REDIRECT, headers, format!("{why}\n")).into_response()
 }
 
 fn source(request: &Parts) -> io::Source {
@@ -312,21 +340,6 @@ fn is_as_demanded(headers: &HeaderMap, etag: Option<&str>) -> bool {
     let lists = headers.get_all(header::IF_MATCH).iter().filter_map(|list| list.to_str().ok());
     let mut tags = lists.flat_map(|list| list.split(',')).map(str::trim);
     !headers.contains_key(header::IF_MATCH) || tags.any(|tag| tag == "*" || Some(tag) == etag)
-}
-
-/// wget 1 decodes a file's name twice, and so saves `x%41` over `xA`. It decodes this header's only once. Other
-/// programs may not decode that at all, and get none.
-fn name_for_wget(path: &str, request: &HeaderMap) -> Option<HeaderMap> {
-    let name = path.rsplit('/').next().filter(|name| name.contains('%'))?;
-    let mut headers = HeaderMap::from_iter([(header::VARY, header::USER_AGENT.into())]);
-    if text(request, header::USER_AGENT).is_some_and(|agent| agent.starts_with("Wget/1.")) {
-        // It ignores a header of over 512 bytes, so letters beyond ASCII stay as they are.
-        let letter = |it: &str| if it.is_ascii() { escape(it).to_string() } else { it.to_owned() };
-        let name = String::from_iter(name.split_inclusive(|_| true).map(letter));
-        let value = format!("inline; filename=\"{name}\"");
-        headers.insert(header::CONTENT_DISPOSITION, value.as_bytes().try_into().ok()?);
-    }
-    Some(headers)
 }
 
 fn has_tag(headers: &HeaderMap, etag: &str) -> bool {

@@ -232,6 +232,66 @@ async fn a_citation_names_its_version_and_a_page_says_what_a_later_one_has_made_
     assert!(archive.page("/c/maps@2/").await.contains("cannot confirm just now"));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_cited_record_is_the_same_only_if_all_its_forms_are() {
+    let archive = Archive::new(["1.tif", "1.jpg", "better.jpg"]).await;
+    let publish = async |files: &[(&str, &str)]| {
+        let entry = async |(name, path): &(&str, &str)| FolderEntry {
+            name: (*name).into(),
+            link: archive.link(path).await,
+        };
+        let entries = join_all([("1.tif", "1.tif")].iter().chain(files).map(entry)).await;
+        archive.site.publish("maps", &archive.site.memory.save_folder(entries));
+    };
+    publish(&[("1.jpg", "1.jpg")]).await;
+    for (files, fate) in [
+        (&[("1.jpg", "better.jpg")][..], "has changed since: 1.jpg has been replaced."),
+        (&[], "has changed since: 1.jpg has been removed."),
+        (&[("1.jpg", "1.jpg"), ("1.png", "1.jpg")], "has changed since: 1.png has been added."),
+        (&[("1.jpg", "1.jpg"), ("2.jpg", "better.jpg")], "is the same in it."),
+    ] {
+        publish(files).await;
+        for end in ["", ".", "),", "%E2%80%9D"] {
+            let page = archive.page(&format!("/c/maps@1/1.tif?view{end}")).await;
+            assert!(page.contains(&format!("This record {fate}")), "{page}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_text_is_shown_with_its_own_letters_however_it_was_saved() {
+    let (site, line) = (Site::new(0, 64).await, "Zoë Müller paid £5");
+    let utf16 = Vec::from_iter(format!("\u{feff}{line}").encode_utf16().flat_map(u16::to_le_bytes));
+    for (name, bytes, mime) in [
+        ("About.txt", &b"Zo\xeb M\xfcller paid \xa35"[..], "text/plain; charset=windows-1252"),
+        ("About.txt", &utf16, "text/plain; charset=utf-16le"),
+        ("notes.md", line.as_bytes(), "text/markdown; charset=utf-8"),
+    ] {
+        let link = site.memory.publisher().put_stream(bytes).await.unwrap();
+        let top = site.memory.save_folder([FolderEntry { name: name.into(), link }]);
+        let get = async |path: &str| site.get(&format!("/a/{top}/{path}"), &[]).await;
+        assert_eq!(header(&get(name).await, "content-type"), mime);
+        assert!(text(get(&format!("{name}?view")).await).await.contains(line), "{mime}");
+        assert_eq!(text(get("?view").await).await.contains(line), name == "About.txt", "{mime}");
+    }
+}
+
+#[tokio::test]
+async fn a_surname_is_no_extension() {
+    let archive = Archive::new(["Letter to J.Brown", "Letter to J.Smith"]).await;
+    let next = archive.turn("Letter%20to%20J.Brown?view", "next").await;
+    assert_eq!(next.as_deref(), Some("Letter%20to%20J.Smith?view"));
+}
+
+#[tokio::test]
+async fn no_shared_cache_may_keep_one_form_of_a_listing() {
+    let archive = Archive::new(["a"]).await;
+    for accept in ["application/json", "*/*"] {
+        let listing = archive.site.get(&archive.top, &[("accept", accept)]).await;
+        assert_eq!(header(&listing, "cache-control"), "private, max-age=31536000, immutable");
+    }
+}
+
 #[tokio::test]
 async fn what_is_withdrawn_is_refused_from_the_cache_in_the_collection_and_as_an_upload() {
     use sectionstore_protocol::notice::{List, Notices, Takedowns};

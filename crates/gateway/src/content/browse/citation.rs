@@ -4,9 +4,11 @@ use axum::http::{HeaderName, header};
 use maud::{Markup, html};
 use sectionstore_client::{CollectionVersion, Error, Link, Reference, Root};
 
+use super::record::{self, Forms};
 use super::{PageRequest, optional};
 use crate::content::text;
 use crate::names::Start;
+use crate::place::Location;
 use crate::problem::Problem;
 
 impl PageRequest<'_> {
@@ -33,7 +35,7 @@ impl PageRequest<'_> {
     }
 
     /// What a reader must know of a version that is not the newest, or may not be.
-    pub(super) async fn later_version(&self) -> Markup {
+    pub(super) async fn later_version(&self, forms: Option<&Forms>) -> Markup {
         let Some(version) = self.version else { return html! {} };
         let latest = self.content.shared.names.latest(version.name());
         let Some(later) = latest.version.filter(|later| later.number() > version.number()) else {
@@ -45,10 +47,11 @@ impl PageRequest<'_> {
         };
         let what = if matches!(self.admitted.link, Link::File(_)) { "record" } else { "folder" };
         let (outcome, is_there) = match optional(async { Ok(self.link_in(&later).await) }).await {
-            Some(Ok(link)) if link == self.admitted.link => {
-                (format!("This {what} is the same in it."), true)
+            Some(Ok((link, _))) if link != self.admitted.link => {
+                (format!("This {what} has changed since."), true)
             }
-            Some(Ok(_)) => (format!("This {what} has changed since."), true),
+            Some(Ok((Link::Folder(_), _))) => ("This folder is the same in it.".to_owned(), true),
+            Some(Ok((_, place))) => (self.compare_forms(forms, &place).await, true),
             Some(Err(Problem::Client(Error::NoSuchPath(_)))) => {
                 (format!("This {what} has been moved or removed since."), false)
             }
@@ -65,11 +68,26 @@ impl PageRequest<'_> {
         }
     }
 
+    /// A record's page shows and offers its other forms too, so the record is the same only if they are.
+    async fn compare_forms(&self, forms: Option<&Forms>, later: &Location) -> String {
+        let Some((old, new)) = forms.zip(optional(record::forms(self, later)).await) else {
+            return "Whether this record has changed cannot be told just now.".to_owned();
+        };
+        let differs = old.iter().chain(&new).find(|(key, _)| old.get(key) != new.get(key));
+        let Some((key, form)) = differs else { return "This record is the same in it.".to_owned() };
+        let fate = match (old.contains_key(key), new.contains_key(key)) {
+            (true, true) => "replaced",
+            (true, false) => "removed",
+            (false, _) => "added",
+        };
+        format!("This record has changed since: {} has been {fate}.", form.name)
+    }
+
     /// What the same path leads to in another version.
-    async fn link_in(&self, version: &CollectionVersion) -> Result<Link, Problem> {
+    async fn link_in(&self, version: &CollectionVersion) -> Result<(Link, Location), Problem> {
         let (shared, reader) = (&self.content.shared, &self.content.reader);
         match shared.names.start(&Reference::new(version.root(), &self.place.path)).await? {
-            Start::At { place, .. } => Ok(shared.deny.admit(&place, reader).await?.link),
+            Start::At { place, .. } => Ok((shared.deny.admit(&place, reader).await?.link, place)),
             Start::Unconfirmed(_) => Err(Problem::Late),
         }
     }

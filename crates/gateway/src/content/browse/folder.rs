@@ -6,6 +6,7 @@ use maud::{Markup, html};
 use sectionstore_client::{FolderEntry, FolderLink, Link, escape};
 
 use super::{PageQuery, PageRequest, ROWS, TEXT_BYTES, href, optional, turn};
+use crate::content::media;
 use crate::html::{number, size};
 use crate::natural::{SortKey, fold};
 use crate::problem::Problem;
@@ -80,7 +81,7 @@ pub(super) async fn page(
     let here = visit.folder_url(usize::MAX);
     let main = html! {
         h1 { bdi { (visit.name()) } }
-        @if let Some(text) = introduction { (paragraphs(&String::from_utf8_lossy(&text))) }
+        @if let Some(text) = introduction { (paragraphs(&media::decode(&text))) }
         div .bar {
             p #count { (count(&window, &asked.q, &here)) }
             @if window.total > FEW || !words.is_empty() {
@@ -100,11 +101,11 @@ pub(super) async fn page(
         (pager(&window, &asked.q, &here))
         details { summary { "Cite this folder" } (visit.citation()) }
     };
-    Ok(visit.frame("", main).await)
+    Ok(visit.frame("", None, main).await)
 }
 
 fn paragraphs(text: &str) -> Markup {
-    let text = text.trim_start_matches('\u{feff}').replace('\r', "");
+    let text = text.replace('\r', "");
     let paragraphs = text.split("\n\n").filter(|paragraph| !paragraph.trim().is_empty());
     html! { div .introduction { @for paragraph in paragraphs { p dir="auto" { (paragraph) } } } }
 }

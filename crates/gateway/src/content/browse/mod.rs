@@ -43,7 +43,6 @@ const TEXT_BYTES: u64 = 32 * 1024;
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct PageQuery {
-    view: Option<String>,
     /// Words that a name must have.
     q: String,
     /// The first name to list, with a final slash if it is a folder's.
@@ -55,10 +54,14 @@ impl PageQuery {
     pub fn of(request: &Parts, link: &Link) -> Option<Self> {
         let asked: Self =
             Query::try_from_uri(&request.uri).map(|query| query.0).unwrap_or_default();
+        // A citation is often copied with the stop or bracket that follows it.
+        let mut parts = request.uri.query().unwrap_or_default().split('&');
+        let is_view =
+            parts.any(|part| part.split(|c: char| !c.is_alphanumeric()).next() == Some("view"));
         let is_for_people = html::is_wanted(&request.headers)
             || request.uri.path() == "/"
             || !(asked.q.is_empty() && asked.from.is_empty());
-        (asked.view.is_some() || is_for_people && matches!(link, Link::Folder(_))).then_some(asked)
+        (is_view || is_for_people && matches!(link, Link::Folder(_))).then_some(asked)
     }
 }
 
@@ -151,10 +154,11 @@ impl PageRequest<'_> {
     }
 
     /// The whole page. `to_here` is the query with which the folder above lists this entry.
-    async fn frame(&self, to_here: &str, main: Markup) -> Markup {
+    /// `forms` are a record's other forms, if they are known.
+    async fn frame(&self, to_here: &str, forms: Option<&record::Forms>, main: Markup) -> Markup {
         let (title, depth) = (&self.content.shared.title, self.names().count());
         let top = if self.is_in_collection() { "Home" } else { self.top_name() };
-        let later = self.later_version().await;
+        let later = self.later_version(forms).await;
         let above = [top].into_iter().chain(self.names()).take(depth).enumerate();
         let main = html! {
             @if depth > 0 {

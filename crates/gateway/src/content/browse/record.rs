@@ -28,19 +28,27 @@ const PICTURES: [&str; 7] = [
 /// The other forms of a record that are offered.
 const MOST_FORMS: usize = 16;
 
+/// A record's other forms.
+pub(super) type Forms = BTreeMap<SortKey, FolderEntry>;
+
+/// The other forms of the record at `place`.
+pub(super) async fn forms(visit: &PageRequest<'_>, place: &Location) -> Result<Forms, Problem> {
+    Ok(Around::find(visit, place).await?.forms)
+}
+
 /// The files around a record, none of which is denied.
 #[derive(Default)]
 struct Around {
     previous: Option<(SortKey, FolderEntry)>,
     next: Option<(SortKey, FolderEntry)>,
-    forms: BTreeMap<SortKey, FolderEntry>,
+    forms: Forms,
     /// How many entries the listing has before it.
     before: usize,
 }
 
 impl Around {
-    async fn find(visit: &PageRequest<'_>) -> Result<Self, Problem> {
-        let (Location { root, path }, mut around) = (visit.place, Self::default());
+    async fn find(visit: &PageRequest<'_>, place: &Location) -> Result<Self, Problem> {
+        let (Location { root, path }, mut around) = (place, Self::default());
         let (above, name) = path.rsplit_once('/').unwrap_or(("", path));
         let (above, own) =
             (Location { root: root.clone(), path: above.into() }, SortKey::new(name, true));
@@ -92,7 +100,7 @@ pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Mar
     let named = media::by_name(&visit.place.path);
     // Even where the name gives the type, a record that cannot be read should get a page that says so.
     let wanted = if named.is_none_or(is_text) { TEXT_BYTES } else { SNIFF_BYTES };
-    let around = async { Ok(optional(Around::find(visit)).await) };
+    let around = async { Ok(optional(Around::find(visit, visit.place)).await) };
     let (start, around) = tokio::try_join!(visit.start_of(file, wanted), around)?;
     let (is_alone, around) = (around.is_none(), around.unwrap_or_default());
     let mime = named.unwrap_or_else(|| media::sniff(&start));
@@ -141,7 +149,7 @@ pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Mar
     };
     let to_here =
         if around.before < ROWS { String::new() } else { format!("?from={}", escape(name)) };
-    Ok(visit.frame(&to_here, main).await)
+    Ok(visit.frame(&to_here, (!is_alone).then_some(&around.forms), main).await)
 }
 
 fn is_text(mime: &str) -> bool {
@@ -171,7 +179,7 @@ fn other(mime: &str, url: &str, name: &str, start: &[u8], file: &FileLink) -> Ma
         } @else if mime.starts_with("video/") {
             video controls preload="metadata" src=(url) aria-label=(name) {}
         } @else if is_text(mime) {
-            pre dir="auto" { "\n" (String::from_utf8_lossy(start)) }
+            pre dir="auto" { "\n" (media::decode(start)) }
             @if (start.len() as u64) < file.bytes() {
                 p { "This is its beginning. " a href=(url) { "Open the whole text" } }
             }

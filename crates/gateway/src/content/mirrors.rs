@@ -1,0 +1,52 @@
+//! What wget and rclone need to mirror a collection rightly. Each of these would mislead other programs,
+//! so it goes by `User-Agent`. `journal/bug-mirrors-and-resumed-downloads.md` has the trials.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use axum::http::{HeaderMap, HeaderName, header};
+use sectionstore_client::{FileLink, escape};
+use sectionstore_protocol::Hash;
+
+use super::text;
+
+/// 2 January 1980. A FAT disk and a ZIP file keep no earlier year.
+const FIRST_DATE: Duration = Duration::from_secs(315_619_200);
+
+fn is_from(request: &HeaderMap, program: &str) -> bool {
+    text(request, header::USER_AGENT).is_some_and(|agent| agent.starts_with(program))
+}
+
+/// wget resumes a cut download by itself, with no validator, at the URL that it was last sent to.
+pub(super) fn is_wget(request: &HeaderMap) -> bool {
+    is_from(request, "Wget/1.")
+}
+
+/// rclone tells files apart only by length and date, and a link has no date. So it gets one of 2²⁸
+/// dates up to 1997, which stands for the content. Programs that fetch only *newer* files must get none.
+pub(super) fn date_for_rclone(
+    file: &FileLink,
+    request: &HeaderMap,
+) -> Option<[(HeaderName, String); 2]> {
+    is_from(request, "rclone/").then(|| {
+        let [a, b, c, d, ..] = Hash::of("date", file).0;
+        // FAT keeps only even seconds.
+        let offset = Duration::from_secs(2 * u64::from(u32::from_be_bytes([a, b, c, d]) >> 4));
+        let date = httpdate::fmt_http_date(UNIX_EPOCH + FIRST_DATE + offset);
+        [(header::LAST_MODIFIED, date), (header::VARY, header::USER_AGENT.to_string())]
+    })
+}
+
+/// wget 1 decodes a file's name twice, and so saves `x%41` over `xA`. It decodes this header's only once. Other
+/// programs may not decode that at all, and get none.
+pub(super) fn name_for_wget(path: &str, request: &HeaderMap) -> Option<HeaderMap> {
+    let name = path.rsplit('/').next().filter(|name| name.contains('%'))?;
+    let mut headers = HeaderMap::from_iter([(header::VARY, header::USER_AGENT.into())]);
+    if is_wget(request) {
+        // It ignores a header of over 512 bytes, so letters beyond ASCII stay as they are.
+        let letter = |it: &str| if it.is_ascii() { escape(it).to_string() } else { it.to_owned() };
+        let name = String::from_iter(name.split_inclusive(|_| true).map(letter));
+        let value = format!("inline; filename=\"{name}\"");
+        headers.insert(header::CONTENT_DISPOSITION, value.as_bytes().try_into().ok()?);
+    }
+    Some(headers)
+}
