@@ -17,6 +17,7 @@ fn a_flag_wins_over_a_variable_and_that_over_the_file() -> Result<()> {
     for (before, after, capacity) in
         [(file, "", 1000), (&variable, "", 2000), (&variable, "--capacity 3kB", 3000)]
     {
+        shell.run("node vouch --dir founder")?;
         let node = shell.start(shell.bash(&format!("{before} sectionstore node {after}")), "log");
         node.says("Elder")?;
         wait_for("the limit", || {
