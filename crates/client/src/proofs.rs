@@ -52,7 +52,7 @@ impl ProofLog {
 
     /// Gives `response` back as it is.
     pub async fn verify_ahead(self, response: Response) -> Response {
-        if let Response::Map(correction) = &response {
+        if let Response::Map(correction) | Response::Forked { correction, .. } = &response {
             let (turn, correction) = (self.threads.acquire_owned().await, correction.clone());
             // It fails only as the runtime shuts down, and the verdict is the machine's anyway.
             spawn_blocking(move || (is_signed(&self.network, &correction), drop(turn))).await.ok();

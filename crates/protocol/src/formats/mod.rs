@@ -195,6 +195,7 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
     check(fixtures, "entries", &parts.entries);
     check_messages(fixtures, "calls", &messages::calls(&parts));
     check_messages(fixtures, "replies", &messages::replies(&parts));
+    check(fixtures, "replies-5", &[forked(&parts)]);
     check_messages(fixtures, "notes", &messages::notes(&parts));
     let (notices, peers) = (parts.notices.brief(), parts.ticket().peers);
     check(fixtures, "directions", &[Directions { notices, peers }]);
@@ -255,4 +256,20 @@ fn tickets_invites_grants_and_addresses_are_the_committed_words() {
         word("a chunk's address", Address::of_chunk(&parts.chunk().bytes)),
     ];
     assert_lines("words", words);
+}
+
+fn forked(parts: &Parts) -> wire::Reply {
+    let correction = map::Correction { steps: vec![], section: None, contacts: vec![] };
+    let conflicts = vec![parts.entries[0].certified.clone()];
+    let response = wire::Response::Forked { correction, conflicts };
+    wire::Reply { tip: parts.section.tip(), response }
+}
+
+#[test]
+fn a_peer_of_protocol_4_gets_a_forked_sections_proof_as_a_plain_one() {
+    let reply = forked(&Parts::new());
+    let wire::Response::Forked { correction, .. } = reply.response.clone() else { unreachable!() };
+    let read_in = |protocol| wire::Reply::decode_in(protocol, &reply.encode_in(protocol)).unwrap();
+    assert_eq!(read_in(4).response, wire::Response::Map(correction));
+    assert_eq!(read_in(5), reply);
 }

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::anchor::Anchor;
+use super::{Correction, Map};
 use crate::history::{Certified, Section, Tip};
-use crate::{Hash, Prefix};
+use crate::{Hash, Network, Prefix};
 
 /// Two certified entries that cannot both be in one history. More than f of some term's elders have
 /// lied. Nobody can tell which entry is the true one, so this raises an alarm.
@@ -45,5 +46,21 @@ impl Fork {
             Some(Self { prefix, accepted, conflicting: offered.clone() })
         };
         anchors.filter_map(contradiction).collect()
+    }
+}
+
+impl Map {
+    /// Takes an entry that a node says conflicts with its own history, which the map has just followed.
+    /// This raises the alarm if the entry is certified and does conflict, and never moves the map.
+    pub fn take_conflict(&mut self, network: &Network, entry: &Arc<Certified>) {
+        let header = &entry.header;
+        let anchor = self.anchor(&header.authority.prefix.first()).1;
+        let could_follow = anchor.authority == header.authority.id()
+            && self.contradicted_by(header, anchor).is_none();
+        if entry.approval.is_none() && !could_follow {
+            let proof = Correction { steps: vec![entry.clone()], section: None, contacts: vec![] };
+            // The map keeps the alarm, and any other fault is of no concern.
+            self.correct(network, &proof).ok();
+        }
     }
 }

@@ -512,7 +512,7 @@ impl Map {
     }
 
     /// The accepted entry, if any, that cannot share a history with `header`.
-    fn contradicted_by(&self, header: &Header, anchor: &Anchor) -> Option<Hash> {
+    pub(super) fn contradicted_by(&self, header: &Header, anchor: &Anchor) -> Option<Hash> {
         let follows = header.generation.checked_sub(anchor.generation);
         let sealed = anchor.section().is_some_and(|section| section.sealed);
         if sealed || (follows == Some(1) && header.parent != anchor.head) {

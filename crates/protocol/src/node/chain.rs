@@ -13,7 +13,7 @@ use crate::history::{
 use crate::io::{Context, Outbox};
 use crate::lookup::{ProofChain, Resolver, RoutingTable};
 use crate::map::{Anchor, Correction, Map};
-use crate::wire::{NoteBody, fitting};
+use crate::wire::{MAX_CONFLICTS, NoteBody, Response, fitting};
 use crate::{Address, Contact, Network, Notices, Peer, PublicKey, Release, Time, codec};
 
 /// Members of its other half that a node asks first, if it expects news and knows nobody outside.
@@ -35,6 +35,8 @@ pub struct Chain {
     proof_chain: ProofChain,
     /// How many terms the proof chain must have before it is next trimmed.
     trim_at: usize,
+    /// How many fork alarms the map had when it was last stored.
+    stored_alarms: usize,
     release: Release,
 }
 
@@ -63,6 +65,7 @@ impl Chain {
         }
         let stored = journal.routes.iter().map(|node| &node.peer);
         let fallback = identity.invite.ticket.peers.iter().chain(stored).cloned().collect();
+        let stored_alarms = map.forks().count();
         let resolver = Resolver::new(network.clone(), map, book, fallback, rng);
         let mut notices = journal.notices.clone();
         for other in [&identity.invite.ticket.notices, &section.notices] {
@@ -81,6 +84,7 @@ impl Chain {
             keep_steps: (KEEP_ENTRIES / ENTRIES_PER_STEP) as usize,
             proof_chain,
             trim_at: 0,
+            stored_alarms,
             release,
         }
     }
@@ -186,7 +190,7 @@ impl Chain {
     }
 
     /// The records of the steps that the map has accepted since the last call.
-    /// If steps are dropped, or the map has moved without one, they replace all that was stored.
+    /// If steps are dropped, or the map has moved without one or has other alarms, they replace all that was stored.
     pub fn take_steps(&mut self) -> Vec<Record> {
         let steps = self.resolver.map_mut().take_steps();
         steps.iter().for_each(|step| _ = self.proof_chain.insert(step));
@@ -196,7 +200,9 @@ impl Chain {
             self.trim_at = self.proof_chain.terms() + 1 + self.keep_steps / 8;
         }
         let has_dropped = self.proof_chain.terms() < terms;
-        if !self.resolver.map_mut().take_moved() && !has_dropped {
+        let alarms = self.resolver.map().forks().count();
+        let has_other_alarms = std::mem::replace(&mut self.stored_alarms, alarms) != alarms;
+        if !self.resolver.map_mut().take_moved() && !has_dropped && !has_other_alarms {
             return steps.into_iter().map(Record::Step).collect();
         }
         let base = Record::Base(self.resolver.map().outline(&self.address).into());
@@ -324,9 +330,22 @@ impl Chain {
         }
     }
 
-    pub fn correction(&self, since: Generation) -> Correction {
+    /// The proof of the section, with the entries that conflict with it. A re-founding that conflicts
+    /// is in a proof of its own.
+    pub fn answer_lookup(&self, since: Generation) -> Response {
         let contacts = || contacts_of(&self.section, self.resolver.book());
-        self.proof_chain.correction(&self.section, since, contacts)
+        let correction = self.proof_chain.correction(&self.section, since, contacts);
+        let forks =
+            self.resolver.map().forks().filter(|it| it.prefix.overlaps(self.section.prefix()));
+        let entries = forks.map(|fork| fork.conflicting.clone()).filter(|it| it.approval.is_none());
+        let mut conflicts = Vec::from_iter(entries.take(MAX_CONFLICTS));
+        if !conflicts.is_empty() {
+            conflicts = fitting(conflicts, codec::encoded_len(&correction));
+        }
+        match conflicts.is_empty() {
+            true => Response::Map(correction),
+            false => Response::Forked { correction, conflicts },
+        }
     }
 
     /// The step that filled `slot`, if the node has followed it.

@@ -44,7 +44,7 @@ impl Node {
                 Response::Refused(Refusal::Starting)
             }
             Request::Map { address, since } if chain.section.prefix().covers(&address) => {
-                Response::Map(chain.correction(since))
+                chain.answer_lookup(since)
             }
             Request::Map { ref address, .. } => closest(address),
             Request::FindNode(ref address) => {

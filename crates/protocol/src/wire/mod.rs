@@ -36,6 +36,9 @@ use crate::{Address, Contact, Hash, Params, PublicKey, Signature, Zone, codec, c
 /// The largest encoded message that carries no chunk.
 pub const MAX_CONTROL_BYTES: usize = 512 * 1024;
 
+/// The most entries in a [`Response::Forked`]. One proves a fork, but the root may have cleared some.
+pub const MAX_CONFLICTS: usize = 4;
+
 /// As many of the first `items` as fit a message that has `others` bytes of other content.
 pub(crate) fn fitting<T: Serialize>(mut items: Vec<T>, others: usize) -> Vec<T> {
     /// More than a tip, the kind of message and the length of a list take.
@@ -113,7 +116,7 @@ pub enum Request {
     /// Are you there? Gives [`Response::Pong`].
     Ping,
     /// The section of `address`, with the steps of its proof after generation `since`.
-    /// Gives [`Response::Map`], or [`Response::Nodes`] from a node of another section.
+    /// Gives [`Response::Map`] or [`Response::Forked`], or [`Response::Nodes`] from a node of another section.
     Map { address: Address, since: Generation },
     /// A few members whose addresses are close to this one. Gives [`Response::Nodes`].
     FindNode(Address),
@@ -277,6 +280,13 @@ pub enum Response {
     ConsentStatus(ConsentStatus),
     /// Never travels: a client's driver puts it in the place of a [`Self::Whole`] or [`Self::Slice`].
     Verified(Box<Verified>),
+    /// A [`Self::Map`] from a node that has a fork alarm for its section.
+    Forked {
+        correction: Correction,
+        /// Certified entries that conflict with the correction's history, for [`Map::take_conflict`](crate::map::Map::take_conflict).
+        #[serde(deserialize_with = "crate::codec::at_most::<MAX_CONFLICTS, _, _>")]
+        conflicts: Vec<Arc<Certified>>,
+    },
 }
 
 /// What a node says to a re-founding after the generation in its reply's tip.

@@ -1,12 +1,12 @@
 //! How a message is written for a party of the previous protocol, and read from one.
 //!
 //! The state machines see only this release's messages. A release that changes one translates it
-//! here, and the release after that deletes the translation. No message has changed yet.
+//! here, and the release after that deletes the translation.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Call, Note, Reply};
+use super::{Call, Note, Reply, Response};
 use crate::codec::{self, Malformed};
 
 /// A message whose bytes may depend on the protocol that its connection has agreed on.
@@ -24,6 +24,15 @@ pub trait Versioned: Serialize + DeserializeOwned {
 
 impl Versioned for Call {}
 
-impl Versioned for Reply {}
+impl Versioned for Reply {
+    fn encode_in(&self, protocol: u32) -> Vec<u8> {
+        match &self.response {
+            Response::Forked { correction, .. } if protocol < 5 => {
+                codec::encode(&Self { tip: self.tip, response: Response::Map(correction.clone()) })
+            }
+            _ => codec::encode(self),
+        }
+    }
+}
 
 impl Versioned for Note {}

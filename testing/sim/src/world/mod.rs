@@ -43,6 +43,8 @@ pub struct World {
     pub dice: fastrand::Rng,
     /// The records of the versions that some node has told its owner are lost or held up since a re-founding.
     pub missed_versions: BTreeSet<Address>,
+    /// The conflicting entries that the scenario has signed. An alarm for one is no false alarm.
+    pub expected_conflicts: BTreeSet<sectionstore_protocol::Hash>,
     now: Time,
     rng: fastrand::Rng,
     queue: Queue<Event>,
@@ -111,6 +113,7 @@ impl World {
             setup,
             dice: rng.fork(),
             missed_versions: BTreeSet::new(),
+            expected_conflicts: BTreeSet::new(),
             now: Time::default(),
             rng,
             queue: Queue::new(),

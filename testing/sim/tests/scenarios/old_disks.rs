@@ -1,5 +1,6 @@
 //! Nodes come back with old disks: copies, which they notice, and snapshots, which they cannot.
 
+mod alarms;
 mod snapshots;
 
 use std::collections::BTreeMap;

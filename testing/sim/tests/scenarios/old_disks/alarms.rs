@@ -1,0 +1,77 @@
+//! Once the branches of a fork have met, nobody needs to have seen both.
+
+use std::sync::Arc;
+
+use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::history::{Certified, Change, Entry, Section};
+use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, Response};
+use sectionstore_sim::liar::{Liar, Lies};
+use sectionstore_sim::{Message, World, secs};
+
+use crate::words::*;
+
+/// The handover with which the founder, back from a snapshot, has ended its term a second time.
+fn other_handover(world: &World) -> Entry {
+    let mut cast = world.cast().clone();
+    let (_, grown) = cast.grow(&Section::genesis(world.network()), 9000..9010);
+    cast.decide(&grown, cast.succession(&grown).unwrap()).0
+}
+
+#[test]
+fn nodes_that_know_of_a_fork_hand_it_to_a_new_client_also_after_a_restart() {
+    let mut world = one_section(46, 4, 10);
+    let (chunk, entry) = (world.stock(1, 1024)[0], other_handover(&world));
+    let nodes = world.nodes();
+    world.expected_conflicts.insert(entry.header().hash());
+    for &node in &nodes[1..] {
+        let body = NoteBody::Decided { entry: entry.clone(), contacts: Vec::new() };
+        world.inject(nodes[0], node, Message::Note(Note { tip: Default::default(), body }));
+    }
+    world.kill(nodes[0]);
+    for _ in 0..2 {
+        world.run_for(secs(20));
+        let client = world.add_client();
+        world.read(client, chunk).unwrap();
+        let forks = world.client(client).map().forks();
+        assert!(forks.map(|fork| &fork.conflicting).eq([&entry.certified]));
+        let new = world.new_chunk(1024);
+        assert_eq!(world.write(client, new).err(), Some(WriteError::Fork));
+        nodes[1..].iter().for_each(|node| world.restart(*node));
+    }
+}
+
+/// Says that these entries conflict with its proof.
+#[derive(Debug)]
+struct CriesWolf(Vec<Arc<Certified>>);
+
+impl Liar for CriesWolf {
+    fn reply(&mut self, _: &mut Lies, _: &Request, reply: Reply) -> Option<Reply> {
+        let Response::Map(correction) = reply.response else { return Some(reply) };
+        let conflicts = self.0.clone();
+        Some(Reply { response: Response::Forked { correction, conflicts }, ..reply })
+    }
+}
+
+/// One has another entry's signatures, and the other could be the section's next.
+#[test]
+fn an_entry_that_proves_no_fork_raises_no_alarm_and_moves_no_map() {
+    let mut world = one_section(46, 4, 10);
+    let (section, mut forged) = (root(&world), other_handover(&world).certified);
+    Arc::make_mut(&mut forged).header.generation += 1;
+    let header = section.draft(world.network(), Change::empty().into()).unwrap().header;
+    let mut next = Certified { header, certificate: Default::default(), approval: None };
+    let precommits = section.authority.indexed().map(|(index, seat)| {
+        let key = &world.disk(world.node_at(&seat.address)).identity.key;
+        (index, world.network().sign(key, &next.precommit()))
+    });
+    next.certificate.precommits = precommits.collect();
+    assert_eq!(next.verify(world.network()), Ok(()));
+    let conflicts = vec![forged, next.into()];
+    let (client, address) = (world.add_client(), section.prefix().first());
+    for node in world.nodes() {
+        world.corrupt(node, CriesWolf(conflicts.clone()));
+    }
+    world.locate(client, address).unwrap();
+    let map = world.client(client).map();
+    assert_eq!((map.forks().count(), map.section(&address)), (0, Some(&section)));
+}
