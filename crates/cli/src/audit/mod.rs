@@ -4,13 +4,13 @@ mod fixity;
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use sectionstore_client::audit::{
     self, Copies, CountScope, Gap, Histories, Inventory, Records, UnderReplicated,
 };
 use sectionstore_client::{Client, Link, Reference};
-use sectionstore_protocol::Address;
 use sectionstore_protocol::history::Refounding;
+use sectionstore_protocol::{Address, Prefix};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -19,7 +19,7 @@ use crate::access::{Access, Unconfirmed, raise_alarm};
 use crate::console::{self, Console, count};
 use crate::transfer::{FileLimit, resolve};
 
-/// Enough to see a pattern. The JSON has them all.
+/// Enough to see a pattern. The JSON has more.
 const SHORTFALLS_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
@@ -80,7 +80,7 @@ impl Args {
     async fn audit(&self, client: &Client, link: Option<Link>, console: Console) -> Result<()> {
         let bar =
             console::progress("{spinner} {msg} {elapsed}").with_message("replaying histories");
-        let unconfirmed = Unconfirmed::ask(client).await?;
+        let mut unconfirmed = client.scan_and_confirm().await?.complete()?.unconfirmed;
         let dir = self.keep.clone().or_else(|| self.access.map_dir());
         let Self { from_start, nodes_keep, .. } = *self;
         let records = Records { dir, keep: self.keep.is_some(), from_start, nodes_keep };
@@ -90,10 +90,7 @@ impl Args {
         };
         bar.set_message("counting copies");
         let inventory = match &link {
-            Some(link) => {
-                let takedowns = client.fresh_takedowns().await?;
-                Some(Inventory::take(&client.reader(), link).await?.with_takedowns(takedowns))
-            }
+            Some(link) => Some(Inventory::take(&client.reader(), link).await?),
             None => None,
         };
         let scope = CountScope {
@@ -102,14 +99,30 @@ impl Args {
         };
         let copies =
             if self.histories_only { None } else { Some(audit::copies(client, &scope).await?) };
+        // Only now, as records may have been withdrawn during the count.
+        let inventory = match inventory {
+            Some(inventory) => Some(inventory.with_takedowns(client.fresh_takedowns().await?)),
+            None => None,
+        };
         let files = inventory
             .as_ref()
             .zip(copies.as_ref())
             .map(|(all, copies)| FixityReport::new(all, copies));
+        let is_audited = |prefix: &Prefix| {
+            scope.chunks.as_ref().is_none_or(|chunks| chunks.range(prefix.range()).next().is_some())
+        };
+        // A handover or a merge may have been under way.
+        if unconfirmed.iter().any(is_audited) {
+            let again = client.scan_and_confirm().await?.complete()?.unconfirmed;
+            unconfirmed.retain(|prefix| again.iter().any(|it| it.overlaps(*prefix)));
+        }
+        let stale = Unconfirmed::new(&unconfirmed.iter().copied().filter(is_audited).collect());
+        let unconfirmed = Unconfirmed::new(&unconfirmed);
         drop(bar);
 
         let mut verdict = raise_alarm(client).await;
         verdict = verdict.and_then(|()| judge(histories.as_ref(), copies.as_ref(), files.as_ref()));
+        verdict = verdict.and(stale.warning().map_or(Ok(()), |why| Err(anyhow!(why))));
         if let Some((files, to)) = files.as_ref().zip(self.sha256.as_ref()) {
             verdict = verdict.and(files.write_checksums(&client.reader(), to).await);
         }
@@ -152,7 +165,7 @@ fn judge(
             count(missing, "item")
         );
     }
-    if let Some(Copies { short, chunks, full, .. }) = copies.filter(|it| !it.short.is_empty()) {
+    if let Some(copies @ Copies { chunks, full, .. }) = copies.filter(|it| !it.short.is_empty()) {
         let advice = match full.len() {
             0 => "repair may take three minutes after a node comes or goes, so audit again then"
                 .into(),
@@ -161,7 +174,11 @@ fn judge(
                 count(full, "holder")
             ),
         };
-        bail!("{} of {} not on all five holders: {advice}", short.len(), count(*chunks, "chunk"));
+        bail!(
+            "{} of {} not on all five holders: {advice}",
+            copies.all_short(),
+            count(*chunks, "chunk")
+        );
     }
     if let Some(prefix) = copies.and_then(|copies| copies.unheard.first()) {
         bail!(
@@ -260,10 +277,12 @@ fn copies_json(copies: &Copies) -> Value {
         "chunks": copies.chunks,
         "chunks_by_copies": copies.chunks_by_copies,
         "short": Vec::from_iter(copies.short.iter().map(shortfall)),
+        "more_short": copies.more_short,
         "missing_spares": copies.missing_spares,
         "surplus": copies.surplus,
         "silent": hex(&copies.silent),
         "full": hex(&copies.full),
+        "unheard": Vec::from_iter(copies.unheard.iter().map(Prefix::to_string)),
         "unwalked": copies.unwalked,
     })
 }
@@ -271,7 +290,7 @@ fn copies_json(copies: &Copies) -> Value {
 fn copies_text(copies: &Copies) -> String {
     let mut lines = vec![format!(
         "Copies: {} of {} on all five holders",
-        copies.chunks - copies.short.len(),
+        copies.chunks - copies.all_short(),
         count(copies.chunks, "chunk")
     )];
     for (number, chunks) in &copies.chunks_by_copies {
@@ -293,8 +312,6 @@ fn copies_text(copies: &Copies) -> String {
 
 #[cfg(test)]
 mod tests {
-    use sectionstore_protocol::Prefix;
-
     use super::*;
 
     #[test]

@@ -1,8 +1,10 @@
 //! `audit` and `status` on real processes. The audit's own tests give it doctored histories.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use sectionstore_client::Link;
-use sectionstore_lab::{Address, wait_for, wait_until};
+use sectionstore_lab::{Address, Network, wait_for, wait_until};
 use serde_json::{Value, json};
 
 use crate::shell::Shell;
@@ -105,6 +107,60 @@ fn the_fixity_report_names_each_damaged_file_and_its_checksums_match_the_origina
     // As the failure advises.
     shell.run("put box")?;
     network.await_repair("the files to be back", || shell.run(&format!("audit {link}"))).map(drop)
+}
+
+#[test]
+fn audit_fails_while_no_quorum_confirms_a_section() -> Result<()> {
+    let network = start("--nodes 7 --elders 4");
+    let shell = Shell::of(&network);
+    shell.run("audit --histories-only")?;
+    for elder in network.settle()?.elders().iter().take(2) {
+        network.kill(&network.node(elder)?)?;
+    }
+    let output = shell.command("audit --histories-only --json").output()?;
+    let report: Value = serde_json::from_slice(&output.stdout)?;
+    assert_eq!((output.status.code(), &report["sound"]), (Some(1), &json!(false)));
+    assert_eq!(report["unconfirmed"], json!([""]));
+    Ok(())
+}
+
+/// Runs the command that `meanwhile` gives while an audit of a folder of 5,000 chunks is under way.
+fn report_despite(what: &str, meanwhile: fn(&Network) -> Result<String>) -> Result<Value> {
+    let network = start("--nodes 7 --elders 4 --merge-at 5 --spares 0 --chunk-kib 1");
+    let (shell, command) = (Shell::of(&network), meanwhile(&network)?);
+    std::fs::create_dir(shell.path("box"))?;
+    shell.write("box/scan", random(5_000 << 10));
+    shell.write("box/letter", random(40 << 10));
+    shell.run("put box --into sample/box")?;
+    network.await_repair("every copy", || shell.run("audit --quick"))?;
+    std::thread::scope(|scope| {
+        let audit = scope.spawn(|| shell.json(&format!("audit {what}")));
+        std::thread::sleep(Duration::from_millis(700));
+        shell.run(&command)?;
+        audit.join().unwrap()
+    })
+}
+
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn audit_passes_although_a_node_leaves_meanwhile() -> Result<()> {
+    let leave =
+        |network: &Network| Ok(format!("node leave --dir {}", network.nodes()?[3].dir.display()));
+    assert_eq!(report_despite("", leave)?["copies"]["short"], json!([]));
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_record_that_is_withdrawn_during_an_audit_is_not_called_missing() -> Result<()> {
+    let withdraw = |network: &Network| {
+        let steward = network.dir().join("steward");
+        Ok(format!("steward withdraw sample/box/letter --yes --dir {}", steward.display()))
+    };
+    let report = report_despite("sample/box", withdraw)?;
+    assert_eq!(report["copies"]["short"], json!([]));
+    assert!(report["files"].as_array().unwrap().iter().all(|file| file["state"] != "missing"));
+    Ok(())
 }
 
 #[test]
@@ -336,7 +392,6 @@ fn an_audit_without_a_link_notices_a_nameless_record_that_only_one_node_remember
 
 /// As if its keepers had lost their disks, or left.
 #[test]
-#[should_panic(expected = "the audit passes although a saved record is on no node")]
 fn an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten() {
     let passes = passes_without_a_forgotten_record("put -", 0).unwrap();
     assert!(!passes, "the audit passes although a saved record is on no node");

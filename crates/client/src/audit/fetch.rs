@@ -9,14 +9,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
-use sectionstore_protocol::history::{Certified, Change, Entry, Header, Outcome, Section};
+use sectionstore_protocol::history::{Certified, Change, Entry, Header, Member, Outcome, Section};
 use sectionstore_protocol::notice::{Checkpoint, Point};
 use sectionstore_protocol::wire::{Request, Response};
 use sectionstore_protocol::{Hash, Network, Notices, Prefix, PublicKey};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::replay::{Ancestors, Bookmark, Miss, parents};
+use super::replay::{Ancestors, Bookmark, Mark, Miss, parents};
 use super::{NODES_AT_ONCE, Nodes, TIMEOUT};
 
 /// How long a member has before the next is asked as well. It doubles whenever the pages shrink, as it may
@@ -34,6 +34,11 @@ const BETWEEN_ROUNDS: Duration = Duration::from_secs(2);
 /// After so many pages another member is asked first. One that gives an entry at a time, and always just
 /// within its head start, would otherwise set the pace to the end.
 const PAGES_IN_A_TURN: usize = 8;
+/// After this long, a walk gives up on an old entry as soon as two thirds of the members lack it. One that
+/// alone has kept years of entries could otherwise give them one at a time.
+const TIME_FOR_OLD_ENTRIES: Duration = Duration::from_secs(300);
+/// After this long, whatever a walk still wants is unanswered. A month's entries take half of it at 4,000 B/s.
+const LONGEST_WALK: Duration = Duration::from_secs(2 * 3600);
 /// If a quarter of the answers take longer, others may have been lost for the same reason.
 const LATE: Duration = Duration::from_secs(4);
 /// After so many timeouts in a row, members that are asked again are taken to be down, or the link to be.
@@ -54,8 +59,30 @@ struct Wanted {
 }
 
 impl Wanted {
-    fn new((hash, prefix): (Hash, Prefix), due: u32) -> Self {
+    fn new((hash, prefix): Mark, due: u32) -> Self {
         Self { hash, prefix, ask_first: None, due, max_bytes: FIRST_PAGE_BYTES }
+    }
+}
+
+/// How far a walk has got, which decides who is asked first.
+#[derive(Default)]
+struct Turns {
+    pages: usize,
+    /// Once [`TIME_FOR_OLD_ENTRIES`] is up: how many pages each member has given since.
+    overdue: Option<BTreeMap<PublicKey, usize>>,
+}
+
+impl Turns {
+    fn order(&self, members: &mut [(&Section, &Member)], want: &Wanted) {
+        members.sort_by_key(|(_, member)| (Some(member.key) != want.ask_first, member.since));
+        if members.is_empty() || !(self.pages + 1).is_multiple_of(PAGES_IN_A_TURN) {
+            return;
+        }
+        let next = (self.pages + 1) / PAGES_IN_A_TURN % members.len();
+        match &self.overdue {
+            Some(given) => members.sort_by_key(|(_, member)| given.get(&member.key)),
+            None => members[..=next].rotate_right(1),
+        }
     }
 }
 
@@ -65,7 +92,7 @@ impl Wanted {
 pub(super) async fn entries(
     nodes: &impl Nodes,
     network: &Network,
-    (heads, last): (&[Section], (Hash, Prefix)),
+    (heads, last): (&[Section], Mark),
     (start, junctions): (&Bookmark, &Mutex<BTreeSet<Hash>>),
     old: u32,
 ) -> Ancestors {
@@ -73,16 +100,20 @@ pub(super) async fn entries(
         |hash: &Hash| junctions.lock().expect("nothing panics under it").contains(hash);
     let is_last = |header: &Header| is_junction(&header.parent) || start.is_past(header);
     let (mut entries, mut wanted) = (BTreeMap::new(), vec![Wanted::new(last, old)]);
-    let (mut missed, mut pages) = (BTreeMap::new(), 0);
+    let (mut missed, mut turns, began) = (BTreeMap::new(), Turns::default(), Instant::now());
     while let Some(want) = wanted.pop() {
         if entries.contains_key(&want.hash) || is_junction(&want.hash) {
             continue;
         }
-        pages += 1;
-        let turn = (pages % PAGES_IN_A_TURN == 0).then_some(pages / PAGES_IN_A_TURN);
-        let page = page(nodes, network, heads, (want, turn), &is_last).await;
+        if began.elapsed() > TIME_FOR_OLD_ENTRIES {
+            turns.overdue.get_or_insert_default();
+        }
+        let page = page(nodes, network, heads, (want, &turns), &is_last);
+        let page = timeout_at(began + LONGEST_WALK, page).await.unwrap_or(Err(Miss::Unanswered));
         missed.extend(page.as_ref().err().map(|miss| (want.hash, *miss)));
         let Ok((source, max_bytes, page)) = page else { continue };
+        turns.pages += 1;
+        turns.overdue.iter_mut().for_each(|given| *given.entry(source).or_default() += 1);
         for (taken, entry) in (1..).zip(page) {
             let due = want.due.saturating_sub(taken);
             let ask_first = Some(source);
@@ -101,7 +132,12 @@ pub(super) async fn latest(
     section: &Section,
 ) -> Option<Vec<Entry>> {
     let heads = std::slice::from_ref(section);
-    Some(page(nodes, network, heads, (last_of(section, 1), None), &|_| false).await.ok()?.2)
+    Some(
+        page(nodes, network, heads, (last_of(section, 1), &Turns::default()), &|_| false)
+            .await
+            .ok()?
+            .2,
+    )
 }
 
 /// The notices that have come into `section` since it was `before`, newest first. None if its members do
@@ -117,7 +153,7 @@ pub(super) async fn adopted_since(
     let is_last = |header: &Header| header.parent == end;
     while want.hash != end && section.notices != before.notices {
         let (_, max_bytes, page) =
-            page(nodes, network, heads, (want, None), &is_last).await.ok()?;
+            page(nodes, network, heads, (want, &Turns::default()), &is_last).await.ok()?;
         want.max_bytes = max_bytes;
         for entry in page {
             want.hash = entry.header().parent;
@@ -152,7 +188,7 @@ pub(super) async fn has_stood_at(
     for _ in 0..=within {
         // A page follows the parents, and so leaves our way at a merge that has absorbed `prefix`.
         if fetched.as_slice().first().is_none_or(|it: &Entry| it.header().hash() != want.hash) {
-            let page = page(nodes, network, heads, (want, None), &is_last).await;
+            let page = page(nodes, network, heads, (want, &Turns::default()), &is_last).await;
             fetched = page.map(|(.., page)| page).unwrap_or_default().into_iter();
         }
         let Some(entry) = fetched.next() else { break };
@@ -177,21 +213,18 @@ fn last_of(section: &Section, due: u32) -> Wanted {
 }
 
 /// The wanted entry and some before it, up to the first that `is_last`, with who had them and the size
-/// that was asked for. If a new `turn` begins, its number picks who is asked first.
+/// that was asked for.
 async fn page(
     nodes: &impl Nodes,
     network: &Network,
     heads: &[Section],
-    (want, turn): (Wanted, Option<usize>),
+    (want, turns): (Wanted, &Turns),
     is_last: &impl Fn(&Header) -> bool,
 ) -> Result<(PublicKey, u32, Vec<Entry>), Miss> {
     let heirs = heads.iter().filter(|head| head.prefix().overlaps(want.prefix));
     let mut members: Vec<_> =
         heirs.flat_map(|head| head.members.values().map(move |member| (head, member))).collect();
-    members.sort_by_key(|(_, member)| (Some(member.key) != want.ask_first, member.since));
-    if let Some(next) = turn.and_then(|turn| turn.checked_rem(members.len())) {
-        members[..=next].rotate_right(1);
-    }
+    turns.order(&mut members, &want);
     // The page is empty only if the member says that it lacks the entry.
     let ask = async |section, key, max_bytes| {
         let request = Request::Entries { last: want.hash, max_bytes };
@@ -206,7 +239,12 @@ async fn page(
         let page = spawn_blocking(move || genuine(&network, want.hash, page)).await.ok()?;
         (!page.is_empty()).then_some((key, page))
     };
-    let mut lacking = BTreeSet::new();
+    let (mut lacking, is_overdue) = (BTreeSet::new(), turns.overdue.is_some() && want.due == 0);
+    let verdict = |lacking: &BTreeSet<_>| match members.len() - lacking.len() {
+        0 => Miss::AllLack,
+        silent if 3 * silent <= members.len() => Miss::MostLack,
+        _ => Miss::Unanswered,
+    };
     for round in 0..ROUNDS {
         let mut unasked = members.clone();
         unasked.retain(|(_, member)| want.due > 0 || !lacking.contains(&member.key));
@@ -226,13 +264,12 @@ async fn page(
                 Ok(None) => break,
                 Ok(Some(None)) | Err(_) => {}
             }
+            if is_overdue && verdict(&lacking) != Miss::Unanswered {
+                return Err(verdict(&lacking));
+            }
         }
     }
-    Err(match members.len() - lacking.len() {
-        0 => Miss::AllLack,
-        silent if 3 * silent <= members.len() => Miss::MostLack,
-        _ => Miss::Unanswered,
-    })
+    Err(verdict(&lacking))
 }
 
 /// The part of `page` that is a certified chain ending in `last`. An entry's hash does not cover
@@ -244,16 +281,6 @@ fn genuine(network: &Network, mut last: Hash, page: Vec<Entry>) -> Vec<Entry> {
         entry.header().hash() == expected && entry.verify(network).is_ok()
     };
     page.into_iter().take_while(follows).collect()
-}
-
-/// Asks again for an entry that an earlier audit has missed.
-pub(super) async fn retry(
-    nodes: &impl Nodes,
-    network: &Network,
-    heads: &[Section],
-    gap: (Hash, Prefix),
-) -> Result<(), Miss> {
-    page(nodes, network, heads, (Wanted::new(gap, 0), None), &|_| true).await.map(drop)
 }
 
 /// The latest entries that the members themselves have accepted, unverified. Each head came from

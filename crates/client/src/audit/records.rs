@@ -1,4 +1,4 @@
-//! What audits leave on disk: where the last one ended, and if asked, every entry that they have read.
+//! What audits leave on disk: where the last one ended, the backlog, and if asked, every entry that they have read.
 //!
 //! Kept entries are in one file for each audit, in the order in which they were replayed. So the
 //! files can be replayed again one section at a time, long after all nodes have dropped the entries.
@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tracing::warn;
 
-use super::replay::{Ancestors, Bookmark, End, Replay, Unread};
+use super::backlog::Backlog;
+use super::replay::{Ancestors, Bookmark, End, Mark, Replay};
 use crate::Error;
 use crate::error::blocking;
 
@@ -47,43 +48,29 @@ impl Records {
         self.nodes_keep.unwrap_or(KEEP_ENTRIES) / 2
     }
 
-    /// Where the next audit begins.
-    pub(super) async fn bookmark(&self, network: &Network) -> Result<Bookmark, Error> {
+    /// Where the next audit begins, and what earlier ones have left unverified.
+    pub(super) async fn load(&self, network: &Network) -> Result<(Bookmark, Backlog), Error> {
         let (records, network) = (self.clone(), network.clone());
-        blocking(move || records.load(&network)).await
+        blocking(move || records.read(&network)).await
     }
 
-    fn load(&self, network: &Network) -> Result<Bookmark, Error> {
-        let mut bookmark = Bookmark::genesis(network);
-        let Some(dir) = &self.dir else { return Ok(bookmark) };
+    fn read(&self, network: &Network) -> Result<(Bookmark, Backlog), Error> {
+        let (mut bookmark, mut backlog) = (Bookmark::genesis(network), Backlog::default());
+        let Some(dir) = &self.dir else { return Ok((bookmark, backlog)) };
         let path = self.bookmark_path(dir, network);
-        if !self.from_start && path.exists() {
-            match File::open(&path).and_then(|file| read_item(&mut BufReader::new(file))) {
-                Ok(saved) => bookmark = saved,
-                Err(error) => warn!("beginning again, as {path:?} cannot be used: {error}"),
-            }
+        match read_bookmark(&path, network) {
+            Ok(saved) if self.from_start => backlog = saved.1,
+            Ok(saved) => (bookmark, backlog) = saved,
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => warn!("beginning again, as {path:?} cannot be used: {error}"),
         }
         while self.keep && entries_path(dir, network, &bookmark).exists() {
             let path = entries_path(dir, network, &bookmark);
+            let replay = Replay::new(network, &bookmark, self.old(), Vec::new());
             bookmark =
-                replay_file(&path, network, &bookmark, self.old()).map_err(Error::at(&path))?;
+                replay_file(&path, network, replay, &mut backlog).map_err(Error::at(&path))?;
         }
-        Ok(bookmark)
-    }
-
-    /// What the audits before `start` have left unread.
-    pub(super) fn unread(&self, network: &Network, start: &Bookmark) -> Vec<Unread> {
-        let path = self.dir.as_ref().map(|dir| self.unread_path(dir, network));
-        let Some(path) = path.filter(|path| path.exists()) else { return Vec::new() };
-        let read = File::open(&path).and_then(|file| read_item(&mut BufReader::new(file)));
-        read.unwrap_or_else(|error| {
-            warn!("reading the earlier entries again, as {path:?} cannot be used: {error}");
-            Vec::from_iter((start.audits > 0).then(|| Unread::all(network, start)))
-        })
-    }
-
-    fn unread_path(&self, dir: &Path, network: &Network) -> PathBuf {
-        self.bookmark_path(dir, network).with_added_extension("gaps")
+        Ok((bookmark, backlog))
     }
 
     /// An audit that keeps nothing must not move the bookmark of one that does.
@@ -99,8 +86,7 @@ impl Records {
             Ok(Pending { file: BufWriter::new(file.map_err(Error::at(dir))?), path })
         };
         let entries = self.keep.then(|| open(entries_path(dir, network, start))).transpose()?;
-        let unread = Some(open(self.unread_path(dir, network))?);
-        Ok(Writer { bookmark: Some(open(self.bookmark_path(dir, network))?), unread, entries })
+        Ok(Writer { bookmark: Some(open(self.bookmark_path(dir, network))?), entries })
     }
 }
 
@@ -109,11 +95,38 @@ fn entries_path(dir: &Path, network: &Network, start: &Bookmark) -> PathBuf {
     dir.join(format!("{}.{:06}.entries", network.id(), start.audits + 1))
 }
 
-/// Verifies and replays the entries that the audit after `start` has kept.
-fn replay_file(path: &Path, network: &Network, start: &Bookmark, old: u32) -> io::Result<Bookmark> {
+fn read_bookmark(path: &Path, network: &Network) -> io::Result<(Bookmark, Backlog)> {
     let mut file = BufReader::new(File::open(path)?);
-    let (mut replay, mut kept) =
-        (Replay::new(network, start, old, Vec::new()), Ancestors::default());
+    let bookmark: Bookmark = read_item(&mut file)?;
+    if !file.fill_buf()?.is_empty() {
+        return Ok((bookmark, read_item(&mut file)?));
+    }
+    // Release 0.3.0 had its open gaps in another file, and could forget some. So if it has met any
+    // gap, all that leads to its bookmark is unverified.
+    let (mut backlog, mark) = (Backlog::default(), |head| End::at(head).last);
+    let heads = bookmark.sections.iter().filter(|_| bookmark.gaps > 0);
+    backlog.add(&Bookmark::genesis(network), heads.map(mark));
+    let unread: Vec<(Bookmark, Vec<Section>, Vec<Mark>)> = File::open(old_gaps_path(path))
+        .and_then(|file| read_item(&mut BufReader::new(file)))
+        .unwrap_or_default();
+    for (start, heads, gaps) in &unread {
+        backlog.add(start, heads.iter().map(mark).chain(gaps.iter().copied()));
+    }
+    Ok((bookmark, backlog))
+}
+
+fn old_gaps_path(bookmark: &Path) -> PathBuf {
+    bookmark.with_added_extension("gaps")
+}
+
+/// Verifies and replays the entries that one audit has kept. Those behind its gaps go to the `backlog`.
+fn replay_file(
+    path: &Path,
+    network: &Network,
+    mut replay: Replay,
+    backlog: &mut Backlog,
+) -> io::Result<Bookmark> {
+    let (mut file, mut kept) = (BufReader::new(File::open(path)?), Ancestors::default());
     while !file.fill_buf()?.is_empty() {
         match read_item(&mut file)? {
             RecordItem::Entry(entry) => {
@@ -125,6 +138,7 @@ fn replay_file(path: &Path, network: &Network, start: &Bookmark, old: u32) -> io
             }
         }
     }
+    backlog.add(replay.start, replay.unverified().0);
     replay.finish().1.map_err(io::Error::other)
 }
 
@@ -132,7 +146,6 @@ fn replay_file(path: &Path, network: &Network, start: &Bookmark, old: u32) -> io
 #[derive(Default)]
 pub(super) struct Writer {
     bookmark: Option<Pending>,
-    unread: Option<Pending>,
     entries: Option<Pending>,
 }
 
@@ -145,15 +158,17 @@ impl Writer {
 
     /// The bookmark goes last. After a crash before that, the next audit replays the kept entries, or
     /// fetches them again if none are kept.
-    pub fn finish(self, end: &Bookmark, unread: &[Unread]) -> Result<(), Error> {
-        if let Some(mut file) = self.unread.filter(|it| !unread.is_empty() || it.path.exists()) {
-            file.write(&unread)?;
-            file.persist()?;
-        }
+    pub fn finish(self, end: &Bookmark, backlog: &Backlog) -> Result<(), Error> {
         self.entries.map_or(Ok(()), Pending::persist)?;
         let Some(mut file) = self.bookmark else { return Ok(()) };
+        let old_gaps = old_gaps_path(&file.path);
         file.write(end)?;
-        file.persist()
+        file.write(backlog)?;
+        file.persist()?;
+        if old_gaps.exists() {
+            fs::remove_file(&old_gaps).map_err(Error::at(&old_gaps))?;
+        }
+        Ok(())
     }
 }
 

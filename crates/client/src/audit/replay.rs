@@ -96,9 +96,10 @@ fn keyed(section: Section) -> ((Prefix, Hash), Section) {
 pub(super) struct Bookmark {
     /// How many audits have led here.
     pub audits: u32,
-    sections: Vec<Section>,
+    pub sections: Vec<Section>,
     refoundings: BTreeSet<Refounding>,
-    gaps: usize,
+    /// How many gaps those audits have found.
+    pub gaps: usize,
 }
 
 impl Bookmark {
@@ -127,7 +128,7 @@ impl Bookmark {
 }
 
 /// The hash and prefix of an entry's parent, and of the seal that it absorbs. A re-founding has neither.
-pub(super) fn parents(entry: &Entry) -> impl Iterator<Item = (Hash, Prefix)> {
+pub(super) fn parents(entry: &Entry) -> impl Iterator<Item = Mark> {
     let seal = match &*entry.change {
         Change::CommitMerge { sealed, .. } => Some((sealed.head(), sealed.prefix())),
         _ => None,
@@ -160,47 +161,15 @@ pub(super) enum Miss {
     Unanswered,
 }
 
-/// What an audit could not replay, and a later one may. The bookmark cannot wait for that: behind a gap
-/// that is never filled, no entry would be replayed again.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Unread {
-    /// Where that audit began.
-    pub start: Bookmark,
-    /// Its heads that have entries behind a gap.
-    pub heads: Vec<Section>,
-    /// The missing entries that some member has not denied having. Also those that have come since, lie
-    /// behind another gap, and still lack such an ancestor.
-    pub gaps: Vec<(Hash, Prefix)>,
-}
-
-impl Unread {
-    /// All that leads to `end`, for when it is not known what has been left unread.
-    pub fn all(network: &Network, end: &Bookmark) -> Self {
-        let gaps = end.sections.iter().map(|head| (head.head(), head.prefix())).collect();
-        Self { start: Bookmark::genesis(network), heads: end.sections.clone(), gaps }
-    }
-
-    /// Joins those that have the same start and no heads. Each walk from a gap can leave one such, so
-    /// they would multiply. Those with heads stay apart, as one replay cannot follow a chain twice.
-    pub fn joined(all: Vec<Self>) -> Vec<Self> {
-        let (mut joined, headless): (Vec<_>, Vec<_>) =
-            all.into_iter().partition(|it| !it.heads.is_empty());
-        let mut by_start = BTreeMap::new();
-        for Self { start, gaps, .. } in headless {
-            by_start.entry(start.heads()).or_insert((start, BTreeSet::new())).1.extend(gaps);
-        }
-        let unread = |(start, gaps)| Self { start, heads: Vec::new(), gaps: Vec::from_iter(gaps) };
-        joined.extend(by_start.into_values().map(unread));
-        joined
-    }
-}
+/// An entry, and addresses that it covers. Whoever owns them now descends from it.
+pub(super) type Mark = (Hash, Prefix);
 
 /// Where a walk back begins.
 #[derive(Clone, Copy)]
 pub(super) struct End<'a> {
     pub head: &'a Section,
     /// The head's own entry, or an earlier one that no walk from there reaches.
-    pub last: (Hash, Prefix),
+    pub last: Mark,
 }
 
 impl<'a> End<'a> {
@@ -214,15 +183,15 @@ impl<'a> End<'a> {
 pub(super) struct Ancestors {
     /// By their hashes. Their certificates have been verified.
     pub entries: BTreeMap<Hash, Entry>,
-    /// Those that were asked for in vain.
+    /// Those that were asked for in vain. One that is in neither, as in a file of kept entries, is an open gap.
     pub missed: BTreeMap<Hash, Miss>,
 }
 
 pub(super) struct Replay<'a> {
     network: &'a Network,
-    start: &'a Bookmark,
+    pub start: &'a Bookmark,
     /// An entry with this many after it may be gone for its age.
-    old: u32,
+    pub old: u32,
     /// By prefix and head. A re-founded section may be replayed before an earlier one of its prefix.
     owners: BTreeMap<(Prefix, Hash), Section>,
     /// The entries that several heads can descend from: the bookmark's, and the splits so far.
@@ -235,9 +204,10 @@ pub(super) struct Replay<'a> {
     shown: BTreeMap<Hash, Vec<Arc<Certified>>>,
     /// For the first gap that may be none. The replay goes on, as it may yet find a worse fault.
     unanswered: Option<HistoryFault>,
-    /// These two become the [`Unread`].
-    incomplete: Vec<Section>,
-    open: Vec<(Hash, Prefix)>,
+    /// The ends that have entries behind a gap.
+    incomplete: Vec<Mark>,
+    /// The missing entries that some member has not denied having.
+    open: Vec<Mark>,
     heads: Vec<Section>,
     found: Histories,
 }
@@ -296,7 +266,7 @@ impl<'a> Replay<'a> {
             return Vec::new();
         }
         let incomplete = |found: &Histories| found.gaps.len() + found.unreplayed;
-        let (before, were_open) = (incomplete(&self.found), self.open.len());
+        let before = incomplete(&self.found);
         let mut ordered = self.ancestors(last, entries);
         // An entry's generation is above that of all that it continues.
         ordered.sort_by_key(|entry| entry.header().generation);
@@ -310,12 +280,7 @@ impl<'a> Replay<'a> {
             let conflicting = all.into_iter().find(|it| it.header.hash() == entry);
             self.found.alarm = conflicting.and_then(|it| self.alarm_for(head, it));
         }
-        if is_head {
-            self.incomplete.extend((incomplete(&self.found) > before).then(|| head.clone()));
-        } else if self.open.len() > were_open && !self.open.contains(&last) {
-            // No walk from the head reaches these entries, so the next must begin here again.
-            self.open.push(last);
-        }
+        self.incomplete.extend((incomplete(&self.found) > before).then_some(last));
         self.unjudged.retain(|hash, _| self.junctions.contains(hash));
         ordered
     }
@@ -335,10 +300,9 @@ impl<'a> Replay<'a> {
         &self.found
     }
 
-    /// What is left for later audits, if any gap is open.
-    pub fn take_unread(&mut self) -> Option<Unread> {
-        let (heads, gaps) = (std::mem::take(&mut self.incomplete), std::mem::take(&mut self.open));
-        (!gaps.is_empty()).then(|| Unread { start: self.start.clone(), heads, gaps })
+    /// The ends that have entries behind a gap, and the gaps that some member may yet fill.
+    pub fn unverified(&self) -> (Vec<Mark>, Vec<Mark>) {
+        (self.incomplete.clone(), self.open.clone())
     }
 
     /// What has been found, and if there is no fault, where the next audit can begin.
@@ -366,7 +330,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Picks the ancestors of `last` back to the junctions, and notes the gaps.
-    fn ancestors(&mut self, last: (Hash, Prefix), fetched: Ancestors) -> Vec<Entry> {
+    fn ancestors(&mut self, last: Mark, fetched: Ancestors) -> Vec<Entry> {
         let Ancestors { mut entries, missed } = fetched;
         let (mut picked, mut seen) = (Vec::new(), BTreeSet::new());
         let mut wanted = vec![(last.0, last.1, 0)];
@@ -378,7 +342,7 @@ impl<'a> Replay<'a> {
                 wanted.extend(parents(&entry).map(|(hash, of)| (hash, of, depth + 1)));
                 picked.push(entry);
             } else {
-                let miss = missed.get(&hash).copied().unwrap_or(Miss::AllLack);
+                let miss = missed.get(&hash).copied().unwrap_or(Miss::MostLack);
                 let (is_old, is_lacking) = (depth >= self.old, miss != Miss::Unanswered);
                 self.open.extend((miss != Miss::AllLack).then_some((hash, prefix)));
                 let fault = HistoryFault::Withheld { prefix, entry: hash };

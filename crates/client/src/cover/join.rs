@@ -4,12 +4,12 @@
 //! into one temporary file, and then each partition is sorted by itself. A Bloom filter of the lines'
 //! chunks keeps out nearly all of a collection's, so an ordinary takedown never touches the disk.
 
-use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Write};
+use std::io;
 
-use sectionstore_os::FileExt;
 use sectionstore_protocol::Address;
+
+use crate::audit::spill::Spill;
 
 /// With 60 million chunks on each side, one partition takes 16 MiB.
 const PARTITIONS: usize = 256;
@@ -27,16 +27,7 @@ pub(super) struct HashJoin {
     /// Keyed, as a publisher can name any addresses, and could otherwise fill one partition.
     hasher: RandomState,
     filter: Vec<u64>,
-    partitions: Vec<Partition>,
-    file: Option<File>,
-    file_bytes: u64,
-}
-
-#[derive(Clone, Default)]
-struct Partition {
-    records: Vec<JoinRow>,
-    /// Where its full blocks start in the file.
-    blocks: Vec<u64>,
+    partitions: Spill<{ size_of::<JoinRow>() }>,
 }
 
 impl HashJoin {
@@ -44,9 +35,7 @@ impl HashJoin {
         Self {
             hasher: RandomState::new(),
             filter: vec![0; FILTER_WORDS],
-            partitions: vec![Partition::default(); PARTITIONS],
-            file: None,
-            file_bytes: 0,
+            partitions: Spill::new(PARTITIONS, BLOCK_RECORDS),
         }
     }
 
@@ -69,13 +58,10 @@ impl HashJoin {
 
     /// Gives `each` every line and chunk under it once, and whether a collection reaches that chunk.
     pub fn finish(self, mut each: impl FnMut(usize, Address, bool)) -> io::Result<()> {
-        for Partition { mut records, blocks } in self.partitions {
-            let mut distinct = BLOCK_RECORDS;
-            for offset in blocks {
-                let mut block = vec![[0; size_of::<JoinRow>()]; BLOCK_RECORDS];
-                let file = self.file.as_ref().expect("a block has been written");
-                file.read_exact_at(block.as_flattened_mut(), offset)?;
-                records.append(&mut block);
+        for partition in 0..PARTITIONS {
+            let (mut records, mut distinct) = (Vec::new(), BLOCK_RECORDS);
+            for block in self.partitions.blocks(partition) {
+                records.append(&mut block?);
                 // A crafted file may name one chunk any number of times.
                 if records.len() > 4 * distinct {
                     records.sort_unstable();
@@ -104,22 +90,10 @@ impl HashJoin {
     }
 
     fn push(&mut self, partition: usize, chunk: &Address, line: u32) -> io::Result<()> {
-        let Partition { records, blocks } = &mut self.partitions[partition];
         let mut record = [0; size_of::<JoinRow>()];
         record[..32].copy_from_slice(&chunk.0);
         record[32..].copy_from_slice(&line.to_be_bytes());
-        records.push(record);
-        if records.len() == BLOCK_RECORDS {
-            let file = match &mut self.file {
-                Some(file) => file,
-                none => none.insert(tempfile::tempfile()?),
-            };
-            file.write_all(records.as_flattened())?;
-            blocks.push(self.file_bytes);
-            self.file_bytes += records.as_flattened().len() as u64;
-            records.clear();
-        }
-        Ok(())
+        self.partitions.push(partition, record)
     }
 }
 

@@ -64,7 +64,9 @@ async fn count_with_liar(
     };
     let scope = CountScope { chunks: named.then(|| BTreeSet::from([chunk])), proved: true };
     let (network, sections) = (&story.cast.network, std::slice::from_ref(root));
-    copies::count(&nodes, network, sections, (&scope, &[], &<_>::default())).await
+    copies::count(&nodes, network, sections, (&scope, &<_>::default(), &<_>::default()))
+        .await
+        .unwrap()
 }
 
 /// The byte to prove was once drawn from the length that the holder itself had listed.
@@ -207,7 +209,10 @@ async fn nor_do_several_whose_lists_go_on_and_on() {
     let (nodes, began) = (WithEndlessLists { liars, stamp: stamp(&story, chunk) }, Instant::now());
     let scope = CountScope { chunks: Some([chunk].into()), proved: true };
     let (network, sections) = (&story.cast.network, std::slice::from_ref(&root));
-    let copies = copies::count(&nodes, network, sections, (&scope, &[], &<_>::default())).await;
+    let copies =
+        copies::count(&nodes, network, sections, (&scope, &<_>::default(), &<_>::default()))
+            .await
+            .unwrap();
     assert!(began.elapsed() < Duration::from_secs(600), "{:?}", began.elapsed());
     assert_eq!((copies.short.len(), copies.silent.len()), (0, 6));
 }

@@ -7,9 +7,13 @@ use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::wire::custody;
 use sectionstore_protocol::{Address, Params, Prefix};
 
+use sectionstore_protocol::lookup::LookupError;
+use sectionstore_protocol::map::Map;
+
 use super::*;
 
 mod checkpoints;
+mod counting;
 mod liars;
 mod open_gaps;
 mod refoundings;
@@ -421,9 +425,14 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
     };
     let scope = CountScope { chunks: named.then(|| BTreeSet::from([chunk])), proved };
     let sections = std::slice::from_ref(&root);
-    let copies =
-        copies::count(&members, &story.cast.network, sections, (&scope, &[], &<_>::default()))
-            .await;
+    let copies = copies::count(
+        &members,
+        &story.cast.network,
+        sections,
+        (&scope, &<_>::default(), &<_>::default()),
+    )
+    .await
+    .unwrap();
     (copies, closest.iter().map(|(address, _)| *address).collect())
 }
 

@@ -166,19 +166,45 @@ impl Nodes for BehindGap {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_file_of_gaps_neither_fails_every_audit_nor_hides_an_entry() {
+async fn a_damaged_bookmark_neither_fails_every_audit_nor_hides_an_entry() {
     for (keep, is_invalid) in [(false, false), (false, true), (true, false), (true, true)] {
         let (dir, nodes) = (tempfile::tempdir().unwrap(), BehindGap::new(is_invalid));
         let (BehindGap { story, heads, .. }, records) = (&nodes, records(&dir, keep));
         assert_eq!(story.audit_with(&nodes, heads, &records).await.open_gaps, 1);
         let mut files = std::fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().path());
-        let gaps = files.find(|path| path.extension().is_some_and(|it| it == "gaps"));
+        let gaps =
+            files.find(|path| path.extension().is_some_and(|it| it == "audit" || it == "kept"));
         std::fs::write(gaps.unwrap(), "rot").unwrap();
 
         let found = story.audit_with(&nodes, heads, &records).await;
         assert_eq!((found.fault, found.open_gaps), (None, 1));
         let found = story.audit_into(heads, &records).await;
         assert_eq!(found.fault.is_some(), is_invalid, "{found:?}");
+    }
+}
+
+/// Its file ends after the first item. Its other file, of open gaps, may have forgotten any of them.
+#[tokio::test(start_paused = true)]
+async fn a_bookmark_of_the_last_release_does_no_harm_and_hides_no_entry() {
+    for (has_file_of_gaps, is_invalid) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let (dir, nodes) = (tempfile::tempdir().unwrap(), BehindGap::new(is_invalid));
+        let (BehindGap { story, heads, .. }, records) = (&nodes, records(&dir, false));
+        story.audit_with(&nodes, heads, &records).await;
+        let path = dir.path().join(format!("{}.audit", story.cast.network.id()));
+        let (bytes, gaps) = (std::fs::read(&path).unwrap(), path.with_added_extension("gaps"));
+        let first = 8 + 32 + u64::from_le_bytes(*bytes.first_chunk().unwrap()) as usize;
+        std::fs::write(&path, &bytes[..first]).unwrap();
+        if has_file_of_gaps {
+            std::fs::write(&gaps, "rot").unwrap();
+        }
+
+        let found = story.audit_with(&nodes, heads, &records).await;
+        assert_eq!((found.fault, found.resumed, found.open_gaps), (None, true, 1));
+        assert!(!gaps.exists());
+        let found = story.audit_into(heads, &records).await;
+        assert_eq!((found.fault.is_some(), found.open_gaps), (is_invalid, 0), "{found:?}");
     }
 }
 
@@ -300,7 +326,8 @@ impl Patchy {
 
     fn bytes_of_gaps(&self) -> u64 {
         let mut files = std::fs::read_dir(self.dir.path()).unwrap().map(|it| it.unwrap().path());
-        let gaps = files.find(|path| path.extension().is_some_and(|it| it == "gaps"));
+        let gaps =
+            files.find(|path| path.extension().is_some_and(|it| it == "audit" || it == "kept"));
         gaps.unwrap().metadata().unwrap().len()
     }
 }
@@ -320,7 +347,7 @@ async fn an_open_gap_that_is_filled_in_random_pieces_is_judged_rightly_in_the_en
     }
 }
 
-/// P37. The history stands still, and the member withholds another third of its entries in each audit.
+/// The history stands still, and the member withholds another third of its entries in each audit.
 #[tokio::test(start_paused = true)]
 async fn a_member_that_withholds_other_entries_each_time_does_not_multiply_the_open_gaps() {
     let (gap, mut sizes) = (Patchy::new(false).await, Vec::new());
@@ -334,9 +361,8 @@ async fn a_member_that_withholds_other_entries_each_time_does_not_multiply_the_o
     assert!(sizes.iter().all(|it| it.0 <= most), "the file of gaps keeps growing: {sizes:?}");
 }
 
-/// P37. The second walk passes the first one's gap, and so forgets it. The third stops short of it.
+/// The second walk passes the first one's gap. The third, from the head, stops short of it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an invalid entry has passed")]
 async fn an_open_gap_that_a_walk_has_passed_is_read_although_all_members_then_lack_a_later_entry() {
     let mut passed = Vec::new();
     // The invalid entry is the tenth before `top`. The order of the walks depends on the hashes.

@@ -96,12 +96,14 @@ async fn an_audit_that_hears_no_member_fails_although_it_has_no_new_entry_to_rea
 
 #[tokio::test(start_paused = true)]
 async fn a_list_of_all_chunks_names_the_sections_whose_members_are_silent() {
-    let (_, heads) = Story::eventful();
+    let (story, heads) = Story::eventful();
     let empty = custody::Response::List { chunks: vec![], more: false };
     let members = |section: &Section, _, _| {
         (section.prefix() == heads[0].prefix()).then(|| Response::Custody(empty.clone()))
     };
-    assert_eq!(copies::stored(&members, &heads).await.1, [heads[1].prefix()]);
+    for (head, is_unheard) in heads.iter().zip([false, true]) {
+        assert_eq!(copies::stored(&members, &story.cast.network, head).await.1, is_unheard);
+    }
 }
 
 /// All have dropped the entries up to generation `dropped`. One liar is slow to say that it is busy, and
@@ -143,7 +145,6 @@ async fn a_member_that_is_always_busy_does_not_hold_an_audit_up_at_a_gap() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "one member has set the pace")]
 async fn a_member_that_alone_has_kept_old_entries_does_not_set_the_pace() {
     let took = time_with_a_liar(true).await;
     assert!(took < Duration::from_secs(600), "one member has set the pace: {took:?}");
@@ -291,4 +292,34 @@ async fn a_count_does_not_pass_if_all_holders_of_a_chunk_are_silent() {
     let kept = [Copy, Copy, Copy, Copy, Copy, Nothing, Silence, Silence, Silence, Silence];
     let (copies, _) = count(&kept, false, true).await;
     assert_eq!((copies.short, copies.unheard), (vec![], vec![]));
+}
+
+/// The four oldest members have kept every entry. They give one at a time, each just before another would be asked.
+struct WithDrips<'a>(&'a Story, u64);
+
+impl Nodes for WithDrips<'_> {
+    async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
+        let mut oldest = Vec::from_iter(section.members.values());
+        oldest.sort_by_key(|member| member.since);
+        let mut answer = self.0.answer(section, &request)?;
+        match &mut answer {
+            Response::Entries(page) if oldest[..4].iter().any(|it| it.key == node) => {
+                sleep(Duration::from_millis(490)).await;
+                page.truncate(1);
+            }
+            Response::Entries(page) => page.retain(|entry| entry.header().generation > self.1),
+            _ => {}
+        }
+        Some(answer)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_several_that_answer_before_any_other_is_asked() {
+    let (mut story, root) = Story::begin();
+    let heads = [story.idle(&root, 900)];
+    let (nodes, began) = (WithDrips(&story, heads[0].generation - u64::from(KEEP)), Instant::now());
+    let found = story.audit_with(&nodes, &heads, &unrecorded()).await;
+    assert_eq!((found.fault, found.open_gaps), (None, 1));
+    assert!(began.elapsed() < Duration::from_secs(360), "{:?}", began.elapsed());
 }

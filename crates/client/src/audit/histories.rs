@@ -1,0 +1,116 @@
+//! Auditing the histories: first what is new since the bookmark, and then the backlog.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use sectionstore_protocol::Network;
+use sectionstore_protocol::history::{Entry, Section};
+use sectionstore_protocol::lookup::LookupError;
+use sectionstore_protocol::map::Map;
+use tokio::time::Instant;
+
+use super::backlog::{Backlog, Walked};
+use super::replay::{Bookmark, End, Histories, Mark, Replay};
+use super::{Nodes, Records, SECTIONS_AT_ONCE, fetch};
+use crate::Error;
+
+/// Stretches of the backlog that are walked at once. Nearly all answers are empty, or never come.
+const STRETCHES_AT_ONCE: usize = 32;
+/// No walk of the backlog begins after this long. Nodes may have dropped all of it, so the rest can wait.
+const TIME_FOR_THE_BACKLOG: Duration = Duration::from_secs(30 * 60);
+
+/// [`super::histories`] with any `nodes`. `heads` are those of `map`, in the order of their prefixes.
+pub async fn check_histories(
+    nodes: &impl Nodes,
+    network: &Network,
+    (map, heads): (&Map, &[Section]),
+    records: &Records,
+) -> Result<Histories, Error> {
+    let (start, mut backlog) = records.load(network).await?;
+    if heads.iter().any(|head| start.has_reached(head.prefix(), head.generation + 1)) {
+        return Err(Error::Lookup(LookupError::Behind));
+    }
+    let mut writer = records.begin(network, &start)?;
+    let mut shown = fetch::shown(nodes, heads).await.ok_or(Error::Lookup(LookupError::NoAnswer))?;
+    shown.retain(|seen| !map.is_retired(&seen.header));
+    let walker = Walker { nodes, network, heads };
+    let mut replay = Replay::new(network, &start, records.old(), shown);
+    let ends = Vec::from_iter(heads.iter().map(End::at));
+    walker.follow(&mut replay, &ends, |head, entries| writer.append(head, entries)).await?;
+    let (ends, open) = replay.unverified();
+    let (found, end) = replay.finish();
+    let Ok(end) = end else { return Ok(found) };
+
+    backlog.note(&start, Walked { ends, open, has_replayed: false });
+    if let Some(Histories { fault, alarm, .. }) = walker.work_off(&mut backlog).await? {
+        return Ok(Histories { fault, alarm, ..found });
+    }
+    writer.finish(&end, &backlog)?;
+    Ok(Histories { open_gaps: backlog.open_gaps(), ..found })
+}
+
+/// Fetches entries from the members of today's `heads`.
+struct Walker<'a, N> {
+    nodes: &'a N,
+    network: &'a Network,
+    heads: &'a [Section],
+}
+
+impl<N: Nodes> Walker<'_, N> {
+    /// Replays the entries that lead to the `ends`, one section at a time.
+    async fn follow(
+        &self,
+        replay: &mut Replay<'_>,
+        ends: &[End<'_>],
+        mut keep: impl FnMut(&Section, &[Entry]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (Self { nodes, network, heads }, start, old) = (self, replay.start, replay.old);
+        let junctions = &Mutex::new(start.heads());
+        let mut fetched = stream::iter(ends)
+            .map(|end| fetch::entries(*nodes, network, (heads, end.last), (start, junctions), old))
+            .buffered(SECTIONS_AT_ONCE);
+        for end in ends {
+            let entries = if replay.found().fault.is_some() { None } else { fetched.next().await };
+            keep(end.head, &replay.follow(*end, entries.unwrap_or_default()))?;
+            junctions.lock().expect("nothing panics under it").clone_from(replay.junctions());
+        }
+        Ok(())
+    }
+
+    /// Walks each stretch that is due. Gives the findings of the first that has a fault.
+    async fn work_off(&self, backlog: &mut Backlog) -> Result<Option<Histories>, Error> {
+        let deadline = Instant::now() + TIME_FOR_THE_BACKLOG;
+        while let (untried @ [_, ..], true) = (&backlog.untried()[..], Instant::now() < deadline) {
+            let each =
+                untried.iter().flat_map(|(start, all)| all.iter().map(move |it| (start, it)));
+            let mut walks = stream::iter(each.take_while(|_| Instant::now() < deadline))
+                .map(async |(start, ends)| (start, ends, self.replay_late(start, ends).await))
+                .buffer_unordered(STRETCHES_AT_ONCE);
+            while let Some((start, ends, replay)) = walks.next().await {
+                let replay = replay?;
+                if replay.found().fault.is_some() {
+                    return Ok(Some(replay.found().clone()));
+                }
+                let (open, has_replayed) = (replay.unverified().1, replay.found().entries > 0);
+                backlog.note(start, Walked { ends: ends.clone(), open, has_replayed });
+            }
+        }
+        Ok(None)
+    }
+
+    async fn replay_late<'a>(
+        &'a self,
+        start: &'a Bookmark,
+        ends: &[Mark],
+    ) -> Result<Replay<'a>, Error> {
+        let with_heir = |&last: &Mark| {
+            Some(End { head: self.heads.iter().find(|head| head.prefix().overlaps(last.1))?, last })
+        };
+        // By now, any of these entries may have been dropped.
+        let mut replay = Replay::new(self.network, start, 0, Vec::new());
+        let ends = Vec::from_iter(ends.iter().filter_map(with_heir));
+        self.follow(&mut replay, &ends, |_, _| Ok(())).await?;
+        Ok(replay)
+    }
+}

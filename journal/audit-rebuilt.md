@@ -1,0 +1,62 @@
+# The audit keeps what it has verified, and looks again
+
+The audit counts one slice of addresses at a time, and calls nothing short before a second look with a fresh map and fresh takedowns.
+History that it could not replay stays in a backlog until it is replayed, or until every member says that an entry is gone.
+It fails when no quorum confirms a section, and when any member shows a fork.
+
+## The problem
+
+Release 0.3.0's audit was wrong both ways.
+
+| it passed | it failed |
+|---|---|
+| a section whose own nodes knew of a fork | 3,820 of 5,039 chunks, after one orderly leave |
+| a section with no quorum | records that were withdrawn while it ran, as "missing" |
+| an invalid entry behind a gap that a later walk had passed and forgotten | |
+| a nameless record that every node had forgotten | |
+
+One liar could also hold it up for hours, and it held every node's list: 60 million chunks would have taken 42 to 76 GB.
+The failures on the right have one cause: the map and the takedowns were fetched once, and the count ran for minutes or days.
+
+## Copies
+
+| option | why not, or why |
+|---|---|
+| One whole section at a time | A section of 250 TB has a million chunks in 13 copies, which is over 400 MB, and a second look would come days late. |
+| A window that ends where the first member's page ends | One liar with a dense list sets the size of every window. Members whose chunks lie far ahead send the same page again and again: about seven times the lists' bytes. |
+| **Prefixes, divided into four while a member has over 8,192 chunks in one** | Chosen. Nodes already list by prefix. A split during the count is one more reason to divide. The prefixes that are left are all that a resumable audit would have to store. |
+
+The attack on the chosen design, before it was built:
+
+- *A liar always overflows, so the division never ends.* Asking for two members to agree would not stop two liars. So a list that overflows
+  counts only if one of four random chunks in it has a publisher's stamp.
+- *A dead member costs a timeout in every slice.* After two failures it is left alone for ten minutes.
+- *A chunk that a split has left only in another section is in no list of its own section.* So each member is first asked what it has
+  outside its section, and is then a guest in that section's count. A liar can be a guest everywhere, and cost each section what one slow member does.
+  That remains.
+- *In an outage nearly every chunk is short, and that list is the memory.* It keeps the 65,536 with the fewest copies, and counts the rest.
+- *The chunks that names reach arrive in no order.* They wait in a temporary file, by their first twelve bits.
+- *A second look that only asks the holders again would leave a withdrawn chunk's other copies uncounted.* So a changed takedown begins the slice again.
+
+## Histories
+
+An entry can only be judged with its parent's state, so a verified range always begins at a bookmark. What has to be stored is the rest.
+
+| option | why not, or why |
+|---|---|
+| Do not move the bookmark past a gap | Behind a gap that is never filled, no entry is replayed again. |
+| Keep the entries behind each gap | Nothing could be forgotten. But some member is always silent, so a first audit of an old network would leave 16 GB in a cache folder. |
+| Keep every hash behind a gap, and replay from all of them together | A stretch that one head's walk has ended at a merge looks like a fork when another head's walk finds it. |
+| A stack of gaps for each head | A silent gap on one side of a merge blocks the other side. |
+| Fail until the staff accept each gap | Every first audit of a network that is over a month old would fail, and the staff would learn to accept unread. |
+| **Stretches that wait for their gaps** | Chosen. Each is replayed alone from its bookmark. Another walk passing by removes nothing, which was the old fault. It is in the bookmark's own file, so the two cannot disagree. |
+
+A failed audit still moves no section's bookmark. Nothing is lost by that: an entry stops failing audits when it is half as old as nodes keep
+entries, and the other sections' entries are then still there.
+
+The deadline could not simply end a walk: on a slow link an old invalid entry would then pass. So after five minutes a walk gives up only on an entry that
+two thirds of the members lack, and asks those who have given nothing first. After two hours it fails.
+
+## Left as it was
+
+`status` still exits with 0 for an unconfirmed section, and marks it. It is a view and no verdict, and the staff need it most when a quorum is lost.
