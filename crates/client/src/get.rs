@@ -16,7 +16,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::TryStreamExt;
 use sectionstore_os::{FileExt, names};
 use sectionstore_protocol::{Address, Hash};
 use tokio::sync::OnceCell;
@@ -32,8 +32,8 @@ use crate::{Error, FileLink, Flaw, FolderLink, Link, Reader, TransferProgress, s
 
 /// The disk that an entry is reckoned to take beside its bytes, as an empty folder takes a block.
 const ENTRY_BYTES: u64 = 4096;
-/// Of one page's entries. Each may take a lookup in the network.
-const RENAMES_AT_ONCE: usize = 8;
+/// Of a folder whose names are compared with the disk's. Many folders may be at that step at once.
+const PAGES_AT_ONCE: usize = 4;
 /// What a hidden name has before and after its hex digits, of which there are at least 16.
 const PARTIAL: (&str, &str) = (".sectionstore-", ".part");
 
@@ -69,7 +69,6 @@ impl Reader {
             left_out: Mutex::default(),
             leftovers: Mutex::default(),
             has_sign: OnceCell::new(),
-            spelt: Mutex::default(),
         };
         // A link that leads nowhere should leave nothing behind.
         if let Link::Folder(folder) = link {
@@ -80,7 +79,7 @@ impl Reader {
         match &job {
             GetJob::Run(path, run, _) => {
                 get.note_all_leftovers().await?;
-                get.note_spellings(path, run.link).await?;
+                get.respell(path, run.link).await?;
             }
             // What lies beside a single file may be another command's, and may not be listable.
             GetJob::Entry(path, Link::File(_), _) => {
@@ -148,41 +147,43 @@ struct Get<'a> {
     /// The half files that were there before, or are left out. Those that this run does not finish are removed.
     leftovers: Mutex<BTreeSet<PathBuf>>,
     has_sign: OnceCell<()>,
-    /// The names that were on the disk before and may have other spellings, by their folder's path and their
-    /// canonical spelling. Each has the link that its folder is to become.
-    spelt: Mutex<HashMap<PathBuf, (FolderLink, Vec<String>)>>,
 }
 
 impl Get<'_> {
-    async fn note_spellings(&self, folder: &Path, link: FolderLink) -> Result<(), Error> {
-        let path = folder.to_owned();
-        let found = blocking(move || {
+    /// Gives what is in `folder` the spellings that `link` has. A name that `link` has too belongs to a twin.
+    async fn respell(&self, folder: &Path, link: FolderLink) -> Result<(), Error> {
+        let (path, folder) = (folder.to_owned(), folder.to_owned());
+        let on_disk = blocking(move || {
             let entries = fs::read_dir(&path).map_err(Error::at(&path))?.flatten();
             let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
-            Ok(Vec::from_iter(names.filter(|name| spelling::may_vary(name))))
+            Ok(BTreeSet::from_iter(names.filter(|name| spelling::may_vary(name))))
         });
-        let found = found.await?;
-        let mut spelt = self.spelt.lock().expect("nothing panics under this lock");
-        for name in found {
-            let key = folder.join(&*spelling::canonical(&name));
-            spelt.entry(key).or_insert((link, Vec::new())).1.push(name);
+        let mut others = on_disk.await?;
+        let key = |name: &String| spelling::canonical(name).into_owned();
+        let mut lacking: HashMap<_, _> = others.iter().map(|name| (key(name), None)).collect();
+        let mut pages = self.reader.list_unordered(link, PAGES_AT_ONCE);
+        while !others.is_empty() {
+            let entries = match pages.try_next().await {
+                Ok(Some(entries)) => entries,
+                Ok(None) => break,
+                // That page may have the twin.
+                Err(Error::TakenDown(_)) => return Ok(()),
+                Err(cause) => return Err(cause),
+            };
+            for name in entries.into_iter().filter_map(|entry| names::to_disk(entry.name)) {
+                if !others.remove(&name) {
+                    lacking.entry(key(&name)).and_modify(|wanted| *wanted = Some(name));
+                }
+            }
         }
-        Ok(())
-    }
-
-    /// Renames what `folder` has under another spelling of `name`, unless that belongs to a twin.
-    async fn respell(&self, folder: &Path, name: &String) -> Result<(), Error> {
-        let key = folder.join(&*spelling::canonical(name));
-        let found = self.spelt.lock().expect("nothing panics under this lock").remove(&key);
-        let Some((link, found)) = found.filter(|(_, found)| !found.contains(name)) else {
-            return Ok(());
-        };
-        let other = names::from_disk(found[0].clone());
-        if self.reader.find(link, &other).await?.is_some_and(|twin| twin.name == other) {
-            return Ok(());
-        }
-        let (from, to) = (folder.join(&found[0]), folder.join(name));
-        blocking(move || fs::rename(&from, to).map_err(Error::at(&from))).await
+        blocking(move || {
+            others.iter().try_for_each(|from| {
+                let Some(to) = lacking.remove(&key(from)).flatten() else { return Ok(()) };
+                let from = folder.join(from);
+                fs::rename(&from, folder.join(to)).map_err(Error::at(&from))
+            })
+        })
+        .await
     }
 
     /// Notes the half files in `folder` whose names begin with `start`.
@@ -267,7 +268,7 @@ impl Get<'_> {
                 let (is_new, path) = blocking(|| Ok((make_folder(&path)?, path))).await?;
                 if !is_new {
                     self.note_leftovers_of_runs_into(&path).await?;
-                    self.note_spellings(&path, folder).await?;
+                    self.respell(&path, folder).await?;
                 }
                 Ok(vec![GetJob::Run(path, Run::whole(folder), nesting)])
             }
@@ -282,13 +283,6 @@ impl Get<'_> {
                         // A folder may have been saved with a half file in it.
                         self.leftovers().remove(&folder.join(&entry.name));
                     }
-                    let varying = entries.iter().filter(|entry| spelling::may_vary(&entry.name));
-                    let renames =
-                        Vec::from_iter(varying.map(|entry| self.respell(&folder, &entry.name)));
-                    stream::iter(renames)
-                        .buffer_unordered(RENAMES_AT_ONCE)
-                        .try_collect::<()>()
-                        .await?;
                     let mut names = self.names.lock().expect("nothing panics under this lock");
                     names.add(&folder, &entries)?;
                     (entries.into_iter())
