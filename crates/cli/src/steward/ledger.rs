@@ -164,6 +164,11 @@ fn load(path: &Path) -> Result<(String, Vec<Issued>)> {
         entries.push(entry);
         end = stream.byte_offset();
     }
+    if entries.is_empty() {
+        note(format_args!(
+            "warning: {name} is empty, which it never was: restore it from a backup"
+        ));
+    }
     text.truncate(end);
     Ok((text, entries))
 }
@@ -193,6 +198,8 @@ pub fn find(ledger: &[Issued], network: &Network, given: &str) -> Result<Vec<Iss
     } else if let Ok(invite) = words::parse::<Invite>("invite", given) {
         ensure!(invite.invitation().verify(network), "that invite {foreign}");
         Issued::of_invite(network, &invite, None)
+    } else if Path::new(given).exists() {
+        bail!("{given} must have just one invite or grant in it, and all of that one");
     } else {
         // It may be a secret that was cut short.
         bail!(

@@ -127,9 +127,10 @@ fn parse(text: &str) -> Result<(Vec<Block>, Vec<usize>)> {
                 headings.push(number());
             }
             None => bail!(
-                "line {} begins neither with two addresses and an AS number nor with a network and \
-                 one: mend it or take it out",
-                number()
+                "line {} begins with {:.100}: a row begins with two addresses or a network, and then \
+                 an AS number in plain digits",
+                number(),
+                format!("{:?}", &fields[..fields.len().min(3)])
             ),
         }
     }

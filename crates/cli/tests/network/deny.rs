@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use sectionstore_lab::wait_until;
 
 use crate::shell::Shell;
@@ -115,7 +115,10 @@ fn deny_line_under_withdrawal() -> Result<()> {
     shell
         .script("mkdir -p box/private; echo private > box/private/letter; echo public > box/map")?;
     let put = |path: &str| shell.run(&format!("put {path}"));
-    let (root, letter, map) = (put("box")?, put("box/private/letter")?, put("box/map")?);
+    let (root, map) = (put("box")?, put("box/map")?);
+    // Saved by itself too, it would be a record that a withdrawal of its folder spares.
+    let letter = shell.json(&format!("ls {root}/private"))?["entries"][0]["link"].clone();
+    let letter = letter.as_str().context("no link")?.to_owned();
     shell.write("denied", "");
     let gateway = shell.spawn("gateway --listen 127.0.0.1:0 --deny-list denied", "log");
     let url = gateway.says("http://")?;

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::shell::{Shell, free_port};
 use crate::start;
@@ -60,6 +60,8 @@ fn the_ledger_keeps_every_entry_however_it_is_saved() -> Result<()> {
     shell.write("steward/ledger", &text[..text.len() - 2]);
     let said = shell.script("sectionstore steward ledger 2>&1")?;
     assert!(said.contains("line 2 of steward/ledger is cut short"), "{said}");
+    shell.write("steward/ledger", "");
+    assert!(shell.script("sectionstore steward ledger 2>&1")?.contains("steward/ledger is empty"));
     Ok(())
 }
 
@@ -82,7 +84,15 @@ fn a_word_is_read_as_windows_and_e_mail_save_it() -> Result<()> {
             assert!(shell.run("steward ledger word")?.contains(label));
         }
     }
+    shell.script("umask 077; sectionstore steward grant > both; cat word >> both")?;
+    shell.refuses("steward revoke both --yes", "both a grant and an invite");
+    shell.write("word", "");
+    shell.refuses("steward ledger word", "word must have just one invite or grant");
     let ticket = fs::read_to_string(shell.path("steward/ticket"))?;
+    for name in ["key", "ticket", "notice"].map(|name| format!("steward/{name}")) {
+        let word = fs::read_to_string(shell.path(&name))?;
+        shell.write(&name, utf16(&wrapped(word.trim(), "")));
+    }
     shell.write("dev.json", utf16(&format!("{{\"ticket\": \"{}\"}}", ticket.trim())));
     shell.run("steward invite --ticket dev.json")?;
     shell.write("cut", utf16(&wrapped(&ticket[..100], "")));
@@ -96,7 +106,10 @@ fn settings_are_read_however_they_are_saved() {
     let text = "# Müller's\n[gateway]\nticket = 'ticket2x'\n";
     for bytes in savings(text).into_iter().chain([text.chars().map(|c| c as u8).collect()]) {
         shell.write("s.toml", bytes);
-        shell.refuses("gateway --config s.toml", "this ticket has a newer format");
+        shell.refuses(
+            "gateway --listen 127.0.0.1:0 --config s.toml",
+            "this ticket has a newer format",
+        );
     }
     for (bytes, advice) in [
         (&b"[node]\ndir = 'M\xfcller'"[..], "in s.toml, under [node]: `dir` has letters"),
@@ -123,12 +136,14 @@ fn a_correction_finds_a_macs_folder_and_a_withdrawal_covers_both_twins() -> Resu
     shell.script(&format!(
         "mkdir box/{typed}; echo twin > box/{typed}/letter; echo map > box/map"
     ))?;
+    shell.write(&format!("box/{mac}/letter"), "private");
     let said = shell.script("sectionstore put box --into sample --no-wait --yes 2>&1")?;
     assert!(said.contains("has two entries called"), "{said}");
+    let root = said.lines().find(|line| line.starts_with("link1")).context("no link")?;
     let dir = network.dir().join("steward");
     shell.run(&format!("steward withdraw sample/{typed}/letter --yes --dir {}", dir.display()))?;
     for name in [mac, typed] {
-        shell.refuses(&format!("get sample/{name}/letter -o copy"), "taken down");
+        shell.refuses(&format!("get {root}/{name}/letter -o copy"), "taken down");
     }
     shell.run("get sample/map -o copy").map(drop)
 }
