@@ -3,7 +3,7 @@
 //! A name is turned into a key of bytes, so the order is total whatever the names are. A listing in
 //! pages needs that, or it would skip entries.
 
-use sectionstore_client::{FolderEntry, Link};
+use sectionstore_client::{FolderEntry, Link, spelling};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
@@ -20,6 +20,8 @@ pub(crate) struct SortKey {
     pub stem: Vec<u8>,
     /// With its dot, or empty.
     pub extension: String,
+    /// The stem as it is stored, which only tells twins apart.
+    spelt: String,
 }
 
 impl SortKey {
@@ -44,8 +46,8 @@ impl SortKey {
         }
         // No name has a NUL. What follows it only breaks ties.
         key.push(0);
-        key.extend(stem.as_bytes());
-        Self { stem: key, extension: extension.to_owned() }
+        key.extend(spelling::canonical(stem).as_bytes());
+        Self { stem: key, extension: extension.to_owned(), spelt: stem.to_owned() }
     }
 }
 

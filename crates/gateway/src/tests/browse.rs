@@ -353,3 +353,14 @@ async fn an_upload_is_not_acknowledged_by_old_lists_of_takedowns() {
         "no lists have come"
     );
 }
+
+#[tokio::test]
+async fn a_page_is_about_the_same_record_in_any_spelling() {
+    let archive = Archive::new(["a.png", "u\u{308}.tif", "u\u{308}.jpg", "z.png"]).await;
+    for path in ["u%CC%88.tif?view", "%C3%BC.tif?view"] {
+        let page = archive.page(path).await;
+        assert!(page.contains("<img src=\"u%CC%88.jpg\""), "{page}");
+        assert_eq!(archive.turn(path, "prev").await.unwrap(), "a.png?view");
+        assert_eq!(archive.turn(path, "next").await.unwrap(), "z.png?view");
+    }
+}

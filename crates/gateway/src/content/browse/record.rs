@@ -56,8 +56,10 @@ impl Around {
         let Link::Folder(folder) = above.link else { return Ok(around) };
         let each = |entry: FolderEntry| {
             let key = SortKey::of(&entry);
-            around.before += usize::from(key < own);
-            if matches!(entry.link, Link::File(_)) && key != own && above.serves(&entry) {
+            // The path may be spelt otherwise than the entry.
+            let order = (&key.stem, &key.extension).cmp(&(&own.stem, &own.extension));
+            around.before += usize::from(order.is_lt());
+            if matches!(entry.link, Link::File(_)) && order.is_ne() && above.serves(&entry) {
                 around.offer(key, entry, &own);
             }
         };
