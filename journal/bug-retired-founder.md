@@ -1,64 +1,66 @@
-# The founder's retired key stops a client's writes
+# The founder's key signs another past
 
-**S16. Partly fixed.** The founder's key alone can sign another first handover, which raises the fork alarm for the whole network in any client that is shown it.
+**S16. Fixed for networks that are founded from now on.** The founder decides alone at first, so its key can sign another history at any later time. A network now takes no writes until the root has named the true one, and
+from then on no map follows another. The price is that `steward clear-alarm`, which the guide already had, can no longer be left out.
 
-Still open: until the staff have run `steward clear-alarm` once after the founding, or there is a checkpoint, whoever has the founding node's key can stop a client's writes to every section. That key can also lead a new client that no honest node answers in time, or a new node that hears of no checkpoint, into another network, where writes are lost. Expected to fail: `the_founders_key_alone_stops_no_writes_once_its_term_has_ended`, `the_founders_key_loses_no_write_of_a_new_publisher_that_no_honest_node_answers`, `the_founders_key_misleads_no_new_node_that_also_reaches_an_honest_one`.
+Still open for a trial, and for a network of 0.3.0 whose staff do nothing. Expected to fail: `the_founders_key_alone_stops_no_writes_in_a_network_that_need_not_retire_it`, `the_founders_key_loses_no_write_in_a_network_that_need_not_retire_it`.
 
-**How it showed.** An outside review built it in the simulator. It is outside the assumptions only because the first term, with one elder, tolerates no liar.
+**How it showed.** An outside review built it in the simulator. There were three cases: a fork alarm stopped a client's writes to every section; a new publisher that no honest node answered had its writes acknowledged and lost; and a new node joined the false network.
 
-**Cause.** A conflicting entry is no alarm only if its signers count as retired (`Map::is_retired`). That takes a checkpoint, 4,096 generations, or the root's word.
+## Some other key must speak
 
-**A fix that we did not take.** The review counted every ended term with f = 0 as retired, and the test passed. But a party that the founder has misled *first* then only logs the true history, and goes on in the false one
-with no alarm. That is worse than stopped writes, and four unit tests say so.
+Let the founder's key sign two first handovers, A and B, each to invited nodes that go on from there. In one run the archive's volunteers are under A, and in the other under B. A new publisher that is shown only B gets the same messages in both.
+It must save in the second run, and must not in the first. So a network cannot both take writes with no word from the staff after its nodes have joined, and be safe from a thief who has the founder's key and a few invites.
 
-**Fix.** The root's notice names the entry that ended each such term (`RootNotice::cleared`), before any alarm. That silences the founder only in maps on the true branch. `steward clear-alarm` used to need an alarm,
-so the attack always came first. It now names those entries whether or not there is one, and the staff's guide has it as a step of the founding.
+| option | outcome |
+|---|---|
+| Count every ended term with f = 0 as retired | Tried for 0.3.0. A party that is misled *first* then only logs the true history, and goes on in the false one. Four unit tests failed. |
+| The root *may* name the true entries (`RootNotice::cleared`) | 0.3.0. It ends the alarm, but the step could be skipped. And it did not help a party that met the false past alone: a map took that all the same. |
+| A new client compares the pasts of its ticket's nodes (`Map::begin_with`) | 0.3.0. It needs an honest node that answers within a second of the thief's, and nodes did not do it. |
+| The founder erases its key after its term | Not built. Any copy or snapshot of its folder has the key, and the lone seat can pass to the first volunteers. |
+| Proofs carry the first elders' invites | Not built. It needs no staff, but two invites beside the founder's make a quorum of four, and invites are handed to thousands. |
+| `steward grant` gathers the word, and the grant carries it | Not built. A grant's encoding is fixed, and grants are made offline, often before any node runs. |
+| A one-time witness key, which `init` leaves outside the founder's folder | Not built. It needs a fourth series of notices, and helps only if the founder runs where `init` did. |
+| **No write counts before the root's word** | Taken. |
 
-**Tests.** `the_founders_key_alone_stops_no_writes_once_the_root_has_retired_it`, `the_root_can_retire_every_term_of_the_founder_before_there_is_an_alarm`, and on real processes
-`the_root_retires_the_founders_key_before_it_has_raised_any_alarm`.
+## The rules
 
-**Cost.** The root key is needed once more after the founding. The saved map has one more field.
+`RootNotice::founding` has two fields. The first notice sets `is_required`, and `clear-alarm` fills in `retired`, the ids of the lone terms. `protocol/map/founding.rs` has the rules.
 
-## Why no fix is possible
+1. A map with the word follows a retired term only by the named entry.
+2. A client without the word saves nothing. Keeping the word back therefore gains a thief nothing.
+3. A client that gets the word late starts its map again, unless that shows the true founding. A node that has followed another past drops its section and stops, and joins the true network at its next start.
 
-This is about the time before the root or the checkpoint service has spoken. Let the founder's key sign two first handovers, A and B, each to invited nodes that go on from there. In one run the archive's volunteers are
-under A, and in the other under B. In both, a client is shown A and then B, and gets the same messages, as nothing but the founder's key says which came of the genesis. It must go on writing in the first run to be rid
-of this bug, and must stop in the second, or it saves to a false network with no alarm. It cannot do both. So some other key must say which branch is true, and only the root's and the service's are trusted with history.
+**Trials.** By the argument above, a script that founds a network, starts nodes and writes cannot be safe. `dev`, the lab and many tests do that. So `steward init --trial` leaves `is_required` out, and it is the default if the founder's address is on loopback, which no other
+machine can dial. `--trial=false` founds a network there as any other. With `--elders 1` every term is a lone one, so such a network is always a trial.
+
+**What stays.** `begin_with` still guards trials and older networks, and gives the staff an alarm if their own map is shown two pasts. A notice that says nothing of the founding keeps its bytes.
+
+## Attacks on the design
+
+All were found by reading before it was built. Each has a test, but for the mixed map.
+
+| attack | answer |
+|---|---|
+| The thief's ticket leaves out the root's notice, so the network looks like an old one. | Every released `init` signs a first notice. A client that has seen none saves nothing. |
+| The false past is so long that the map forgets how it began, and then the thief passes the word on itself. | Our first rule looked for a false entry. A client now needs the true ones. |
+| Two clients that share a file merge a true founding with a false section. | Maps are not merged before the word. |
+| The thief misleads the staff, and lists the true members' addresses with keys of its own. We had thought that the count of members, which `clear-alarm` prints, would show a false past. | `clear-alarm` replays the founding with its evidence, and the founder's key makes no invite. |
+| The thief misleads both signers of a checkpoint before the word. | `checkpoint` signs nothing until then. |
+| The guide's backup of the steward's folder is older than the word. A key that is replaced from it outranks the word, and writes stop. | The word ranks as a purge does. |
+
+## Limits
+
+- A node or a reader whose invite or ticket is older than the word, and whom neither an honest node nor the stable contact answers in time, can be led into the false network. No write is acknowledged there, but a reader can be shown an old version as the newest.
+- Such a node leaves when it hears the word. It does not if the false past has stayed in a lone term, or is over 4,096 entries long and the node has restarted. It then needs a new folder.
+- Whoever has the founder's key *and a few invites* before the word, and is the only one to answer the staff, can have the root name a false past. With the key alone, it can hold the founding up.
+- Programs of 0.3.0 know none of these rules. Their `steward` commands drop the word from any root's notice that they sign.
+- A later term with one elder, after a network has shrunk below four adults or been re-founded so, is not covered. `clear-alarm` ends its alarms as before.
 
 ## A new party that hears of no checkpoint
 
-It started from the genesis, and followed the first proof that it was shown. If that was the founder's other past, its writes were acknowledged there and lost, with no alarm. [SECURITY.md](../SECURITY.md) has always put this outside the
-assumptions. It came to light as a failing test once [a false checkpoint needed two keys](bug-stolen-keys-and-many-sources.md#a-second-signature): with a ticket of three nodes of each network, it was a matter of whom the publisher asked first.
+These were the wrong turns in 0.3.0's comparison of pasts.
 
-The cure is a checkpoint, so the staff's guide now has both signers start with the network. That still missed a party that no stable contact answers, if the first of its ticket's nodes to answer kept the checkpoint back, or showed an early one.
-
-**Fix,** for a party that one honest node answers. For one that reaches only the false network there is none, by the argument above.
-
-- **It waits for all of its ticket's nodes,** for up to a second after the first, and takes the newest checkpoint (`net/tasks/gossip.rs`). It used to stop at the first checkpoint, or after three nodes without one.
-- **If there is none, a client asks each of those that answered for its proof from the genesis,** or else two that a stable contact names. It follows them side by side, through the terms that tolerate no liar (`Map::begin_with`). A conflict raises the alarm, and the write is refused.
-  If the root has named the true entry, that goes first, and the write is saved. To compare whole proofs would stop only a careless thief: the founder can make its past 4,096 generations long, and the true one would then only be logged.
-
-**Tests.** `the_founders_key_loses_no_write_of_a_new_publisher_before_the_first_checkpoint` was the expected failure, and is otherwise unchanged. `a_new_party_gets_the_newest_checkpoint_from_the_last_of_its_tickets_nodes` fails without the first part.
-`a_new_map_that_is_shown_both_of_the_founders_pasts…` has the long past, and a fork in the founder's second term. `once_the_root_has_retired_the_founder…` has one true node in a ticket of nine.
-
-**Cost.** A dead node in the ticket costs a party without a map one second, unless a stable contact answers. Without a checkpoint, a new client takes one or two more round trips, and up to 230 KiB from each node. One that then keeps silent costs it two seconds.
-Until there is a checkpoint or the root has spoken, the founder's key stops the writes of every new client whose ticket names a node of the thief's, however old the network is. Before, it lost some of them.
-
-**Limits,** by reading. An honest node that is over a second slower than the thief's is not heard, nor a proof that takes over two. A stable contact's word that there is no checkpoint is taken at once. A new *node* waits for the checkpoint, but compares no proofs, which a test now shows.
-Only the first 96 steps are compared, and a founder that has sat alone for longer can fork after those.
-
-## The attack
-
-The simulator's test and the map's both fail if the founder's terms are not named. The first fix and the argument above were only read beyond that, and nothing was found.
-
-Another developer attacked the comparison of pasts.
-
-- **A fork that the root had ended by a re-founding raised the alarm again,** by running. Anyone can show the founder's two old entries, with no key. The re-founding was left out of the comparison, and a write is refused before it looks anything up.
-  So one liar or two stale nodes in a ticket stopped each new publisher until its first read. A re-founding of all addresses is now followed first (`a_fork_of_the_founder_that_a_re_founding_has_ended_alarms_no_new_map`, which fails without that).
-- **Without a real fork, no alarm and no lock-out was found.** `no_stale_or_spoilt_proof_alarms_a_new_map_or_keeps_it_out` pairs proofs from each stage of a history with splits, a merge and re-foundings, also reversed or spoilt.
-- **A new node is misled,** on real processes, although its invite names a true node too (`the_founders_key_misleads_no_new_node_that_also_reaches_an_honest_one`). No fix was tried: a node would have to make the same comparison before it asks to join.
-- **The wait,** by reading: a liar can add three seconds, once for each client without a map. If all of the ticket's nodes are dead, a checkpoint in the ticket no longer spares the five seconds. A caller that gives up sooner makes the next begin again.
-  Only a gateway's look for a name (2 s) and the lab's observer (3 s) do so, and both go on without it. The tests with a mixed ticket need a true node to answer within a second of the thief's.
-
-**Following a re-founding first** was attacked by reading alone, and nothing was found. A forged order moves nothing and costs one signature check. Two true ones give the same map in either order.
-If the new elders tolerate no liar, their terms are still compared. An order for a part of the addresses ends no alarm for the whole, as in any other map.
+- To compare whole proofs stops only a careless thief. The founder can make its past 4,096 generations long, and the true one is then only logged. So the proofs are followed side by side, for 96 steps at most.
+- A fork that the root had ended by a re-founding raised the alarm again, as anyone can show the founder's two old entries. A re-founding of all addresses is now followed first.
+- A new party used to stop at the first node that gave a checkpoint. It now waits for all of its ticket's nodes, for up to a second after the first. That wait also brings a new node the root's word.

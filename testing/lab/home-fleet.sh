@@ -32,7 +32,7 @@ mkdir -p "$WORK"
 
 found() {
     umask 077 && mkdir "$KIT" && cd "$KIT"
-    "$SECTIONSTORE" steward init --address "$1:$PORT" >ticket
+    SECTIONSTORE_TRIAL=true "$SECTIONSTORE" steward init --address "$1:$PORT" >ticket
     "$SECTIONSTORE" steward grant >grant
     "$SECTIONSTORE" steward invite --count "${2:-$((20 * MACHINES))}" >invites
 }

@@ -122,7 +122,8 @@ fn steward(binary: &Path, dir: &Path, line: &str) -> Result<String> {
 
 fn command(binary: &Path, dir: &Path, line: &str) -> Command {
     let mut command = Command::new(binary);
-    command.current_dir(dir).env("SECTIONSTORE_MAP_DIR", "map");
+    // A variable and no flag, as the binary may be of an older release.
+    command.current_dir(dir).env("SECTIONSTORE_MAP_DIR", "map").env("SECTIONSTORE_TRIAL", "true");
     command.arg("steward").args(line.split_whitespace());
     command
 }

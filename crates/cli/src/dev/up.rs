@@ -118,7 +118,13 @@ impl Up {
         let free = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
         let zone = super::zone_of(0, self.zones);
         home.furnish()?;
-        let founder = Founder { dir: &home.node(0), socket: free, zone, contacts: Vec::new() };
+        let founder = Founder {
+            dir: &home.node(0),
+            socket: free,
+            zone,
+            contacts: Vec::new(),
+            is_trial: true,
+        };
         let root_key = home.steward().join(crate::steward::ROOT_KEY_FILE);
         let (steward, invite) = Steward::found(&home.steward(), &root_key, params, founder)?;
         secret::create(&home.invite(0), &invite.to_string())?;

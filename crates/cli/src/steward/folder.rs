@@ -116,6 +116,8 @@ pub struct Founder<'a> {
     pub zone: Option<Zone>,
     /// The network's stable contacts, which need not include it.
     pub contacts: Vec<String>,
+    /// Whether the network takes writes before the root has retired the founder's key.
+    pub is_trial: bool,
 }
 
 /// What an invite is issued with.
@@ -159,7 +161,11 @@ impl Steward {
         let peers = vec![Peer { key: node_key.public(), reach }];
         let network = Network::new(genesis.clone())?;
         let mut notices = Notices::default();
-        notices.amend_root(&network, &root, |notice| notice.contacts = founder.contacts)?;
+        notices.amend_root(&network, &root, |notice| {
+            // With one elder to a section, every term is a lone one.
+            notice.founding.is_required = !founder.is_trial && params.elders > 1;
+            notice.contacts = founder.contacts;
+        })?;
         let ticket = Ticket { genesis, peers, notices: notices.clone() };
         let key = StewardKey::new(&network, &root, 0, key);
         let second = SecondKey::new(&network, &root, notices.service_key(&network), fresh_key()?);

@@ -72,7 +72,7 @@ pub enum Command {
     RequireProtocol(require::Args),
     /// As a last resort, give new elders to sections whose quorum is gone for good
     Refound(refound::Args),
-    /// With the root key: end the fork alarms that retired elders have caused, or that the founder could
+    /// With the root key: retire the founder's key, or end the fork alarms that retired elders have caused
     ClearAlarm(clear::Args),
 }
 
@@ -94,6 +94,11 @@ pub struct Init {
     /// The first node's zone [default: from its IP address]
     #[arg(long, value_name = "LABEL", value_parser = Zone::labelled)]
     zone: Option<Zone>,
+    /// Take writes before `steward clear-alarm` has retired the founder's key, which could then lose them
+    /// [default: true if the address is on loopback]
+    #[arg(long, env = "SECTIONSTORE_TRIAL", value_name = "BOOL", require_equals = true)]
+    #[arg(num_args = 0..=1, default_missing_value = "true")]
+    trial: Option<bool>,
     #[command(flatten)]
     params: params::Chosen,
 }
@@ -186,7 +191,10 @@ impl Init {
         let socket = resolve(&self.address)?;
         let is_contact = self.contact.is_empty();
         let contacts = if is_contact { vec![self.address] } else { self.contact };
-        let founder = Founder { dir: &self.founder_dir, socket, zone: self.zone, contacts };
+        // No other machine can reach such a network, so its root key is no safer than its founder's.
+        let is_trial = self.trial.unwrap_or(socket.ip().is_loopback());
+        let founder =
+            Founder { dir: &self.founder_dir, socket, zone: self.zone, contacts, is_trial };
         let root_key = self.root_key.new_file([&self.folder.dir, &self.founder_dir])?;
         let (steward, _) =
             Steward::found(&self.folder.dir, &root_key, self.params.complete()?, founder)?;
@@ -214,6 +222,14 @@ impl Init {
              {program} steward invite --dir {dir} --count 4\n  \
              {program} steward grant --dir {dir}"
         ));
+        if steward.notices.root().founding.blocks_writes() {
+            note(format_args!(
+                "Nothing can be published until those run, and you have retired the founder's key:\n  \
+                 {program} steward clear-alarm --dir {dir} --ticket {dir}/{TICKET_FILE} --root-key {root_key} --yes"
+            ));
+        } else {
+            note("This network is a trial: whoever gets the founder's key can have writes lost.");
+        }
         Ok(())
     }
 }

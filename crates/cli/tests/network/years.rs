@@ -190,6 +190,9 @@ fn the_second_keys_thief_brings_no_earlier_proposal_back() -> Result<()> {
 const PROPOSED: u64 = 1;
 const COUNTERSIGNED: u64 = 1 << 32;
 
+/// Founds a network on loopback as any other address would.
+const FOR_GOOD: &str = "--trial=false";
+
 /// Two networks with one genesis: the true one, and one that a copy of the founder's key has grown.
 struct Twins {
     shell: Shell,
@@ -201,9 +204,14 @@ struct Twins {
 impl Twins {
     /// Both have handed over from the founder, and the false one has made more entries.
     fn grow() -> Result<Self> {
-        let shell = Shell::new();
+        Self::found("")
+    }
+
+    /// The same with these `options` for `steward init`.
+    fn found(options: &str) -> Result<Self> {
+        let (shell, port) = (Shell::new(), free_port());
         let first =
-            shell.run(&format!("steward init --address 127.0.0.1:{} --elders 4", free_port()))?;
+            shell.run(&format!("steward init --address 127.0.0.1:{port} --elders 4 {options}"))?;
         shell.script("cp -a founder twin && sectionstore node vouch --dir twin && cp -a steward thief && sectionstore steward grant > grant && chmod 600 grant")?;
         let mut twins = Self { shell, tickets: Default::default(), nodes: Vec::new() };
         for (side, (founder, steward, nodes)) in
@@ -224,6 +232,20 @@ impl Twins {
                 witness.run(&format!("status --fresh-ticket --ticket {first}"))?;
         }
         Ok(twins)
+    }
+
+    /// Gives a fresh ticket, once every true node has the root's word.
+    fn retire_founder(&self) -> Result<Ticket> {
+        let ticket = &self.tickets[0];
+        self.shell.run(&format!("steward clear-alarm --ticket {ticket} --yes"))?;
+        let fresh: Ticket =
+            self.shell.run(&format!("status --fresh-ticket --ticket {ticket}"))?.parse()?;
+        let has_word = |number| {
+            let status = Status::read(&self.shell.path(&format!("founder{number}")))?;
+            ensure!(status.notices.root == fresh.notices.versions().root, "{number} lacks it");
+            Ok(())
+        };
+        wait_for("the root's word", || (1..=5).try_for_each(has_word)).map(|()| fresh)
     }
 
     fn join(&self, steward: &str, name: &str, options: &str) -> Result<Job> {
@@ -466,10 +488,38 @@ fn the_founders_key_loses_no_write_of_a_new_publisher_before_the_first_checkpoin
     }
 }
 
-/// Open: journal/bug-retired-founder.md. Its ticket names only the thief's nodes.
+/// Its ticket names only the thief's nodes, with any of the root's notices or none.
+#[test]
+fn the_founders_key_loses_no_write_of_a_new_publisher_that_no_honest_node_answers() -> Result<()> {
+    let twins = Twins::found(FOR_GOOD)?;
+    let (ticket, false_ticket) = (&twins.tickets[0], twins.tickets[1].parse::<Ticket>()?);
+    let put = |publisher: &Shell, notices: &Notices, advice: &str| {
+        let ticket = Ticket { notices: notices.clone(), ..false_ticket.clone() };
+        let grant = twins.shell.path("grant");
+        publisher.write("scan", "a scan");
+        let line = format!("put scan --patience 1 --ticket {ticket} --grant {}", grant.display());
+        publisher.refuses(&line, advice);
+    };
+    let misled = Shell::new();
+    put(&misled, &false_ticket.notices, "steward clear-alarm");
+    put(&Shell::new(), &Notices::default(), "steward clear-alarm");
+    assert!(twins.put(&Shell::new(), "too early").unwrap_err().to_string().contains("clear-alarm"));
+    twins.shell.refuses(&twins.checkpoint("steward", ticket), "steward clear-alarm");
+
+    let word = twins.retire_founder()?.notices;
+    twins.nodes[..8].iter().try_for_each(|node| node.signal(Signal::STOP))?;
+    twins.put(&misled, "saved")?;
+    twins.nodes[..8].iter().try_for_each(|node| node.signal(Signal::CONT))?;
+    put(&Shell::new(), &word, "not saved");
+    assert_eq!(twins.shell.script("find twin?/chunks -type f")?, "");
+    assert_ne!(twins.shell.script("find founder?/chunks -type f")?, "");
+    Ok(())
+}
+
+/// Open for a trial, and for a network of 0.3.0 whose staff do nothing: journal/bug-retired-founder.md.
 #[test]
 #[should_panic(expected = "an acknowledged write is not in the true network")]
-fn the_founders_key_loses_no_write_of_a_new_publisher_that_no_honest_node_answers() {
+fn the_founders_key_loses_no_write_in_a_network_that_need_not_retire_it() {
     let (twins, publisher) = (Twins::grow().unwrap(), Shell::new());
     let chunks = || twins.shell.script("find founder?/chunks -type f").unwrap();
     publisher.write("scan", "a scan");
@@ -481,15 +531,37 @@ fn the_founders_key_loses_no_write_of_a_new_publisher_that_no_honest_node_answer
     );
 }
 
-/// Open: journal/bug-retired-founder.md. Each invite names three of the thief's nodes, and then a true one.
 #[test]
-#[should_panic(expected = "a new node has joined the false network")]
+fn a_node_that_the_founders_key_has_misled_joins_the_true_network_once_it_hears_the_root()
+-> Result<()> {
+    let twins = Twins::found(FOR_GOOD)?;
+    let (word, misled) = (twins.retire_founder()?, &twins.nodes[0]);
+    let address = Status::read(&twins.shell.path("twin1"))?.address;
+    let carrier = Ticket { notices: word.notices.clone(), ..twins.tickets[1].parse()? };
+    let _carrier =
+        Shell::new().spawn(&format!("gateway --listen 127.0.0.1:0 --ticket {carrier}"), "log");
+    misled.says("had followed a false history")?;
+
+    // Its invite names the founder's address, which is the stable contact too.
+    let _founder = twins.shell.spawn("node --dir founder", "again.log");
+    let _again = twins.shell.spawn("node --dir twin1", "twin1-again.log");
+    wait_for("its admission", || {
+        let status = Shell::new().json(&format!("status --ticket {word}"))?;
+        ensure!(status.to_string().contains(&address), "it is not in the true network");
+        Ok(())
+    })
+}
+
+/// Each invite is from before the root's word. It names three of the thief's nodes, and then a true one.
+#[test]
 fn the_founders_key_misleads_no_new_node_that_also_reaches_an_honest_one() {
-    let twins = Twins::grow().unwrap();
+    let twins = Twins::found(FOR_GOOD).unwrap();
+    let invites = twins.shell.run("steward invite --count 20").unwrap();
+    twins.retire_founder().unwrap();
     let [ticket, false_ticket] = twins.tickets.clone().map(|it| it.parse::<Ticket>().unwrap());
     let mut nodes = Vec::new();
-    for name in (0..20).map(|number| format!("new{number}")) {
-        let mut invite: Invite = twins.shell.run("steward invite").unwrap().parse().unwrap();
+    for (number, invite) in invites.lines().enumerate() {
+        let (name, mut invite) = (format!("new{number}"), invite.parse::<Invite>().unwrap());
         invite.ticket.peers = [&false_ticket.peers[..3], &ticket.peers[..1]].concat();
         nodes.push(join(&twins.shell, &name, &invite.to_string()));
         let has_joined_the_false_one = wait_for("its admission", || {

@@ -48,6 +48,8 @@ fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Res
         nodes.push(Host { job: machine.spawn(&join.replace("INVITE", invite), "log"), machine });
     }
     nodes[1..].iter().try_for_each(|node| node.await_adult().map(drop))?;
+    let early = "date > early; sectionstore put early --ticket ticket --grant $(sectionstore steward grant)";
+    assert!(office.run(early).unwrap_err().to_string().contains("steward clear-alarm"));
     office.run(&guide.take("clear-alarm"))?;
     office.run(&guide.take("--fresh-ticket"))?;
     office.run(&guide.take("invite --ticket"))?;

@@ -67,7 +67,7 @@ impl Village {
         let internet = Internet::new()?;
         let machine = internet.server()?;
         machine.run(&format!(
-            "sectionstore steward init --address {}:4919 --elders 4 --spares 2 --founder-dir node > ticket",
+            "sectionstore steward init --trial --address {}:4919 --elders 4 --spares 2 --founder-dir node > ticket",
             machine.ip
         ))?;
         let founder = Host { job: machine.spawn("sectionstore node --dir node", "log"), machine };

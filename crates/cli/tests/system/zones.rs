@@ -18,7 +18,7 @@ fn s38_a_provider_in_the_stewards_table_has_one_seat_of_four_and_its_outage_stop
     let internet = Internet::new()?;
     let machine = internet.server()?;
     machine.run(&format!(
-        "sectionstore steward init --address {}:4919 --elders 4 --founder-dir node > ticket",
+        "sectionstore steward init --trial --address {}:4919 --elders 4 --founder-dir node > ticket",
         machine.ip
     ))?;
     let founder = Host { job: machine.spawn("sectionstore node --dir node", "log"), machine };

@@ -288,7 +288,10 @@ impl World<'_> {
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new("sh");
         command.args(["-c", &format!("exec \"$0\" {line}")]).arg(&self.binary);
-        command.current_dir(&self.dir).env("SECTIONSTORE_MAP_DIR", "map");
+        command
+            .current_dir(&self.dir)
+            .env("SECTIONSTORE_MAP_DIR", "map")
+            .env("SECTIONSTORE_TRIAL", "true");
         command
     }
 
