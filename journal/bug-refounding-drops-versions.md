@@ -1,8 +1,9 @@
 # A re-founding dropped acknowledged versions
 
-**L12. Partly fixed.** Versions that cut-off elders had acknowledged stayed lost after a re-founding, although the nodes that had them came back.
+**L12. A number no longer gets a second meaning. Versions can still stay out.** Versions that cut-off elders had acknowledged stayed lost after a re-founding, although the nodes that had them came back.
+Their numbers were then given again. [The last section](#numbers-are-never-given-again) has the fix for that, and its limits.
 
-Still open: if a name gets a new version after a re-founding and before the old nodes are back, the versions that only they knew of stay out of its history, though their links still work, and so do such versions whose grant has since been revoked, or that follow one whose record is on no node. Expected to fail: `versions_come_back_although_their_name_has_moved_on`, `versions_come_back_although_their_grant_has_since_been_revoked`, `a_version_comes_back_although_the_record_before_it_is_on_no_node`.
+Still open: if a name gets a new version after a re-founding and before the old nodes are back, the versions that only they knew of stay out of its history, and so do such versions whose grant has since been revoked, or that follow one whose record is on no node. Their links still work, and their numbers give an error. Expected to fail: `versions_come_back_although_their_name_has_moved_on`, `versions_come_back_although_their_grant_has_since_been_revoked`, `a_version_comes_back_although_the_record_before_it_is_on_no_node`, `a_record_that_was_never_decided_is_not_brought_back`.
 
 **How it showed.** An outside review built it in the simulator, with no liar. Ten minutes after every node was back, the name was at version 1 and not 2. One of our own tests asserted that.
 
@@ -105,3 +106,51 @@ By reading, a node that cannot fetch a record for four minutes warns of a versio
 
 **The argument about a revoked grant holds,** for a second reader. The twin runs show only that entries and states cannot tell the two versions apart. That clocks cannot either rests on the deposed elders being possible liars, which is reasoned and not run.
 It does not cover a record that is on no node, for which a fix is left to try.
+
+## Numbers are never given again
+
+**The problem.** All of the above is about getting versions back. The wrong answer is another matter: a reader has cited `maps@2`, a cache keeps it for ever, and after a re-founding the same URL gave other bytes with a 200.
+With no state left, that befell every number of every name. The aim here is less than a return: the same bytes, or an error.
+
+**The fix that was left to try does not reach that.** To list a name's gaps helps only with a record that is on no node, where the old nodes are back and say which numbers are missing. A number is given twice while they are away,
+and then nobody knows that there is a gap. It also needs a new field in the state, which takes two releases. What we kept of it is that numbers may be skipped. The skip has to come before anyone knows of a loss, and be wider than any loss can be.
+
+| option | verdict |
+|---|---|
+| A hash in the citation, as in `maps@2-9f3c`. | Citations and caches that exist have none, and `/c/NAME@VERSION` is an interface. |
+| Refuse every number that was first decided after a re-founding, unless it has such a suffix. | The chain stays dense, but plain numbers end for good, and a record does not say where it was decided. |
+| Freeze names until the staff say that the old elders have decided nothing. | They cannot know. Dead elders may have acknowledged a version too. |
+| Skip one number if the absent elders are no quorum, as they can be one entry ahead at most. | One liar makes that false. And it needs a second rule for the other case. |
+| Skip a million. | A gateway that publishes every 30 s gets there in 347 days, and nothing bounds a later, faster release. |
+| Skip to n thousand million, like generations. | That has 13 bits set, and a record has a pointer for each set bit of its number. By arithmetic it would soon pass its 1,024 bytes. |
+| The order raises each head's number. | No new rule at all, and old elders would enforce it. But no version could come back, and a name without a head has nowhere to keep it. |
+| Every name under a re-founded prefix skips. | The least code, but each name that is made years later would start at 1,073,741,825. So would registers, which nobody cites. |
+| **The order marks each name that was ever granted. Those go on from n × 2^30 + 1.** | Chosen. |
+
+**The rule** is in `history/numbering.rs`. An entry moves a name by one version at most, and elders cannot count a thousand million entries, so the numbers of two re-foundings never meet.
+The order takes the names from the stopped states and from the steward's ledger. A state has no field for a mark, so the name's address goes among the banned, which follow splits, merges and later orders already.
+No encoding has changed. An order of 0.3.0 marks nothing, and means what it did. A version that skips has the usual count of pointers, and all lead to the version before it.
+
+**The attack on the plan** found four things.
+
+- **A record does not show whether it is undone or new.** A `put` of 0.3.0, or one that began before the re-founding, signs a new version 2 that is as valid as the old one. To refuse all closed numbers would end the return of versions, which we promise.
+  So both stay valid entries, and the request differs: elders refuse a closed number in `Publish`, and take it in `BringBack`.
+- **A name whose every version is undone is in no state.** That is why the ledger is read.
+- **Five places counted from 1 to the newest number:** `log`, `diff`, `bring-back`, a gateway's deny lines and a purge's search. They would have run for a thousand million rounds. They now follow pointers.
+- **A returning node could fetch one record for ever,** if its undone version skips from a version that is no longer the newest. It now reports that one as lost.
+
+**What it does not cover.** A number can still get a second meaning in these cases.
+
+- Somebody runs `bring-back` for a record that was signed and never decided, such as the loser of a race, before the name has skipped (`a_record_that_was_never_decided_is_not_brought_back`). A lying elder can propose such a record too.
+  Only the old certificate would tell the two apart, and that is on the nodes that are away.
+- The name is in neither the stopped states nor the ledger when the order is signed, and is published to both the deposed elders and the new ones.
+- The section is still under the rules of protocol 4. That takes a node of 0.3.0 among those that the order seats. An order starts on the newest rules that all of its nodes know,
+  or a waiting publisher could get in before the new elders had moved on. We blamed two failed scenarios on that window, wrongly: their publisher had asked a node that lagged, and was rightly refused.
+- A state of over 376 KB sheds bans, and marks with them.
+
+**The cost.** Ugly numbers after a re-founding, also one that has undone nothing, and 32 bytes of state for each name. A name that was granted and had no version yet starts at 1,073,741,825. Each `put --into` makes one more lookup.
+By reading, programs of 0.3.0 give errors for a marked name: `put` until a newer one has made the skip, and readers for the versions before the skip. Their nodes bring no versions back until they are upgraded.
+No rule could be deleted: `node/undone.rs` stays, as versions must still come back by themselves.
+
+**Tests.** `a_re_founding_gives_no_number_a_second_time` and `a_version_that_has_skipped_numbers_comes_back_after_a_second_re_founding` in the simulator, and `a_cited_version_never_leads_to_other_bytes_after_a_re_founding` on real processes.
+The rule, the purge and the gateway have one each, with "skip" in their names.

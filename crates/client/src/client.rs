@@ -243,8 +243,16 @@ impl Client {
     }
 
     /// Gives the head with which the version's name has reached its number.
-    pub(crate) async fn member_request(&self, stamped: StampedVersion) -> Result<Head, Error> {
-        match self.op(move |machine, now| machine.publish(now, stamped)).await? {
+    pub(crate) async fn member_request(
+        &self,
+        stamped: StampedVersion,
+        is_undone: bool,
+    ) -> Result<Head, Error> {
+        let outcome = self.op(move |machine, now| match is_undone {
+            true => machine.bring_back(now, stamped),
+            false => machine.publish(now, stamped),
+        });
+        match outcome.await? {
             OpOutcome::Published(result) => result.map_err(Error::NotPublished),
             other => unreachable!("publishing a version ended in {other:?}"),
         }

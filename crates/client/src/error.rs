@@ -40,6 +40,11 @@ pub enum Error {
     NoSuchName(Name),
     #[error("not found: the versions of {name} go from 1 to {newest}")]
     NoSuchVersion { name: Name, newest: u64 },
+    /// `before` is the last number before the skip, or 0.
+    #[error(
+        "not found: {name} has skipped version {number}, as a re-founding may have undone a version with that number; its link still works"
+    )]
+    SkippedVersion { name: Name, number: u64, before: u64 },
     #[error(
         "unconfirmed: too few elders answer to say which version of {name} is the newest; try again later{}",
         seen.map(|number| format!(", or ask for {name}@{number}, the last that was seen")).unwrap_or_default()

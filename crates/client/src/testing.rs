@@ -93,10 +93,26 @@ impl Memory {
         previous: Option<&CollectionVersion>,
         link: &Link,
     ) -> CollectionVersion {
+        self.save_version_above(name, 0, previous, link)
+    }
+
+    /// The same after a re-founding that has `closed` these numbers.
+    pub fn save_version_above(
+        &self,
+        name: &str,
+        closed: u64,
+        previous: Option<&CollectionVersion>,
+        link: &Link,
+    ) -> CollectionVersion {
         let (cast, previous) =
             (Cast::new(Params::default()), previous.map(|version| &*version.record));
-        let stamped =
-            cast.grant_for(name).version(&cast.network, previous, codec::encode(link).into(), 0);
+        let stamped = cast.grant_for(name).version_above(
+            &cast.network,
+            closed,
+            previous,
+            codec::encode(link).into(),
+            0,
+        );
         let record = stamped.expect("the grant is for a name").version;
         self.state().chunks.insert(record.address(), record.encode());
         CollectionVersion::new(record)

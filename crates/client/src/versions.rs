@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use sectionstore_protocol::names::{self, Head, StampedVersion};
+use sectionstore_protocol::names::{self, Head, STRIDE, StampedVersion};
 use sectionstore_protocol::wire::{Call, Response, custody};
 use sectionstore_protocol::{Address, Grant, Name, PublicKey, Stamp, codec};
 
@@ -47,7 +47,7 @@ impl CollectionVersion {
         &self.record.name
     }
 
-    /// Counted from 1.
+    /// Counted from 1. It skips numbers only after a re-founding.
     pub fn number(&self) -> u64 {
         self.record.number
     }
@@ -125,17 +125,43 @@ impl Reader {
         later: &CollectionVersion,
         number: u64,
     ) -> Result<CollectionVersion, Error> {
+        let name = later.name().clone();
+        if !(1..=later.number()).contains(&number) {
+            return Err(Error::NoSuchVersion { name, newest: later.number() });
+        }
+        let found = self.version_up_to(later, number).await?;
+        let before = found.as_ref().map_or(0, CollectionVersion::number);
+        found.filter(|_| before == number).ok_or(Error::SkippedVersion { name, number, before })
+    }
+
+    /// The last version up to `number` among `later` and those before it.
+    pub async fn version_up_to(
+        &self,
+        later: &CollectionVersion,
+        number: u64,
+    ) -> Result<Option<CollectionVersion>, Error> {
         let mut version = later.clone();
-        while let Some((expected, earlier)) = version.record.towards(number) {
+        while version.number() > number {
+            let Some((expected, earlier)) = version.record.towards(number) else { return Ok(None) };
             let pointing = version.address;
             version = self.version(earlier).await?;
-            if (version.name(), version.number()) != (later.name(), expected) {
+            let fits = match expected % STRIDE {
+                0 => version.number() < expected,
+                _ => version.number() == expected,
+            };
+            if version.name() != later.name() || !fits {
                 return Err(Error::Flawed(pointing, Flaw::Malformed));
             }
         }
-        let missing =
-            || Error::NoSuchVersion { name: later.name().clone(), newest: later.number() };
-        (version.number() == number).then_some(version).ok_or_else(missing)
+        Ok(Some(version))
+    }
+
+    /// The version that `later` follows.
+    pub async fn previous(
+        &self,
+        later: &CollectionVersion,
+    ) -> Result<Option<CollectionVersion>, Error> {
+        self.version_up_to(later, later.number().saturating_sub(1)).await
     }
 }
 
@@ -212,27 +238,30 @@ impl Client {
     ) -> Result<StampedVersion, Error> {
         let (previous, link) =
             (previous.map(|version| &*version.record), codec::encode(edit.link()));
-        let stamped = grant.version(self.network(), previous, link.into(), now());
+        let (network, name) = (self.network(), grant.name().ok_or(Error::NamelessGrant)?);
+        let closed = self.locate(name.address(network)).await?.closed_numbers(network, name);
+        let stamped = grant.version_above(network, closed, previous, link.into(), now());
         let stamped = stamped.ok_or(Error::NamelessGrant)?;
         publisher.put_chunks(edit.unsaved().into_iter().chain([stamped.version.encode()])).await?;
         Ok(stamped)
     }
 
     /// Announces once more the version whose chunk is at `record`, after those that lead up to it. It
-    /// needs no grant. This is for versions that a re-founding has undone.
+    /// needs no grant. This is only for versions that were decided, and that a re-founding has undone.
     pub async fn bring_back(&self, record: Address) -> Result<CollectionVersion, Error> {
         let reader = self.reader();
         let last = reader.version(record).await?;
         let reached = self.newest(last.name()).await?.map_or(0, |newest| newest.number());
         // Starting with one that has been decided shows whether it is on the same chain.
-        for number in reached.clamp(1, last.number())..=last.number() {
-            let CollectionVersion { record, address, .. } =
-                reader.version_before(&last, number).await?;
-            self.decide(StampedVersion {
-                version: Arc::unwrap_or_clone(record),
-                stamp: self.stamp(address).await?,
-            })
-            .await?;
+        let mut versions = vec![last.clone()];
+        while let Some(first) = versions.last().filter(|first| first.number() > reached)
+            && let Some(previous) = reader.previous(first).await?
+        {
+            versions.push(previous);
+        }
+        for CollectionVersion { record, address, .. } in versions.into_iter().rev() {
+            let (version, stamp) = (Arc::unwrap_or_clone(record), self.stamp(address).await?);
+            self.submit(StampedVersion { version, stamp }, true).await?;
         }
         Ok(last)
     }
@@ -254,18 +283,26 @@ impl Client {
 
     /// The second half: announces a version whose chunks are saved.
     pub async fn decide(&self, stamped: StampedVersion) -> Result<CollectionVersion, Error> {
+        self.submit(stamped, false).await
+    }
+
+    async fn submit(
+        &self,
+        stamped: StampedVersion,
+        is_undone: bool,
+    ) -> Result<CollectionVersion, Error> {
         let (own, reader) = (CollectionVersion::new(stamped.version.clone()), self.reader());
-        let head = self.member_request(stamped).await?;
+        let head = self.member_request(stamped, is_undone).await?;
         // The name may have moved on already, from this version or from its competitor.
         let decided = match head.number == own.number() {
-            true => head.record,
+            true => Some(head.record),
             false => {
                 let newest = reader.version(head.record).await?;
-                reader.version_before(&newest, own.number()).await?.address
+                reader.version_up_to(&newest, own.number()).await?.map(|it| it.address)
             }
         };
         let overtaken = Error::Overtaken { name: own.name().clone(), number: own.number() };
-        (decided == own.address).then_some(own).ok_or(overtaken)
+        (decided == Some(own.address)).then_some(own).ok_or(overtaken)
     }
 
     /// The stamp that some holder has with the chunk.

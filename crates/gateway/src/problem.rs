@@ -75,6 +75,7 @@ impl Problem {
                 Error::NoSuchPath(_)
                 | Error::NoSuchName(_)
                 | Error::NoSuchVersion { .. }
+                | Error::SkippedVersion { .. }
                 | Error::Foreign,
             ) => StatusCode::NOT_FOUND,
             Self::Range(_) => StatusCode::RANGE_NOT_SATISFIABLE,

@@ -172,7 +172,19 @@ impl Grant {
         link: Bytes,
         time: u64,
     ) -> Option<StampedVersion> {
-        Some(self.sign_version(network, self.name.clone()?, previous, link, time))
+        self.version_above(network, 0, previous, link, time)
+    }
+
+    /// The same, but it skips the numbers that a re-founding has `closed`.
+    pub fn version_above(
+        &self,
+        network: &Network,
+        closed: u64,
+        previous: Option<&Version>,
+        link: Bytes,
+        time: u64,
+    ) -> Option<StampedVersion> {
+        Some(self.sign_version(network, self.name.clone()?, closed, previous, link, time))
     }
 
     /// The same for its register, which every grant has.
@@ -184,20 +196,25 @@ impl Grant {
         time: u64,
     ) -> StampedVersion {
         let register = (Name::register(&self.public()), Version::UNGRANTED);
-        self.sign_version(network, register, previous, link, time)
+        self.sign_version(network, register, 0, previous, link, time)
     }
 
     fn sign_version(
         &self,
         network: &Network,
         (name, grant): (Name, Signature),
+        closed: u64,
         previous: Option<&Version>,
         link: Bytes,
         time: u64,
     ) -> StampedVersion {
         let publisher = self.key.public();
-        let number = previous.map_or(1, |previous| previous.number.saturating_add(1));
-        let earlier = previous.map(Version::earlier_of_next).unwrap_or_default();
+        let last = previous.map_or(0, |previous| previous.number);
+        let number = last.max(closed).saturating_add(1);
+        let earlier = match previous {
+            Some(previous) if last >= closed => previous.earlier_of_next(),
+            _ => Version::across_skip(number, previous.map(Version::address)),
+        };
         let mut version =
             Version { name, number, earlier, link, time, publisher, grant, signature: grant };
         version.signature = network.sign(&self.key, &version.statement());

@@ -135,12 +135,20 @@ pub struct Head {
     pub next: Hash,
 }
 
+/// After a re-founding, a name's numbers go on from just above a multiple of this: see
+/// [`State::closed_numbers`](crate::history::State::closed_numbers). The multiple itself is no version's
+/// number. A pointer to it leads to the last version before the skip. As a power of two, it adds few pointers.
+pub const STRIDE: u64 = 1 << 30;
+
+/// What a version points to across a skip, if its name had no version before that.
+pub const NO_VERSION: Address = Address([0; 32]);
+
 /// One state of a collection. Its encoding is its chunk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
     /// The collection.
     pub name: Name,
-    /// Counted from 1.
+    /// Counted from 1. It skips numbers only after a re-founding.
     pub number: u64,
     /// The chunks of the versions that [`earlier_numbers`] gives. The first is the previous one.
     pub earlier: Vec<Address>,
@@ -217,10 +225,30 @@ impl Version {
             && head.next == Hash::of("earlier versions", &self.earlier)
     }
 
-    /// The number and chunk of the earlier version that is nearest to `number` and not before it.
-    pub fn towards(&self, number: u64) -> Option<(u64, Address)> {
+    /// Whether it comes straight after `head`, but at the start of a later [`STRIDE`].
+    pub fn skips_from(&self, head: Option<&Head>) -> bool {
+        self.number % STRIDE == 1
+            && self.number - 1 > head.map_or(0, |head| head.number)
+            && self.earlier == Self::across_skip(self.number, head.map(|head| head.record))
+    }
+
+    /// The pointers of a version that skips to `number` from the one whose chunk is at `previous`.
+    pub(crate) fn across_skip(number: u64, previous: Option<Address>) -> Vec<Address> {
+        earlier_numbers(number).map(|_| previous.unwrap_or(NO_VERSION)).collect()
+    }
+
+    /// The numbers and chunks of the versions that it points to, the latest first. The last number may be a
+    /// multiple of [`STRIDE`], and its chunk may then be [`NO_VERSION`].
+    pub fn pointers(&self) -> impl Iterator<Item = (u64, Address)> {
+        let skip = self.number - self.number % STRIDE;
         let earlier = earlier_numbers(self.number).zip(self.earlier.iter().copied());
-        earlier.take_while(|(earlier, _)| *earlier >= number).last()
+        earlier.take_while(move |(earlier, _)| *earlier >= skip)
+    }
+
+    /// The pointer that is nearest to `number` and not before it, unless that leads to no version.
+    pub fn towards(&self, number: u64) -> Option<(u64, Address)> {
+        let nearest = self.pointers().take_while(|(earlier, _)| *earlier >= number).last();
+        nearest.filter(|(_, record)| *record != NO_VERSION)
     }
 
     pub(crate) fn earlier_of_next(&self) -> Vec<Address> {

@@ -147,7 +147,7 @@ impl From<&Request> for Kind {
             Request::Entries { .. } | Request::Split(_) | Request::Refound { .. } => Self::Entries,
             Request::Contacts(_) | Request::Notices(_) => Self::Contacts,
             Request::Join(_) => Self::Join,
-            Request::Publish(_) => Self::MemberRequest,
+            Request::Publish(_) | Request::BringBack(_) => Self::MemberRequest,
             Request::OwnVotes => Self::OwnVotes,
             Request::Confirm { .. } | Request::Consent => Self::Confirm,
             Request::Read { .. } => Self::Read,

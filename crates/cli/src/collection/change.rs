@@ -13,6 +13,8 @@ use sectionstore_client::{
     Client, CollectionVersion, Edit, Error, GATEWAY_LAG, Grant, Link, Name, Publisher, Reader,
     Reference, Root, escape, spelling,
 };
+use sectionstore_protocol::client::PublishError;
+use sectionstore_protocol::history::Invalid;
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::Takedowns;
 use serde_json::json;
@@ -176,6 +178,10 @@ impl Publishing {
                 Err(Error::Overtaken { number, .. }) => note(format_args!(
                     "Another publisher was first with {name}@{number}. Going on from there."
                 )),
+                // A re-founding has closed its number, or has had a version brought back before it.
+                Err(Error::NotPublished(PublishError::Refused(Invalid::NotNext))) => {
+                    note(format_args!("{name} has changed meanwhile. Going on from there."));
+                }
                 published => return Ok((published?, shown)),
             }
         }

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use sectionstore_client::{
     Client, CollectionVersion, Difference, Edit, Error, FolderEntry, Link, Name, NameStatus,
-    Reference, Root,
+    Reference,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -138,11 +138,7 @@ impl ShowLog {
             warn_unless_confirmed(&self.name, &standing);
             let newest = reader.version(head.record).await?;
             let earlier = stream::try_unfold(newest.clone(), |later| async move {
-                let Some(number @ 1..) = later.number().checked_sub(1) else { return Ok(None) };
-                reader
-                    .version_before(&later, number)
-                    .await
-                    .map(|version| Some((version.clone(), version)))
+                Ok(reader.previous(&later).await?.map(|version| (version.clone(), version)))
             });
             let versions = stream::iter([Ok(newest)]).chain(earlier);
             let versions = versions.take(self.count.unwrap_or(usize::MAX));
@@ -218,15 +214,15 @@ impl Diff {
 
     /// What the version before had at the same path, or else an empty folder.
     async fn before(&self, client: &Client, version: &CollectionVersion) -> Result<Edit> {
-        let root = Root::Name(version.name().clone(), Some(version.number() - 1));
-        let link = match version.number() {
-            1 => None,
-            _ => match client.resolve(&Reference::new(root, &self.first.path)).await {
+        let reader = client.reader();
+        let link = match reader.previous(version).await? {
+            None => None,
+            Some(previous) => match reader.resolve(previous.link(), &self.first.path).await {
                 Err(Error::NoSuchPath(_)) => None,
-                found => Some(found?.link),
+                found => Some(found?),
             },
         };
-        Ok(Edit::new(&client.reader(), link.as_ref()))
+        Ok(Edit::new(&reader, link.as_ref()))
     }
 }
 

@@ -8,6 +8,7 @@ use sectionstore_lab::{
     Census, Content, Network, Node, Record, wait_for, wait_for_repair, wait_until,
 };
 use sectionstore_protocol::history::JUMP;
+use sectionstore_protocol::names::STRIDE;
 use sectionstore_protocol::{PublicKey, Ticket};
 use serde_json::Value;
 
@@ -101,6 +102,66 @@ fn refound_keeps_every_chunk_and_old_elders_who_return_yield() -> Result<()> {
     assert_eq!(gateway.check(&saved), []);
     assert_eq!(network.audit(&[])?.matches("RE-FOUNDED / ").count(), 2);
     Ok(())
+}
+
+/// The members that are left know only of `maps@1` and `notes@1`, and not of the name `plans`.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_cited_version_never_leads_to_other_bytes_after_a_re_founding() -> Result<()> {
+    let network = start("--nodes 11 --elders 4 --gateways 0 --refound-after 5");
+    let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
+    let grant = |name: &str| {
+        let grant =
+            shell.run(&format!("steward grant --name {name} --dir {}", steward.display()))?;
+        shell.write(&format!("{name}.grant"), grant);
+        anyhow::Ok(())
+    };
+    let put = |name: &str, text: &str| {
+        shell.write("page", text);
+        shell.json(&format!("put page --into {name}/page --grant {name}.grant --no-wait"))
+    };
+    ["maps", "plans", "notes"].into_iter().try_for_each(grant)?;
+    put("maps", "one")?;
+    put("notes", "one")?;
+    let side = network.settle_seats()?.sections.remove(0);
+    let plain = side.adults.iter().filter(|adult| !side.elders.contains(adult));
+    let few = plain.take(6).map(|adult| network.node(adult)).collect::<Result<Vec<_>>>()?;
+    few.iter().try_for_each(|node| network.kill(node))?;
+    wait_until("their removal", || Ok(network.map()?.adults().len() == 5))?;
+    let [_, _, undone] = [put("maps", "cited")?, put("plans", "cited")?, put("notes", "cited")?];
+    let rest = network.nodes()?;
+    rest.iter().try_for_each(|node| network.kill(node))?;
+    network.restart(&few)?;
+    await_ticket_of(&network, &few)?;
+    let ticket = network.dev()?.ticket;
+    wait_for("consent", || shell.run(&with_key(&network, &format!("--yes --ticket {ticket}"))))?;
+    network.settle()?;
+
+    for (name, cited) in [("maps", 2), ("plans", 1)] {
+        assert_eq!(put(name, "other")?["version"], STRIDE + 1);
+        shell.refuses(&format!("get {name}@{cited}/page -o got"), "has skipped version");
+    }
+    let log = shell.json("log maps")?;
+    let numbers = log["versions"].as_array().context("no log")?.iter().map(|it| &it["version"]);
+    assert_eq!(Vec::from_iter(numbers), [STRIDE + 1, 1]);
+    assert_eq!(shell.json("diff maps")?["differences"][0]["change"], "replaced");
+    grant("later")?;
+    assert_eq!(put("later", "one")?["version"], 1);
+
+    // Its record and its file are on the old nodes, which may also be first to bring it back.
+    network.restart(&rest)?;
+    let record = undone["record"].as_str().context("no record")?;
+    assert_eq!(
+        wait_for("notes@2", || shell.run(&format!("bring-back {record}")))?.trim(),
+        "notes@2"
+    );
+    assert_eq!(put("notes", "three")?["version"], STRIDE + 1);
+    for (what, text) in [("maps@1", "one"), ("notes@2", "cited"), ("notes", "three")] {
+        shell.run(&format!("get {what}/page -o {what}"))?;
+        assert_eq!(std::fs::read_to_string(shell.path(what))?, text);
+    }
+    network.settle()?;
+    wait_for("a sound audit", || network.audit(&[])).map(drop)
 }
 
 /// The report on the histories, if the audit objects to nothing but chunks of which no copy was `left`.

@@ -12,6 +12,7 @@ use crate::link::Size;
 use crate::manifest::Manifest;
 use crate::takedown::cover_names;
 use crate::{CollectionVersion, Flaw, FolderEntry, FolderLink, Sparing};
+use sectionstore_protocol::names::STRIDE;
 
 async fn cover(memory: &Arc<Memory>, lines: &[(Link, String)], collections: &[Link]) -> Cover {
     let mut lines =
@@ -216,6 +217,29 @@ async fn a_purge_reads_what_versions_share_once_and_names_those_that_it_cannot_r
     assert_eq!(look(&newest, &sparing).await, (0, unread));
     sparing.given_up.insert("maps".parse().unwrap());
     assert_eq!(look(&newest, &sparing).await, (0, String::new()));
+}
+
+/// The first version alone has the scan, and two re-foundings lie after it.
+#[tokio::test]
+async fn a_purge_spares_the_versions_before_a_skip() {
+    let memory = Memory::new(KIB);
+    let (line, with_scan) = buried_scan(&memory, 1).await;
+    let (mut versions, empty) = (Vec::new(), Link::Folder(page(&memory, &[])));
+    for (closed, link) in [(1, &with_scan), (1, &empty), (2, &empty), (3, &empty), (3, &empty)] {
+        versions.push(memory.save_version_above("maps", closed * STRIDE, versions.last(), link));
+    }
+    let heads = BTreeMap::from([(versions[4].name().clone(), versions[4].head())]);
+    let look = async |looked_at: Option<&CollectionVersion>| {
+        let looked_at = looked_at.iter().map(|it| (it.name().clone(), it.head())).collect();
+        let sparing = Sparing { earlier_versions: true, looked_at, ..Sparing::default() };
+        let lines = std::slice::from_ref(&line);
+        let cover = cover_names(&memory.reader(), lines, &sparing, (&heads, None)).await.unwrap().0;
+        (cover.lines[0].covered.len(), cover.unread_in.len())
+    };
+    assert_eq!(look(None).await, (0, 0));
+    assert_eq!(look(Some(&versions[1])).await, (1, 0), "the second look is only at later versions");
+    memory.state().unavailable.insert(versions[1].address());
+    assert_eq!(look(None).await, (1, 1));
 }
 
 /// A folder that spends the budget of any walk.

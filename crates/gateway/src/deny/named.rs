@@ -72,7 +72,7 @@ impl NamedLine {
             }
             Err(cause) => return (None, Err(cause)),
         };
-        // After a re-founding, the same numbers may stand for other versions.
+        // A re-founding may have undone the version that was reached.
         let number_of = async |head: Option<Head>| {
             let Some(head) = head else { return 0 };
             let version = names.before(&latest, head.number).await;
@@ -87,7 +87,8 @@ impl NamedLine {
         let first = self.number.unwrap_or(1).max(number_of(found.reached).await + 1);
         let (mut is_walked, mut result) = (true, Ok(()));
         // The newest first, as that is the one that readers come to.
-        for number in (first..=self.number.unwrap_or(latest.number())).rev() {
+        let mut numbers = first..=self.number.unwrap_or(latest.number());
+        while let Some(number) = numbers.next_back() {
             let (root, twins) = match names.before(&latest, number).await {
                 Ok(it) => {
                     (Some(it.link().clone()), reader.resolve_twins(it.link(), &self.path).await)
@@ -101,6 +102,7 @@ impl NamedLine {
                         found.places.extend(root.map(|root| Location { root, path }));
                     }
                     Err(Error::Flawed(..)) => {}
+                    Err(Error::SkippedVersion { before, .. }) => numbers = first..=before,
                     Err(cause @ Error::TakenDown(chunk)) => {
                         hidden.push(chunk);
                         result = result.and(Err(cause));

@@ -144,6 +144,31 @@ async fn after_a_re_founding_a_number_leads_to_the_version_that_the_history_has(
     assert_eq!(text(site.get("/c/maps@2/a", &[]).await).await, "two");
 }
 
+#[tokio::test]
+async fn a_skipped_number_is_not_found_although_it_was_cached_and_a_deny_line_holds_across_the_skip()
+ {
+    let dir = tempfile::tempdir().unwrap();
+    let list = dir.path().join("denied");
+    fs::write(&list, "maps/secret\n").unwrap();
+    let deny = Arc::new(DenyList::open(list, None).unwrap());
+    let site = Site::with(Config { deny, ..Config::default() }, Memory::new(CHUNK)).await;
+    let first = site.publish("maps", &folder(&site, &[("a", "one"), ("secret", "old")]).await);
+    for text in ["undone", "undone too"] {
+        site.publish("maps", &folder(&site, &[("a", text)]).await);
+    }
+    let cached = site.shared.names.start(&"maps@2".parse().unwrap()).await;
+    assert!(cached.is_ok());
+    let new = folder(&site, &[("a", "new")]).await;
+    let stride = sectionstore_protocol::names::STRIDE;
+    site.decide(site.memory.save_version_above("maps", stride, Some(&first), &new));
+
+    let _following = site.follow_deny_list();
+    deny::until(&site, &site.save(b"old").await, 451).await;
+    assert_eq!(text(site.get("/c/maps@1/a", &[]).await).await, "one");
+    assert_eq!(text(site.get("/c/maps@1073741825/a", &[]).await).await, "new");
+    assert_eq!(statuses(&site, ["/c/maps@2/a", "/c/maps@1073741824/a"]).await, [404; 2]);
+}
+
 /// A stolen service key can mislead a client that has no map, until the root replaces that key.
 #[tokio::test(start_paused = true)]
 async fn a_version_from_a_false_map_goes_when_the_client_drops_that_map() {

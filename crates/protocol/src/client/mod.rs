@@ -165,7 +165,14 @@ impl Client {
     /// and so should its own. Ends in [`OpOutcome::Published`].
     pub fn publish(&mut self, now: Time, stamped: StampedVersion) -> OpId {
         let address = stamped.version.name.address(&self.shared.network);
-        self.start(now, address, Kind::Publish(Box::new(Publish::new(stamped))))
+        self.start(now, address, Kind::Publish(Box::new(Publish::new(stamped, false))))
+    }
+
+    /// The same for a version that was decided once, and that a re-founding has undone. The caller must be sure
+    /// of that, as any other would give a closed number a second meaning.
+    pub fn bring_back(&mut self, now: Time, stamped: StampedVersion) -> OpId {
+        let address = stamped.version.name.address(&self.shared.network);
+        self.start(now, address, Kind::Publish(Box::new(Publish::new(stamped, true))))
     }
 
     /// What a write of `address` is waiting for. None if there is none, or if it is waiting for its

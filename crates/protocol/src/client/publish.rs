@@ -27,6 +27,8 @@ const SLOW: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) struct Publish {
     stamped: StampedVersion,
+    /// Whether it is brought back after a re-founding.
+    is_undone: bool,
     /// The elders that find it invalid, and at which generation.
     refusals: BTreeMap<PublicKey, (Tip, Invalid)>,
     /// The elders that have answered it themselves.
@@ -42,9 +44,10 @@ pub(super) struct Publish {
 }
 
 impl Publish {
-    pub fn new(stamped: StampedVersion) -> Self {
+    pub fn new(stamped: StampedVersion, is_undone: bool) -> Self {
         Self {
             stamped,
+            is_undone,
             refusals: BTreeMap::new(),
             answered: BTreeSet::new(),
             throttling: BTreeMap::new(),
@@ -95,13 +98,19 @@ impl Publish {
         let is_open = self.end(cx).is_none();
         if let Some(section) = cx.map().section(&cx.op.address).filter(|_| is_open).cloned() {
             let request = Forwarded::Publish(self.stamped.clone().into());
+            let is_closed =
+                self.is_undone && section.is_closed(&cx.shared.network, &self.stamped.version);
+            let direct = match is_closed {
+                true => Request::BringBack(self.stamped.clone().into()),
+                false => request.clone().into(),
+            };
             for seat in &section.authority.seats {
                 if !is_called(cx, &seat.key) {
-                    cx.call(seat.key, request.clone().into(), request.timeout());
+                    cx.call(seat.key, direct.clone(), request.timeout());
                 }
             }
             let answered = self.answered.iter().filter(|key| section.authority.has(key)).count();
-            if cx.age() >= SLOW && answered <= section.authority.tolerated() {
+            if cx.age() >= SLOW && answered <= section.authority.tolerated() && !is_closed {
                 self.forward(cx, &section, request);
             }
         }

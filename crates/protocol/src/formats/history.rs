@@ -38,7 +38,10 @@ pub fn entries(cast: &mut Cast) -> (Vec<Entry>, Section) {
     let sealed = decide(&one, Change::Seal { reports }).remove(0);
     let reports = cast.reports(&zero, &[Observation::SiblingSealed(sealed.head())]);
     let merged = decide(&zero, Change::CommitMerge { sealed, reports }).remove(0);
-    let refounding = cast.proposal(&merged, 1..5).approve(&cast.network, cast.root(), 1).unwrap();
+    let refounding = cast
+        .proposal(&merged, 1..5)
+        .approve_closing(&cast.network, cast.root(), 1, [], &[])
+        .unwrap();
     let section = refounding.refounded().unwrap();
     entries.push(refounding);
     (entries, section)

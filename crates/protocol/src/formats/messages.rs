@@ -41,6 +41,7 @@ pub fn calls(parts: &Parts) -> Vec<Call> {
             to,
             request: Forwarded::Publish(cast.version("census", None, "a link").into()),
         },
+        Request::BringBack(Box::new(cast.version("census", None, "a link"))),
     ];
     let requests = custody_requests(parts).into_iter().map(Request::Custody).chain(requests);
     requests.map(|request| Call { known: tip(), request }).collect()

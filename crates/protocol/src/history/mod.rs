@@ -14,6 +14,7 @@
 mod ancestry;
 mod change;
 mod entry;
+mod numbering;
 mod refounding;
 mod revocation;
 mod rules;

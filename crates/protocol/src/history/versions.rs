@@ -29,9 +29,8 @@ impl State {
             true => ensure(version.name.is_register() == version.is_listing(), Invalid::Forged)?,
             false => ensure(!version.is_listing(), Invalid::NotDue)?,
         }
-        let head = self.names.get(&version.name);
-        ensure(version.follows(head), Invalid::NotNext)?;
-        ensure(head.is_some() || self.room_for_names()(&version.name), Invalid::TooManyNames)
+        ensure(self.is_next(network, version), Invalid::NotNext)?;
+        ensure(self.room_for_names()(&version.name), Invalid::TooManyNames)
     }
 
     /// Says of one name after another whether it fits, beside the earlier ones. Registers have a quota

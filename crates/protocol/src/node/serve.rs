@@ -2,7 +2,7 @@
 
 use super::Node;
 use super::directory::contacts_of;
-use crate::history::{Intent, MemberRequest};
+use crate::history::{Intent, Invalid, MemberRequest};
 use crate::io::{Origin, RequestId};
 use crate::notice::Swap;
 use crate::wire::{Call, Note, NoteBody, Refusal, Request, Response, custody, fitting};
@@ -105,11 +105,21 @@ impl Node {
             }
             Request::Join(_)
             | Request::Publish(_)
+            | Request::BringBack(_)
             | Request::OwnVotes
             | Request::Confirm { .. } => match &mut self.elder {
                 None if self.phase.is_starting() => Response::Refused(Refusal::Starting),
                 None => Response::Refused(Refusal::NotResponsible),
                 Some(elder) => {
+                    let request = match request {
+                        Request::Publish(new)
+                            if chain.section.is_closed(&chain.network, &new.version) =>
+                        {
+                            return Some(Response::Refused(Refusal::Invalid(Invalid::NotNext)));
+                        }
+                        Request::BringBack(undone) => Request::Publish(undone),
+                        other => other,
+                    };
                     elder.handle_request(&mut chain.cx(now), id, from, request);
                     return None;
                 }

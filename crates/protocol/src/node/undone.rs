@@ -10,8 +10,8 @@
 //! fetches from the holders of its record, to which the later versions point. It forgets the head once none
 //! is left. A name that a split has given to another section it follows by lookups, as no node there may know of it.
 //!
-//! If a name has moved on meanwhile, two versions may have one number, and the node can only tell its owner. If the
-//! name is past that number, it follows the records back to see which of the two is there. It also tells of a version
+//! If a name has moved on meanwhile, it has skipped their numbers, and the node can only tell its owner. It follows
+//! the records back to see whether others have brought the versions back first. It also tells of a version
 //! that stays out, as one does whose grant is revoked, or that follows a record which no node has.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -162,9 +162,12 @@ impl UndoneVersions {
             let seated = section.authority.seats.iter().map(|seat| seat.key);
             let others = seated.filter(|key| *key != cx.key.public());
             let elder = others.cycle().nth(usize::from(cx.address.0[31]) + self.turn % 256);
-            match (self.versions[name].get(&next_number(section, name)), elder) {
+            match (next_version(section, name, &self.versions[name]), elder) {
                 (Some(next), Some(elder)) => {
-                    let request = Request::Publish(next.clone().into());
+                    let request = match section.is_closed(cx.network, &next.version) {
+                        true => Request::BringBack(next.clone().into()),
+                        false => Request::Publish(next.clone().into()),
+                    };
                     self.calls.insert(cx.call(elder, request, TIMEOUT), elder);
                 }
                 _ => self.to_locate.extend(self.missing(cx, name)),
@@ -185,8 +188,11 @@ impl UndoneVersions {
         if let Some((_, record)) = self.traced.get(name) {
             return Some(*record);
         }
-        let next = next_number(section_of(cx, &self.elsewhere, name)?, name);
-        match self.versions.get(name)?.range(next..).next() {
+        let (section, versions) =
+            (section_of(cx, &self.elsewhere, name)?, self.versions.get(name)?);
+        let next = next_number(section, name);
+        match versions.range(next..).next() {
+            _ if next_version(section, name, versions).is_some() => None,
             Some((_, later)) => later.version.towards(next).map(|(_, record)| record),
             None => self.abandoned.names.get(name).map(|newest| newest.record),
         }
@@ -252,6 +258,14 @@ impl UndoneVersions {
             let earlier = undone.and_then(|undone| stamped.version.towards(undone.number));
             // Only captured elders can have taken a record that leads nowhere. It ends the search.
             *traced = earlier.unwrap_or((0, traced.1));
+        } else if section_of(cx, &self.elsewhere, name)
+            .is_some_and(|section| stamped.version.number < next_number(section, name))
+        {
+            // The undone versions skip from one that is no longer the newest.
+            let undone = newest(&self.abandoned, name, &self.versions[name]);
+            self.versions.remove(name);
+            let lost = undone.map(|undone| Event::VersionLost(name.clone(), undone));
+            return lost.into_iter().chain(self.handle_section(cx)).collect();
         } else {
             self.keep(cx, &stamped);
         }
@@ -316,6 +330,17 @@ fn section_of<'a>(
 ) -> Option<&'a Section> {
     let is_own = cx.section.prefix().covers(&name.address(cx.network));
     if is_own { Some(cx.section) } else { elsewhere.get(name) }
+}
+
+/// The one among `versions` that `section` can take now.
+fn next_version<'a>(
+    section: &Section,
+    name: &Name,
+    versions: &'a BTreeMap<u64, StampedVersion>,
+) -> Option<&'a StampedVersion> {
+    let head = section.names.get(name);
+    let (_, next) = versions.range(next_number(section, name)..).next()?;
+    (next.version.follows(head) || next.version.skips_from(head)).then_some(next)
 }
 
 fn next_number(section: &Section, name: &Name) -> u64 {

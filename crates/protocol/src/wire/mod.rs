@@ -155,6 +155,8 @@ pub enum Request {
     Forward { to: PublicKey, request: Forwarded },
     /// Asks an elder to make this its name's newest version. Gives [`Response::Noted`].
     Publish(Box<StampedVersion>),
+    /// The same for a version that a re-founding has undone, and whose number it has closed.
+    BringBack(Box<StampedVersion>),
 }
 
 /// The requests that a node passes on. Their answers are signed, or count for nothing, so it need not be trusted.
@@ -225,7 +227,7 @@ impl Request {
             }
             Self::Read { .. } | Self::Write { .. } => Priority::Reader,
             Self::Consent | Self::Refound { .. } => Priority::Reader,
-            Self::Publish(_) => Priority::Reader,
+            Self::Publish(_) | Self::BringBack(_) => Priority::Reader,
             Self::Entries { .. } => Priority::Spare,
             Self::Custody(request) => request.priority(),
             Self::Forward { request: Forwarded::Confirm { .. }, .. } => Priority::Agreement,

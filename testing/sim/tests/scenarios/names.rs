@@ -2,7 +2,7 @@
 
 use sectionstore_protocol::client::{OpOutcome, PublishError};
 use sectionstore_protocol::history::{Change, Invalid, State};
-use sectionstore_protocol::names::{Head, StampedVersion, Version};
+use sectionstore_protocol::names::{Head, STRIDE, StampedVersion, Version};
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::testing::key;
 use sectionstore_protocol::wire::{Forwarded, Refusal, Reply, Request, Response};
@@ -12,7 +12,7 @@ use sectionstore_sim::{
     Batch, Detail, Direction, Fate, HostId, Kind, Message, Op, Setup, World, chaos, millis, secs,
 };
 
-use crate::refounding::{approve, approve_as, behead, deliver, quarters, replace};
+use crate::refounding::{approve, approve_as, approve_closing, behead, deliver, quarters, replace};
 use crate::revocation::revoke;
 use crate::words::*;
 
@@ -23,11 +23,19 @@ fn end(world: &mut World, op: Op) -> Result<Head, PublishError> {
 
 /// Saves the next version's record, and has it decided.
 pub fn publish(world: &mut World, client: HostId, name: &str, chain: &mut Vec<StampedVersion>) {
-    let stamped = world.cast().version(name, chain.last().map(|last| &last.version), "link");
+    let stamped = sign(world, name, chain.last().map(|last| &last.version), "link");
     world.write(client, stamped.chunk()).unwrap();
     let op = world.begin_publish(client, stamped.clone());
     assert_eq!(end(world, op), Ok(stamped.version.head()));
     chain.push(stamped);
+}
+
+/// The version after `previous`, with the number that the name's section gives it.
+fn sign(world: &World, name: &str, previous: Option<&Version>, link: &str) -> StampedVersion {
+    let (network, grant) = (world.network(), world.cast().grant_for(name));
+    let name = name.parse::<Name>().unwrap();
+    let closed = world.history().section(&name.address(network)).closed_numbers(network, &name);
+    grant.version_above(network, closed, previous, link.to_owned().into(), 0).unwrap()
 }
 
 /// The versions of `name` in the true history, the oldest first.
@@ -223,10 +231,10 @@ fn versions_that_a_re_founding_has_undone_are_brought_back_one_by_one() {
     assert_eq!(head(&mut world, "maps"), Some(chain[0].version.head()));
 
     let anyone = world.add_client();
-    let op = world.begin_publish(anyone, chain[2].clone());
+    let op = world.begin_bring_back(anyone, chain[2].clone());
     assert_eq!(end(&mut world, op), Err(PublishError::Refused(Invalid::NotNext)));
     for stamped in &chain[1..] {
-        let op = world.begin_publish(anyone, stamped.clone());
+        let op = world.begin_bring_back(anyone, stamped.clone());
         assert_eq!(end(&mut world, op), Ok(stamped.version.head()));
     }
 }
@@ -337,7 +345,7 @@ fn refounded_behind_its_versions() -> (World, Vec<StampedVersion>, Vec<HostId>) 
     await_removal(&mut world, &survivors);
     (0..2).for_each(|_| publish(&mut world, client, "maps", &mut chain));
     publish(&mut world, client, "plans", &mut Vec::new());
-    let entry = approve(&mut world, &section, &survivors);
+    let entry = approve_closing(&mut world, &section, &survivors, 1, &["plans"]);
     deliver(&mut world, entry, survivors[0]);
     await_removal(&mut world, &away);
     assert_eq!(head(&mut world, "maps"), Some(chain[0].version.head()));
@@ -361,7 +369,9 @@ fn versions_come_back_with_the_nodes_that_have_decided_them() {
 #[test]
 fn versions_come_back_although_those_nodes_restart_after_they_have_yielded() {
     let (mut world, chain, away) = refounded_behind_its_versions();
-    let unheard = world.drop_messages(|e| matches!(e.message.request(), Some(Request::Publish(_))));
+    let unheard = world.drop_messages(|e| {
+        matches!(e.message.request(), Some(Request::Publish(_) | Request::BringBack(_)))
+    });
     world.heal();
     world.calm_down();
     away.iter().for_each(|node| world.restart(*node));
@@ -369,13 +379,80 @@ fn versions_come_back_although_those_nodes_restart_after_they_have_yielded() {
     assert_back(&mut world, &chain);
 }
 
-/// Two acknowledged versions then have one number.
+/// The old elders have acknowledged `maps@2` and `plans@1`, and the new ones know of neither.
+#[test]
+fn a_re_founding_gives_no_number_a_second_time() {
+    let (mut world, chain, _) = refounded_behind_its_versions();
+    let client = world.add_client();
+    for (name, previous) in [("maps", Some(&chain[0].version)), ("plans", None)] {
+        // As an older program signs it, or a publisher who began before the re-founding.
+        let op = world.begin_publish(client, world.cast().version(name, previous, "other"));
+        assert_eq!(end(&mut world, op), Err(PublishError::Refused(Invalid::NotNext)), "{name}");
+
+        let next = sign(&world, name, previous, "other");
+        let op = world.begin_publish(client, next);
+        assert_eq!(end(&mut world, op).map(|head| head.number), Ok(STRIDE + 1));
+    }
+    let mut later = Vec::new();
+    publish(&mut world, client, "granted-later", &mut later);
+    assert_eq!(later[0].version.number, 1);
+
+    let undone = await_return(&mut world, &chain);
+    assert!(world.missed_versions.contains(&undone));
+    assert_eq!(head(&mut world, "maps").map(|head| head.number), Some(STRIDE + 1));
+}
+
+/// Open: journal/bug-refounding-drops-versions.md. The rival has lost a race for number 2 behind the cut.
+#[test]
+#[should_panic(expected = "maps@2 has a second meaning")]
+fn a_record_that_was_never_decided_is_not_brought_back() {
+    let (mut world, chain, _) = refounded_behind_its_versions();
+    let (client, rival) =
+        (world.add_client(), world.cast().version("maps", Some(&chain[0].version), "rival"));
+    let op = world.begin_bring_back(client, rival);
+    assert!(end(&mut world, op).is_err(), "maps@2 has a second meaning");
+}
+
+/// The second re-founding undoes a version that has skipped numbers, and maybe has another brought back first.
+#[test]
+fn a_version_that_has_skipped_numbers_comes_back_after_a_second_re_founding() {
+    for is_overtaken in [false, true] {
+        let (mut world, chain, first_away) = refounded_behind_its_versions();
+        first_away.iter().for_each(|node| world.kill(*node));
+        world.heal();
+        world.grow(7);
+        world.calm_down();
+        let (client, section, mut survivors) = (world.add_client(), root(&world), adults(&world));
+        survivors.truncate(4);
+        let away =
+            Vec::from_iter(world.members(&section).into_iter().filter(|n| !survivors.contains(n)));
+        world.partition(&[&away[..], &[client]].concat(), Direction::Both);
+        await_removal(&mut world, &survivors);
+        let skipping = sign(&world, "maps", Some(&chain[0].version), "skipping");
+        let op = world.begin_publish(client, skipping.clone());
+        assert_eq!(end(&mut world, op).map(|head| head.number), Ok(STRIDE + 1));
+        let entry = approve_as(&mut world, &section, &survivors, 2);
+        deliver(&mut world, entry, survivors[0]);
+        await_removal(&mut world, &away);
+        if is_overtaken {
+            let anyone = world.add_client();
+            let op = world.begin_bring_back(anyone, chain[1].clone());
+            assert_eq!(end(&mut world, op), Ok(chain[1].version.head()));
+        }
+        await_return(&mut world, &chain);
+        let newest = if is_overtaken { &chain[1] } else { &skipping };
+        assert_eq!(head(&mut world, "maps"), Some(newest.version.head()));
+        assert_eq!(world.missed_versions.contains(&skipping.version.address()), is_overtaken);
+    }
+}
+
+/// Open: journal/bug-refounding-drops-versions.md. Its number then leads to no version.
 #[test]
 #[should_panic(expected = "the acknowledged version 2 is not in its name's history")]
 fn versions_come_back_although_their_name_has_moved_on() {
     let (mut world, chain, _) = refounded_behind_its_versions();
-    let (client, other) =
-        (world.add_client(), world.cast().version("maps", Some(&chain[0].version), "other"));
+    let client = world.add_client();
+    let other = sign(&world, "maps", Some(&chain[0].version), "other");
     let op = world.begin_publish(client, other.clone());
     assert_eq!(end(&mut world, op), Ok(other.version.head()));
     world.heal();
@@ -506,9 +583,13 @@ fn owners_hear_of_a_lost_version_whose_name_is_past_its_number_and_of_no_other()
     for is_brought_back in [false, true] {
         let (mut world, chain, _) = refounded_behind_its_versions();
         let (client, mut last) = (world.add_client(), chain[0].version.clone());
+        for undone in chain[1..].iter().filter(|_| is_brought_back) {
+            let op = world.begin_bring_back(client, undone.clone());
+            assert_eq!(end(&mut world, op), Ok(undone.version.head()));
+            last = undone.version.clone();
+        }
         for _ in 0..12 {
-            let link = if is_brought_back { "link" } else { "other" };
-            let next = world.cast().version("maps", Some(&last), link);
+            let next = sign(&world, "maps", Some(&last), "other");
             let op = world.begin_publish(client, next.clone());
             assert_eq!(end(&mut world, op), Ok(next.version.head()));
             last = next.version;

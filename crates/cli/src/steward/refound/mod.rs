@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream};
 use sectionstore_client::Client;
 use sectionstore_protocol::history::{Entry, RefoundingProposal, Section};
 use sectionstore_protocol::wire::{Reply, Request};
-use sectionstore_protocol::{Contact, Peer, Prefix, codec};
+use sectionstore_protocol::{Contact, Name, Peer, Prefix, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -22,6 +22,7 @@ use tokio::time::sleep;
 
 use self::gather::{Gatherer, SECTIONS_AT_ONCE, ask};
 use super::folder::{RootKey, Steward, StewardDir};
+use super::ledger;
 use crate::access::Access;
 use crate::console::{Console, count, note, program, quoted};
 use crate::secret;
@@ -175,12 +176,17 @@ impl Args {
         let mut number =
             ready().map(|plan| plan.least_number.saturating_sub(1)).fold(used, u32::max);
 
+        // The stopped states lack a name whose every version is undone.
+        let granted = ledger::read(&self.folder.dir)?.into_iter().filter_map(|entry| entry.name);
+        let granted = granted.map(|name| name.parse()).collect::<Result<Vec<Name>, _>>();
+        let granted = granted.context("a name in the ledger is damaged")?;
+
         ready().for_each(|plan| explain(&plan.what));
         if ready().next().is_some() {
             note(
                 "A re-founding cannot be undone, and is outside the promises of one history and no \
                  stale authority: whatever the old elders\nhave decided since is dropped, and chunks \
-                 that only absent nodes have are missing until they return.",
+                 that only absent nodes have are missing until they return. Its collections skip the\nnumbers that the old elders may have given: the next version of each is above a thousand million.",
             );
             ensure!(self.yes, "nothing was signed: if the elders will never return, add --yes");
         }
@@ -194,7 +200,8 @@ impl Args {
                 "it would seat a node whose invite is revoked: announce that, and gather again"
             );
             number = number.checked_add(1).context("the numbers are used up")?;
-            let what = (what.approve(&steward.network, &root, number))
+            let names = what.names().chain(&granted);
+            let what = (what.approve_closing(network, &root, number, names, &contacts))
                 .context("the consents do not hold for this network: gather again")?;
             Ok(Plan { what, least_number, contacts, others })
         };

@@ -1,7 +1,8 @@
 //! Which versions an entry may have, and where names go.
 
 use super::*;
-use crate::names::{StampedVersion, Version, most_names};
+use crate::names::{STRIDE, StampedVersion, Version, most_names};
+use crate::{Contact, Release};
 
 fn publish(versions: &[&StampedVersion]) -> Change {
     let versions = versions.iter().copied().cloned().collect();
@@ -128,4 +129,52 @@ fn a_change_that_would_not_fit_a_message_is_invalid() {
         Some(cast.certify(Draft { header, change: Change::empty().into() }).certified);
     let commit = absorb(&cast, &zero, &sealed);
     assert_eq!(judge(&cast, &zero, commit), Err(Invalid::BadBatch));
+}
+
+#[test]
+fn a_version_skips_only_the_numbers_that_an_order_has_closed_and_only_from_protocol_5() {
+    let (mut cast, section) = grown(SMALL, 5);
+    let first = cast.version("maps", None, "one");
+    let section = next(&cast, &section, publish(&[&first]));
+    let (proposal, network) = (cast.proposal(&section, 1..5), &cast.network);
+    let approve = |names: &[_], protocols: [u32; 2]| {
+        let contacts = protocols.map(|protocol| {
+            let release = Release { protocol, ..Release::OWN };
+            Contact::running(network, &key("node", 1), Default::default(), 1, release)
+        });
+        proposal.approve_closing(network, cast.root(), 3, names, &contacts).unwrap()
+    };
+    let maps = std::slice::from_ref(&first.version.name);
+    // 0.3.0 closes no numbers, and cannot judge a skip.
+    let (order, bare, old) = (approve(maps, [5, 5]), approve(&[], [5, 5]), approve(maps, [5, 4]));
+    let after = |order: &Entry| section.advance(network, order).unwrap().remove(0);
+    let skipping = |name, strides, previous: Option<&Version>| {
+        let grant = cast.grant_for(name);
+        grant.version_above(network, strides * STRIDE, previous, "two".into(), 0).unwrap()
+    };
+    let second = skipping("maps", 3, Some(&first.version));
+    assert_eq!(after(&order).closed_numbers(network, &first.version.name), 3 * STRIDE);
+    for unclosed in [&section, &after(&old), &after(&bare)] {
+        assert_eq!(judge(&cast, unclosed, publish(&[&second])), Err(Invalid::NotNext));
+    }
+    let rival = cast.version("maps", None, "rival").version;
+    for wrong in [
+        skipping("maps", 4, Some(&first.version)),
+        skipping("maps", 3, Some(&rival)),
+        skipping("maps", 3, None),
+        skipping("plans", 3, None),
+    ] {
+        assert_eq!(judge(&cast, &after(&order), publish(&[&wrong])), Err(Invalid::NotNext));
+    }
+
+    let mut section = next(&cast, &after(&order), publish(&[&second]));
+    let mut last = second.version.clone();
+    for _ in 0..9 {
+        let later = skipping("maps", 3, Some(&last));
+        (section, last) = (next(&cast, &section, publish(&[&later])), later.version);
+        assert_eq!(last.towards(1), Some((3 * STRIDE, first.version.address())));
+    }
+    assert_eq!(last.number, 3 * STRIDE + 10);
+    let again = skipping("maps", 3, Some(&first.version));
+    assert_eq!(judge(&cast, &section, publish(&[&again])), Err(Invalid::NotNext));
 }
