@@ -11,6 +11,8 @@ And a map that obeyed the order before the merge raises one when it looks the ot
 
 **The way out** is the same as if the section had not split: re-found the parent.
 
+To believe only proofs [does not end these alarms either](bug-refound-after-a-merge.md#the-last-attempt-believe-only-proofs).
+
 ## The fix that failed
 
 It had two parts, in 40 lines. A map that obeyed an order dropped the alarm that this order had raised. And a map that had obeyed it before followed a proof through the merge in a copy of itself. If that split again, it kept only the half of the elders who had committed the merge,

@@ -204,3 +204,31 @@ It still takes a whole quorum of liars and two re-foundings. No fix was tried. T
 
 By reading, no honest merge loses an order or its permit by those fixes. But only the commit is guarded. A captured side that seals two generations short of a multiple of a thousand million leaves the merged section
 no second entry that a map accepts, until it is re-founded. That was so before, was not run, and is within what [a merge with a captured section](../SECURITY.md#the-odds-that-a-section-is-captured) gives away.
+
+## The last attempt: believe only proofs
+
+**The idea.** A state's list of re-foundings is its elders' own word, and all three lies above are lies in that list. So let no map read it. A map gives each anchor a *lineage*: the orders that its own proofs have led through, on both sides of every merge.
+A section counts under a re-founded prefix only if its lineage has that order, or higher ones. A model of this had no two owners in 40,000 histories. But its root signed a point for every prefix at once, and it dropped no proofs.
+The first was rejected, as the root would have to sign each month and a running network could not be upgraded to it. The second is not so in a real network.
+
+**It was built:** [the patch](patches/lineage-by-proofs.patch) has 83 lines, on top of the commit "net: follow what iroh 1.6 has renamed". It left one question, which decided the matter. A map that starts from a checkpoint, as every new party's does, has followed no proof, and so has no lineage.
+The patch tries the three possible answers, by `UNPROVED`. Each ran against the 118 tests of the map and of orders, with the five expected failures of this bug and of [W27](bug-alarm-after-a-merge-and-a-split.md) among them.
+
+| an anchor without a lineage has obeyed | expected failures that pass | other tests that fail | how they fail |
+|---|---|---|---|
+| every order up to its generation | 3: all three lies | 3 | Two owners, with no liar. The random histories find that too. |
+| no order | 2: not the hidden order | 5 | A replay of any old order stops a sound section, or alarms a sound map. |
+| what its state lists | 2: not the hidden order | 0 | Both lies work again if the tests' map starts from a checkpoint (`CHECKPOINTED`). |
+
+All three pass the simulator's 59 scenarios of re-foundings, names and notices. The first also passed 200 seeds of the sweep, from 7700000, but the sweep makes no re-founding. So only the map's tests can tell them apart.
+With maps that follow every step from the genesis (`FOLLOWED`), the first passes the random histories. So the rule is sound where the proofs exist, as the model said.
+
+**Why no answer can do.** Take a merged state whose list lacks order 1, and whose generation is past it. In one history it has merged past the order, and must stop. In the other it has obeyed, its captured side has hidden that, and it must go on.
+A map from a checkpoint after the merge sees the same in both but for hashes. The steps that would tell are dropped after a month, while an order can be replayed for ever.
+
+**Why the third answer was not landed,** although it breaks nothing. It would turn two expected failures green and leave the bug: it helps only a node that has followed both sides itself, and the section stops only if over a third of its elders are such nodes.
+It deletes no rule, as the list stays for all others, and a lineage that outlasts a restart needs a new stored format. Our wrong guess was that the list's rules could go. They are about sections that have merged past an order, and a lineage only replaces their input.
+
+**The other two are untouched by it.** W27's alarm is true: the section did merge past the order, and a lineage shows just that. And the list cannot leave the order, which would end the limit of 4,000, while maps of 0.3.0 read it.
+
+**What would close it** is a checkpoint that names the orders behind each point, and a second key that has followed the proofs before it signs. That moves the trust from a section to the checkpoint's keys, and changes a format. It was not tried.
