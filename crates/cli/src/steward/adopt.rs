@@ -67,7 +67,7 @@ fn grant(Steward { network, key, .. }: &Steward) -> Grant {
 }
 
 fn report(found: &Unlisted, console: Console) -> Result<()> {
-    let Unlisted { records, loose, has_more, incomplete } = found;
+    let Unlisted { records, loose, has_more, scarce, incomplete } = found;
     let words = |links: &[Link]| Vec::from_iter(links.iter().map(Link::to_string));
     let mut text = format!(
         "Not listed: {} (folders and large files), and {} (small files, or pieces of them).",
@@ -80,8 +80,15 @@ fn report(found: &Unlisted, console: Console) -> Result<()> {
             count(incomplete.len(), "record")
         );
     }
+    if *scarce > 0 {
+        text += &format!(
+            "\nLeft out: {} that fewer than four members have. Run this again once `audit` passes.",
+            count(*scarce, "loose chunk")
+        );
+    }
     let json = json!({
         "records": words(records), "loose": words(loose), "incomplete": words(incomplete), "has_more": has_more,
+        "scarce": scarce,
     });
     console.report(&json, text)
 }

@@ -36,6 +36,8 @@ use crate::{Client, Error, FileLink, Link, Reader, Root, Sparing};
 const RECORDS_IN_A_WALK: usize = 16_384;
 /// The loose chunks that one adoption takes: 100 MiB of links, and half a day of a register's versions.
 const MOST_LOOSE: usize = 1 << 20;
+/// Each has many small reads under way, and one with a lost page must not hold up the others.
+const REGISTERS_AT_ONCE: usize = 16;
 /// Each reads a byte, or the manifests of one record.
 const CHECKS_AT_ONCE: usize = 64;
 
@@ -61,6 +63,8 @@ pub struct Unlisted {
     pub loose: Vec<Link>,
     /// Whether there are more loose chunks than those.
     pub has_more: bool,
+    /// How many loose chunks are left out, as fewer than four members have them just now.
+    pub scarce: usize,
     /// Records that lack chunks. They are being saved, or were never finished, or have had a loss.
     pub incomplete: Vec<Link>,
 }
@@ -148,20 +152,19 @@ impl Nameless {
         heads: &BTreeMap<Name, Head>,
     ) -> Result<Vec<Address>, Error> {
         let mut unread = Vec::new();
-        for (register, head) in heads {
-            let (mut pages, mut links) = (self.reader.pages(register, head, None), Vec::new());
-            while let Some(page) = pages.next().await {
-                // A thief's register must not keep what is no list from being taken down.
-                self.needed.extend(page.list.filter(|_| page.links.is_ok()));
-                self.needed.insert(page.record);
-                match page.links {
-                    Ok(more) => links.extend(more),
-                    Err(Error::Unavailable(chunk)) => unread.push(chunk),
-                    Err(Error::Closed) => return Err(Error::Closed),
-                    Err(_) => {}
-                }
+        let pages =
+            heads.iter().map(|(register, head)| self.reader.pages(register, head, None).boxed());
+        let mut pages = stream::iter(pages).flatten_unordered(REGISTERS_AT_ONCE);
+        while let Some(page) = pages.next().await {
+            // A thief's register must not keep what is no list from being taken down.
+            self.needed.extend(page.list.filter(|_| page.links.is_ok()));
+            self.needed.insert(page.record);
+            match page.links {
+                Ok(links) => self.listed.entry(page.register).or_default().extend(links),
+                Err(Error::Unavailable(chunk)) => unread.push(chunk),
+                Err(Error::Closed) => return Err(Error::Closed),
+                Err(_) => {}
             }
-            self.listed.insert(register.clone(), links);
         }
         self.needed.iter().for_each(|chunk| self.stock.mark(chunk, Mark::Opened));
         Ok(unread)
@@ -177,18 +180,16 @@ impl Nameless {
         });
 
         // It has been adopted, and has turned out to be a piece of a file or a thief's work.
-        let mut pieces = HashSet::new();
-        for line in lines {
-            match target(line) {
-                None => pieces.extend(&line.known),
-                Some(link @ Link::File(file))
-                    if file.top.len() > 1 && !self.listed.values().any(|it| it.contains(link)) =>
-                {
-                    let last = self.reader.chunks_around(file, file.bytes.saturating_sub(1)).await;
-                    pieces.extend(last.unwrap_or_else(|_| file.top.clone()));
-                }
-                Some(_) => {}
-            }
+        let sets = lines.iter().filter(|line| target(line).is_none());
+        let mut pieces = HashSet::<Address>::from_iter(sets.flat_map(|line| line.known.clone()));
+        let mut cut = HashSet::<&Link>::from_iter(lines.iter().filter_map(target));
+        cut.retain(|link| link.top().len() > 1);
+        // A publisher could otherwise make a file of other people's, and have those taken down with it.
+        self.listed.values().flatten().for_each(|listed| _ = cut.remove(listed));
+        for link in cut {
+            let Link::File(file) = link else { continue };
+            let last = self.reader.chunks_around(file, file.bytes.saturating_sub(1)).await;
+            pieces.extend(last.unwrap_or_else(|_| file.top.clone()));
         }
         for register in seeking.adopters.iter().map(Name::register) {
             if let Some(adopted) = self.listed.get_mut(&register) {
@@ -255,9 +256,13 @@ impl Nameless {
             [Mark::Opened, Mark::Data].iter().all(|mark| !stock.is(address, *mark))
                 && takedowns.of(address).is_none()
         };
-        // A chunk that so few have was never acknowledged, or is being repaired and is taken the next time.
-        let is_wanted = |chunk: &Stored| is_loose(chunk) && chunk.doubtful_listers().is_none();
-        let mut loose = stock.chunks()?.filter(|chunk| chunk.as_ref().map_or(true, is_wanted));
+        // A chunk that so few have is made up, was never acknowledged, or is being repaired.
+        let mut is_wanted = |chunk: &Stored| {
+            let (is_loose, is_scarce) = (is_loose(chunk), chunk.doubtful_listers().is_some());
+            found.scarce += usize::from(is_loose && is_scarce);
+            is_loose && !is_scarce
+        };
+        let mut loose = stock.chunks()?.filter(|chunk| chunk.as_ref().map_or(true, &mut is_wanted));
         let links = stream::iter(loose.by_ref().take(MOST_LOOSE)).map_ok(|it| measure(reader, it));
         found.loose = links.try_buffered(CHECKS_AT_ONCE).try_collect().await?;
         found.has_more = loose.next().is_some();

@@ -5,7 +5,7 @@
 //!
 //! A walk that fails leaves chunks unmarked. Those may then pass for records, which errs towards sparing.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -63,17 +63,21 @@ impl Search<'_> {
         names: &BTreeMap<Name, Head>,
         known: impl Stream<Item = &Link>,
     ) -> Result<(Vec<Stray>, Vec<Address>), Error> {
-        let mut versions = BTreeMap::new();
+        let (mut versions, mut missed) = (BTreeMap::new(), Vec::new());
         for (name, head) in names {
             let History { records, links } = History::read(self.reader, head, None).await?;
             records.values().for_each(|record| self.stock.mark(record, Mark::Opened));
             let links = links.into_iter().filter_map(|(number, link)| Some((number, link.ok()?)));
             let links = BTreeMap::from_iter(links);
-            self.mark_links(stream::iter(links.values())).await?;
+            missed.extend(self.mark_links(stream::iter(links.values())).await?);
             versions.insert(name, links);
         }
-        self.mark_links(known).await?;
+        missed.extend(self.mark_links(known).await?);
         let Swept { mut manifests, drafts, mut unread, .. } = self.sweep().await?;
+        // A part of what is known does not become a record by having been away for a moment.
+        let missed = HashSet::<Address>::from_iter(missed);
+        let back = manifests.iter().filter(|(manifest, _)| missed.contains(manifest));
+        back.for_each(|(manifest, _)| self.stock.mark(manifest, Mark::Opened));
         manifests.retain(|(manifest, _)| !self.stock.is(manifest, Mark::Opened));
         unread.retain(|chunk| self.may_be_a_stray(chunk));
 
@@ -98,14 +102,15 @@ impl Search<'_> {
         Ok((strays, unread))
     }
 
-    async fn mark_links(&self, links: impl Stream<Item = &Link>) -> Result<(), Error> {
-        let tops = links.map(|link| Ok(Branch::top(self.reader.shape(), link).unwrap_or_default()));
-        tops.try_for_each_concurrent(WALKS_AT_ONCE, |tops| self.mark(self.reader, tops)).await
+    async fn mark_links(&self, links: impl Stream<Item = &Link>) -> Result<Vec<Address>, Error> {
+        let tops = links.map(|link| Branch::top(self.reader.shape(), link).unwrap_or_default());
+        let walks = tops.map(|tops| self.mark(self.reader, tops));
+        walks.buffer_unordered(WALKS_AT_ONCE).try_concat().await
     }
 
-    /// Marks `tops` and all under them, as far as they can be read.
-    async fn mark(&self, reader: &Reader, tops: Vec<Branch>) -> Result<(), Error> {
-        let bounds = Bounds::default();
+    /// Marks `tops` and all under them, as far as they can be read. Gives the manifests that no node has given.
+    async fn mark(&self, reader: &Reader, tops: Vec<Branch>) -> Result<Vec<Address>, Error> {
+        let (bounds, missed) = (Bounds::default(), Mutex::new(Vec::new()));
         let meet = |mut branches: Vec<Branch>| {
             let data = branches.iter().filter(|branch| branch.is_data());
             data.for_each(|branch| self.stock.mark(&branch.address(), Mark::Data));
@@ -121,12 +126,16 @@ impl Search<'_> {
                     Ok(meet(branches(reader.shape(), below)))
                 }
                 Err(Error::Closed) => Err(Error::Closed),
-                Err(_) => Ok(Vec::new()),
+                Err(cause) => {
+                    lock(&missed)
+                        .extend(matches!(cause, Error::Unavailable(_)).then(|| branch.address()));
+                    Ok(Vec::new())
+                }
             }
         };
         match walk(meet(tops), &visit).await {
-            Err(Error::TooVast) => Ok(()),
-            walked => walked,
+            Ok(()) | Err(Error::TooVast) => Ok(std::mem::take(&mut lock(&missed))),
+            Err(cause) => Err(cause),
         }
     }
 
@@ -173,7 +182,7 @@ impl Search<'_> {
     ) -> Result<(), Error> {
         if let Some((link, below)) = as_manifest(reader.shape(), address, bytes) {
             lock(swept).manifests.push((address, link));
-            return self.mark(reader, below).await;
+            return self.mark(reader, below).await.map(drop);
         } else if let Ok(Version { name, number, link, .. }) = codec::decode(bytes) {
             lock(swept).drafts.extend(codec::decode(&link).map(|link| (link, (name, number))));
         } else if !register::is_list(bytes) {

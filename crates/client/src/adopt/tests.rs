@@ -178,6 +178,23 @@ async fn what_edits_and_lost_races_have_left_behind_spares_nothing_from_a_withdr
     assert_eq!((found.records, found.loose), (Vec::new(), Vec::new()));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_part_of_a_version_that_is_away_for_a_moment_is_no_record() {
+    let mut store = Store::new();
+    let scan = store.file(10).await;
+    let part = store.folder(&[("scan", &scan)]);
+    store.decide(store.memory.save_version("maps", None, &store.folder(&[("box", &part)])));
+    store.memory.state().unavailable.insert(part.top()[0]);
+    store.memory.state().delay = Duration::from_secs(2);
+    // After the reads of the version, of its top page and of the part.
+    let comes_back = async {
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        store.memory.state().unavailable.clear();
+    };
+    let found = tokio::join!(store.unlisted(), comes_back).0.unwrap();
+    assert_eq!((found.records, found.loose), (Vec::new(), Vec::new()));
+}
+
 #[tokio::test]
 async fn a_stored_chunk_that_cannot_be_read_is_a_doubt_until_it_is_given_up() {
     let mut store = Store::new();
