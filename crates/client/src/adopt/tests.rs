@@ -205,3 +205,13 @@ async fn a_stored_chunk_that_cannot_be_read_is_a_doubt_until_it_is_given_up() {
     let given_up = store.find(&[], &seeking(&[])).await.unread_in;
     assert!(store.find(&[], &Sparing { given_up, ..seeking(&[]) }).await.doubt.is_none());
 }
+
+/// The network holds the same bytes whether or not that file was also saved by itself.
+#[tokio::test]
+#[should_panic(expected = "the small file is taken down")]
+async fn an_unlisted_small_file_is_spared_although_a_withdrawn_folder_has_it_too() {
+    let mut store = Store::new();
+    let saved = store.file(10).await;
+    let covered = store.covered(whole(&store.folder(&[("copy", &saved)])), &seeking(&[])).await;
+    assert!(!covered.contains(&saved.top()[0]), "the small file is taken down");
+}

@@ -70,6 +70,24 @@ fn a_purge_spares_a_record_that_was_saved_after_the_withdrawal() -> Result<()> {
     archive.has_bag(&b, "b")
 }
 
+/// Only its note shows that the file has been saved by itself.
+#[test]
+fn a_purge_waits_for_the_note_of_a_small_upload() -> Result<()> {
+    let archive = Archive::of(start("--nodes 5 --elders 4 --chunk-kib 4"), &[])?;
+    let (shell, dev) = (&archive.shell, archive.network.dev()?);
+    archive.bag("a")?;
+    let a = shell.run("put a")?;
+    let (url, token) = (&dev.gateways[0].url, &dev.token);
+    let upload = format!("curl -sf -H 'Authorization: Bearer {token}' {url}/upload -T");
+    shell.script(&format!("echo first | {upload} - -X POST"))?;
+    let uploaded = shell.script(&format!("{upload} a/bagit.txt -X POST"))?;
+    let uploaded: serde_json::Value = serde_json::from_str(&uploaded)?;
+    shell.run(&format!("steward withdraw {a} --yes"))?;
+    assert!(shell.run("steward purge 1 --yes")?.contains("deletes 8 chunks"));
+    archive.steward("withdraw --undo 1")?;
+    archive.has(uploaded["address"].as_str().unwrap(), "a/bagit.txt")
+}
+
 #[test]
 fn adopted_records_spare_even_from_inside_and_can_be_purged_themselves() -> Result<()> {
     let archive = Archive::new(&[])?;
