@@ -40,4 +40,13 @@ A withdrawal has to choose too. A scan that was saved by itself, and then in a b
 
 ## Cost
 
-COST
+Five nodes on loopback, on a busy machine, one run each. The old program had saved the records. The large case adds an unlisted folder of 30,000 small files.
+
+| | 0.3.0 | now, three small folders | now, large |
+|---|---|---|---|
+| `withdraw` | 0.1 s | 0.1 s | 1.9 s, and 0.4 s once adopted |
+| `adopt` | | 0.1 s | 2.4 s |
+| `purge`, without its wait | 0.05 s | | 2 to 3 s |
+
+No command took over 42 MB. At 60 million chunks each search fetches about 24 GB of lists (calculated, with eleven copies), so an urgent withdrawal there needs `--force`.
+Asking each member only for the addresses that it is closest to would cut that, and was not built.
