@@ -135,12 +135,15 @@ impl Monitor {
 
     /// Ends only when the client does.
     pub async fn run(&self) -> Result<Infallible, Error> {
+        // The map grows from the ticket's first node meanwhile, and a visitor must not be shown that one.
+        let warm_at = Instant::now() + DRAW_EVERY;
         let drawing = async {
             loop {
                 let traffic = self.client.stats().await?;
                 self.known().traffic = traffic;
                 self.known().forget_if_unseen();
-                if self.is_watched() || self.known().draw_at <= Instant::now() {
+                let now = Instant::now();
+                if now < warm_at || self.is_watched() || self.known().draw_at <= now {
                     self.check_release().await?;
                     self.draw(self.client.map().await?);
                 }

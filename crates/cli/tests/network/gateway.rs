@@ -265,7 +265,7 @@ fn a_gateway_whose_grant_is_revoked_does_not_say_to_try_again() -> Result<()> {
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn the_page_does_not_say_sound_while_the_copies_of_dead_nodes_are_missing() -> Result<()> {
-    let network = start("--nodes 14 --elders 7");
+    let network = start("--nodes 14 --elders 7 --spares 6");
     let (curl, (_, chunks)) = (Curl::at(&network)?, network.fill(20, CHUNK as u64, 11)?);
     let is_sound =
         || Ok::<_, anyhow::Error>(curl.ask("/network", &[])?.text().contains("badge sound"));
