@@ -2,7 +2,7 @@
 
 **L10. Partly fixed.** Elders that were restored from backups voted before they had caught up, so two publishers were each acknowledged for one version.
 
-Still open: a node cannot notice that its whole disk has gone back, as with a snapshot of a machine, so more than a third of a section's elders restored in that way can still fork it, as can two thirds of them restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding; and a re-founded section waits for a dead elder if the others had been restored, and were cleared to vote only after the last entry before the re-founding. Expected to fail: `more_than_f_elders_that_come_back_from_snapshots_fork_nothing`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, `a_re_founded_section_of_former_copies_goes_on_although_one_of_them_dies`.
+Snapshots, which a node cannot notice, are now met by [a wait after every start](roll-call.md). Still open: more than a third of a section's elders restored in that way can fork it if over two thirds of its adults know of nothing later, as can two thirds of the elders restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding; and a re-founded section waits for a dead elder if the others had been restored, and were cleared to vote only after the last entry before the re-founding. Expected to fail: `snapshots_fork_nothing_although_over_two_thirds_of_the_adults_have_missed_the_entry`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, `a_re_founded_section_of_former_copies_goes_on_although_one_of_them_dies`.
 
 ## How it showed
 
@@ -78,6 +78,7 @@ Each case is a pair of runs that look the same to the restored elders. The promi
 **A file system that has itself gone back:** a snapshot of a machine, an image of a disk, or the original disk after its copy has run. In the first run, three elders were switched off at the time of the snapshot, two others were cut off from then on, and the last two and the other
 members have died. Five honest elders reach each other, so they must go on. In the second, the three went on, decided an entry with the last two, and were rolled back, and those who know of the entry are cut off. The five have the same disks in both, bit for bit, and get the same messages. Their clocks are the same too.
 To treat every restart as a restore would stop the second run, and the first with it: a section would not come back from a power cut in which one elder had died ([we tried it](#the-second-attack)). Such an elder still asks a quorum for its votes, catches up with any member that is further on, and counts among the f.
+(This argument was wrong to demand the first run: [elders now wait for the adults](roll-call.md).)
 The same goes for a node whose owner vouches for a backup, and for a section of which every node is restored.
 
 **A quorum of copies.** In the first run, five elders have false alarms, and one member without a seat has died. Every elder answers, so they must go on. In the second, the five had decided an entry by themselves, and told only that member, which is now cut off.

@@ -1,0 +1,74 @@
+# Every start may be from a snapshot
+
+A node that has restarted signs no vote, "ready" or confirmation until over two thirds of its section's adults have answered it and claimed no later entry.
+A sole elder waits for its owner's word, half of which lies outside its folder. That ends the two forks that real disk images had shown, and makes the others need most of a section on the stale side.
+
+## The problem
+
+`snapshot-seven` cuts six elders of 19 off, decides a version, and starts seven others beside the six, from images of their disks. `snapshot-founder` starts the founder
+from an image made before its first start. On 0.3.0 the first forked in 2 runs of 2, and the second, which is a race, in 2 of 4.
+[The earlier proof](bug-old-disks-fork-the-history.md#why-no-fix-is-possible) that nothing helps assumed that a bare quorum must restart with every other member dead. Nobody had promised that.
+
+## Whom to wait for
+
+| rule | result |
+|---|---|
+| Half of the adults | The stale side of `snapshot-seven` has 17 of 30. The simulator's old case had 5 of 16, and would have passed. By a model that counts heads, 77% of such partitions still fork. |
+| **Over two thirds of the adults** | 0.9% by that model. `seven_elders_from_snapshots…` holds with 17 and 20 of 30, and forks with 21. |
+| Two thirds of all members | Newcomers that stay away could never be removed (`newcomers_that_stay_away…`). |
+| That, or f+1 elders that confirm | Not built. It is sound without liars, and would end more waits. But one liar, or one wrong `node vouch`, beside the six that were cut off would clear every snapshot. |
+
+The question is a `Ping`, which 0.3.0 answers with its tip. Only a `Pong` counts, as a busy transport refuses in the caller's own tip.
+
+## The attack on the design
+
+- **A third of the adults are dead, and the other elders are a quorum.** They remove the dead. So answers are kept across entries, and counted against the latest adults.
+- **They are no quorum without the restarted elder.** The section waits for one more adult, for enough owners, or for a re-founding. That is the price. An outage ends unaided once a quorum of the elders and over two thirds of the adults are back.
+- **Small sections** need 3 of 4, 4 of 5, 5 of 6 and 5 of 7. Under four adults there is one elder, which needs its owner. So does a restarted node that a re-founding makes a sole elder.
+- **A sealed side** signs nothing. Its adults count once it is absorbed, also if they have yet to hear of that. A consent to a re-founding does not wait, and the new section's adults are the nodes that have just consented.
+- **A key that was made at this start** has forgotten nothing, and a quorum has admitted it since. It does not wait.
+- **A candidate that waits** for over 4 s is ranked last, like any that is not ready.
+- **A lone founder gave strangers its map,** as it was its network's only node. It now needs the word for that too.
+
+## When to ask
+
+Measured by `a_section_that_restarts_on_little_processor_time_makes_no_mesh`, whose limit is under 30 peers for each of 90 nodes.
+
+| who asks whom | peers | calm after |
+|---|---|---|
+| Every member at its start, plain ones four at a time | 89 | 48 s |
+| Elders and candidates ask as many as they need, and the rest after four probes' time | 33 | 15 s |
+| **The same, but the rest only once those could make up for the silent** | 26 | 11 s |
+
+The second failed as no probe has been timed yet at a start. The third needs no clock.
+
+**A wrong guess:** that the roll call could replace the follower's doubts, which ping elders until a quorum is at the node's tip. Sleepers that are most of their old section answer each other,
+and `a_sleeper_that_was_long_cut_off…` then took 893 s. The other start-up waits guard reads, receipts, forgotten votes and copied locks, and none became needless.
+
+## The word
+
+| where | why not |
+|---|---|
+| In the folder, bound to the boot | An image from the same boot brings it back. |
+| In the user's home | An image of the machine has that too, and a service has another home. |
+| In `$XDG_RUNTIME_DIR` | `sudo` and system services lack it. |
+| **One half in the folder, and one in `/dev/shm`** | |
+
+Another user's node cannot remove the outer half, and a container does not see it. So a word that turns up under a running node counts by its inner half.
+A sole elder's process keeps the word over a pause or a change of rate, unless its disk has been away. Windows and macOS have the outer half in the temporary folder, where an image of the system's disk has it too.
+
+## Handing a fork on
+
+The conflicting entries travel beside the proof (`Response::Forked`). Among the proof's steps they would fail the lookup, and so stop reads, or move a new client onto the other branch.
+The cost: a retired key that shows one node another past now stops every publisher who asks that node, until the root clears it.
+An entry that lies two or more beyond the node's own, in the same term, proves nothing without its state. It raises the client's alarm once the node's branch has got that far, or has ended the term.
+
+## What is left
+
+- **Over two thirds of the adults on the stale side** still fork: `snapshots_fork_nothing_although_over_two_thirds_of_the_adults_have_missed_the_entry`. So does an entry that too few members have heard of, and a forgotten lock, of which the adults know nothing.
+- **A snapshot that includes the machine's memory** resumes without a start. So does a word that an owner gives for a snapshot.
+
+## Found on the way
+
+Before new keys were spared the wait, every simulated run took another path. Four scenarios then changed their outcome at their own seeds. One was an expected failure that passed, and two, of stripes and strays, were not looked into.
+`a_chunk_stays_readable_if_its_keepers_leave_while_the_next_are_full` had a read fail as unavailable, just after its seven leavers had gone and fourteen full nodes had restarted. Eight other seeds passed. It was not traced to its cause.
