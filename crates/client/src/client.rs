@@ -473,7 +473,10 @@ impl Client {
         for _ in 0..2 {
             let call = Call { known: Tip::default(), request: Request::Map { address, since: 0 } };
             match self.call_peer(peer.clone(), call, BEGINNING_TIMEOUT).await.ok()? {
-                Reply { response: Response::Map(proof), .. } => return Some(proof),
+                Reply {
+                    response: Response::Map(proof) | Response::Forked { correction: proof, .. },
+                    ..
+                } => return Some(proof),
                 Reply { tip, .. } => address = tip.prefix.first(),
             }
         }
