@@ -283,8 +283,8 @@ fn genuine(network: &Network, mut last: Hash, page: Vec<Entry>) -> Vec<Entry> {
     page.into_iter().take_while(follows).collect()
 }
 
-/// The latest entries that the members themselves have accepted, unverified. Each head came from
-/// one member, so only this shows a member that has followed another history. None if no member answers.
+/// The latest entries that the members themselves have accepted, and any that they know to conflict, all unverified.
+/// Each head came from one member, so only this shows another that has followed or met a second history. None if no member answers.
 ///
 /// On a slow link of the auditor's own, the answers crowd each other out. So if they come late or not at all,
 /// the silent are asked again, fewer at a time. If they come quickly, the silent are down, and cost one timeout.
@@ -309,12 +309,16 @@ pub(super) async fn shown(nodes: &impl Nodes, heads: &[Section]) -> Option<Vec<A
             && let Some((index, answer, took)) = answers.next().await
         {
             in_a_row += 1;
-            let Some(Response::Map(correction)) = answer else { continue };
+            let (correction, conflicts) = match answer {
+                Some(Response::Map(correction)) => (correction, Vec::new()),
+                Some(Response::Forked { correction, conflicts }) => (correction, conflicts),
+                _ => continue,
+            };
             silent.remove(&index);
             (heard, late, in_a_row) = (heard + 1, late + u32::from(took > LATE), 0);
             let last = correction.section.and_then(|section| section.certified);
             // The first step is the only one that a term in the known history can have signed.
-            for certified in correction.steps.into_iter().take(1).chain(last) {
+            for certified in correction.steps.into_iter().take(1).chain(last).chain(conflicts) {
                 seen.insert(Hash::of("witnessed", &certified), certified);
             }
         }

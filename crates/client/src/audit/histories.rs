@@ -1,17 +1,17 @@
 //! Auditing the histories: first what is new since the bookmark, and then the backlog.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use sectionstore_protocol::Network;
-use sectionstore_protocol::history::{Entry, Section};
+use sectionstore_protocol::history::{Certified, Entry, Section};
 use sectionstore_protocol::lookup::LookupError;
-use sectionstore_protocol::map::Map;
+use sectionstore_protocol::map::{Fork, Map};
 use tokio::time::Instant;
 
 use super::backlog::{Backlog, Walked};
-use super::replay::{Bookmark, End, Histories, Mark, Replay};
+use super::replay::{Bookmark, End, Histories, HistoryFault, Mark, Replay};
 use super::{Nodes, Records, SECTIONS_AT_ONCE, fetch};
 use crate::Error;
 
@@ -34,6 +34,7 @@ pub async fn check_histories(
     let mut writer = records.begin(network, &start)?;
     let mut shown = fetch::shown(nodes, heads).await.ok_or(Error::Lookup(LookupError::NoAnswer))?;
     shown.retain(|seen| !map.is_retired(&seen.header));
+    let known_fork = new_alarm(network, map, &shown);
     let walker = Walker { nodes, network, heads };
     let mut replay = Replay::new(network, &start, records.old(), shown);
     let ends = Vec::from_iter(heads.iter().map(End::at));
@@ -41,6 +42,11 @@ pub async fn check_histories(
     let (ends, open) = replay.unverified();
     let (found, end) = replay.finish();
     let Ok(end) = end else { return Ok(found) };
+    if let Some(fork) = known_fork {
+        let fault =
+            HistoryFault::Fork { prefix: fork.prefix, entry: fork.conflicting.header.hash() };
+        return Ok(Histories { fault: Some(fault), alarm: Some(fork), ..found });
+    }
 
     backlog.note(&start, Walked { ends, open, has_replayed: false });
     if let Some(Histories { fault, alarm, .. }) = walker.work_off(&mut backlog).await? {
@@ -48,6 +54,13 @@ pub async fn check_histories(
     }
     writer.finish(&end, &backlog)?;
     Ok(Histories { open_gaps: backlog.open_gaps(), ..found })
+}
+
+/// The alarm that any of the entries `shown` would raise. The map can tell a fork from before the bookmark, which the replay cannot.
+fn new_alarm(network: &Network, map: &Map, shown: &[Arc<Certified>]) -> Option<Fork> {
+    let mut told = map.clone();
+    shown.iter().for_each(|entry| told.take_conflict(network, entry));
+    told.forks().find(|fork| !map.forks().any(|known| known == *fork)).cloned()
 }
 
 /// Fetches entries from the members of today's `heads`.

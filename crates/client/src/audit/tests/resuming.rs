@@ -222,3 +222,36 @@ async fn kept_entries_are_replayed_from_the_genesis_when_no_node_has_them() {
     let result = story.try_audit(&silent, &heads, &again).await;
     assert!(matches!(result, Err(Error::Io { path: damaged, .. }) if damaged == path));
 }
+
+/// All members are on one branch, and one of them has met the other.
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_one_member_knows_of_fails_the_audit_unless_it_is_forged() {
+    let (mut story, root) = Story::begin();
+    let conflicting = story.cast.decide(&root, story.removal(&root)).0.certified;
+    let mut forged = conflicting.clone();
+    std::sync::Arc::make_mut(&mut forged).certificate.round += 1;
+    let heads = [story.idle(&root, 3)];
+    let (network, mut map) = (&story.cast.network, Map::new(&story.cast.network));
+    let steps = story.entries.iter().filter(|it| it.header().is_step());
+    let steps = steps.map(|it| it.certified.clone()).collect();
+    let proof = Correction { steps, section: Some(heads[0].clone()), contacts: vec![] };
+    map.correct(network, &proof).unwrap();
+    for (shown, is_fork) in [(conflicting, true), (forged, false)] {
+        let members = |section: &Section, key, request: Request| {
+            Some(match story.answer(section, &request)? {
+                Response::Map(correction) if key == any_member(section) => {
+                    Response::Forked { correction, conflicts: vec![shown.clone()] }
+                }
+                answer => answer,
+            })
+        };
+        // The second begins at a bookmark that is past the fork.
+        let dir = tempfile::tempdir().unwrap();
+        story.audit_into(&heads, &records(&dir, false)).await;
+        for records in [unrecorded(), records(&dir, false)] {
+            let found = check_histories(&members, network, (&map, &heads), &records).await.unwrap();
+            let alarm = found.alarm.map(|fork| fork.conflicting);
+            assert_eq!((found.fault.is_some(), alarm), (is_fork, is_fork.then(|| shown.clone())));
+        }
+    }
+}
