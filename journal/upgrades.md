@@ -45,3 +45,15 @@ were upgraded, under 48 kills, 6 splits and 6 merges. 920 writes were saved, and
 - `testing/upgrade/run` needs a second build, so `.ci/run` leaves it out, and `next.patch` can go stale unnoticed until it is run. The simulator's
   scenarios in `upgrades.rs` and the conversion's own tests do run there.
 - What a node runs is its own word. A liar can claim a release that it lacks, and is then a silent elder like any other liar.
+
+## A real upgrade in place of a made-up one
+
+Until protocol 5 there was no release to upgrade from, so a patch made one up, and CI checked only that the patch applied. Now CI builds 0.3.0 from the history, and upgrades its networks.
+The patch is gone. With it went the only example of a translated message and of a step in `STEPS`; `git show bbedf5e5:testing/upgrade/next.patch` has both.
+
+**Two builds say format 4.** Between `9196d54` and 0.3.0 a header and a state each gained fields, and nobody raised the number. A node of 0.3.0 failed to decode the older head, took that for damage,
+and told its owner to delete the journal, which holds the key and the votes. A network whose owners obeyed was gone.
+
+The cause was one line: a value that did not decode became `Corrupted`. But redb checks every page when it opens the file, so such a value is sound, and another build's. It now has an error of its own,
+and no error advises deleting a journal. To touch nothing, a folder without a mark is first looked into as a copy in memory. Every folder of 0.3.0 has a mark unless it is a copy, so an ordinary start pays nothing.
+Raising the format's number would not have helped, as the folders that need telling apart are already written.

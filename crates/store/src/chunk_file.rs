@@ -46,7 +46,12 @@ pub fn unchecked_stamp(tail: &[u8]) -> Result<Stamp, DiskError> {
 
 /// The length of the chunk in a file this long, if there can be one.
 pub fn chunk_len(file_len: u64) -> Option<u32> {
-    let with_tree = file_len.checked_sub(TRAILER_BYTES as u64)?;
+    chunk_len_with(STAMP_BYTES, file_len)
+}
+
+/// The same for a release whose stamps had another length.
+pub fn chunk_len_with(stamp_bytes: usize, file_len: u64) -> Option<u32> {
+    let with_tree = file_len.checked_sub((TRAILER_BYTES - STAMP_BYTES + stamp_bytes) as u64)?;
     let pairs = with_tree / (LEAF_BYTES + PAIR_BYTES);
     let len = with_tree - pairs * PAIR_BYTES;
     (len.div_ceil(LEAF_BYTES).max(1) == pairs + 1).then_some(len.try_into().ok()?)

@@ -22,7 +22,7 @@ use crate::{StoreError, chunk_file, files};
 /// can grow for weeks and the node keeps its seat.
 const HEADROOM_BYTES: u64 = 64 << 20;
 /// Ends the name of a file that has been set aside.
-const BAD: &str = ".bad";
+pub(crate) const BAD: &str = ".bad";
 
 /// The bytes of chunks that the disk of `dir` could still take.
 pub fn free_bytes(dir: &Path) -> io::Result<u64> {

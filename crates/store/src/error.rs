@@ -23,9 +23,17 @@ pub enum StoreError {
     )]
     Newer(PathBuf),
     #[error(
-        "{0} is from before 0.3.0, and from a network that no longer runs: choose another folder"
+        "{0} was written by a build from before 0.3.0, and is left as it is: run it with that build, or \
+         get its records out with `sectionstore rescue`"
     )]
     Obsolete(PathBuf),
+    #[error("{0} is no node's folder: name the folders that have chunks/ in them")]
+    NoRemains(PathBuf),
+    #[error(
+        "{0} may be sound, but this release cannot read it ({1}): keep it, and run the build that \
+         wrote it"
+    )]
+    Unfamiliar(PathBuf, String),
     #[error("{0} holds no node yet: give it an invite, with --invite, or plug in its disk")]
     NoInvite(PathBuf),
     #[error(
@@ -58,7 +66,9 @@ pub enum StoreError {
     BadNetwork(BadParams),
     #[error("{0} holds a secret key that other users can reach: {HOW_TO_MAKE_PRIVATE}")]
     Exposed(PathBuf),
-    #[error("{0} is damaged ({1}): delete it, and start the node with its invite again")]
+    #[error(
+        "{0} is damaged ({1}): move it out of the folder, and start the node with its invite again"
+    )]
     Damaged(PathBuf, String),
     #[error("the disk of {0} is full: free some space")]
     Full(PathBuf),

@@ -9,12 +9,12 @@ use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::{Invite, Network, Notices, PublicKey, SecretKey, Ticket, codec};
 
 use crate::format::{self, Format};
+use crate::journal::FILE as JOURNAL;
 use crate::{Chunks, JournalFile, StoreError, files, word};
 
 /// Holds a node's key from when it is asked for until the invite comes.
 const RESERVED_KEY: &str = "node-key";
 
-const JOURNAL: &str = "journal.redb";
 const SUBFOLDERS: [&str; 3] = ["chunks", "damaged", "tmp"];
 
 /// An open folder. No other node can open it while either of its parts is alive.

@@ -16,7 +16,7 @@ use sectionstore_protocol::{Hash, codec};
 use tracing::info;
 
 use crate::journal::LATEST;
-use crate::{StoreError, files};
+use crate::{StoreError, files, mark, remains};
 
 /// Turns the journal's contents from one format into the next.
 pub type Migration = fn(&WriteTransaction) -> Result<(), redb::Error>;
@@ -40,6 +40,18 @@ pub struct Format {
 impl Format {
     /// None if there is no such file. It fails unless this release can use the folder.
     pub fn read(dir: &Path) -> Result<Option<Self>, StoreError> {
+        // The builds before 0.3.0 left no mark, so that few starts need look into the journal.
+        let is_early = || !mark::exists(dir) && remains::is_early(dir);
+        match Self::parse(dir)? {
+            Some(Self { version, .. }) if version < FIRST || version == FIRST && is_early() => {
+                Err(StoreError::Obsolete(dir.into()))
+            }
+            format => Ok(format),
+        }
+    }
+
+    /// The same, but an older folder is no error.
+    pub fn parse(dir: &Path) -> Result<Option<Self>, StoreError> {
         let path = dir.join("format");
         let text = match fs::read_to_string(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -49,7 +61,6 @@ impl Format {
         let version = field("sectionstore ").and_then(|version| version.parse::<u32>().ok());
         match (version, field("network ").and_then(|id| id.parse().ok())) {
             (Some(version), _) if version > VERSION => Err(StoreError::Newer(dir.into())),
-            (Some(version), _) if version < FIRST => Err(StoreError::Obsolete(dir.into())),
             (Some(version), Some(network)) => Ok(Some(Self { version, network })),
             _ => Err(StoreError::Damaged(path, "it names no version and network".into())),
         }

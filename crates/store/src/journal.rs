@@ -20,6 +20,9 @@ use crate::watched::{self, WatchedFile};
 use crate::word::{self, Word};
 use crate::{StoreError, files, format};
 
+/// Its name in the node's folder.
+pub(crate) const FILE: &str = "journal.redb";
+
 /// Values of which only the latest counts, by name.
 pub(crate) const LATEST: TableDefinition<&str, &[u8]> = TableDefinition::new("latest");
 const ENTRIES: TableDefinition<&[u8; 32], &[u8]> = TableDefinition::new("entries");
@@ -302,7 +305,7 @@ fn open_from_disk(path: &Path) -> Result<Database, redb::DatabaseError> {
     builder().create_with_backend(WatchedFile::open(path)?)
 }
 
-fn builder() -> redb::Builder {
+pub(crate) fn builder() -> redb::Builder {
     let mut builder = Database::builder();
     // Without the check, redb trusts its pages, and a flipped bit is a panic or a false vote.
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
@@ -402,16 +405,23 @@ fn vouchers(read: &ReadTransaction) -> Result<BTreeMap<VoucherId, Arc<Voucher>>,
     rows.collect()
 }
 
+/// The database has checked the bytes. So a value that does not decode is another build's, and no damage.
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
-    codec::decode(bytes).map_err(|error| redb::Error::Corrupted(error.to_string()))
+    codec::decode(bytes).map_err(|error| std::io::Error::other(error).into())
 }
 
-fn explain(path: &Path) -> impl Fn(redb::Error) -> StoreError {
+pub(crate) fn explain(path: &Path) -> impl Fn(redb::Error) -> StoreError {
     move |error| match error {
+        redb::Error::Io(error) if error.get_ref().is_some_and(|it| it.is::<codec::Malformed>()) => {
+            StoreError::Unfamiliar(path.into(), error.to_string())
+        }
         // That is how redb reports a file which is not a database at all.
         redb::Error::Io(error) if error.kind() != std::io::ErrorKind::InvalidData => {
             StoreError::at(path)(error)
         }
-        error => StoreError::Damaged(path.into(), error.to_string()),
+        error @ (redb::Error::Io(_) | redb::Error::Corrupted(_)) => {
+            StoreError::Damaged(path.into(), error.to_string())
+        }
+        error => StoreError::Unfamiliar(path.into(), error.to_string()),
     }
 }

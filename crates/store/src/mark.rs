@@ -82,6 +82,11 @@ fn identify(path: &Path) -> io::Result<(FileId, Option<SystemTime>)> {
     Ok((file_id(path)?, modified.filter(|time| *time >= SystemTime::UNIX_EPOCH)))
 }
 
+/// Whether `dir` has any mark, be it borne out or not.
+pub fn exists(dir: &Path) -> bool {
+    all(dir).is_ok_and(|marks| !marks.is_empty())
+}
+
 /// Each mark in `dir`, with its count.
 fn all(dir: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
     let mut marks = Vec::new();

@@ -1,0 +1,185 @@
+//! A node's folder of any release, read without a lock, a key or any change to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use redb::backends::InMemoryBackend;
+use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend};
+use sectionstore_protocol::disk::Identity;
+use sectionstore_protocol::history::{
+    Ancestry, Certificate, Departure, Generation, Member, Outcome, Refounding, Section,
+    SignedConsent, Term,
+};
+use sectionstore_protocol::names::Head;
+use sectionstore_protocol::{Address, Hash, Name, Network, Notices, Signature, Stamp, codec};
+use serde::de::DeserializeOwned;
+
+use crate::format::{self, Format};
+use crate::journal::{self, LATEST};
+use crate::{StoreError, chunk_file};
+
+/// The length of a stamp in a chunk's file, since 0.3.0's first builds and in 0.2.0.
+const STAMP_BYTES: [usize; 2] = [chunk_file::STAMP_BYTES, 160];
+/// Where chunks' files lie, and how their names end. A copy that was set aside may have sound bytes.
+const PLACES: [(&str, &str); 2] = [("chunks", ""), ("damaged", crate::chunks::BAD)];
+
+/// What is left of a node.
+#[derive(Clone, Debug)]
+pub struct Remains {
+    dir: PathBuf,
+    /// None if the file that says so is lost or damaged.
+    format: Option<Format>,
+}
+
+/// What a node's journal says of the archive. 0.2.0 had neither names nor takedowns.
+#[derive(Debug, Default)]
+pub struct Recollection {
+    /// The node's network.
+    pub network: Option<Network>,
+    /// The names of its section, as last decided there.
+    pub names: BTreeMap<Name, Head>,
+    /// With the lists of what is taken down.
+    pub notices: Notices,
+}
+
+/// A section as the builds before 0.3.0 stored it under the same format number, up to its names.
+type EarlySection = (Option<EarlyCertified>, EarlyState);
+type EarlyCertified = (EarlyHeader, Certificate, Option<(Vec<SignedConsent>, Signature)>);
+type EarlyHeader = (Term, Generation, Hash, Hash, Vec<Outcome>, Option<Refounding>);
+type EarlyState = (EarlyPlace, EarlyMembers, BTreeMap<Name, Head>);
+type EarlyPlace = (Generation, u32, Term, Vec<Hash>, Ancestry);
+type EarlyMembers = (
+    BTreeMap<Address, Member>,
+    BTreeSet<Departure>,
+    BTreeMap<Address, Generation>,
+    BTreeSet<Address>,
+);
+
+impl Remains {
+    /// Fails unless `dir` has a node's chunks or its journal.
+    pub fn open(dir: &Path) -> Result<Self, StoreError> {
+        if fs::metadata(dir).map_err(StoreError::at(dir))?.is_dir() {
+            fs::read_dir(dir).map_err(StoreError::at(dir))?;
+        }
+        if !dir.join("chunks").is_dir() && !dir.join(journal::FILE).is_file() {
+            return Err(StoreError::NoRemains(dir.into()));
+        }
+        match Format::parse(dir) {
+            Err(newer @ StoreError::Newer(_)) => Err(newer),
+            format => Ok(Self { dir: dir.into(), format: format.ok().flatten() }),
+        }
+    }
+
+    /// As it was given.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The id of its network, if it still says so.
+    pub fn network(&self) -> Option<Hash> {
+        self.format.map(|format| format.network)
+    }
+
+    /// Each file that is named as a chunk, with about that chunk's length. Nothing is verified.
+    pub fn list(&self) -> impl Iterator<Item = Result<(Address, u32), StoreError>> {
+        PLACES.into_iter().flat_map(move |(place, suffix)| {
+            let dir = self.dir.join(place);
+            let (entries, failure) = match fs::read_dir(&dir) {
+                Ok(entries) => (Some(entries), None),
+                Err(error) => (None, (error.kind() != io::ErrorKind::NotFound).then_some(error)),
+            };
+            let entries = entries.into_iter().flatten().chain(failure.map(Err));
+            entries.filter_map(move |entry| {
+                let found = entry.map_err(StoreError::at(&dir)).map(|entry| {
+                    let address = entry.file_name().to_str()?.strip_suffix(suffix)?.parse().ok()?;
+                    let file_len = entry.metadata().map_or(0, |file| file.len());
+                    let len = |stamp| chunk_file::chunk_len_with(stamp, file_len);
+                    Some((address, STAMP_BYTES.into_iter().find_map(len).unwrap_or(0)))
+                });
+                found.transpose()
+            })
+        })
+    }
+
+    /// Whether it has a file for that chunk, sound or not.
+    pub fn has(&self, address: Address) -> bool {
+        self.paths(address).any(|path| path.exists())
+    }
+
+    /// The chunk's verified bytes, and the stamp that lies with them, which is not verified.
+    pub fn read(&self, address: Address) -> Option<(Vec<u8>, Option<Stamp>)> {
+        self.paths(address).find_map(|path| {
+            // A damaged file may claim any length.
+            fs::metadata(&path).ok().filter(|it| it.is_file() && it.len() <= MAX_FILE_BYTES)?;
+            let mut file = fs::read(path).ok()?;
+            let len = |stamp| chunk_file::chunk_len_with(stamp, file.len() as u64);
+            let mut lens = STAMP_BYTES.into_iter().filter_map(len).map(|len| len as usize);
+            let len = lens.find(|len| Address::of_chunk(&file[..*len]) == address)?;
+            let stamp = chunk_file::unchecked_stamp(&file[len..]).ok();
+            file.truncate(len);
+            Some((file, stamp))
+        })
+    }
+
+    fn paths(&self, address: Address) -> impl Iterator<Item = PathBuf> {
+        let path = move |(place, suffix)| self.dir.join(place).join(format!("{address}{suffix}"));
+        PLACES.into_iter().map(path)
+    }
+
+    /// Reads the journal.
+    pub fn recollect(&self) -> Result<Recollection, StoreError> {
+        if self.format.is_some_and(|format| format.version < format::FIRST) {
+            return Ok(Recollection::default());
+        }
+        let [identity, head, notices] = peek(&self.dir, ["identity", "head", "notices"])?;
+        let unfamiliar =
+            || StoreError::Unfamiliar(self.dir.join(journal::FILE), codec::Malformed.to_string());
+        let names = |head: &[u8]| match codec::decode::<Section>(head) {
+            Ok(section) => Some(section.names.clone()),
+            Err(_) => start_of::<EarlySection>(head).map(|(_, (.., names))| names),
+        };
+        let identity = identity.and_then(|bytes| codec::decode::<Identity>(&bytes).ok());
+        Ok(Recollection {
+            network: Network::new(identity.ok_or_else(unfamiliar)?.invite.ticket.genesis).ok(),
+            names: head.map_or(Some(BTreeMap::new()), |it| names(&it)).ok_or_else(unfamiliar)?,
+            notices: (notices.map_or(Ok(Notices::default()), |bytes| codec::decode(&bytes)))
+                .map_err(|_| unfamiliar())?,
+        })
+    }
+}
+
+/// Twice the largest chunk that a network can have.
+const MAX_FILE_BYTES: u64 = 2 * 1024 * sectionstore_protocol::Params::MAX_CHUNK_KIB as u64;
+
+/// Whether a build before 0.3.0 has written the journal in `dir`. Its folders say format 4 too.
+pub(crate) fn is_early(dir: &Path) -> bool {
+    let Ok([Some(head)]) = peek(dir, ["head"]) else { return false };
+    codec::decode::<Section>(&head).is_err() && start_of::<EarlySection>(&head).is_some()
+}
+
+/// The journal's values under those names. It is opened as a copy in memory, as opening it may repair it.
+fn peek<const N: usize>(dir: &Path, names: [&str; N]) -> Result<[Option<Vec<u8>>; N], StoreError> {
+    let path = dir.join(journal::FILE);
+    let read = || {
+        let (bytes, copy) = (fs::read(&path)?, InMemoryBackend::new());
+        if bytes.is_empty() {
+            return Err(redb::Error::Corrupted("it is empty".into()));
+        }
+        copy.set_len(bytes.len() as u64)
+            .and_then(|()| copy.write(0, &bytes))
+            .expect("it is memory");
+        drop(bytes);
+        let database: Database = journal::builder().create_with_backend(copy)?;
+        let (table, mut values) = (database.begin_read()?.open_table(LATEST)?, [const { None }; N]);
+        for (value, name) in values.iter_mut().zip(names) {
+            *value = table.get(name)?.map(|stored| stored.value().to_vec());
+        }
+        Ok(values)
+    };
+    read().map_err(journal::explain(&path))
+}
+
+fn start_of<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes).ok().map(|(value, _)| value)
+}
