@@ -120,3 +120,28 @@ think that the processor time goes to iroh's keep-alives on each connection's re
   and the default, a file of 1.5 MB took 1.3 s.
 - A client does not save the list. Once all of its ticket's relays are gone it needs a newer ticket, or a node that it can dial.
 - `--map-port` is tested only as far as that the router is asked.
+
+## iroh 1.6
+
+We moved to 1.6 because in iroh-relay 1.4.1 any guest can disconnect any other (GHSA-5c6r-mh39-9998, by reading).
+
+**It compiled, and no relay took any guest.** We named the network in the relay's URL as `?token=`, and from 1.5 on iroh joins `relay` onto the URL, which drops the query.
+We had run only the simulator and the unit tests before merging; the tests behind routers showed it. iroh can send a token as a header, but only to relays in its map, and it picks its home
+from that map by latency, where we draw the home by key.
+
+| option | why not, or why |
+|---|---|
+| Admit guests that name no network | A relay would no longer keep to its network (D58). |
+| A header for the home, and the path for other relays | A network with one old relay would go on working. But one relay then has two URLs, and so two connections with one key. |
+| **The network in the path** | One rule. A new relay takes the old form too, so relays are upgraded first, which their hole calls for anyway. |
+
+**Replacing the endpoint after a relay's death is still needed.** iroh now drops packets for a full queue, so a dead relay no longer holds up the others. We guessed that the replacement could go,
+and tried: [relays-without-replacing.patch](relays-without-replacing.patch). Three runs of each test, side by side on ten busy cores:
+
+| without replacing | the busier relay drops all packets | the last old relay stops |
+|---|---|---|
+| homes that can punch holes, until files are served again | 0.8 s in all three | not run |
+| homes that cannot, slowest file | 4.7 and 5.1 s | **17.7 and 31.5 s** |
+
+With the replacement the last figure was 2.2 to 6.6 s in the table above, on iroh 1.4. The third relayed run never got to a relay's death: writes outran its newcomer, as they do on a full machine.
+We did not trace where the half minute goes. Direct homes would gain from keeping their connections, so it is worth another try once iroh leaves a dead path sooner.
