@@ -34,6 +34,7 @@ mod refound;
 mod registers;
 mod repair;
 mod repetitive;
+mod rescue;
 mod settings;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 mod shell;

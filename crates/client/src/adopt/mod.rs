@@ -11,8 +11,8 @@
 //!   other record has are *loose*, and each is adopted as a file by itself.
 
 mod leftovers;
-mod stock;
-mod strays;
+pub(crate) mod stock;
+pub(crate) mod strays;
 #[cfg(test)]
 mod tests;
 

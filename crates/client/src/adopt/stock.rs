@@ -33,7 +33,7 @@ const GRACE: Duration = Duration::from_secs(2);
 
 /// How a walk has come to a chunk. Both can hold: a small file's bytes may be a manifest.
 #[derive(Clone, Copy)]
-pub(super) enum Mark {
+pub(crate) enum Mark {
     /// As a manifest, which fits what its parent says. All that it names has been marked too.
     Opened = 1,
     /// As bytes that name nothing.
@@ -56,7 +56,6 @@ type Row = [u8; size_of::<Stored>()];
 
 impl Stored {
     /// One that enough members list.
-    #[cfg(test)]
     pub fn backed(address: Address, len: usize) -> Self {
         Self { address, len: len as u32, listers: [0; FAULTY] }
     }
@@ -150,11 +149,11 @@ impl Stock {
         self.slot(chunk).is_some()
     }
 
-    pub(super) fn mark(&self, chunk: &Address, mark: Mark) {
+    pub(crate) fn mark(&self, chunk: &Address, mark: Mark) {
         self.slot(chunk).map(|slot| slot.fetch_or(mark as u64, Relaxed));
     }
 
-    pub(super) fn is(&self, chunk: &Address, mark: Mark) -> bool {
+    pub(crate) fn is(&self, chunk: &Address, mark: Mark) -> bool {
         self.slot(chunk).is_some_and(|slot| slot.load(Relaxed) & mark as u64 != 0)
     }
 

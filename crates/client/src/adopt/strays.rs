@@ -39,7 +39,7 @@ pub(crate) struct Stray {
     pub draft_of: Option<Root>,
 }
 
-pub(super) struct Search<'a> {
+pub(crate) struct Search<'a> {
     pub reader: &'a Reader,
     pub stock: &'a Arc<Stock>,
     /// Whether a chunk is read even though it is known as a file's bytes.

@@ -1,0 +1,165 @@
+//! `rescue`: getting an archive back from nodes' folders, with no network, ticket or key.
+
+mod heap;
+mod known;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result, ensure};
+use sectionstore_client::rescue::{Cause, Event, Kind, Rescue};
+use sectionstore_client::{Link, Name, text};
+use sectionstore_store::{Remains, StoreError};
+use serde_json::json;
+
+use self::heap::Heap;
+use self::known::Known;
+use crate::console::{self, Console, count, note, quoted};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Nodes' folders, of any release. They are only read
+    #[arg(required = true, value_name = "DIR")]
+    dirs: Vec<PathBuf>,
+    /// The folder to write to. Run it again with the same one to resume, or with more nodes' folders
+    #[arg(long, short, value_name = "OUT")]
+    output: PathBuf,
+    /// A file with a link on each line. Without its link, an unlisted file of two to four chunks comes out in pieces
+    #[arg(long, value_name = "FILE")]
+    links: Option<PathBuf>,
+    /// Also write what the folders know to be withdrawn
+    #[arg(long)]
+    include_withdrawn: bool,
+}
+
+/// What has become of the records.
+#[derive(Default)]
+struct Outcome {
+    written: BTreeSet<(Kind, PathBuf)>,
+    left_out: BTreeMap<PathBuf, Cause>,
+}
+
+impl Args {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let links = self.links.as_deref().map_or(Ok(Vec::new()), read_links)?;
+        let folders = self.folders()?;
+        let known = Arc::new(Known::of(&folders));
+        for error in &known.unread {
+            note(format_args!("A journal is passed over, so takedowns may be unknown: {error}"));
+        }
+        let chunk_bytes = known.network.as_ref().map(|network| network.params().chunk_bytes());
+        let heap = Heap::new(folders, chunk_bytes)?;
+        let (heads, mut unconfirmed) = known.heads(&heap);
+        unconfirmed.retain(|name| !name.is_register());
+
+        let mut outcome = Outcome::default();
+        for (name, number) in known.lost(&heads).iter().filter(|(name, _)| !name.is_register()) {
+            outcome.left_out.insert(self.output.join(format!("{name}@{number}")), Cause::Missing);
+        }
+        let leaves_out = !self.include_withdrawn;
+        let is_withdrawn = Arc::new(move |chunk: &_| leaves_out && known.is_taken_down(chunk));
+        let (outcome, bar) = (Mutex::new(outcome), console::progress("rescuing {bytes}"));
+        let report = |event| {
+            let mut outcome = outcome.lock().expect("nothing panics under this lock");
+            match event {
+                Event::Written(path, kind) => drop(outcome.written.insert((kind, path))),
+                Event::LeftOut(path, cause) => drop(outcome.left_out.insert(path, cause)),
+                Event::Advanced(bytes) => bar.inc(bytes),
+            }
+        };
+        let rescue = Rescue { source: Arc::new(heap.clone()), heads, links, is_withdrawn };
+        rescue.run(heap.chunks(), &self.output, &report).await?;
+        bar.finish_and_clear();
+        outcome.into_inner().expect("nothing panics under this lock").report(console, &unconfirmed)
+    }
+
+    /// Checks them, and makes the folder to write to.
+    fn folders(&self) -> Result<Vec<Remains>> {
+        let (mut folders, mut others) = (Vec::new(), Vec::new());
+        for dir in &self.dirs {
+            match Remains::open(dir) {
+                Err(other @ StoreError::NoRemains(_)) => others.push(other),
+                opened => folders.push(opened?),
+            }
+        }
+        if folders.is_empty() {
+            return Err(others.swap_remove(0).into());
+        }
+        // A pattern such as disks/* matches other things too.
+        others.iter().for_each(|other| note(format_args!("Passed over: {other}")));
+        let mut networks = folders.iter().filter_map(|it| Some((it.network()?, quoted(it.dir()))));
+        if let Some((id, first)) = networks.next()
+            && let Some((_, other)) = networks.find(|(other, _)| *other != id)
+        {
+            anyhow::bail!("{first} and {other} are of different networks: rescue each by itself");
+        }
+        let output = std::path::absolute(&self.output)?;
+        let existing = output.ancestors().find_map(|path| path.canonicalize().ok());
+        for dir in &self.dirs {
+            let is_within = existing
+                .as_ref()
+                .is_some_and(|it| dir.canonicalize().is_ok_and(|dir| it.starts_with(dir)));
+            ensure!(!is_within, "the output would lie within {}: choose another", quoted(dir));
+        }
+        let cannot = || format!("cannot make {}", quoted(&output));
+        std::fs::create_dir_all(&output).with_context(cannot)?;
+        Ok(folders)
+    }
+}
+
+fn read_links(path: &Path) -> Result<Vec<Link>> {
+    let all = text::read(path).with_context(|| format!("cannot read {}", quoted(path)))?;
+    let link = |(number, line): (usize, &str)| {
+        line.parse().with_context(|| format!("line {number} of {} is no link", quoted(path)))
+    };
+    text::lines(&all).map(link).collect()
+}
+
+impl Outcome {
+    fn report(self, console: Console, unconfirmed: &BTreeSet<Name>) -> Result<()> {
+        let written = |kind| {
+            let paths = self.written.iter().filter(move |(its, _)| *its == kind);
+            Vec::from_iter(paths.map(|(_, path)| path.to_string_lossy()))
+        };
+        let [newest, earlier, nameless, loose] =
+            [Kind::Newest, Kind::Earlier, Kind::Nameless, Kind::Loose].map(written);
+        let mut text = String::new();
+        let (mut withdrawn, mut missing) = (Vec::new(), Vec::new());
+        for (path, cause) in &self.left_out {
+            let (list, why) = match cause {
+                Cause::Withdrawn => (&mut withdrawn, "it is withdrawn".to_owned()),
+                Cause::Missing => (&mut missing, "these folders lack a chunk of it".to_owned()),
+                Cause::Failed(error) => (&mut missing, error.to_string()),
+            };
+            writeln!(text, "Left out {}: {why}", quoted(path))?;
+            list.push(json!({ "path": path.to_string_lossy(), "cause": why }));
+        }
+        for name in unconfirmed {
+            writeln!(text, "No journal confirms the version that is written for {name}.")?;
+        }
+        write!(
+            text,
+            "Wrote {}, {}, {} without a name, and {} that nothing names.",
+            count(newest.len(), "collection"),
+            count(earlier.len(), "earlier version"),
+            count(nameless.len(), "record"),
+            count(loose.len(), "chunk"),
+        )?;
+        if !loose.is_empty() {
+            text += "\nEach of those is a small file, or a piece of a file that --links can put together.";
+        }
+        let json = json!({
+            "collections": newest, "earlier_versions": earlier, "records": nameless, "loose": loose,
+            "unconfirmed": unconfirmed, "withdrawn": withdrawn, "missing": missing,
+        });
+        console.report(&json, text)?;
+        ensure!(
+            missing.is_empty(),
+            "{} could not be rescued: run it again with more nodes' folders",
+            count(missing.len(), "path")
+        );
+        Ok(())
+    }
+}

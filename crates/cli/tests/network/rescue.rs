@@ -1,0 +1,164 @@
+//! `rescue`, on the folders that each release has left in `testing/fixtures` and on those of a network of today.
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+
+use crate::shell::Shell;
+use crate::start;
+
+/// Every name, byte and time in a folder.
+const FINGERPRINT: &str = "tar -c --sort=name node | cksum";
+
+/// The folder of a node is then `node`, and what was saved is in `saved`, each record beside its link.
+fn unpack(release: &str) -> Result<Shell> {
+    let (shell, name) = (Shell::new(), format!("rescue-{release}.tar.gz"));
+    shell.script(&format!("tar -xzopf {:?}", sectionstore_fixtures::path(&name)))?;
+    Ok(shell)
+}
+
+/// The report of a rescue that says that it is incomplete.
+fn incomplete(shell: &Shell, line: &str) -> Result<Value> {
+    let output = shell.command(&format!("rescue --json {line}")).output()?;
+    let said = String::from_utf8(output.stderr)?;
+    ensure!(output.status.code() == Some(1) && said.contains("could not be rescued"), "{said}");
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+fn paths(list: &Value) -> Vec<&str> {
+    Vec::from_iter(list.as_array().unwrap().iter().map(|it| it["path"].as_str().unwrap()))
+}
+
+fn has_records(shell: &Shell, names: &str) -> Result<()> {
+    let script = format!("for it in {names}; do diff -r saved/$it out/$(< saved/$it.link); done");
+    shell.script(&script).map(drop)
+}
+
+#[test]
+fn every_record_of_each_release_comes_back_and_its_folder_is_left_as_it_is() -> Result<()> {
+    // The sample archive of `dev` is there too, and in 0.2.0 it has no name.
+    for (release, sample) in [("53fe7d7", 1), ("9196d54", 0), ("bbedf5e5", 0)] {
+        let shell = unpack(release)?;
+        let before = shell.script(FINGERPRINT)?;
+        let report = shell.json("rescue node -o out")?;
+        has_records(&shell, "folder medium small")?;
+        // Only their links tie the three chunks of `short` together, and the two halves of `large`.
+        let count = |report: &Value, list: &str| report[list].as_array().unwrap().len();
+        assert_eq!(
+            [count(&report, "records"), count(&report, "loose")],
+            [4 + sample, 4],
+            "{report}"
+        );
+        shell.script("rm -r out; cat saved/*.link > links")?;
+        let report = shell.json("rescue node -o out --links links")?;
+        has_records(&shell, "folder large medium short small")?;
+        assert_eq!(
+            [count(&report, "records"), count(&report, "loose")],
+            [5 + sample, 0],
+            "{report}"
+        );
+        assert_eq!(shell.script(FINGERPRINT)?, before, "{release}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_name_comes_back_with_its_earlier_files_and_without_what_is_withdrawn() -> Result<()> {
+    for release in ["9196d54", "bbedf5e5"] {
+        let shell = unpack(release)?;
+        let report = shell.json("rescue node -o out")?;
+        assert_eq!(paths(&report["withdrawn"]), ["out/census/1911/private"], "{report}");
+        assert_eq!(report["unconfirmed"], json!([]));
+        shell.script("diff -r -x private saved/census out/census && ! grep -rq 600399 out")?;
+        assert_eq!(
+            shell.script("cd out/census@1 && grep -r . | sort")?,
+            "1911/sheet-2:first reading\ndraft:dropped later"
+        );
+        shell.run("rescue node -o out --include-withdrawn")?;
+        shell.script("diff -r saved/census out/census")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_folder_without_its_journal_gives_all_and_says_what_it_cannot_know() -> Result<()> {
+    for damage in ["rm node/journal.redb node/format", "truncate -s 5000 node/journal.redb"] {
+        let shell = unpack("bbedf5e5")?;
+        shell.script(damage)?;
+        let said = shell.script("sectionstore rescue node -o out 2>&1")?;
+        ensure!(said.contains("takedowns may be unknown"), "{said}");
+        ensure!(said.contains("No journal confirms the version that is written for census"));
+        shell.script("diff -r saved/census out/census")?;
+        has_records(&shell, "folder medium small")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rotten_or_lost_chunk_costs_only_its_file_until_another_folder_has_it() -> Result<()> {
+    let shell = unpack("bbedf5e5")?;
+    shell.script(
+        "cp -r node other
+         rotten=$(grep -l '^500100$' node/chunks/*); sed -i 's/^500100$/500101/' $rotten
+         rm $(grep -l '^a page$' node/chunks/*)",
+    )?;
+    let (report, folder) =
+        (incomplete(&shell, "node -o out")?, shell.script("cat saved/folder.link")?);
+    let page = format!("out/{folder}/deep/page");
+    assert_eq!(paths(&report["missing"]), ["out/census/1911/sheet-1", &page]);
+    shell.script(&format!(
+        "diff -r -x sheet-1 -x private saved/census out/census; diff -r -x page saved/folder out/{folder}
+         [[ ! -e out/census/1911/sheet-1 && ! -e {page} && ! $(find out -name '.*') ]]"
+    ))?;
+    shell.run("rescue node other -o out")?;
+    shell.script("diff -r -x private saved/census out/census")?;
+    has_records(&shell, "folder")
+}
+
+#[test]
+fn what_is_no_folder_of_one_network_is_refused() -> Result<()> {
+    let (shell, other) = (unpack("bbedf5e5")?, unpack("9196d54")?);
+    shell.refuses("rescue saved -o out", "is no node's folder");
+    shell.refuses("rescue nowhere -o out", "cannot use nowhere");
+    shell.refuses("rescue node -o node/out", "would lie within node");
+    let both = format!("rescue node {} -o out", other.path("node").display());
+    shell.refuses(&both, "are of different networks");
+    shell.write("links", "\nlink1nonsense\n");
+    shell.refuses("rescue node -o out --links links", "line 2 of links is no link");
+    ensure!(!shell.path("out").exists() && !shell.path("node/out").exists());
+    Ok(())
+}
+
+#[test]
+fn a_node_leaves_a_folder_from_before_0_3_0_as_it_is_and_points_to_rescue() -> Result<()> {
+    for release in ["53fe7d7", "9196d54"] {
+        let shell = unpack(release)?;
+        let before = shell.script(FINGERPRINT)?;
+        let said = shell.refuses("node --dir node", "sectionstore rescue");
+        ensure!(!said.contains("damaged") && !said.contains("delete"), "{said}");
+        assert_eq!(shell.script(FINGERPRINT)?, before, "{release}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_folders_of_two_sections_give_listed_files_whole_and_no_forged_version() -> Result<()> {
+    let network = start(
+        "--nodes 24 --elders 4 --split-at 7 --merge-at 5 --spares 0 --gateways 0 --chunk-kib 2",
+    );
+    let shell = Shell::of(&network);
+    shell.script(
+        "mkdir scans; for i in $(seq 40); do head -c 5000 /dev/urandom > scans/$i; done
+         sectionstore put scans --into sample/scans
+         head -c 5000 /dev/urandom > short; sectionstore put short > link",
+    )?;
+    let nodes = network.dir().join("nodes");
+    // The same record under another name, which its signatures do not cover.
+    shell.script(&format!(
+        "record=$(grep -lP '^\\x06sample\\x02' {nodes:?}/*/chunks/* | sed -n 1p)
+         head -c -272 $record | sed 's/sample/forged/' | sectionstore put -"
+    ))?;
+    network.run(&["dev", "down", "--dir", &network.dir().to_string_lossy()])?;
+    let report = shell.script(&format!("sectionstore rescue {nodes:?}/* -o out --json"))?;
+    assert_eq!(serde_json::from_str::<Value>(&report)?["collections"], json!(["out/sample"]));
+    shell.script("diff -r scans out/sample/scans; cmp short out/$(< link)").map(drop)
+}
