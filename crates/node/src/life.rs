@@ -47,7 +47,7 @@ pub enum Error {
     #[error("this node's address is banned for voting both ways: ask the steward for a new invite")]
     Banned,
     #[error(
-        "this node had followed a false history, by a key that the root has now retired: start it again"
+        "this node had followed a false checkpoint or founding, whose key is now retired: start it again"
     )]
     Misled,
 }

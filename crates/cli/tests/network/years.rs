@@ -540,7 +540,7 @@ fn a_node_that_the_founders_key_has_misled_joins_the_true_network_once_it_hears_
     let carrier = Ticket { notices: word.notices.clone(), ..twins.tickets[1].parse()? };
     let _carrier =
         Shell::new().spawn(&format!("gateway --listen 127.0.0.1:0 --ticket {carrier}"), "log");
-    misled.says("had followed a false history")?;
+    misled.says("had followed a false checkpoint or founding")?;
 
     // Its invite names the founder's address, which is the stable contact too.
     let _founder = twins.shell.spawn("node --dir founder", "again.log");
@@ -564,18 +564,11 @@ fn the_founders_key_misleads_no_new_node_that_also_reaches_an_honest_one() {
         let (name, mut invite) = (format!("new{number}"), invite.parse::<Invite>().unwrap());
         invite.ticket.peers = [&false_ticket.peers[..3], &ticket.peers[..1]].concat();
         nodes.push(join(&twins.shell, &name, &invite.to_string()));
-        let has_joined_the_false_one = wait_for("its admission", || {
-            let address = Status::read(&twins.shell.path(&name))?.address;
-            let has_it = |ticket| {
-                let status = Shell::new().json(&format!("status --ticket {ticket}"));
-                status.map(|status| status.to_string().contains(&address))
-            };
-            let is_misled = has_it(&twins.tickets[1])?;
-            ensure!(is_misled || has_it(&twins.tickets[0])?, "it is in neither network");
-            Ok(is_misled)
-        });
-        assert!(!has_joined_the_false_one.unwrap(), "a new node has joined the false network");
     }
+    // The thief's nodes stop once a new one brings them the word, so all start at once. One that has
+    // joined those is never admitted here, as nobody starts it again.
+    let adults = await_adults(&Shell::new(), &twins.tickets[0], 25);
+    adults.expect("a new node has joined the false network");
 }
 
 #[test]
