@@ -154,3 +154,6 @@ No rule could be deleted: `node/undone.rs` stays, as versions must still come ba
 
 **Tests.** `a_re_founding_gives_no_number_a_second_time` and `a_version_that_has_skipped_numbers_comes_back_after_a_second_re_founding` in the simulator, and `a_cited_version_never_leads_to_other_bytes_after_a_re_founding` on real processes.
 The rule, the purge and the gateway have one each, with "skip" in their names.
+
+**A judge that wants the numbers 1 to n** rejects a name that has skipped. The checker's does, so `lab run --refound` cannot be given a `--name-rate` until it has learnt of skips. No run of `testing/check` has both.
+To close no numbers while the absent elders are short of a quorum would keep them dense in the commonest case. We did not, as the dead may have acknowledged one last entry.
