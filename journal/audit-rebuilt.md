@@ -38,6 +38,16 @@ The attack on the chosen design, before it was built:
 - *The chunks that names reach arrive in no order.* They wait in a temporary file, by their first twelve bits.
 - *A second look that only asks the holders again would leave a withdrawn chunk's other copies uncounted.* So a changed takedown begins the slice again.
 
+Peak memory of `audit --quick` on five nodes that 0.3.0 had filled with one collection in chunks of 1 KiB. One run each, on a busy machine.
+
+| chunks | 0.3.0 | rebuilt |
+|---|---|---|
+| 31,069 | 58 MiB, 1.3 s | 53 MiB, 0.8 s |
+| 93,073 | 96 MiB, 2.2 s | 56 MiB, 1.7 s |
+| 186,077 | 149 MiB, 3.8 s | 60 MiB, 2.9 s |
+
+The old audit grew by 615 bytes a chunk. The new one's 47 are mostly the temporary file's buffers, which are full at 17 MB. That is by reading: nothing larger was run.
+
 ## Histories
 
 An entry can only be judged with its parent's state, so a verified range always begins at a bookmark. What has to be stored is the rest.
@@ -56,6 +66,11 @@ entries, and the other sections' entries are then still there.
 
 The deadline could not simply end a walk: on a slow link an old invalid entry would then pass. So after five minutes a walk gives up only on an entry that
 two thirds of the members lack, and asks those who have given nothing first. After two hours it fails.
+
+## A wrong guess
+
+The rebuild was expected to be smaller. It grew from 2,435 lines to about 3,100: the slices, the second look, the guests, the registers and the deadlines are all new rules, and the tests of
+slow links and silent members left nothing of the old ones to delete.
 
 ## Left as it was
 

@@ -185,3 +185,5 @@ The test of growth now makes 15 audits, as its draft did, and passes within four
 |---|---|---|---|---|
 | `slow-audit` | 1301 | 325 | 10 to 59 | no violation |
 | `audit` | 1 | 284 | up to 59 | no violation |
+
+The two cases that the last attacks left open were closed when [the audit was rebuilt](audit-rebuilt.md), and the file of open gaps is gone.

@@ -123,3 +123,5 @@ is noticed, and fails the audit. The argument assumed that a write tells only it
 
 `put` and gateways now [list](registers.md) each link, and an audit without a link expects all that is listed. Test: `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`.
 The argument still holds for a record that is not listed: one that 0.3.0 or the library has saved and nobody has adopted, or one whose note has not been sent.
+
+Saved records are now listed in registers, and [the rebuilt audit](audit-rebuilt.md) misses any listed record that is gone.

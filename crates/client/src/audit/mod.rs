@@ -16,7 +16,6 @@ mod published;
 mod records;
 mod replay;
 mod slice;
-pub(crate) mod spill;
 #[cfg(test)]
 mod tests;
 

@@ -12,10 +12,10 @@ use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::{Address, Name, Prefix};
 
-use super::spill::Spill;
 use crate::cover::{lock, temporary};
 use crate::reader::walk;
 use crate::register::Page;
+use crate::spill::Spill;
 use crate::takedown::History;
 use crate::tree::{Below, Bounds, Branch};
 use crate::{Client, Error, Link, Reader};

@@ -9,7 +9,7 @@ use std::io;
 
 use sectionstore_protocol::Address;
 
-use crate::audit::spill::Spill;
+use crate::spill::Spill;
 
 /// With 60 million chunks on each side, one partition takes 16 MiB.
 const PARTITIONS: usize = 256;

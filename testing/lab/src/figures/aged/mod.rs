@@ -285,8 +285,15 @@ impl Stage<'_> {
                 usage = (peak, cpu);
                 thread::sleep(Duration::from_millis(20));
             }
-            ensure!(audit.0.wait()?.success(), "the audit has failed");
+            let has_passed = audit.0.wait()?.success();
             let report: Value = serde_json::from_slice(&fs::read(report)?)?;
+            // The stand-ins of a large section are fewer than its quorum, which alone fails an audit.
+            let is_unconfirmed = report["unconfirmed"] != json!([]);
+            ensure!(has_passed || is_unconfirmed, "the audit has failed");
+            ensure!(
+                report["histories"]["fault"].is_null(),
+                "the audit has found a fault: {report}"
+            );
             ensure!(report["histories"]["gaps"] == json!([]), "the audit has left gaps: {report}");
             Ok(json!({
                 "audit_s": seconds(start.elapsed()),
