@@ -63,8 +63,14 @@ The conflicting entries travel beside the proof (`Response::Forked`). Among the 
 The cost: a retired key that shows one node another past now stops every publisher who asks that node, until the root clears it.
 An entry that lies two or more beyond the node's own, in the same term, proves nothing without its state. It raises the client's alarm once the node's branch has got that far, or has ended the term.
 
+## On real disk images
+
+No fork in ten runs of each scenario ([the table](../testing/promises/RESULTS.md)). The founder's passed ten times, and `snapshot-seven` eight times: the other two ended in the stall below.
+
 ## What is left
 
+- **More than f snapshots that have forgotten votes of the open slot** abstain, and their section waits for a re-founding. A machine at a load of 350 brought that about twice. [Letting them vote forks](bug-old-disks-fork-the-history.md#a-fix-that-failed-forgotten-rounds).
+- **A tip has no hash.** So two branches at the same generation do not notice each other until one moves, and then only the one behind raises the alarm. Nodes do not pass it on. Of six runs that let two branches meet, three raised no alarm on the branch that was watched.
 - **Over two thirds of the adults on the stale side** still fork: `snapshots_fork_nothing_although_over_two_thirds_of_the_adults_have_missed_the_entry`. So does an entry that too few members have heard of, and a forgotten lock, of which the adults know nothing.
 - **A snapshot that includes the machine's memory** resumes without a start. So does a word that an owner gives for a snapshot.
 
