@@ -57,3 +57,6 @@ and told its owner to delete the journal, which holds the key and the votes. A n
 The cause was one line: a value that did not decode became `Corrupted`. But redb checks every page when it opens the file, so such a value is sound, and another build's. It now has an error of its own,
 and no error advises deleting a journal. To touch nothing, a folder without a mark is first looked into as a copy in memory. Every folder of 0.3.0 has a mark unless it is a copy, so an ordinary start pays nothing.
 Raising the format's number would not have helped, as the folders that need telling apart are already written.
+
+The first run under faults used 0.3.0's own lab and judge. Every read and write held, but that judge knows no registers, and called their two versions forged. So the run uses this tree's lab, and
+the last release's clients are its gateway there, and its `get` and `put` in the system test.

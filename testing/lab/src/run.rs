@@ -135,7 +135,7 @@ pub struct Options {
     /// holders. In each round they all tell the same lie, and the kinds take turns
     #[arg(long, requires = "liars")]
     pub collude: bool,
-    /// The binary of the next release. Nodes are restarted with it during the storms
+    /// The binary of this tree, if `--binary` is of the last release. Nodes are restarted with it during the storms
     #[arg(long, conflicts_with = "liars")]
     pub upgrade_to: Option<PathBuf>,
     /// The percentage of the nodes that runs it in each round, and 100 in later ones
@@ -452,7 +452,7 @@ impl<'a> Run<'a> {
         let upgraded = nodes.iter().filter(|is_upgraded| **is_upgraded).count();
         let rules = crate::wait_for("every section to start on the next rules", || {
             let rules = Vec::from_iter(self.observer.sections().iter().map(|it| it.protocol));
-            ensure!(upgraded < nodes.len() || rules.iter().all(|it| *it > PROTOCOL), "{rules:?}");
+            ensure!(upgraded < nodes.len() || rules.iter().all(|it| *it == PROTOCOL), "{rules:?}");
             Ok(rules)
         })?;
         let all = nodes.len();
