@@ -402,6 +402,29 @@ fn a_re_founding_gives_no_number_a_second_time() {
     assert_eq!(head(&mut world, "maps").map(|head| head.number), Some(STRIDE + 1));
 }
 
+/// One of the old elders is among those who are left, and a publisher has reached only that one.
+#[test]
+fn a_version_that_waits_at_an_elder_does_not_take_a_number_that_the_order_closes() {
+    let mut world = one_section(3, 4, 13);
+    let (client, mut chain) = (world.add_client(), Vec::new());
+    publish(&mut world, client, "maps", &mut chain);
+    world.run_for(secs(2));
+    let section = root(&world);
+    let elder = world.elders(&section)[0];
+    let survivors = [&[elder], &adults(&world)[..3]].concat();
+    let away: Vec<_> = world.nodes().into_iter().filter(|n| !survivors.contains(n)).collect();
+    world.partition(&[&away[..], &[client]].concat(), Direction::Both);
+    let rival = sign(&world, "maps", Some(&chain[0].version), "rival");
+    assert_eq!(world.ask(elder, Request::Publish(rival.into())).unwrap().response, Response::Noted);
+    await_removal(&mut world, &survivors);
+    publish(&mut world, client, "maps", &mut chain);
+
+    let entry = approve(&mut world, &section, &survivors);
+    deliver(&mut world, entry, elder);
+    world.run_for(secs(300));
+    assert_eq!(head(&mut world, "maps"), Some(chain[0].version.head()), "maps@2 has two meanings");
+}
+
 /// Open: journal/bug-refounding-drops-versions.md. The rival has lost a race for number 2 behind the cut.
 #[test]
 #[should_panic(expected = "maps@2 has a second meaning")]
