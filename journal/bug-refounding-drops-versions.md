@@ -120,7 +120,7 @@ and then nobody knows that there is a gap. It also needs a new field in the stat
 | A hash in the citation, as in `maps@2-9f3c`. | Citations and caches that exist have none, and `/c/NAME@VERSION` is an interface. |
 | Refuse every number that was first decided after a re-founding, unless it has such a suffix. | The chain stays dense, but plain numbers end for good, and a record does not say where it was decided. |
 | Freeze names until the staff say that the old elders have decided nothing. | They cannot know. Dead elders may have acknowledged a version too. |
-| Skip one number if the absent elders are no quorum, as they can be one entry ahead at most. | One liar makes that false. And it needs a second rule for the other case. |
+| Skip one number if the absent elders are no quorum, as they can be one entry ahead at most. | One liar makes that false. And it needs a second rule for the other case. See [the attack](#the-attack-on-the-skip) for when no number is skipped. |
 | Skip a million. | A gateway that publishes every 30 s gets there in 347 days, and nothing bounds a later, faster release. |
 | Skip to n thousand million, like generations. | That has 13 bits set, and a record has a pointer for each set bit of its number. By arithmetic it would soon pass its 1,024 bytes. |
 | The order raises each head's number. | No new rule at all, and old elders would enforce it. But no version could come back, and a name without a head has nowhere to keep it. |
@@ -148,12 +148,41 @@ No encoding has changed. An order of 0.3.0 marks nothing, and means what it did.
   or a waiting publisher could get in before the new elders had moved on. We blamed two failed scenarios on that window, wrongly: their publisher had asked a node that lagged, and was rightly refused.
 - A state of over 376 KB sheds bans, and marks with them.
 
-**The cost.** Ugly numbers after a re-founding, also one that has undone nothing, and 32 bytes of state for each name. A name that was granted and had no version yet starts at 1,073,741,825. Each `put --into` makes one more lookup.
+**The cost.** Ugly numbers after a re-founding that may have undone something, and 32 bytes of state for each name. A name that was granted and had no version yet starts at 1,073,741,825. Each `put --into` makes one more lookup.
 By reading, programs of 0.3.0 give errors for a marked name: `put` until a newer one has made the skip, and readers for the versions before the skip. Their nodes bring no versions back until they are upgraded.
 No rule could be deleted: `node/undone.rs` stays, as versions must still come back by themselves.
 
 **Tests.** `a_re_founding_gives_no_number_a_second_time` and `a_version_that_has_skipped_numbers_comes_back_after_a_second_re_founding` in the simulator, and `a_cited_version_never_leads_to_other_bytes_after_a_re_founding` on real processes.
 The rule, the purge and the gateway have one each, with "skip" in their names.
 
-**A judge that wants the numbers 1 to n** rejects a name that has skipped. The checker's does, so `lab run --refound` cannot be given a `--name-rate` until it has learnt of skips. No run of `testing/check` has both.
-To close no numbers while the absent elders are short of a quorum would keep them dense in the commonest case. We did not, as the dead may have acknowledged one last entry.
+**The checker's judge wants the numbers 1 to n,** and the lab's load counts through them. So `lab run --refound` cannot be given a `--name-rate` until both have learnt of skips. No run of `testing/check` has both.
+
+## The attack on the skip
+
+**A version that waited at an elder took a closed number.** Elders refuse a closed number when the request comes. But an old elder that kept its seat also kept the versions that it had taken during the stop, and proposed them after the order.
+So `maps@2` got a second meaning with no liar, and it took only a `put` during the outage. An elder now drops those (`a_version_that_waits_at_an_elder_does_not_take_a_number_that_the_order_closes`, seen to fail).
+
+**The skip came where nothing can have been lost.** In the commonest re-founding a few more than f elders are dead, and the rest are there. Users got numbers over a thousand million, programs of 0.3.0 broke, and D41 of `testing/promises` failed.
+An elder's confirmation says that it is at the stopped generation and has precommitted nothing after it. With c of them, a later entry needs q − (n − c) liars among the c. Figures are for n = 19 and q = 13.
+
+| design | 9 of 19 absent | liars that can hide a version | verdict |
+|---|---|---|---|
+| Always skip. | skips | none can | The first design (commit "names: give no version's number again after a re-founding"). Safest, and every re-founding pays. |
+| Skip unless the absent are short of a quorum, by pings. | dense | 0: the dead may have seen one last entry decided | Wrong with no liar. |
+| Skip unless over n − q confirm: 7. | dense | 1, if 12 are absent | Too thin. |
+| **Skip unless half confirm: 10.** | dense | 4, and one more for each further confirmation | Chosen: the highest bar that the common case passes. |
+| Skip unless over n − q + f confirm: 13. | skips | over f | That is a quorum, and such a section is not re-founded. It is the first design again. |
+| Always close, and let new elders take a closed number once half of the old ones say that they had precommitted nothing when they yielded. | dense | 4 | It has no window, and would serve the offline steps. It needs a new statement, and a place in the state for it. Not built. |
+
+**No dense design is safe against f liars.** In one run nine elders are dead. In the other they are cut off, and four liars have decided a version with them, and confirm all the same. The staff get the same messages in both.
+So this is a trade, and "always skip" is stronger on that one point. Expected to fail: `liars_who_confirm_cannot_hide_a_version_that_they_have_decided_with_the_absent`, which is arithmetic and no run.
+
+**A confirmation binds nobody.** If the absent return after it, the same elders vote again. So the offline steps always skip: a second check at delivery could only refuse the file, and two orders with one number would be a fork.
+The single command asks twice, before it signs and just before it delivers, and an order that fails the second check never leaves the process. What remains is the time until the old elders hear of the order: a round trip, or longer if they are cut off just then.
+The absent must return within it, and a version be decided. Nodes that yield then bring that version back, or warn that its name has moved on. This was reasoned, and not run.
+
+The order also skips under `--force`, if a part of the prefix has no state or is sealed (its names go on under other elders), and if the steward has signed an order that the stopped state has not passed, which may be at work unseen.
+That last test is crude: an earlier order for any other section trips it. A mark is never removed, so a name that was once closed skips at each later order.
+
+**What held.** By reading, only joins, evidence of double votes, a node's own standing and the choice of candidates look among the banned, each for a node's address, and nothing shows or counts them. Shedding drops marks, as stated above.
+`audit`, `diff` and `restore` cross a skip on real processes (`a_re_founding_skips_numbers_only_if_a_version_may_be_unknown`). The scenario `cited` of `testing/promises` has two sets of elders publish to two names at once.

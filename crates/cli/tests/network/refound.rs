@@ -104,6 +104,43 @@ fn refound_keeps_every_chunk_and_old_elders_who_return_yield() -> Result<()> {
     Ok(())
 }
 
+/// Half of the elders are left, so the others can have decided nothing. A signed file may be delivered much later.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_re_founding_skips_numbers_only_if_a_version_may_be_unknown() -> Result<()> {
+    let network = start("--nodes 9 --elders 4 --gateways 0 --refound-after 5");
+    let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
+    let grant = shell.run(&format!("steward grant --name maps --dir {}", steward.display()))?;
+    shell.write("grant", grant);
+    let put = |text: &str| {
+        shell.write("page", text);
+        anyhow::Ok(
+            shell.json("put page --into maps/page --grant grant --no-wait")?["version"].take(),
+        )
+    };
+    assert_eq!(put("one")?, 1);
+    behead(&network)?;
+    wait_for("consent", || shell.run(&with_key(&network, "--yes")))?;
+    network.settle()?;
+    assert_eq!(put("two")?, 2);
+
+    behead(&network)?;
+    wait_for("consent", || shell.run("steward refound / --gather file"))?;
+    shell.run(&with_key(&network, "--sign file --yes"))?;
+    shell.run("steward refound / --deliver file")?;
+    network.settle()?;
+    assert_eq!(put("three")?, 2 * STRIDE + 1);
+
+    // Every command that reads earlier versions crosses the skip.
+    assert_eq!(shell.json("diff maps@1 maps")?["differences"][0]["change"], "replaced");
+    shell.refuses("restore maps@3 --grant grant --yes --no-wait", "has skipped version 3");
+    let restored = shell.json("restore maps@1 --grant grant --yes --no-wait")?;
+    assert_eq!(restored["version"], 2 * STRIDE + 2);
+    shell.run("get maps/page -o got")?;
+    assert_eq!(std::fs::read_to_string(shell.path("got"))?, "one");
+    wait_for("a sound audit", || network.audit(&[])).map(drop)
+}
+
 /// The members that are left know only of `maps@1` and `notes@1`, and not of the name `plans`.
 #[test]
 #[ignore = "slow: .ci/run runs it"]
