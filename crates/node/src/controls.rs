@@ -57,9 +57,13 @@ impl Limit {
 
     /// What was last set for the node in `dir`.
     pub fn get(self, dir: &Path) -> io::Result<Option<u64>> {
-        let bytes = match fs::read_to_string(dir.join(self.name())) {
+        let bytes = match sectionstore_os::text::read(&dir.join(self.name())) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            text => text.and_then(|text| text.trim().parse().map_err(io::Error::other)),
+            text => text.and_then(|text| {
+                text.trim().parse().map_err(|_| {
+                    io::Error::other("it must have a number of bytes, in digits alone")
+                })
+            }),
         };
         let named = |error| io::Error::other(format!("the file `{}`: {error}", self.name()));
         bytes.map(|bytes| Some(bytes).filter(|bytes| *bytes != UNLIMITED)).map_err(named)
@@ -174,5 +178,19 @@ pub(crate) async fn follow(dir: PathBuf, controls: &watch::Sender<Controls>) -> 
             let new = found.unwrap_or(*old);
             *old = Controls { leave: old.leave || new.leave, stop: old.stop, folder, ..new };
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limit_is_read_as_powershell_saves_it() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("capacity"), b"\xff\xfe5\x000\0\r\0\n\0").unwrap();
+        assert_eq!(Limit::Capacity.get(dir.path()).unwrap(), Some(50));
+        fs::write(dir.path().join("capacity"), "50 GB").unwrap();
+        assert!(Limit::Capacity.get(dir.path()).unwrap_err().to_string().contains("digits alone"));
     }
 }

@@ -1,10 +1,11 @@
 //! What is done differently with files on Unix and on Windows: durable names, private files, reading
-//! at an offset, and the names that Windows forbids. No other shipped crate should need to know.
+//! at an offset, edited text, and the names that Windows forbids. No other shipped crate should need to know.
 
 pub mod names;
 #[cfg_attr(unix, path = "unix.rs")]
 #[cfg_attr(windows, path = "windows/mod.rs")]
 mod system;
+pub mod text;
 
 use std::fs::File;
 use std::io;

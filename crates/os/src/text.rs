@@ -17,6 +17,11 @@ const MAX_BYTES: u64 = 256 << 20;
 
 /// The text of the file at `path`, with `\n` for every kind of line end.
 pub fn read(path: &Path) -> io::Result<String> {
+    Ok(decode(path)?.0)
+}
+
+/// The same, and whether some bytes could not be decoded. If not, each [`UNDECODED`] is the file's own.
+pub fn decode(path: &Path) -> io::Result<(String, bool)> {
     let (file, mut bytes) = (File::open(path)?, Vec::new());
     // A pipe has no length.
     if file.metadata()?.len() > MAX_BYTES
@@ -25,7 +30,8 @@ pub fn read(path: &Path) -> io::Result<String> {
         let why = format!("it has over {} MiB, so it must be the wrong file", MAX_BYTES >> 20);
         return Err(io::Error::new(io::ErrorKind::FileTooLarge, why));
     }
-    Ok(encoding_rs::UTF_8.decode(&bytes).0.replace("\r\n", "\n").replace('\r', "\n"))
+    let (text, _, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    Ok((text.replace("\r\n", "\n").replace('\r', "\n"), has_errors))
 }
 
 /// The lines of `text` that are not blank, each with its number and with nothing invisible at its ends.
