@@ -265,6 +265,10 @@ impl CollectionChange {
     async fn apply(&self, edit: &mut Edit) -> Result<Steps> {
         let mut found = Steps::new();
         for (path, link) in self.steps(edit).await? {
+            // Once an earlier step has removed one twin, its path leads to the other.
+            if link.is_none() && edit.as_stored(&path).await? != path {
+                continue;
+            }
             found.push((path.clone(), edit.get(&path).await?));
             edit.set(&path, link).await?;
         }
@@ -321,11 +325,18 @@ impl CollectionChange {
             Self::Put { link, to: EditTarget { path, .. }, .. } | Self::Restore { link, path } => {
                 vec![(path.clone(), Some(link.clone()))]
             }
-            Self::Remove(paths) => paths.iter().map(|path| (path.clone(), None)).collect(),
+            Self::Remove(paths) => {
+                let mut stored = Vec::new();
+                for path in paths {
+                    stored.push((edit.as_stored(path).await?, None));
+                }
+                stored
+            }
             Self::Move { from, to } => {
                 let link = edit.get(from).await?.ok_or_else(|| Error::NoSuchPath(from.clone()))?;
                 let to = inside(edit, to, from.rsplit('/').next()).await?;
                 let (from, to) = (edit.as_stored(from).await?, edit.as_stored(&to).await?);
+                ensure!(from != to, "{from:?} is there already");
                 let is_within = from.is_empty() || to.starts_with(&format!("{from}/"));
                 ensure!(!is_within, "a folder cannot be moved into itself");
                 ensure!(edit.get(&to).await?.is_none(), "{to:?} exists already: remove it first");

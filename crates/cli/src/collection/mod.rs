@@ -5,7 +5,7 @@ pub mod show;
 mod summary;
 
 use anyhow::{Result, bail, ensure};
-use sectionstore_client::{Client, Name, Publisher, Reference, Root};
+use sectionstore_client::{Client, Edit, Name, Publisher, Reference, Root, spelling};
 use sectionstore_protocol::Address;
 use serde_json::json;
 
@@ -126,6 +126,7 @@ impl Restore {
         };
         let restore = async |client: &Client, publisher: &Publisher| {
             let (link, path) = (client.resolve(&from).await?.link, from.path.clone());
+            ensure_same_twin(client, &from, name).await?;
             let current = Reference::new(Root::Name(name.clone(), None), &path);
             let current = client.resolve(&current).await.ok().map(|found| found.link);
             let progress = show_progress("checking");
@@ -134,6 +135,26 @@ impl Restore {
         };
         publishing.run(console, name, restore).await
     }
+}
+
+/// Fails if `from` lies in a twin that the newest version has lost, as it would take the other twin's place.
+async fn ensure_same_twin(client: &Client, from: &Reference, name: &Name) -> Result<()> {
+    if !spelling::may_vary(&from.path) {
+        return Ok(());
+    }
+    let stored = async |root: Root, path: &str| -> Result<String> {
+        let root = client.resolve(&Reference::new(root, "")).await?.link;
+        Ok(Edit::new(&client.reader(), Some(&root)).as_stored(path).await?)
+    };
+    let then = stored(from.root.clone(), &from.path).await?;
+    let now = stored(Root::Name(name.clone(), None), &then).await?;
+    ensure!(
+        stored(from.root.clone(), &now).await? == then,
+        "{} has two entries that look like {then:?}, and this would replace the one with the other: \
+         restore the folder that has both, or use `cp` to give it another name",
+        from.root
+    );
+    Ok(())
 }
 
 #[derive(clap::Args)]

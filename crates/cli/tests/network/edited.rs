@@ -140,6 +140,13 @@ fn a_correction_finds_a_macs_folder_and_a_withdrawal_covers_both_twins() -> Resu
     let said = shell.script("sectionstore put box --into sample --no-wait --yes 2>&1")?;
     assert!(said.contains("has two entries called"), "{said}");
     let root = said.lines().find(|line| line.starts_with("link1")).context("no link")?;
+    shell.run(&format!("rm sample/{mac} sample/{mac}/letter --no-wait --yes"))?;
+    let restore = |what: &str| format!("restore sample@3{what} --no-wait --yes");
+    shell.refuses(&restore(&format!("/{mac}")), "would replace the one with the other");
+    shell.run(&format!("get sample/{typed}/letter -o twin"))?;
+    assert_eq!(fs::read_to_string(shell.path("twin"))?, "twin\n");
+    shell.refuses(&format!("mv sample/{typed}/letter sample/{mac}/letter"), "is there already");
+    assert_eq!(shell.run(&restore(""))?, root);
     let dir = network.dir().join("steward");
     shell.run(&format!("steward withdraw sample/{typed}/letter --yes --dir {}", dir.display()))?;
     for name in [mac, typed] {
