@@ -38,3 +38,9 @@ bbedf5e5 stored folders with both spellings, and a Linux disk can have them.
 - **`diff`** pairs a removed and an added name that are spellings of each other, so a folder that comes again from another system is no large removal.
 
 Letters that only look alike, and upper and lower case, stay different names.
+
+## The attack
+
+Once one twin is gone, its path leads to the other. So `rm A A/letter` removed the other twin's letter too, and `restore` of a removed twin replaced the one that was left. `rm` now fixes its paths before it removes any,
+and such a `restore` is refused. A second run of the same `rm` does remove the other twin, as nothing tells it from a first run: the first run warns, and earlier versions keep both.
+`mv` of a file to another spelling of its own name said "remove it first". A twin's own link was served while the page with that twin was unavailable, as the line counted as followed.

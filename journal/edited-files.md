@@ -1,8 +1,8 @@
 # Files that people edit
 
-Every file that people edit or pass on is decoded by one function, `client::text::read`: UTF-8, or UTF-16 with a byte order mark, and any line end.
+Every file that people edit or pass on is decoded by one function, `os::text::read`: UTF-8, or UTF-16 with a byte order mark, and any line end.
 Each parser then accounts for every line: it is used, it is blank or a comment, or a message names the file, the line and the fix.
-A gateway whose deny list has a line that it cannot understand serves no record until that is mended.
+A faulty line of a deny list denies the records that can be found in it. Only if any record may be meant does the gateway serve none.
 
 ## The problem
 
@@ -25,20 +25,21 @@ or a provider's name. In a path, a setting or a ledger's entry they are refused.
 no new line can be torn. The lock moved to `ledger.lock`, as the ledger itself is renamed over. The text is read as a run of JSON values, which takes blank lines, joined lines and
 the output of `jq` with no code. My first plan was to refuse a torn last line. But bbedf5e5 can have left one, and a crash must not lock the steward out. So the warning prints it whole.
 
-**A deny list that is unclear.**
+**A faulty line in the deny list.**
 
 | option | for | against |
 |---|---|---|
 | Log it and go on, as before | The site stays up. | The record that the line meant is served. |
 | Serve only the collection | It is the rule for lines that have not been followed. | Most complaints are about the collection. |
-| **Serve nothing (503)** | It is what a restart did already, and what a gateway without notices does. | A typing mistake closes the site until it is mended. |
+| Serve nothing, and call a line with a tab, ` # `, a last comma or a second link malformed | Built first. Nothing is served by mistake. | A remark closes the site. A sound list of bbedf5e5 with `Box # 3` stops the gateway from starting. |
+| Hold back the last folder that a wrong path reaches | It needs no rule of syntax, and covers a mistyped file name. | A line for a later version would close that folder, or the collection. |
+| **Take the line as it stands, and if it names nothing, deny each record that is a part of it** | Chosen. Sound lines mean what they meant. | A part may be a record that was not meant, until the line is mended. |
 
-A well-formed path that leads nowhere does not close the site, as it may be meant for a later version. It is counted and logged. But nearly anything is a well-formed path,
-so a tab, ` # `, a last comma or semicolon, or a second link or URL makes a line unclear. ` #` alone does not: archives have folders such as `Box #3`.
+The parts are in force like lines that have been taken out, so they go with the last mistake and need no rule of their own. The site closes only if any record may be meant:
+for a mistyped link, an unknown encoding or a file that may not be read. A comment that lacks its `#` and a deleted file do not close it. A mistyped path still denies nothing, and is counted and logged.
 
-**A comment that runs into a record's name** denies that record and counts as a mistake. Closing the site for it was too harsh, as `# resample/x` looks the same for a collection
-called `sample`. Remembering that the last read ended in an unended comment would be exact, but a restart forgets it. A comment with a space before the name stays a comment, with a warning:
-`# the corrected one is https://...` must not deny anything. A bare `NAME/path` in a comment is recognised only for the gateway's collection and for names that other lines have.
+**A line that is appended to an unended comment.** `# Complaint 17 URL` may be that or a plain comment, and the text cannot tell. So the gateway remembers each comment that it has seen unended at the file's end,
+in a file beside its saved lines. If it has not seen that state, a record counts only where a letter, a digit or a full stop runs into it. The first rule was anything but a space, by which `# Fine:URL` denied the URL.
 
 **Zones.** The `csv` crate reads the rows. It would have brought a new silent loss: a provider's name that begins with a stray quote swallows the rows after it. So tables with tabs
 are read without quoting, and in the others a field with a line break is refused. A heading is a line above the first row with no address in it, and each is reported.
@@ -50,3 +51,6 @@ are read without quoting, and in the others a field with a line break is refused
 265 variants of nine samples (the ledger, two zones tables, a grant, an invite, a ticket, `dev.json`, a deny list and settings), as editors and spreadsheets save them.
 None was misread in silence, but for two empty files: an empty ledger now gets a warning, and an empty deny list denies nothing, by design. A zones table with its columns in another order or
 with numbers such as `1.3E+04` is refused. That message named only the line, and now shows its fields.
+
+A second engineer's attack changed the deny list's rules to those above. It also found that a name with U+FFFD in it could not be denied at all, that `/readyz` passed while nothing was served, and that a node's
+limit files had a reader of their own. The first search for parts took `/a/` in `LINK/a/scan` for the start of a URL, and so denied the whole collection: a test caught that.

@@ -59,7 +59,7 @@ pub(crate) async fn keep_checking(
             })
         });
         let found = timeout(CHECK.1, select_ok(tries)).await.is_ok_and(|found| found.is_ok());
-        is_ready.store(found && deny.has_notices(), Relaxed);
+        is_ready.store(found && deny.can_serve(), Relaxed);
         // Each change of address may cost a connection, so it keeps to one that works.
         turn += u64::from(!found);
         sleep(CHECK.0).await;

@@ -2,7 +2,7 @@
 //!
 //! A line's paths are refused as soon as it has been read. A line that has been taken out stays in
 //! force until every line of the file is well formed and leads to something, as a slip of the hand
-//! must not bring a record back. Whatever could not be read from the network is tried again, and
+//! must not bring a record back. What a faulty line may have meant is in force in the same way. Whatever could not be read from the network is tried again, and
 //! the lines are followed again when a name has moved, or the steward's takedowns have changed.
 
 use std::collections::{HashMap, HashSet};
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use sectionstore_client::cover::{self, LineOutcome, TakedownLine, Target};
-use sectionstore_client::{Error, Link, Reader, spelling};
+use sectionstore_client::{Error, Link, Reader, Reference, Root, spelling};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::notice::Takedowns;
 use tokio::sync::watch;
@@ -56,6 +56,10 @@ pub(super) struct DenyFollower<'a> {
     /// The stored paths that such a line stands for, if it has accents: one, or one for each twin. With each, whether
     /// all folders on the way could be read.
     stored: HashMap<Location, (Vec<Location>, bool)>,
+    /// Those of the stored paths that may have a twin in a page that is unavailable.
+    unspelt: HashSet<Location>,
+    /// What else each line of the file may have meant, unless that has been put in force.
+    parts: HashMap<usize, Vec<Reference>>,
     /// Those in force that start with a name, each with its number if it is in the file.
     named: HashMap<NamedLine, (Option<usize>, Expansion)>,
     /// How many lines of the file are malformed or in doubt.
@@ -85,6 +89,8 @@ impl<'a> DenyFollower<'a> {
             listed,
             written: HashMap::new(),
             stored: HashMap::new(),
+            unspelt: HashSet::new(),
+            parts: HashMap::new(),
             named,
             malformed: 0,
             followed,
@@ -92,14 +98,29 @@ impl<'a> DenyFollower<'a> {
     }
 
     pub async fn watch(&mut self, file: &Path) -> Infallible {
+        let mut known = match &self.list.saved_in {
+            Some(saved) => saved::load_unended(saved).await,
+            None => Vec::new(),
+        };
         loop {
             let (seen, path) = (stamp(file).await, file.to_owned());
             let collection = self.names.collection_name().cloned();
-            let read = move || ParsedList::read(&path, collection.as_ref());
-            let ParsedList { places, named, mistakes, doubts, mentions } =
-                tokio::task::spawn_blocking(read).await.expect("reading does not panic");
-            mistakes.iter().for_each(|it| error!("{it}; no record is served until that is mended"));
-            doubts.iter().for_each(|doubt| error!("{doubt}; no line is lifted"));
+            let earlier = known.clone();
+            let read = move || ParsedList::read(&path, collection.as_ref(), &earlier);
+            let ParsedList {
+                places,
+                named,
+                parts,
+                mistakes,
+                is_unclear,
+                doubts,
+                mentions,
+                unended,
+            } = tokio::task::spawn_blocking(read).await.expect("reading does not panic");
+            mistakes.iter().chain(&doubts).for_each(|it| error!("{it}; no line is lifted"));
+            if is_unclear {
+                error!("no record is served until the deny list is mended, as any may be meant");
+            }
             mentions.iter().for_each(|mention| warn!("{mention}"));
             self.named.values_mut().for_each(|(number, _)| *number = None);
             for (line, number) in named {
@@ -107,8 +128,15 @@ impl<'a> DenyFollower<'a> {
             }
             self.stored.retain(|place, _| places.contains_key(place));
             (self.written, self.malformed) = (places, mistakes.len() + doubts.len());
+            self.parts = parts;
             self.enforce_listed();
-            self.list.denied_mut().is_unclear = !mistakes.is_empty();
+            self.list.denied_mut().is_unclear = is_unclear;
+            if let Some(saved) = self.list.saved_in.as_ref().filter(|_| unended != known)
+                && let Err(cause) = saved::save_unended(saved, &unended).await
+            {
+                error!("cannot write beside {saved:?}: {cause}");
+            }
+            known = unended;
             let changed = async {
                 while stamp(file).await == seen {
                     sleep(LOOK_EVERY).await;
@@ -144,13 +172,43 @@ impl<'a> DenyFollower<'a> {
         self.publish_paths();
     }
 
+    /// Puts in force the parts of each line that is malformed or leads nowhere, and says whether there are any.
+    /// They are not in the file, so they are lifted once that has no mistake.
+    fn enforce_parts(&mut self) -> bool {
+        let places = self.lines.iter().filter(|line| line.target != Target::Absent);
+        let named = self.named.values().filter(|(_, found)| !found.places.is_empty());
+        let sound: HashSet<_> = (places.filter_map(|line| self.listed.get(&place(line)).copied()))
+            .chain(named.filter_map(|(number, _)| *number))
+            .collect();
+        let due = Vec::from_iter(self.parts.extract_if(|number, _| !sound.contains(number)));
+        let mut in_force: HashSet<_> = self.lines.iter().map(place).collect();
+        for (number, part) in due.iter().flat_map(|(at, all)| all.iter().map(move |it| (at, it))) {
+            error!("line {number} of the deny list may have meant {part}, which is denied for now");
+            let Reference { root, path } = part.clone();
+            match root {
+                Root::Name(name, number) => {
+                    self.named.entry(NamedLine { name, number, path }).or_default();
+                }
+                Root::Link(root) => {
+                    let line = TakedownLine::new(root, path);
+                    self.lines.extend(in_force.insert(place(&line)).then_some(line));
+                }
+            }
+        }
+        self.publish_paths();
+        !due.is_empty()
+    }
+
     async fn follow(&mut self) -> Infallible {
         let mut moved = self.names.watch();
         loop {
             let began = Instant::now();
             moved.mark_unchanged();
             self.takedowns = self.list.takedowns();
-            let unresolved = self.resolve().await;
+            let mut unresolved = self.resolve().await;
+            if unresolved > 0 && self.enforce_parts() {
+                unresolved = self.resolve().await;
+            }
             // The search may take long, and the alert must not wait for it or lapse during it.
             let gauge = &self.metrics.deny_mistakes;
             gauge.set(gauge.get().max(unresolved as i64));
@@ -217,20 +275,22 @@ impl<'a> DenyFollower<'a> {
             spelling::may_vary(&place.path) && !self.stored.get(place).is_some_and(|it| it.1)
         });
         let searches = due.map(|(place, number)| async move {
-            let (mut all, mut is_whole) = (Vec::new(), true);
+            let (mut all, mut unspelt, mut is_whole) = (Vec::new(), Vec::new(), true);
             for (path, link) in reader.resolve_twins(&place.root, &place.path).await {
+                let at = Location { root: place.root.clone(), path };
                 if let Err(cause) = link {
+                    // Nobody can read what lies behind a withdrawn page.
+                    unspelt.extend((!matches!(cause, Error::TakenDown(_))).then(|| at.clone()));
                     error!("line {number} of the deny list cannot be followed in every spelling yet: {cause}");
                     is_whole = false;
                 }
-                all.push(Location { root: place.root.clone(), path });
+                all.push(at);
             }
-            (place.clone(), (all, is_whole))
+            ((place.clone(), (all, is_whole)), unspelt)
         });
-        let found: Vec<_> = stream::iter(Vec::from_iter(searches))
-            .buffer_unordered(RESOLVED_AT_ONCE)
-            .collect()
-            .await;
+        let searches = stream::iter(Vec::from_iter(searches)).buffer_unordered(RESOLVED_AT_ONCE);
+        let (found, unspelt): (Vec<_>, Vec<_>) = searches.unzip().await;
+        self.unspelt = unspelt.into_iter().flatten().collect();
         self.stored.extend(found);
         self.stored.values().filter(|(_, is_whole)| !is_whole).count()
     }
@@ -291,6 +351,7 @@ impl<'a> DenyFollower<'a> {
         let hold_back = async |line: &TakedownLine| {
             let url = place(line).url();
             if let Target::Found(link) = &line.target
+                && !self.unspelt.contains(&place(line))
                 && !list.denied().is_walked(&url, Reach::Whole)
                 && !list.denied().held_back.contains(&url)
                 && let Ok(chunks) = reader.explore(link, MOST_UNDECIDED).await
@@ -336,7 +397,8 @@ impl<'a> DenyFollower<'a> {
         let (hidden, mut walked) =
             (hidden.into_inner().expect("nothing panics under this lock"), Vec::new());
         for ((line, outcome), hidden) in self.lines.iter_mut().zip(cover.lines).zip(hidden) {
-            if line.target != Target::Unknown && outcome.unread.is_none() {
+            let is_known = line.target != Target::Unknown && !self.unspelt.contains(&place(line));
+            if is_known && outcome.unread.is_none() {
                 walked.push((
                     place(line).url(),
                     Walk { reach: Reach::Whole, hidden: Vec::from_iter(hidden) },
@@ -457,7 +519,7 @@ fn name(line: &TakedownLine, listed: &HashMap<Location, usize>) -> String {
     let place = place(line);
     match listed.get(&place) {
         Some(number) => format!("line {number} of the deny list ({})", place.url()),
-        None => format!("a former line of the deny list ({})", place.url()),
+        None => format!("a former or guessed line of the deny list ({})", place.url()),
     }
 }
 

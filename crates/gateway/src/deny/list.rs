@@ -1,63 +1,99 @@
-//! What the deny list's file says. No line is passed over unless it is blank or surely a comment.
+//! What the deny list's file says. No line is passed over unless it is blank or a comment.
+//!
+//! Nearly anything is a well-formed path, so a line is first taken as it stands. Only if it then names nothing do
+//! its [`parts`] count: the record in a line that has a remark, quotes or a second line run into it.
 
 use std::collections::HashMap;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use sectionstore_client::text::{self, NOT_UTF8, UNDECODED};
-use sectionstore_client::{Link, Name, Reference, Root};
+use sectionstore_client::{Name, Reference, Root};
 
 use super::named::NamedLine;
 use crate::place::Location;
+
+/// The most places in one line at which a record's name is taken to begin, and to end.
+const MOST_CUTS: usize = 8;
+/// A longer word may be a link that has lost its start.
+const LONGEST_WORD: usize = 40;
 
 #[derive(Default)]
 pub(super) struct ParsedList {
     /// The lines that start with a link, with their numbers.
     pub places: HashMap<Location, usize>,
     pub named: HashMap<NamedLine, usize>,
-    /// What cannot be understood. It may have been meant for any record.
+    /// What else each line may have meant, by its number.
+    pub parts: HashMap<usize, Vec<Reference>>,
+    /// The lines that are malformed, or why the file cannot be read.
     pub mistakes: Vec<String>,
+    /// Whether one of those may have been meant for any record.
+    pub is_unclear: bool,
     /// Comments that run into a record's name, as after `echo >>` onto an unended line. Those records are denied.
     pub doubts: Vec<String>,
     /// Comments that end with a record's name, which is not denied.
     pub mentions: Vec<String>,
+    /// The comments that have once been the file's unended last line, and still begin a line. Nothing else
+    /// tells a line that was appended to one from its own last words.
+    pub unended: Vec<String>,
 }
 
 impl ParsedList {
-    /// `collection` is the name of the gateway's own.
-    pub fn read(file: &Path, collection: Option<&Name>) -> Self {
+    /// `collection` is the name of the gateway's own, and `unended` is from the last reading.
+    pub fn read(file: &Path, collection: Option<&Name>, unended: &[String]) -> Self {
         let (mut list, name) = (Self::default(), file.display());
-        let text = text::read(file).unwrap_or_else(|cause| {
-            list.mistakes.push(format!("cannot read the deny list {name}: {cause}"));
-            String::new()
-        });
+        let (text, has_errors) = match text::decode(file) {
+            Ok(decoded) => decoded,
+            Err(cause) => {
+                let mistakes = vec![format!("cannot read the deny list {name}: {cause}")];
+                // A file that is gone has no new line.
+                let is_unclear = cause.kind() != ErrorKind::NotFound;
+                return Self { mistakes, is_unclear, unended: unended.into(), ..list };
+            }
+        };
         // Zeros come from UTF-16 that was appended, or that has no byte order mark.
         let (comments, lines): (Vec<_>, Vec<_>) =
             text::lines(&text).partition(|(_, line)| line.starts_with('#') && !line.contains('\0'));
-        for (at, line) in lines {
-            match parse(line) {
-                Ok(record) => list.add(record, at),
-                Err(why) => list.mistakes.push(format!("line {at} of {name} {why}")),
-            }
-        }
-        let names = list.named.keys().map(|line| &line.name).chain(collection);
-        let mut names = Vec::from_iter(names.map(Name::to_string));
+        let records = Vec::from_iter(lines.iter().map(|(_, line)| parse(line)));
+        let names = records.iter().flatten().filter_map(|record| match &record.root {
+            Root::Name(name, _) => Some(name),
+            Root::Link(_) => None,
+        });
+        let mut names = Vec::from_iter(names.chain(collection).map(Name::to_string));
         names.sort_unstable();
         names.dedup();
-        for (at, comment) in comments {
-            let Some((before, record)) = ending(comment, &names) else { continue };
-            // One that is nothing else has been commented out.
-            if before.trim_matches(['#', ' ', '\t']).is_empty() || list.has(&record) {
-                continue;
+
+        for ((at, line), record) in lines.into_iter().zip(records) {
+            let is_garbled = |it: &str| it.contains('\0') || has_errors && it.contains(UNDECODED);
+            let mut parts = parts(line, &names);
+            parts.retain(|part| !is_garbled(&part.path) && Ok(part) != record.as_ref());
+            match if is_garbled(line) { Err(NOT_UTF8.into()) } else { record } {
+                Ok(record) => list.add(record, at),
+                Err(why) => {
+                    list.mistakes.push(format!("line {at} of {name} {why}"));
+                    list.is_unclear |= is_garbled(line) || parts.is_empty() && !is_prose(line);
+                }
             }
+            list.parts.extend((!parts.is_empty()).then_some((at, parts)));
+        }
+
+        let last = text.rsplit('\n').next().unwrap_or_default().trim_start_matches(text::is_blank);
+        let stays = |it: &&String| comments.iter().any(|(_, line)| line.starts_with(it.trim_end()));
+        list.unended = unended.iter().filter(stays).filter(|it| *it != last).cloned().collect();
+        list.unended.extend(last.starts_with('#').then(|| last.to_owned()));
+        for (at, comment) in comments {
+            let appended = unended.iter().find_map(|it| parse(comment.strip_prefix(it)?).ok());
+            let found = appended.map(|record| (record, true)).or_else(|| ending(comment, &names));
+            let Some((record, is_meant)) = found.filter(|(it, _)| !list.has(it)) else { continue };
             let said = format!("line {at} of {name} is a comment that ends with {record}");
-            if before.ends_with(char::is_whitespace) {
-                list.mentions
-                    .push(format!("{said}, which is served unless it has a line of its own"));
-            } else {
+            if is_meant {
                 list.doubts.push(format!(
-                    "{said}, which is denied: give it a line of its own, or put a space before it"
+                    "{said}, which is denied: give it a line of its own, or reword the comment"
                 ));
                 list.add(record, at);
+            } else {
+                list.mentions
+                    .push(format!("{said}, which is served unless it has a line of its own"));
             }
         }
         list
@@ -79,55 +115,64 @@ impl ParsedList {
     }
 }
 
-/// The record that a line names. Nearly anything is a well-formed path, and one with a remark or another line on
-/// its end would deny nothing.
 fn parse(line: &str) -> Result<Reference, String> {
-    let record: Reference =
-        line.parse().map_err(|cause| match line.contains([UNDECODED, '\0']) {
-            true => NOT_UTF8.to_owned(),
-            false => format!("names no record ({cause})"),
-        })?;
-    let has_more = line.contains('\t')
-        || line.contains(" # ")
-        || line.ends_with([',', ';'])
-        || line.match_indices("://").any(|(at, _)| line[..at].contains('/'))
-        || line
-            .match_indices("link1")
-            .any(|(at, _)| at > 0 && !line[..at].ends_with('/') && starts_with_link(&line[at..]));
-    if record.path.contains([UNDECODED, '\0']) {
-        Err(NOT_UTF8.into())
-    } else if has_more {
-        Err("has more than one record's name: give each record and each # comment a line of its own, \
-             or give the record's URL if all of this is its path"
-            .into())
-    } else if matches!(record.root, Root::Name(_, None)) && !line.contains('/') {
-        // A mistyped link may well be a name, and would take nothing down.
-        Err("is no link: a whole collection is NAME/".into())
-    } else {
-        Ok(record)
+    let record: Reference = line.parse().map_err(|cause| format!("names no record ({cause})"))?;
+    // A mistyped link may well be a name, and would take nothing down.
+    if matches!(record.root, Root::Name(_, None)) && !line.contains('/') {
+        return Err("is no link: a whole collection is NAME/".into());
     }
+    Ok(record)
 }
 
-fn starts_with_link(text: &str) -> bool {
-    text.split('/').next().is_some_and(|word| word.parse::<Link>().is_ok())
+/// Whether `line` is a comment that lacks its `#`: several words, and none like a link or a path.
+fn is_prose(line: &str) -> bool {
+    let is_plain = |word: &str| word.len() <= LONGEST_WORD && !Name::is_link(word);
+    line.contains(' ') && !line.contains(['/', '\\']) && line.split(' ').all(is_plain)
 }
 
-/// The link, URL, or path in one of `names` with which `comment` ends, and what comes before. One that is in quotes
-/// or brackets is only spoken of.
-fn ending<'a>(comment: &'a str, names: &[String]) -> Option<(&'a str, Reference)> {
-    let starts = ["http://", "https://", "/a/link1", "/c/", "link1"].into_iter();
-    let starts = starts.chain(names.iter().map(String::as_str));
-    let places =
-        starts.flat_map(|start| comment.match_indices(start).map(move |(at, _)| (at, start)));
-    let records = places.filter_map(|(at, start)| {
-        let record = parse(&comment[at..]).ok()?;
-        let is_meant = match &record.root {
-            Root::Name(name, _) if !start.contains('/') => name.to_string() == start,
-            _ => true,
-        };
-        is_meant.then_some((at, record))
-    });
-    let (at, record) = records.min_by_key(|(at, _)| *at)?;
-    let before = &comment[..at];
-    (!before.ends_with(['"', '\'', '`', '“', '(', '[', '<', '/'])).then_some((before, record))
+/// Where in `line` a link, a URL, or a path in one of `names` may begin.
+fn starts(line: &str, names: &[String]) -> Vec<usize> {
+    let found = |start: &str| Vec::from_iter(line.match_indices(start).map(|(at, _)| at));
+    let words = names.iter().flat_map(|name| [format!("{name}/"), format!("{name}@")]);
+    let words = words.chain(["link1".into()]).flat_map(|word| found(&word));
+    // A URL without its host. Elsewhere, `a` and `c` are a path's folders.
+    let routes = names.iter().map(|name| format!("/c/{name}")).chain(["/a/link1".into()]);
+    let route = routes.flat_map(|route| found(&route)).filter(|at| line.find('/') == Some(*at));
+    let urls = ["http://", "https://"].into_iter().flat_map(found).chain(route);
+    let mut starts = Vec::from_iter(words.filter(|at| !line[..*at].ends_with('/')).chain(urls));
+    starts.sort_unstable();
+    starts.truncate(MOST_CUTS);
+    starts
+}
+
+/// The records that `line` names from some start on, up to another start, a remark, or a spreadsheet's next cell.
+fn parts(line: &str, names: &[String]) -> Vec<Reference> {
+    let starts = starts(line, names);
+    let ends = line.match_indices(['\t', '#', ',', ';']).map(|(at, _)| at).take(MOST_CUTS);
+    // A file's name may begin with any of those, and its folder is not meant.
+    let ends = ends.filter(|at| !line[..*at].ends_with('/') || line[*at..].len() == 1);
+    let ends = Vec::from_iter(ends.chain(starts.iter().copied()).chain([line.len()]));
+    let mut parts = Vec::new();
+    for start in [0].iter().chain(&starts) {
+        for part in ends.iter().filter_map(|end| line.get(*start..*end)) {
+            let part = part.trim_matches(|c| text::is_blank(c) || "\"'“”<>".contains(c));
+            let is_link = |word: &&str| Name::is_link(word) && !word.contains('/');
+            let part = part.split(' ').next().filter(is_link).unwrap_or(part);
+            parts.extend(parse(part).ok().filter(|part| !parts.contains(part)));
+        }
+    }
+    parts
+}
+
+/// The record with which `comment` ends, and whether a word or a sentence runs into it, which no writer of a
+/// comment would mean. The record that a comment begins with has been commented out.
+fn ending(comment: &str, names: &[String]) -> Option<(Reference, bool)> {
+    let comment = comment.trim_start_matches(['#', ' ', '\t']);
+    starts(comment, names).into_iter().filter(|at| *at > 0).find_map(|at| {
+        let (before, record) = (&comment[..at], parse(&comment[at..]).ok()?);
+        // Within a path that is commented out, a collection's name is more likely the end of a folder's.
+        let is_in_path =
+            before.contains('/') && names.iter().any(|it| comment[at..].starts_with(it));
+        Some((record, !is_in_path && before.ends_with(|c: char| c.is_alphanumeric() || c == '.')))
+    })
 }

@@ -10,7 +10,7 @@
 //!
 //! What the steward has withdrawn is refused on every path, the collection's too, and before any cache.
 //! A gateway that cannot know what that is serves no record: see [`notices`]. Nor does one whose
-//! [`list`] has a line that it cannot understand.
+//! [`list`] has a line that may have been meant for any.
 
 mod follow;
 mod list;
@@ -116,7 +116,7 @@ struct Denied {
     held_back: HashSet<String>,
     /// Whether there is a line that is neither walked nor held back.
     has_unwalked: bool,
-    /// Whether the file has a line that cannot be understood, or cannot be read at all.
+    /// Whether the file has a line that may have been meant for any record, or cannot be read at all.
     is_unclear: bool,
     /// What the network's notices have taken down.
     takedowns: Takedowns,
@@ -198,7 +198,7 @@ impl DenyList {
     /// Reads the list in `file`, all of which must be well formed. It spares what `collection`
     /// reaches, or else the newest version of the gateway's collection, if that has a name.
     pub fn open(file: PathBuf, collection: Option<Link>) -> io::Result<Self> {
-        let ParsedList { places, named, mistakes, .. } = ParsedList::read(&file, None);
+        let ParsedList { places, named, mistakes, .. } = ParsedList::read(&file, None, &[]);
         if !mistakes.is_empty() {
             return Err(io::Error::other(mistakes.join("; ")));
         }
@@ -296,7 +296,12 @@ impl DenyList {
         self.denied().heard.is_current()
     }
 
-    /// The takedowns, once they are. It waits for that as long as a reader would.
+    /// Whether any record at all can be served.
+    pub(crate) fn can_serve(&self) -> bool {
+        self.has_notices() && !self.denied().is_unclear
+    }
+
+    /// The takedowns, once they are current. It waits for that as long as a reader would.
     pub(crate) async fn current_takedowns(&self) -> Result<Takedowns, Problem> {
         let deadline = Instant::now() + DOUBT.0;
         while !self.has_notices() && Instant::now() < deadline {

@@ -43,7 +43,20 @@ pub async fn save(
     let lines = Vec::from_iter(
         lines.iter().map(|line| (&line.root, &line.path, &line.known, &line.known_spared)),
     );
-    let bytes = codec::encode(&(lines, walked, sparing));
+    replace(file, codec::encode(&(lines, walked, sparing))).await
+}
+
+/// The list's [unended](super::list::ParsedList::unended) comments, which are kept beside `file`.
+pub async fn load_unended(file: &Path) -> Vec<String> {
+    let bytes = tokio::fs::read(file.with_extension("unended")).await.unwrap_or_default();
+    codec::decode(&bytes).unwrap_or_default()
+}
+
+pub async fn save_unended(file: &Path, comments: &[String]) -> io::Result<()> {
+    replace(file.with_extension("unended"), codec::encode(&comments)).await
+}
+
+async fn replace(file: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
     let replace = move || {
         let dir = file.parent().unwrap_or(Path::new("."));
         std::fs::create_dir_all(dir)?;

@@ -572,12 +572,9 @@ async fn nothing_is_served_while_a_line_cannot_be_understood() {
     let (url, list) = (archive.url("a/data/scan"), archive.dir.path().join("denied"));
     let line = &url[3..];
     for bytes in [
-        format!("\"{line}\"").into_bytes(),
-        format!("{line},").into(),
-        format!("{line}\tComplaint 17").into(),
-        format!("{line} # Complaint 17").into(),
-        format!("box/letter{line}").into(),
-        format!("https://a.example/c/box/x?viewhttps://a.example{url}").into(),
+        line[1..].as_bytes().into(),
+        line[..30].into(),
+        format!("Complaint 17 {}", &line[..30]).into_bytes(),
         [line.as_bytes(), b"\xfc"].concat(),
         [Vec::from("# 17"), line.encode_utf16().flat_map(u16::to_le_bytes).collect()].concat(),
     ] {
@@ -585,9 +582,106 @@ async fn nothing_is_served_while_a_line_cannot_be_understood() {
         sleep(Duration::from_secs(10)).await;
         assert_eq!((archive.status(&url).await, archive.mistakes()), (503, 1), "{bytes:?}");
         let refusal = DenyList::open(list.clone(), None).err().unwrap().to_string();
+        assert!(!archive.site.shared.deny.can_serve());
         assert!(refusal.starts_with(&format!("line 1 of {}", list.display())), "{refusal}");
         archive.deny(&[]).await;
         assert_eq!(archive.status(&url).await, 200);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_faulty_line_denies_the_records_in_it_and_no_others() {
+    let archive = Archive::new().await;
+    let (url, own) = (archive.url("a/data/scan"), archive.own("a/data/scan").await);
+    let line = &url[3..];
+    for faulty in [
+        format!("\"{line}\""),
+        format!("{line},"),
+        format!("17;\"{line}\";Müller"),
+        format!("{line}\tComplaint 17"),
+        format!("{line} # Complaint 17"),
+        format!("{} is private", &own[3..]),
+        format!("box/letter{line}"),
+        format!("{line}https://a.example/c/box/x"),
+        format!("https://a.example/c/box/x?viewhttps://a.example{url}"),
+        format!("Complaint 17\n{line}"),
+    ] {
+        archive.deny(&[&faulty]).await;
+        assert_eq!((archive.status(&url).await, archive.mistakes()), (451, 1), "{faulty}");
+        assert_eq!(archive.status(&own).await, 451, "{faulty}");
+        assert_eq!(archive.status(&archive.url("b/data/scan")).await, 200, "{faulty}");
+        archive.deny(&[]).await;
+        assert_eq!(archive.status(&url).await, 200);
+    }
+    archive.deny(&[line]).await;
+    fs::remove_file(archive.dir.path().join("denied")).unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!((archive.status(&url).await, archive.mistakes()), (451, 1));
+    assert_eq!(archive.status(&archive.url("b/data/scan")).await, 200);
+}
+
+/// A gateway for `root` as the collection `box`, with the list `denied` in `dir`.
+async fn start_in(dir: &std::path::Path, memory: &Arc<Memory>, root: &Link) -> Site {
+    let deny = DenyList::open(dir.join("denied"), None).unwrap().saved_in(dir.join("saved"));
+    let config = Config { deny: deny.into(), cache_mib: 0, ..Config::default() };
+    let site = Site::with(config, memory.clone()).await;
+    site.publish("box", root);
+    site
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_path_that_looks_faulty_and_a_comment_that_gives_a_url_mean_what_they_say() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let names = ["Box", "Box # 3", "Box;", "M\u{fffd}ller"];
+    let root = folder(&memory, &names.map(|name| (name, name.into()))).await;
+    let list = "box/Box # 3\nbox/Box;\nbox/M\u{fffd}ller\n# Fine:https://a.example/c/box/Box\n";
+    fs::write(dir.path().join("denied"), list).unwrap();
+    let site = start_in(dir.path(), &memory, &root).await;
+    let _following = site.follow_deny_list();
+    sleep(Duration::from_secs(10)).await;
+    for (name, status) in names.into_iter().zip([200, 451, 451, 451]) {
+        assert_eq!(site.get(&site.save(name.as_bytes()).await, &[]).await.status(), status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_is_appended_to_an_unended_comment_holds_also_after_a_restart() {
+    for comment in ["# Complaint 17: ", "# Complaint", "#box/map"] {
+        let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+        let root = folder(&memory, &[("letter", b"letter".into()), ("map", b"map".into())]).await;
+        fs::write(dir.path().join("denied"), comment).unwrap();
+        for _ in 0..2 {
+            let site = start_in(dir.path(), &memory, &root).await;
+            let _following = site.follow_deny_list();
+            sleep(Duration::from_secs(10)).await;
+            fs::write(dir.path().join("denied"), format!("{comment}box/letter\n")).unwrap();
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(site.get("/c/box@1/letter", &[]).await.status(), 451, "{comment}");
+            assert_eq!(site.get("/c/box@1/map", &[]).await.status(), 200);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_twin_is_not_served_by_its_own_link_while_any_page_is_unavailable() {
+    let memory = Memory::new(CHUNK);
+    let between = Vec::from_iter((0..CHUNK / 200).map(|n| format!("Mv{n:0200}")));
+    let mut files = vec![("Mu\u{308}ller", Vec::from("old")), ("M\u{fc}ller", "new".into())];
+    files.extend(between.iter().map(|name| (&**name, Vec::new())));
+    let root = folder(&memory, &files).await;
+    let chunks = memory.reader().chunks(&root).await.unwrap();
+    assert!(chunks.len() >= 5, "the twins lie on different pages");
+    for lost in chunks {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("denied"), format!("{root}/M\u{fc}ller")).unwrap();
+        let site = start_in(dir.path(), &memory, &root).await;
+        let twin = site.save(b"old").await;
+        memory.state().unavailable.insert(lost);
+        let _following = site.follow_deny_list();
+        sleep(Duration::from_secs(100)).await;
+        assert_ne!(site.get(&twin, &[]).await.status(), 200);
+        memory.state().unavailable.clear();
+        until(&site, &twin, 451).await;
     }
 }
 
