@@ -141,7 +141,7 @@ fn a_correction_finds_a_macs_folder_and_a_withdrawal_covers_both_twins() -> Resu
     assert!(said.contains("has two entries called"), "{said}");
     let root = said.lines().find(|line| line.starts_with("link1")).context("no link")?;
     shell.run(&format!("rm sample/{mac} sample/{mac}/letter --no-wait --yes"))?;
-    let restore = |what: &str| format!("restore sample@3{what} --no-wait --yes");
+    let restore = |what: &str| format!("restore sample@4{what} --no-wait --yes");
     shell.refuses(&restore(&format!("/{mac}")), "would replace the one with the other");
     shell.run(&format!("get sample/{typed}/letter -o twin"))?;
     assert_eq!(fs::read_to_string(shell.path("twin"))?, "twin\n");
