@@ -572,7 +572,7 @@ async fn nothing_is_served_while_a_line_cannot_be_understood() {
     let (url, list) = (archive.url("a/data/scan"), archive.dir.path().join("denied"));
     let line = &url[3..];
     for bytes in [
-        line[1..].as_bytes().into(),
+        line[1..].into(),
         line[..30].into(),
         format!("Complaint 17 {}", &line[..30]).into_bytes(),
         [line.as_bytes(), b"\xfc"].concat(),
