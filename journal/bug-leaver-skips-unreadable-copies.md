@@ -48,4 +48,8 @@ So the node now turns to them when only unreadable copies are left, and takes it
 
 It waits 20 s for others to prove the unreadable chunks, so one that the neighbours have ends in an ordinary leave. The status names the first 1,000 files, and counts all.
 
-**Tests.** `a_leaver_names_its_unreadable_copy_only_once_four_others_have_each_sound_chunk`, and on real processes `node_leave_ends_with_3_and_names_the_file_if_every_copy_of_a_chunk_is_rotten`.
+**A disk that fails every read.** The first version named whatever was set aside. A disk that was away for 20 s therefore gave exit code 3 for sound copies, and its owner was told to keep `damaged`, although a failing
+disk leaves the files in `chunks`. The advice now names the whole folder. A copy is named only if its last salvage has read wrong bytes, or has failed just before another chunk read well. To name wrong bytes alone would have been
+shorter, but a bad sector gives an error for ever. The limits: a node that has no sound chunk to try goes on waiting, and a read from the page cache can pass for a working disk. The node stays in either case.
+
+**Tests.** `a_leaver_names_a_file_with_a_bad_sector_but_none_while_its_disk_fails_every_read`, `a_leaver_names_its_unreadable_copy_only_once_four_others_have_each_sound_chunk`, and on real processes `node_leave_ends_with_3_and_names_the_file_if_every_copy_of_a_chunk_is_rotten`.

@@ -76,9 +76,9 @@ pub fn unreadable(dir: &Path, status: &Status) -> Option<NodeProblem> {
         count(files, "file")
     );
     let advice = format!(
-        "You may stop the node. Keep the folder {}, and tell the steward, as such a file may be the \
+        "Keep all of {}, even if you stop the node, and tell the steward, as such a file may be the \
          last copy of a record.",
-        quoted(&dir.join(DAMAGED))
+        quoted(dir)
     );
     Some(NodeProblem { what, advice })
 }

@@ -29,6 +29,7 @@
 //!
 //! A copy that it cannot read and that nobody else proves keeps it for ever, as that may be the last, and
 //! read well tomorrow. Once only such copies are left, it [names them](Leave::unreadable) for its owner.
+//! It names none while the disk fails every read, as they may all be sound.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -262,7 +263,7 @@ impl Leave {
     fn look_past_unreadable(&mut self, now: Time, storage: &Storage, still: BTreeSet<Address>) {
         self.has_only_unreadable = false;
         let Some(owed) = self.owed.as_ref().filter(|_| !self.is_needed) else { return };
-        if owed.is_empty() || owed.iter().any(|chunk| !storage.set_aside().contains_key(chunk)) {
+        if owed.is_empty() || owed.iter().any(|chunk| !storage.is_bad(chunk)) {
             return;
         }
         let since = *self.unreadable_since.get_or_insert(now);

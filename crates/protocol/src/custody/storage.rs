@@ -8,6 +8,8 @@
 //! replaces it. But it may be the last one, and the error may pass. So its file is *set aside*, and
 //! read again now and then. If that succeeds, the chunk is written afresh and counts again.
 //! If only its stamp is damaged it stays aside, as no other node would take it. But readers get it.
+//!
+//! An error from the disk may be the file's or the whole disk's. A read of another chunk tells which.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, Range};
@@ -24,7 +26,7 @@ use crate::io::{Context, DiskId, Origin, RequestId, back_off};
 use crate::notice::Takedown;
 use crate::voucher::Voucher;
 use crate::wire::custody::Need;
-use crate::{Address, Hash, Time};
+use crate::{Address, Hash, Prefix, Time};
 
 /// The rest before each pass over the copies that are set aside. It starts short, as many errors
 /// pass at once, and doubles, as a failing read is hard on a disk.
@@ -51,7 +53,9 @@ pub enum Work {
     SetAside,
     /// Tries to read such a file.
     Salvage,
-    /// Reads such a file for a reader, who needs no stamp.
+    /// Reads a sound copy, only to see whether the disk works, as it has just failed to salvage this one.
+    Probe(Address),
+    /// Reads a file that is set aside for a reader, who needs no stamp.
     LoadAside,
     /// Looks up the stamp of a copy that is lost.
     Recall,
@@ -59,7 +63,8 @@ pub enum Work {
 
 impl Work {
     fn changes(&self) -> bool {
-        !matches!(self, Self::Load | Self::Check | Self::Cut(_) | Self::Measure | Self::Recall)
+        use Work::{Check, Cut, Load, Measure, Probe, Recall};
+        !matches!(self, Load | Check | Cut(_) | Measure | Probe(_) | Recall)
     }
 }
 
@@ -127,6 +132,8 @@ struct SetAside {
     lens: BTreeMap<Address, u32>,
     /// Those whose bytes were sound when they were last read.
     legible: BTreeSet<Address>,
+    /// Those whose last salvage has failed although the disk worked.
+    bad: BTreeSet<Address>,
     /// The room that they take up.
     bytes: u64,
     /// The last that this pass has tried.
@@ -146,6 +153,7 @@ impl SetAside {
 
     fn remove(&mut self, address: &Address) -> Option<u32> {
         self.legible.remove(address);
+        self.bad.remove(address);
         self.lens.remove(address).inspect(|len| self.bytes -= footprint(*len))
     }
 
@@ -154,6 +162,14 @@ impl SetAside {
             self.legible.insert(address);
         } else {
             self.legible.remove(&address);
+        }
+    }
+
+    fn judge(&mut self, address: Address, is_bad: bool) {
+        if is_bad && self.lens.contains_key(&address) {
+            self.bad.insert(address);
+        } else {
+            self.bad.remove(&address);
         }
     }
 
@@ -216,6 +232,11 @@ impl Storage {
     /// Whether a copy is set aside whose bytes are sound. One that fails is not read for every reader.
     pub fn is_legible_aside(&self, address: &Address) -> bool {
         self.aside.legible.contains(address)
+    }
+
+    /// Whether a copy is set aside for a fault in its own file, and not only because the disk fails every read.
+    pub fn is_bad(&self, address: &Address) -> bool {
+        self.aside.bad.contains(address)
     }
 
     /// Whether the node has had the chunk, or has heard of a copy.
@@ -424,7 +445,10 @@ impl Storage {
             (Work::Store(_), Err(_)) => self.stuck = true,
             (Work::Delete(_), Ok(_)) => self.stuck = false,
             (Work::Delete(len), Err(_)) => self.leaked += footprint(*len),
-            (Work::Salvage, _) => self.salvaged(address, &result),
+            (Work::Salvage, _) => self.salvaged(cx, address, &result),
+            (Work::Probe(aside), _) => {
+                self.aside.judge(*aside, matches!(result, Ok(_) | Err(DiskError::Corrupt)))
+            }
             (Work::LoadAside, Ok(_)) if self.has_file(&address) => {}
             (Work::LoadAside, _) => result = Err(DiskError::Missing),
             (Work::SetAside | Work::Measure | Work::Recall, _) | (_, Ok(_)) => {}
@@ -450,15 +474,25 @@ impl Storage {
         }
     }
 
-    fn salvaged(&mut self, address: Address, result: &DiskResult) {
+    fn salvaged(&mut self, cx: &mut Context, address: Address, result: &DiskResult) {
         self.aside.reading = false;
         match result {
             // It has been replaced or discarded meanwhile.
             _ if !self.aside.lens.contains_key(&address) => {}
             // Written afresh, it gets a new tail, and leaves the sector that has failed.
-            Ok(Done::Chunk(chunk)) => self.do_next(address, Work::Store(chunk.clone())),
+            Ok(Done::Chunk(chunk)) => {
+                self.aside.judge(address, false);
+                self.do_next(address, Work::Store(chunk.clone()))
+            }
             Err(DiskError::Missing) => drop(self.aside.remove(&address)),
-            _ => {}
+            Err(DiskError::Corrupt) => self.aside.judge(address, true),
+            _ => {
+                let from = |after| self.catalog.under(Prefix::ROOT, after);
+                let next = from(Some(address)).chain(from(None)).find(|(_, known)| known.held);
+                if let Some(sound) = next.map(|(chunk, _)| *chunk) {
+                    self.submit(cx, sound, Work::Probe(address), Purpose::Nobody);
+                }
+            }
         }
     }
 
@@ -477,7 +511,7 @@ impl Storage {
             let job = self.waiting.remove(at).expect("it was just found");
             let op = match &job.work {
                 Work::Check if matches!(job.purpose, Purpose::Scrub) => DiskOp::Scrub(address),
-                Work::Load | Work::Check => DiskOp::Get(address),
+                Work::Load | Work::Check | Work::Probe(_) => DiskOp::Get(address),
                 Work::Cut(range) => DiskOp::GetSlice { address, range: range.clone() },
                 Work::Measure => DiskOp::Free,
                 Work::Store(chunk) => DiskOp::Put { address, chunk: chunk.clone() },

@@ -454,6 +454,31 @@ fn unreadable(world: &World, leaver: HostId) -> Vec<Address> {
     world.node(leaver).unwrap().unreadable().copied().collect()
 }
 
+#[test]
+fn a_leaver_names_a_file_with_a_bad_sector_but_none_while_its_disk_fails_every_read() {
+    for is_whole_disk in [false, true] {
+        let (mut world, chunk, leaver) = last_copy(65);
+        world.stock(40, 1024);
+        let files = Vec::from_iter(world.disk(leaver).files().map(|(file, _)| file));
+        let failing = Vec::from_iter(files.into_iter().filter(|it| is_whole_disk || *it == chunk));
+        failing.iter().for_each(|file| world.fail_reads(leaver, *file, 1000));
+        let client = world.add_client();
+        assert!(world.read(client, chunk).is_err());
+        world.leave(leaver);
+        // Repair replaces the other files, and the failing disk cannot read those either.
+        for _ in 0..12_000 {
+            let files = Vec::from_iter(world.disk(leaver).files().map(|(file, _)| file));
+            files
+                .iter()
+                .filter(|_| is_whole_disk)
+                .for_each(|it| world.fail_reads(leaver, *it, 1000));
+            world.run_for(Duration::from_millis(10));
+        }
+        assert!(!has_left(&world, leaver));
+        assert_eq!(unreadable(&world, leaver), if is_whole_disk { vec![] } else { vec![chunk] });
+    }
+}
+
 /// It takes writes while it waits, and a publisher gives it one each second.
 #[test]
 fn a_leaver_names_its_unreadable_copy_only_once_four_others_have_each_sound_chunk() {
