@@ -136,6 +136,16 @@ fn notices(cast: &Cast, section: &Section) -> Notices {
     notices
 }
 
+/// The root's first notice, and the one that retires the founder's key.
+fn founding_notices(cast: &Cast) -> [Notices; 2] {
+    let mut notices = Notices::default();
+    [vec![], vec![NONCE]].map(|retired| {
+        let founding = crate::notice::Founding { is_required: true, retired };
+        notices.amend_root(&cast.network, cast.root(), |root| root.founding = founding).unwrap();
+        notices.clone()
+    })
+}
+
 fn check<T: Serialize + DeserializeOwned>(fixtures: &mut Fixtures, name: &str, samples: &[T]) {
     fixtures.check(name, samples, codec::encode, |bytes| codec::decode(bytes).ok());
 }
@@ -199,6 +209,7 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
     check_messages(fixtures, "notes", &messages::notes(&parts));
     let (notices, peers) = (parts.notices.brief(), parts.ticket().peers);
     check(fixtures, "directions", &[Directions { notices, peers }]);
+    check(fixtures, "notices-5", &founding_notices(&parts.cast));
     check_stored(fixtures, &parts);
 
     let mut responses = variants::<wire::Response>();

@@ -2,6 +2,7 @@
 //!
 //! These formats only ever grow at the end, by fields whose default encodes as zero bytes. A release
 //! that lacks a field ignores it and still passes it on, and one that misses it takes the default.
+//! Zeros at the end are not signed or sent, so a new field changes no notice that leaves it at its default.
 
 use std::collections::BTreeSet;
 
@@ -66,9 +67,7 @@ pub struct RootNotice {
     /// How often `purged` or the retired terms have changed.
     /// [`Notices::amend_root`](super::Notices::amend_root) counts it.
     pub purges: u32,
-    /// What the root says of the founder's key. A notice that says nothing keeps the bytes that it had
-    /// without this field, which works only while this field is the last.
-    #[serde(skip_serializing_if = "Founding::is_unsaid")]
+    /// What the root says of the founder's key.
     pub founding: Founding,
 }
 
@@ -85,10 +84,6 @@ impl Founding {
     /// Whether the terms must be retired, and are not yet.
     pub fn blocks_writes(&self) -> bool {
         self.is_required && self.retired.is_empty()
-    }
-
-    fn is_unsaid(&self) -> bool {
-        *self == Self::default()
     }
 }
 

@@ -137,6 +137,13 @@ fn fields_of_a_later_release_are_passed_on_and_missing_ones_read_as_their_defaul
     assert_eq!(taken.steward(), known.steward());
     assert_eq!(reread::<_, Later>(&taken.steward).content.1, [7]);
     assert!(reread::<_, Later>(&known.steward).content.1.is_empty());
+    let bytes = |more| {
+        let later = Later(known.steward().clone(), more);
+        codec::encode(&Signed::new(&cast.network, &cast.steward().secret, 0, 2, &later))
+    };
+    let earlier = Signed::new(&cast.network, &cast.steward().secret, 0, 2, known.steward());
+    assert_eq!(bytes(vec![]), codec::encode(&earlier));
+    assert_ne!(bytes(vec![0]), codec::encode(&earlier));
     let defaults = <(RootNotice, StewardNotice, ServiceNotice)>::default();
     assert!(codec::encode(&defaults).iter().all(|byte| *byte == 0));
 }
