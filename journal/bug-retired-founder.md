@@ -3,7 +3,7 @@
 **S16. Fixed for networks that are founded from now on.** The founder decides alone at first, so its key can sign another history at any later time. A network now takes no writes until the root has named the true one, and
 from then on no map follows another. The price is that `steward clear-alarm`, which the guide already had, can no longer be left out.
 
-Still open for a trial, and for a network of 0.3.0 whose staff do nothing. Expected to fail: `the_founders_key_alone_stops_no_writes_in_a_network_that_need_not_retire_it`, `the_founders_key_loses_no_write_in_a_network_that_need_not_retire_it`.
+Still open for a trial, and for a network of 0.3.0 whose staff do nothing. Expected to fail: `the_founders_key_alone_stops_no_writes_in_a_network_that_need_not_retire_it`, `the_founders_key_loses_no_write_in_a_network_that_need_not_retire_it`, `the_founders_key_misleads_no_new_node_in_a_network_that_need_not_retire_it`.
 
 **How it showed.** An outside review built it in the simulator. There were three cases: a fork alarm stopped a client's writes to every section; a new publisher that no honest node answered had its writes acknowledged and lost; and a new node joined the false network.
 
@@ -31,10 +31,10 @@ It must save in the second run, and must not in the first. So a network cannot b
 2. A client without the word saves nothing. Keeping the word back therefore gains a thief nothing.
 3. A client that gets the word late starts its map again, unless that shows the true founding. A node that has followed another past drops its section and stops, and joins the true network at its next start.
 
-**Trials.** By the argument above, a script that founds a network, starts nodes and writes cannot be safe. `dev`, the lab and many tests do that. So `steward init --trial` leaves `is_required` out, and it is the default if the founder's address is on loopback, which no other
+**Trials.** By the argument above, a script that founds a network, starts nodes and writes cannot be safe. `dev`, the lab and many tests do that. So `steward init --trial` leaves `is_required` out, and it is the default if the founder's address and every contact are on loopback, which no other
 machine can dial. `--trial=false` founds a network there as any other. With `--elders 1` every term is a lone one, so such a network is always a trial.
 
-**What stays.** `begin_with` still guards trials and older networks, and gives the staff an alarm if their own map is shown two pasts. A notice that says nothing of the founding keeps its bytes.
+**What stays.** `begin_with` still guards trials and older networks, and gives the staff an alarm if their own map is shown two pasts. Zeros at a notice's end are not signed, so one that says nothing of the founding keeps its bytes, whatever fields follow later.
 
 ## Attacks on the design
 
@@ -49,8 +49,22 @@ All were found by reading before it was built. Each has a test, but for the mixe
 | The thief misleads both signers of a checkpoint before the word. | `checkpoint` signs nothing until then. |
 | The guide's backup of the steward's folder is older than the word. A key that is replaced from it outranks the word, and writes stop. | The word ranks as a purge does. |
 
+## Attacks on what was built
+
+| attack | outcome |
+|---|---|
+| The founder's key copies the true volunteers' joins, which are public, into another founding. | **It passed the replay,** as `clear-alarm` asked no elder. The root would have named a past that no node has, and every true node would have dropped its section. The elders must now confirm the map. A term's id covers the entry that began it, so they confirm the founding too. |
+| A real network's founder is on loopback, behind a tunnel. | **It was a trial.** A contact elsewhere now prevents that. Without one, `status` warns as soon as a node is not on loopback. |
+| The staff run `status` to see why nothing is saved. | **It showed a healthy network.** It now names the step, as `put` and `/upload` (503) did. |
+| The next release adds a field to the root's notice. | **`founding` was left out when empty,** so a later field would have been read in its place. Trailing zeros are dropped instead, and no fixture changed. |
+| 0.3.0's `steward contacts` signs after the retirement. | Writes go on, but the network is a trial from then on. `status` warns, and `clear-alarm` retires the key again. |
+| A network of 0.3.0, with its first ticket, grant and saved map, before and after each release's `clear-alarm`. | Both releases' `put` worked, and a new node joined. |
+| The founder is dead before the retirement. | The others give the founding's entries. |
+| A node crashes while it drops its section. | By reading: the word is stored first, the drop is one transaction, and each start looks again. |
+
 ## Limits
 
+- The founding's entries must still be kept, so `clear-alarm` must run within the first 4,096 entries.
 - A node or a reader whose invite or ticket is older than the word, and whom neither an honest node nor the stable contact answers in time, can be led into the false network. No write is acknowledged there, but a reader can be shown an old version as the newest.
 - Such a node leaves when it hears the word. It does not if the false past has stayed in a lone term, or is over 4,096 entries long and the node has restarted. It then needs a new folder.
 - Whoever has the founder's key *and a few invites* before the word, and is the only one to answer the staff, can have the root name a false past. With the key alone, it can hold the founding up.

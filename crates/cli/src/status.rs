@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use sectionstore_client::{Client, NetworkScan, Ticket};
-use sectionstore_protocol::contact::Book;
+use sectionstore_protocol::contact::{Book, Reach};
 use sectionstore_protocol::history::{Role, Section};
 use serde::Serialize;
 use serde_json::json;
 
 use crate::access::{Access, Unconfirmed, raise_alarm};
-use crate::console::{Console, count};
+use crate::console::{Console, count, note};
 
 #[derive(clap::Args)]
 pub struct ShowStatus {
@@ -74,6 +74,7 @@ impl ShowStatus {
         let NetworkScan { sections, unreached, unconfirmed } = client.scan_and_confirm().await?;
         let book = client.book().await?;
         let map = client.map().await?;
+        warn_of_founder(client, &book).await?;
         let show = |section: &Section| {
             let from_checkpoint = map.anchor(&section.prefix().first()).1.epoch.is_some();
             Shown::new(section, &book, !unconfirmed.contains(&section.prefix()), from_checkpoint)
@@ -119,6 +120,28 @@ impl ShowStatus {
         }
         text + &who_runs_what(sections)
     }
+}
+
+/// Says if the founder's key still counts, unless the network is a trial on one machine.
+async fn warn_of_founder(client: &Client, book: &Book) -> Result<()> {
+    let notices = client.notices().await?;
+    let founding = &notices.root().founding;
+    let is_local = |reach: &Reach| {
+        reach.relay.is_none() && reach.sockets.iter().all(|socket| socket.ip().is_loopback())
+    };
+    if founding.blocks_writes() {
+        note(
+            "The network takes no writes until `steward clear-alarm` has retired the founder's key.",
+        );
+    } else if founding.retired.is_empty()
+        && client.network().params().elders > 1
+        && !book.iter().all(|contact| is_local(&contact.peer.reach))
+    {
+        note(
+            "warning: the founder's key can have writes lost until `steward clear-alarm` retires it",
+        );
+    }
+    Ok(())
 }
 
 fn who_runs_what(sections: &[Shown]) -> String {

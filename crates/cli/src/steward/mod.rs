@@ -95,7 +95,7 @@ pub struct Init {
     #[arg(long, value_name = "LABEL", value_parser = Zone::labelled)]
     zone: Option<Zone>,
     /// Take writes before `steward clear-alarm` has retired the founder's key, which could then lose them
-    /// [default: true if the address is on loopback]
+    /// [default: true if the address and every contact are on loopback]
     #[arg(long, env = "SECTIONSTORE_TRIAL", value_name = "BOOL", require_equals = true)]
     #[arg(num_args = 0..=1, default_missing_value = "true")]
     trial: Option<bool>,
@@ -190,9 +190,15 @@ impl Init {
     fn run(self, console: Console) -> Result<()> {
         let socket = resolve(&self.address)?;
         let is_contact = self.contact.is_empty();
+        // Behind a tunnel, a real network's founder may be on loopback too.
+        let is_local = |contact: &String| {
+            contact.starts_with("localhost:")
+                || contact.parse().is_ok_and(|it: std::net::SocketAddr| it.ip().is_loopback())
+        };
+        let is_local = socket.ip().is_loopback() && self.contact.iter().all(is_local);
         let contacts = if is_contact { vec![self.address] } else { self.contact };
         // No other machine can reach such a network, so its root key is no safer than its founder's.
-        let is_trial = self.trial.unwrap_or(socket.ip().is_loopback());
+        let is_trial = self.trial.unwrap_or(is_local);
         let founder =
             Founder { dir: &self.founder_dir, socket, zone: self.zone, contacts, is_trial };
         let root_key = self.root_key.new_file([&self.folder.dir, &self.founder_dir])?;

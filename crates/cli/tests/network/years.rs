@@ -505,6 +505,10 @@ fn the_founders_key_loses_no_write_of_a_new_publisher_that_no_honest_node_answer
     put(&Shell::new(), &Notices::default(), "steward clear-alarm");
     assert!(twins.put(&Shell::new(), "too early").unwrap_err().to_string().contains("clear-alarm"));
     twins.shell.refuses(&twins.checkpoint("steward", ticket), "steward clear-alarm");
+    let status = Shell::new().command(&format!("status --ticket {ticket}")).output()?;
+    assert!(
+        String::from_utf8(status.stderr)?.contains("takes no writes until `steward clear-alarm`")
+    );
 
     let word = twins.retire_founder()?.notices;
     twins.nodes[..8].iter().try_for_each(|node| node.signal(Signal::STOP))?;
@@ -513,6 +517,27 @@ fn the_founders_key_loses_no_write_of_a_new_publisher_that_no_honest_node_answer
     put(&Shell::new(), &word, "not saved");
     assert_eq!(twins.shell.script("find twin?/chunks -type f")?, "");
     assert_ne!(twins.shell.script("find founder?/chunks -type f")?, "");
+    Ok(())
+}
+
+/// The founder's key alone can seat true volunteers in a false past, where they answer for nothing.
+#[test]
+fn the_root_names_no_founding_that_its_elders_do_not_confirm() -> Result<()> {
+    let twins = Twins::found(FOR_GOOD)?;
+    twins.nodes[1..].iter().try_for_each(|node| node.signal(Signal::STOP))?;
+    let clear = format!("steward clear-alarm --ticket {} --yes", twins.tickets[1]);
+    let error = twins.shell.run(&clear).unwrap_err().to_string();
+    assert!(error.contains("the elders have not confirmed this map"), "{error}");
+    Ok(())
+}
+
+#[test]
+fn a_founder_on_loopback_makes_no_trial_of_a_network_with_a_public_contact() -> Result<()> {
+    for (contact, is_trial) in [("archive.example:80", false), ("127.2.0.1:80", true)] {
+        let init = format!("steward init --address 127.0.0.1:9 --contact {contact}");
+        let ticket: Ticket = Shell::new().run(&init)?.parse()?;
+        assert_eq!(ticket.notices.root().founding.blocks_writes(), !is_trial, "{contact}");
+    }
     Ok(())
 }
 
@@ -569,6 +594,31 @@ fn the_founders_key_misleads_no_new_node_that_also_reaches_an_honest_one() {
     // joined those is never admitted here, as nobody starts it again.
     let adults = await_adults(&Shell::new(), &twins.tickets[0], 25);
     adults.expect("a new node has joined the false network");
+}
+
+/// Open: journal/bug-retired-founder.md. Each invite names three of the thief's nodes, and then a true one.
+#[test]
+#[should_panic(expected = "a new node has joined the false network")]
+fn the_founders_key_misleads_no_new_node_in_a_network_that_need_not_retire_it() {
+    let twins = Twins::grow().unwrap();
+    let [ticket, false_ticket] = twins.tickets.clone().map(|it| it.parse::<Ticket>().unwrap());
+    let mut nodes = Vec::new();
+    for name in (0..20).map(|number| format!("new{number}")) {
+        let mut invite: Invite = twins.shell.run("steward invite").unwrap().parse().unwrap();
+        invite.ticket.peers = [&false_ticket.peers[..3], &ticket.peers[..1]].concat();
+        nodes.push(join(&twins.shell, &name, &invite.to_string()));
+        let has_joined_the_false_one = wait_for("its admission", || {
+            let address = Status::read(&twins.shell.path(&name))?.address;
+            let has_it = |ticket| {
+                let status = Shell::new().json(&format!("status --ticket {ticket}"));
+                status.map(|status| status.to_string().contains(&address))
+            };
+            let is_misled = has_it(&twins.tickets[1])?;
+            ensure!(is_misled || has_it(&twins.tickets[0])?, "it is in neither network");
+            Ok(is_misled)
+        });
+        assert!(!has_joined_the_false_one.unwrap(), "a new node has joined the false network");
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 mod founding;
 
 use anyhow::{Context, Result, ensure};
-use sectionstore_client::Client;
+use sectionstore_client::{Client, NetworkScan};
 use sectionstore_protocol::Notices;
 use sectionstore_protocol::notice::RootNotice;
 use serde_json::json;
@@ -35,7 +35,8 @@ impl Args {
         let mut steward = Steward::open(&self.folder.dir)?;
         let root = self.root.read(&self.folder.dir, &steward.network)?;
         let clear = async |client: &Client| {
-            let sections = client.scan_network().await?.sections;
+            let NetworkScan { sections, unreached, unconfirmed } =
+                client.scan_and_confirm().await?;
             let (map, mut entries) = (client.map().await?, Vec::new());
             for fork in map.forks() {
                 let (prefix, conflicting) = (fork.prefix, fork.conflicting.header.hash());
@@ -61,6 +62,12 @@ impl Args {
             steward.take_roots(&client.notices().await?);
             let RootNotice { founding: said, cleared, .. } = steward.notices.root();
             let terms = map.founding(client.network()).filter(|_| said.retired.is_empty());
+            // The founder's key can copy true volunteers' joins into a false past, but they confirm none.
+            ensure!(
+                terms.is_none() || unreached.is_empty() && unconfirmed.is_empty(),
+                "nothing is signed: the elders have not confirmed this map. If `status` says so too \
+                 while they run, the founder's key may have misled it: use another ticket and --map-dir"
+            );
             let (terms, ends): (Vec<_>, Vec<_>) = terms.into_iter().flatten().unzip();
             if said.blocks_writes() {
                 let last = ends.last().context(
