@@ -51,5 +51,6 @@ It waits 20 s for others to prove the unreadable chunks, so one that the neighbo
 **A disk that fails every read.** The first version named whatever was set aside. A disk that was away for 20 s therefore gave exit code 3 for sound copies, and its owner was told to keep `damaged`, although a failing
 disk leaves the files in `chunks`. The advice now names the whole folder. A copy is named only if its last salvage has read wrong bytes, or has failed just before another chunk read well. To name wrong bytes alone would have been
 shorter, but a bad sector gives an error for ever. The limits: a node that has no sound chunk to try goes on waiting, and a read from the page cache can pass for a working disk. The node stays in either case.
+We also moved `chunks` away under a running node. It takes that for a deletion, starts again with an empty one, and can then leave at once. So `chunks` must not be on a disk of its own.
 
 **Tests.** `a_leaver_names_a_file_with_a_bad_sector_but_none_while_its_disk_fails_every_read`, `a_leaver_names_its_unreadable_copy_only_once_four_others_have_each_sound_chunk`, and on real processes `node_leave_ends_with_3_and_names_the_file_if_every_copy_of_a_chunk_is_rotten`.

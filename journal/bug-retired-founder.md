@@ -53,13 +53,13 @@ All were found by reading before it was built. Each has a test, but for the mixe
 
 | attack | outcome |
 |---|---|
-| The founder's key copies the true volunteers' joins, which are public, into another founding. | **It passed the replay,** as `clear-alarm` asked no elder. The root would have named a past that no node has, and every true node would have dropped its section. The elders must now confirm the map. A term's id covers the entry that began it, so they confirm the founding too. |
+| The founder's key copies the true volunteers' joins, which are public, into another founding. | **The replay cannot refuse that,** and `clear-alarm` asked no elder. This was found by reading, and the test stops a false network's elders instead. The root would have named a past that no node has, and every true node would have dropped its section. The elders must now confirm the map. A term's id covers the entry that began it, so they confirm the founding too. |
 | A real network's founder is on loopback, behind a tunnel. | **It was a trial.** A contact elsewhere now prevents that. Without one, `status` warns as soon as a node is not on loopback. |
 | The staff run `status` to see why nothing is saved. | **It showed a healthy network.** It now names the step, as `put` and `/upload` (503) did. |
 | The next release adds a field to the root's notice. | **`founding` was left out when empty,** so a later field would have been read in its place. Trailing zeros are dropped instead, and no fixture changed. |
 | 0.3.0's `steward contacts` signs after the retirement. | Writes go on, but the network is a trial from then on. `status` warns, and `clear-alarm` retires the key again. |
 | A network of 0.3.0, with its first ticket, grant and saved map, before and after each release's `clear-alarm`. | Both releases' `put` worked, and a new node joined. |
-| The founder is dead before the retirement. | The others give the founding's entries. |
+| The founder is dead before the retirement, or the lone elder is, and the root re-founds. | The others give the founding's entries, and writes work afterwards. |
 | A node crashes while it drops its section. | By reading: the word is stored first, the drop is one transaction, and each start looks again. |
 
 ## Limits
