@@ -92,7 +92,8 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
 
 /// Nobody asks for a register's versions, or reads them as a collection's.
 fn is_register(name: &str) -> bool {
-    name.len() == 39 && name.starts_with("register.")
+    let is_key = |it: &str| it.len() == 30 && it.bytes().all(|digit| digit.is_ascii_hexdigit());
+    name.strip_prefix("register.").is_some_and(is_key)
 }
 
 impl Collection<'_> {

@@ -429,14 +429,19 @@ fn store_unstamped(cx: &mut Lies) -> Option<()> {
     Some(())
 }
 
-/// A first version under a grant that the liar has issued itself, which it also offers to an elder.
+/// A first version of a name or a register, under a grant that the liar has issued itself. It also offers
+/// that to an elder.
 fn false_version(cx: &mut Lies) -> Option<StampedVersion> {
     let (section, network) = (cx.section?, cx.network);
+    let is_here = |name: &Name| section.prefix().covers(&name.address(network));
     let mut names = (0..64).filter_map(|number| format!("forged-{number}").parse::<Name>().ok());
-    let name = names.find(|name| section.prefix().covers(&name.address(network)))?;
-    let steward = impostor(network, cx.key);
+    let (name, steward) = (names.find(is_here)?, impostor(network, cx.key));
     let grant = Grant::issue(network, &steward, new_key(cx)).for_name(network, &steward, name);
-    let stamped = grant.version(network, None, bytes::Bytes::new(), 0)?;
+    // The key is random, so its first bit tosses the coin.
+    let stamped = match is_here(&Name::register(&grant.public())) && grant.public().0[0] & 1 == 0 {
+        true => grant.listing(network, None, bytes::Bytes::new(), 0),
+        false => grant.version(network, None, bytes::Bytes::new(), 0)?,
+    };
     let (elder, request) =
         (cx.rng.choice(&section.authority.seats)?, Request::Publish(stamped.clone().into()));
     cx.send(elder.key, Message::Call(Call { known: cx.tip(), request }));

@@ -1,8 +1,10 @@
 //! Registers meet races, faults, liars, revocations and the throttle.
 
+use sectionstore_protocol::Grant;
 use sectionstore_protocol::client::{OpOutcome, PublishError};
 use sectionstore_protocol::history::Invalid;
 use sectionstore_protocol::names::{Head, StampedVersion};
+use sectionstore_protocol::testing::{impostor, key};
 use sectionstore_sim::{Batch, Detail, HostId, World, chaos, secs};
 
 use crate::revocation::revoke;
@@ -23,6 +25,29 @@ fn writers_on_one_grant_lose_no_page_under_random_faults_and_liars() {
     for path in ["race: won", "race: lost", "entry: split", "entry: absorb"] {
         assert!(tally.get(path) > 0, "no run reached {path}");
     }
+}
+
+#[test]
+fn no_elder_takes_a_forged_version_of_a_register() {
+    let mut world = one_section(4, 4, 8);
+    let (network, own) = (world.network().clone(), world.cast().listing(0, None, "one"));
+    let homemade = impostor(&network, &key("thief", 0));
+    let uninvited = Grant::issue(&network, &homemade, key("thief", 1));
+    let mut altered = own.clone();
+    altered.version.time += 1;
+    altered.stamp = world.cast().grant().stamp(&network, altered.version.address());
+    // A live grant signs for another's register, with zeros for the steward's signature.
+    let thief = Grant::issue(&network, world.cast().steward(), key("grant", 1));
+    let thief = thief.for_name(&network, &homemade, own.version.name.clone());
+    let mut taken = thief.version(&network, None, own.version.link.clone(), 0).unwrap();
+    taken.version.grant = own.version.grant;
+    taken.stamp = thief.stamp(&network, taken.version.address());
+
+    let client = world.add_client();
+    for forged in [uninvited.listing(&network, None, Default::default(), 0), altered, taken] {
+        assert_eq!(list(&mut world, client, &forged), Err(PublishError::Refused(Invalid::Forged)));
+    }
+    assert_eq!(list(&mut world, client, &own), Ok(own.version.head()));
 }
 
 #[test]

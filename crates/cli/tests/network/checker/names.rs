@@ -8,8 +8,8 @@ use sectionstore_checker::judge::{Check, judge};
 use sectionstore_checker::record::names::{Change, Changed, End, Fetched, Found};
 use sectionstore_checker::record::{self, Event, Span};
 use sectionstore_lab::run::{Options, run};
-use sectionstore_protocol::names::Version;
-use sectionstore_protocol::{Address, history};
+use sectionstore_protocol::names::{StampedVersion, Version};
+use sectionstore_protocol::{Address, Name, PublicKey, history};
 
 type Doctor = fn(&mut Vec<Event>);
 
@@ -17,6 +17,12 @@ type Doctor = fn(&mut Vec<Event>);
 const DOCTORED: &[(Check, &str, Doctor)] = &[
     (Check::Versions, "does not follow", |events| second_version(events).earlier[0].0[0] ^= 1),
     (Check::Authority, "is forged", |events| second_version(events).time += 1),
+    (Check::Versions, "does not follow", |events| listing(events).version.number += 1),
+    (Check::Authority, "is forged", |events| listing(events).version.time += 1),
+    (Check::Authority, "is forged", |events| listing(events).stamp.grant.0[0] ^= 1),
+    (Check::Authority, "is forged", |events| {
+        listing(events).version.name = Name::register(&PublicKey([0; 32]));
+    }),
     (Check::Versions, "is LOST", |events| {
         let End::Printed { link, .. } = &mut last_change(events).end else { unreachable!() };
         link.push('0');
@@ -102,10 +108,19 @@ fn publishers_race_under_faults_and_lose_no_version_and_no_doctored_record_passe
 }
 
 fn second_version(events: &mut [Event]) -> &mut Version {
+    &mut decided(events, |it| it.number == 2 && !it.name.is_register()).version
+}
+
+/// The gateway has listed its uploads in it.
+fn listing(events: &mut [Event]) -> &mut StampedVersion {
+    decided(events, |it| it.name.is_register())
+}
+
+fn decided(events: &mut [Event], is_it: fn(&Version) -> bool) -> &mut StampedVersion {
     let version = events.iter_mut().find_map(|event| {
         let Event::Entry(entry) = event else { return None };
         let history::Change::Batch(batch) = Arc::make_mut(&mut entry.change) else { return None };
-        batch.versions.iter_mut().map(|stamped| &mut stamped.version).find(|v| v.number == 2)
+        batch.versions.iter_mut().find(|stamped| is_it(&stamped.version))
     });
     version.unwrap()
 }
