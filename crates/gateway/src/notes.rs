@@ -4,8 +4,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use sectionstore_client::register::Notes;
-use sectionstore_client::{Client, Link};
-use tokio::time::{MissedTickBehavior, interval};
+use sectionstore_client::{Client, Error, Link};
+use sectionstore_protocol::client::PublishError;
+use tokio::time::{Instant, sleep_until};
 use tracing::warn;
 
 use crate::config::Uploads;
@@ -23,12 +24,42 @@ pub(crate) async fn add(notes: &Notes, link: &Link) {
 /// Begins with the notes that the last run has left.
 pub(crate) async fn keep_sending(client: &Client, uploads: Option<&Uploads>) -> Infallible {
     let Some(Uploads { grant, notes, .. }) = uploads else { return std::future::pending().await };
-    let mut turns = interval(SEND_EVERY);
-    turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut rng = fastrand::Rng::new();
     loop {
-        turns.tick().await;
-        if let Err(cause) = notes.send(client, grant, SEND_EVERY).await {
+        let began = Instant::now();
+        let sent = notes.send(client, grant, SEND_EVERY).await;
+        if let Err(cause) = &sent {
             warn!("some uploads are saved, but not listed yet: {cause}");
+        }
+        let is_throttled = matches!(sent, Err(Error::NotPublished(PublishError::TooSoon)));
+        sleep_until(began + period(is_throttled, &mut rng)).await;
+    }
+}
+
+/// A throttled register has one place in 30 s. Of gateways that share a grant and keep exactly that pace, the
+/// same one would come first for ever.
+fn period(is_throttled: bool, rng: &mut fastrand::Rng) -> Duration {
+    let spread = if is_throttled { SEND_EVERY } else { Duration::from_secs(1) };
+    SEND_EVERY + spread.mul_f32(rng.f32())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first comes just after each place opens, which is the worst for the second.
+    #[test]
+    fn neither_of_two_gateways_with_one_throttled_grant_waits_for_an_hour() {
+        let (mut rng, mut opens) = (fastrand::Rng::with_seed(1), Duration::ZERO);
+        let (mut next, mut listed) = ([Duration::ZERO, SEND_EVERY / 2], [Duration::ZERO; 2]);
+        for _ in 0..10_000 {
+            let gateway = usize::from(next[1] < next[0]);
+            let (now, is_throttled) = (next[gateway], next[gateway] < opens);
+            if !is_throttled {
+                (listed[gateway], opens) = (now, opens + SEND_EVERY);
+            }
+            assert!(now - listed[gateway] < Duration::from_secs(3600), "{gateway} starves");
+            next[gateway] += period(is_throttled, &mut rng);
         }
     }
 }
