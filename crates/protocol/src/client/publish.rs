@@ -23,6 +23,8 @@ use crate::wire::{Forwarded, Refusal, Reply, Request, Response};
 const MAX_TIME: Duration = Duration::from_secs(60);
 /// Elders that have not answered by then may be out of reach.
 const SLOW: Duration = Duration::from_secs(1);
+/// Looks at a register that come before the usual ones, each pause half of the next.
+const EARLY_LOOKS: u32 = 2;
 
 #[derive(Debug)]
 pub(super) struct Publish {
@@ -114,7 +116,12 @@ impl Publish {
                 self.forward(cx, &section, request);
             }
         }
-        let pause = cx.backoff(self.tries);
+        // Every `put` waits for a register, and nearby elders decide in a few milliseconds.
+        let early = if self.stamped.version.name.is_register() { EARLY_LOOKS } else { 0 };
+        let pause = match self.tries.checked_sub(early) {
+            Some(tries) => cx.backoff(tries),
+            None => cx.backoff(0) / (1 << (early - self.tries)),
+        };
         cx.wake_after(pause);
         self.tries += 1;
     }
