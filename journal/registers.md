@@ -37,6 +37,20 @@ By reading, before it was built.
 - **A register that grows for years** has a million versions for each year of a gateway that is never idle. Its reader goes down the skip list as a tree, 32 reads at once, and remembers none.
 - **Nodes never look into a list,** so a publisher can name one that does not exist. Each page has its own error, so that the staff can give up one and not the rest.
 
+## What the attack on the code changed
+
+- **A thief could fail every audit and hold up every purge,** by listing links or lists that do not exist, 30,000 to a page. `withdraw --written-by` found no stamps on those, and `--chunks`
+  needs each address. Now `--written-by` also withdraws the newest version of a revoked grant's register, which gives the register up, and `--undo` brings it back. Two other signs were rejected.
+  Revocation alone would forget the honest records of everyone who has left the staff. The address of the register's name, once withdrawn, could be smuggled into a junk link. No link can have a readable version taken down.
+- **Notes were in the cache folder,** so a cleaner unlisted a crashed gateway's uploads in silence. They are now in the user's state folder. The systemd unit and the image already give a `--map-dir` that lasts.
+- **One of two gateways with one grant starved for ever** in a model, once the burst of 500 was used up, after four hours. Both came every 30 s, and so did the throttle's one place. Their periods now vary, and the longest wait
+  in 10,000 turns is under an hour.
+- **A register whose newest version is lost** cannot go on, as only that chunk has the next version's pointers. Letting the next version do without them would let a thief unlist all earlier pages. So `put` now says
+  to get a new grant, and the waiting links go with that.
+
+What held, on seven nodes: 50 puts at once were all listed in 1 s. So was a `put` with a full disk, a read-only disk or no home. Twenty puts that were killed left 13 notes, and the next `put` sent them.
+The last 39 puts of a long loop each warned, and a `put` 31 s later listed them. No grant could sign for another's register, and no revoked grant for its own. Seven planted bugs each failed a test.
+
 ## Cost
 
 `put` of new bytes, old and new program in turn, on ten nodes with seven elders on loopback, on a busy machine:
@@ -46,15 +60,17 @@ By reading, before it was built.
 | 1 KB | 20 | 47, 65, 258 ms | 113, 140, 265 ms |
 | 20 MiB | 4 | 368, 436, 538 ms | 383, 607, 652 ms |
 
-The listing is a lookup, a read, two writes side by side and one entry. About 50 ms of it is the pause before the client first looks whether the entry is decided. That was left,
-as consensus over real links takes longer. Each page is one entry and two chunks of a few hundred bytes.
+The listing is a lookup, a read, two writes side by side and one entry. The client then first looked after 50 ms whether the entry was decided, and now looks after 12.
+On a busier machine, that took the median of 25 runs from 191 to 158 ms and the least from 113 to 95, where 0.3.0 took 51 and 41. Each page is one entry and two chunks of a few hundred bytes.
 
 ## Limits
 
-- A record is unlisted until its note has been sent. If no later `put` comes from that machine, or its cache folder is wiped, it stays so until the staff adopt it. So do the last records of a throttled loop.
+- A record is unlisted until its note has been sent. If no later `put` comes from that machine, or its notes are deleted, it stays so until the staff adopt it. So do the last records of a throttled loop.
 - A register keeps its place for ever, also once its grant is revoked. A network of one section takes 512.
 - A version has room for 23 pointers, so a register ends at 16 million versions: 16 years at the throttle's pace.
-- A busy register adds 2,880 entries a day to its section, and so shortens the history that nodes keep there, as a busy name does.
+- A busy register adds 2,880 entries a day to its section. Nodes keep 3,072, so that section's history is about one day long and not four weeks, as with a busy name, and only a daily audit replays all of it.
+  By reading, an entry in 30 s does not hold up handovers or deleting, which need a few round trips within one generation. A longer period would make every purge wait as long.
 - A re-founding can set a register back, as it can a name.
-- A version's chunk that is lost for good hides earlier pages, and stops its register if it is the newest.
+- A version's chunk that is lost for good hides earlier pages, and stops its register if it is the newest. A new grant has a new register.
+- A collection of 0.3.0 that is called `register.` and exactly 30 hex digits is taken for a register, and opens only by its links.
 - Lists are chunks, which anyone can read, as anyone could already list all chunks. Programs of 0.3.0 show a register as a name whose versions are small files.

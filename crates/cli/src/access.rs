@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
+use sectionstore_client::register::Notes;
 use sectionstore_client::{Client, Error, Grant, Ticket};
 use sectionstore_protocol::{Network, Notices, Prefix, SecretKey};
 use serde::Serialize;
@@ -85,6 +86,14 @@ impl Access {
     pub async fn run<T>(&self, work: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
         let finished = self.run_until_interrupted(work).await?;
         finished.context("interrupted: run the same command again to finish")
+    }
+
+    /// The links that wait to be listed. Unlike a map they cannot be fetched again, so they are in no cache.
+    pub fn notes(&self, network: &Network) -> Notes {
+        let default =
+            || Some(dirs::state_dir().or_else(dirs::data_local_dir)?.join("sectionstore"));
+        let default = || default().filter(|dir| secret::create_dir(dir).is_ok());
+        Notes::new(self.map_dir.clone().or_else(default).as_deref(), network)
     }
 
     /// A user without a home that can be written to does without a saved map.

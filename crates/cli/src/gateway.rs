@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use sectionstore_client::register::Notes;
 use sectionstore_client::{Client, Error, Link, Root};
 use sectionstore_gateway::{Config, DenyList, TrustedProxy, Uploads};
 use sectionstore_protocol::{Grant, Hash, Network};
@@ -139,7 +138,7 @@ impl Args {
         // Before anything is logged, or any script is told that the gateway is up.
         let network = Network::new(self.access.ticket()?.genesis)?;
         ensure!(grant.verify(&network), Error::ForeignGrant);
-        let notes = Notes::new(self.access.map_dir().as_deref(), &network);
+        let notes = self.access.notes(&network);
         Ok(Some(Uploads { token, grant, notes }))
     }
 

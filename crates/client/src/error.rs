@@ -77,6 +77,11 @@ pub enum Error {
          for a grant that has been used before"
     )]
     TooManyRegisters,
+    #[error(
+        "no node gives the newest version of this grant's register: if that lasts, ask the steward \
+         for a new grant"
+    )]
+    BrokenRegister,
     #[error("the network has not taken the list in time")]
     ListingTooSlow,
     #[error("cannot change {path:?}, as it {reason}")]

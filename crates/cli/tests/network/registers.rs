@@ -6,12 +6,14 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use rustix::process::Signal;
-use sectionstore_client::{Client, Link, Name};
+use sectionstore_client::{Client, Grant, Link, Name};
 use sectionstore_lab::{Address, Network, wait_for};
+use sectionstore_protocol::codec;
 use serde_json::Value;
 
 use crate::shell::{Job, Shell};
 use crate::start;
+use crate::transfer::destroy;
 
 const SMALL: &str = "--nodes 5 --elders 4 --split-at 7 --gateways 0";
 
@@ -87,8 +89,7 @@ fn every_put_is_listed_and_no_register_is_shown_as_a_collection() -> Result<()> 
     // On a busy machine a put may leave its note to the next.
     await_listed(&network, &puts, || (0..3).try_for_each(|n| put(n).map(drop)))?;
     assert!(!shells[0].run("ls")?.contains("register"));
-    let register =
-        Name::register(&network.dev()?.grant.parse::<sectionstore_client::Grant>()?.public());
+    let register = Name::register(&network.dev()?.grant.parse::<Grant>()?.public());
     shells[0].refuses(&format!("get {register} -o it"), "a name is");
     Ok(())
 }
@@ -97,7 +98,7 @@ fn every_put_is_listed_and_no_register_is_shown_as_a_collection() -> Result<()> 
 fn a_put_that_cannot_keep_a_note_still_lists_its_link() -> Result<()> {
     let network = start(SMALL);
     let shell = Shell::of(&network);
-    shell.write(".cache", "no folder");
+    shell.write(".local", "no folder");
     let link = shell.script("echo one | sectionstore put -")?;
     await_listed(&network, &[link], || shell.script("echo one | sectionstore put -").map(drop))
 }
@@ -116,6 +117,7 @@ fn a_gateway_lists_its_uploads_as_it_runs_as_it_stops_and_after_a_crash() -> Res
     let (job, upload) = gateway(&shell, "second")?;
     links.push(upload("crashing")?);
     job.end(Signal::KILL)?;
+    std::fs::remove_dir_all(shell.path(".cache"))?;
     let _third = gateway(&shell, "third")?;
     await_listed(&network, &links, || Ok(()))
 }
@@ -123,7 +125,7 @@ fn a_gateway_lists_its_uploads_as_it_runs_as_it_stops_and_after_a_crash() -> Res
 #[test]
 fn more_links_than_fit_a_chunk_are_all_listed() -> Result<()> {
     let network = start(&format!("{SMALL} --chunk-kib 1"));
-    let grant: sectionstore_client::Grant = network.dev()?.grant.parse()?;
+    let grant: Grant = network.dev()?.grant.parse()?;
     let links = with_client(&network, async |client| {
         let (publisher, mut links) = (client.publisher(grant.clone())?, Vec::new());
         for number in 0..70u8 {
@@ -133,4 +135,59 @@ fn more_links_than_fit_a_chunk_are_all_listed() -> Result<()> {
     })?;
     let list = || with_client(&network, async |client| Ok(client.list(&grant, &links).await?));
     await_listed(&network, &Vec::from_iter(links.iter().map(Link::to_string)), list)
+}
+
+#[test]
+fn a_register_of_junk_holds_up_no_audit_or_purge_once_its_grants_work_is_withdrawn() -> Result<()> {
+    let network = start(SMALL);
+    let shell = Shell::of(&network);
+    std::os::unix::fs::symlink(network.dir().join("steward"), shell.path("steward"))?;
+    let thief: Grant = shell.run("steward grant --label thief")?.parse()?;
+    let made_up = |seed, bytes: u64| {
+        let top = vec![sectionstore_protocol::Address::of_chunk(&[seed])];
+        Link::File(codec::decode(&codec::encode(&(bytes, top))).unwrap())
+    };
+    with_client(&network, async |client| {
+        let no_list = codec::encode(&made_up(3, 100)).into();
+        let first = thief.listing(client.network(), None, no_list, 0);
+        client.publisher(thief.clone())?.put_stream(&first.version.encode()[..]).await?;
+        client.decide(first).await?;
+        Ok(client.list(&thief, &[made_up(1, 100), made_up(2, 100 << 20)]).await?)
+    })?;
+    let private = shell.script("echo private | sectionstore put -")?;
+    shell.run(&format!("steward withdraw {private} --yes --force"))?;
+    shell.run("audit").unwrap_err();
+
+    shell.run("steward revoke thief --yes")?;
+    shell.run("steward withdraw --written-by thief --yes")?;
+    shell.run("steward purge 1 --yes")?;
+    wait_for("an audit that passes", || shell.run("audit"))?;
+    shell.run("steward withdraw --undo 2 --yes --force")?;
+    shell.run("audit").unwrap_err();
+    Ok(())
+}
+
+#[test]
+fn a_link_that_a_broken_register_cannot_take_goes_with_the_next_grant() -> Result<()> {
+    let network = start(SMALL);
+    let shell = Shell::of(&network);
+    let put = |text: &str| shell.script(&format!("echo {text} | sectionstore put - 2>&1"));
+    let link = shell.script("echo one | sectionstore put -")?;
+    await_listed(&network, &[link], || put("one").map(drop))?;
+    let heads = with_client(&network, async |client| Ok(client.registers().await?))?;
+    let newest = heads.values().map(|head| Address::try_from(head.record.to_string()));
+    destroy(&network, &newest.collect::<Result<_, _>>()?)?;
+    let link = shell.script("echo two | sectionstore put -")?;
+    let said = put("two")?;
+    assert!(said.contains("ask the steward for a new grant"), "{said}");
+    shell.run("audit").unwrap_err();
+
+    let steward = network.dir().join("steward");
+    let grant = shell.run(&format!("steward grant --dir {}", steward.display()))?;
+    wait_for("the link to be listed", || {
+        shell.script(&format!("echo three | SECTIONSTORE_GRANT={grant} sectionstore put -"))?;
+        let all = with_client(&network, async |it| Ok(it.listed().collect::<Vec<_>>().await))?;
+        ensure!(all.iter().flatten().any(|listed| listed.to_string() == link));
+        Ok(())
+    })
 }

@@ -75,6 +75,8 @@ pub(crate) struct Nameless {
     takedowns: Takedowns,
     stock: Arc<Stock>,
     listed: BTreeMap<Name, Vec<Link>>,
+    /// The registers whose newest version is withdrawn. What they list may be made up, and spares if it is stored.
+    given_up: BTreeSet<Name>,
     strays: Vec<Stray>,
     /// The registers' own chunks.
     pub needed: BTreeSet<Address>,
@@ -118,8 +120,12 @@ impl Nameless {
         let seeking = sparing.nameless.clone().unwrap_or_default();
         let (listed, strays, needed, unread_in) = Default::default();
         let stock = Arc::new(stock);
-        let mut found = Self { reader, takedowns, stock, listed, strays, needed, doubt, unread_in };
-        let (registers, names) = heads.clone().into_iter().partition(|it| it.0.is_register());
+        let (registers, names): (BTreeMap<_, _>, _) =
+            heads.clone().into_iter().partition(|it| it.0.is_register());
+        let given_up = registers.iter().filter(|(_, head)| takedowns.of(&head.record).is_some());
+        let given_up = given_up.map(|(register, _)| register.clone()).collect();
+        let mut found =
+            Self { reader, takedowns, stock, listed, given_up, strays, needed, doubt, unread_in };
         let mut unread = found.read_registers(&registers).await?;
         seeking.disowned.iter().for_each(|key| drop(found.listed.remove(&Name::register(key))));
 
@@ -161,7 +167,9 @@ impl Nameless {
             self.needed.insert(page.record);
             match page.links {
                 Ok(links) => self.listed.entry(page.register).or_default().extend(links),
-                Err(Error::Unavailable(chunk)) => unread.push(chunk),
+                Err(Error::Unavailable(chunk)) if !self.given_up.contains(&page.register) => {
+                    unread.push(chunk)
+                }
                 Err(Error::Closed) => return Err(Error::Closed),
                 Err(_) => {}
             }
@@ -215,12 +223,15 @@ impl Nameless {
             link: link.clone(),
             reader: Some(reader.clone()),
         };
-        let listed = self.listed.values().flat_map(|links| links.chunks(RECORDS_IN_A_WALK));
-        let listed = listed.map(move |links| {
-            let listed = |link: &Link| collection(Root::Link(link.clone()), link, &unless_lost);
-            Vec::from_iter(links.iter().map(listed))
-        });
         let stored = stored_only(&self.reader, &self.stock);
+        let readers = [unless_lost, stored.clone()];
+        let listed = self.listed.iter().flat_map(move |(register, links)| {
+            let reader = readers[usize::from(self.given_up.contains(register))].clone();
+            let listed = move |link: &Link| collection(Root::Link(link.clone()), link, &reader);
+            links
+                .chunks(RECORDS_IN_A_WALK)
+                .map(move |links| Vec::from_iter(links.iter().map(&listed)))
+        });
         let strays = self.strays.chunks(RECORDS_IN_A_WALK).map(move |strays| {
             let spares = |it: &&Stray| it.draft_of.is_none() || sparing.earlier_versions;
             Vec::from_iter(strays.iter().filter(spares).map(|Stray { link, draft_of, .. }| {

@@ -98,7 +98,12 @@ impl Client {
             return Err(Error::NoRegisters);
         }
         let previous = match section.names.get(&register) {
-            Some(head) => Some(self.reader().version(head.record).await?),
+            Some(head) => match self.reader().version(head.record).await {
+                Err(Error::Unavailable(_) | Error::TakenDown(_)) => {
+                    return Err(Error::BrokenRegister);
+                }
+                read => Some(read?),
+            },
             None => None,
         };
         let (stamped, list) = next_page(self.network(), grant, previous.as_ref(), links, now());

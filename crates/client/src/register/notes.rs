@@ -42,7 +42,7 @@ impl Notes {
     pub async fn add(&self, link: &Link) -> Result<(), Error> {
         let (dir, name) = (self.dir.clone(), link.to_string());
         let written = blocking(move || {
-            let none = || io::Error::other("there is no cache folder: give --map-dir");
+            let none = || io::Error::other("there is no folder for them: give --map-dir");
             let dir = dir.ok_or_else(none).map_err(Error::at(Path::new("notes")))?;
             write(&dir, &name).map_err(Error::at(&dir))
         });
