@@ -4,6 +4,7 @@
 //! manifests, and last each chunk that nothing names. Every file is verified, and appears only when whole.
 
 use std::collections::{BTreeMap, HashMap};
+use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -129,6 +130,10 @@ fn by_link(link: &Link) -> FolderEntry {
     FolderEntry { name: link.to_string(), link: link.clone() }
 }
 
+fn slashed(path: &Path) -> String {
+    Vec::from_iter(path.iter().map(|name| name.to_string_lossy())).join("/")
+}
+
 struct Writer<'a> {
     rescue: &'a Rescue,
     reader: &'a Reader,
@@ -137,7 +142,7 @@ struct Writer<'a> {
 
 impl Writer<'_> {
     async fn name(&self, out: &Path, name: &Name, head: &Head) -> Result<(), Error> {
-        let mut later: Option<Link> = None;
+        let (mut newest, mut later) = (None::<Link>, None::<Link>);
         for (number, link) in History::read(self.reader, head, None).await?.links.into_iter().rev()
         {
             let (folder, kind) = match later {
@@ -148,6 +153,7 @@ impl Writer<'_> {
                 (self.report)(Event::LeftOut(out.join(format!("{name}@{number}")), Cause::Missing));
                 continue;
             };
+            let newest = newest.get_or_insert_with(|| link.clone());
             let gone = match later.replace(link.clone()) {
                 Some(later) => self.gone(&link, &later).await,
                 None => None,
@@ -156,12 +162,38 @@ impl Writer<'_> {
                 self.all(out, [FolderEntry { name: folder, link }], kind).await?;
                 continue;
             };
-            for (parent, entries) in &gone {
-                self.write(&out.join(&folder).join(parent), entries.clone()).await?;
+            for (parent, entries) in gone {
+                let (top, place) = (out.join(name.to_string()), out.join(&folder).join(&parent));
+                for entry in &entries {
+                    self.retire((newest, &top), &parent, &entry.name, &place).await?;
+                }
+                self.write(&place, entries).await?;
             }
             if out.join(&folder).exists() {
                 (self.report)(Event::Written(out.join(folder), kind));
             }
+        }
+        Ok(())
+    }
+
+    /// A run with older folders may have written `parent/name` under `top`. If `newest` lacks it, it moves into `place`.
+    async fn retire(
+        &self,
+        (newest, top): (&Link, &Path),
+        parent: &Path,
+        name: &str,
+        place: &Path,
+    ) -> Result<(), Error> {
+        let Some(on_disk) = sectionstore_os::names::to_disk(name.into()) else { return Ok(()) };
+        let (from, to) = (top.join(parent).join(&on_disk), place.join(on_disk));
+        let path = slashed(&parent.join(name));
+        if from.exists()
+            && !to.exists()
+            && matches!(self.reader.resolve(newest, &path).await, Err(Error::NoSuchPath(_)))
+        {
+            fs::create_dir_all(place)
+                .and_then(|()| fs::rename(&from, to))
+                .map_err(Error::at(&from))?;
         }
         Ok(())
     }
@@ -268,7 +300,7 @@ impl Writer<'_> {
 
     /// Why `path` under `link` has been passed over.
     async fn cause(&self, reader: &Reader, link: &Link, path: &Path) -> Cause {
-        let path = Vec::from_iter(path.iter().map(|name| name.to_string_lossy())).join("/");
+        let path = slashed(path);
         let is_withdrawn = &*self.rescue.is_withdrawn;
         let found = match reader.resolve(link, &path).await {
             Ok(Link::Folder(folder)) => {

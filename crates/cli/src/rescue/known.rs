@@ -1,7 +1,7 @@
 //! What the folders know together: the newest version of each name, and what is taken down.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use sectionstore_protocol::names::{Head, StampedVersion, Version};
 use sectionstore_protocol::notice::{Takedowns, Versions};
@@ -56,26 +56,32 @@ impl Known {
         self.takedowns.iter().any(|(.., takedowns)| takedowns.of(chunk).is_some())
     }
 
-    /// The newest version of each name that is in `heap`, and the names for which no journal bears that out.
+    /// The newest version of each name that is in `heap`, and the signed versions that no journal bears out.
     ///
     /// A version that has lost a race is signed and stored too. So a journal's word counts where there is one.
-    pub fn heads(&self, heap: &Heap) -> (BTreeMap<Name, Head>, BTreeSet<Name>) {
+    /// A version beyond that word was never announced, or was undone, or else the journal is old.
+    pub fn heads(&self, heap: &Heap) -> (BTreeMap<Name, Head>, Vec<Version>) {
         let mut heads = self.decided.clone();
         heads.retain(|_, head| heap.copies(head.record).next().is_some());
-        let mut guessed = BTreeMap::<Name, Version>::new();
+        // By name, and by whether they lie beyond a journal's word.
+        let mut highest = BTreeMap::<(Name, bool), Version>::new();
         for (address, _) in heap.chunks().filter(|(_, len)| *len as usize <= Version::MAX_BYTES) {
             let Some(version) = self.version(heap, address) else { continue };
-            let is_earlier = |decided: &Head| version.number < decided.number;
+            let is_beyond = match self.decided.get(&version.name) {
+                Some(decided) if version.number > decided.number => true,
+                Some(decided) if version.number == decided.number => continue,
+                _ if heads.contains_key(&version.name) => continue,
+                _ => false,
+            };
+            let key = (version.name.clone(), is_beyond);
             let rank = |version: &Version| (version.number, Reverse(version.time));
-            if !heads.contains_key(&version.name)
-                && self.decided.get(&version.name).is_none_or(is_earlier)
-                && guessed.get(&version.name).is_none_or(|other| rank(&version) > rank(other))
-            {
-                guessed.insert(version.name.clone(), version);
+            if highest.get(&key).is_none_or(|other| rank(&version) > rank(other)) {
+                highest.insert(key, version);
             }
         }
-        heads.extend(guessed.iter().map(|(name, version)| (name.clone(), version.head())));
-        (heads, guessed.into_keys().collect())
+        let guessed = highest.iter().filter(|((_, is_beyond), _)| !is_beyond);
+        heads.extend(guessed.map(|((name, _), version)| (name.clone(), version.head())));
+        (heads, highest.into_values().filter(|version| !version.name.is_register()).collect())
     }
 
     /// The names whose last decided version is in none of the folders, each with that version's number.

@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::rescue::{Cause, Event, Kind, Rescue};
 use sectionstore_client::{Link, Name, text};
+use sectionstore_protocol::codec;
 use sectionstore_store::{Remains, StoreError};
 use serde_json::json;
 
@@ -39,22 +40,41 @@ pub struct Args {
 struct Outcome {
     written: BTreeSet<(Kind, PathBuf)>,
     left_out: BTreeMap<PathBuf, Cause>,
+    /// The names whose newest version is a guess.
+    unconfirmed: Vec<Name>,
+    /// The versions that are later than the journals know, and where each is written.
+    later: BTreeMap<String, PathBuf>,
 }
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
-        let links = self.links.as_deref().map_or(Ok(Vec::new()), read_links)?;
+        let mut links = self.links.as_deref().map_or(Ok(Vec::new()), read_links)?;
         let folders = self.folders()?;
         let known = Arc::new(Known::of(&folders));
         for error in &known.unread {
-            note(format_args!("A journal is passed over, so takedowns may be unknown: {error}"));
+            // A running node may have written meanwhile, so the advice for a damaged journal may be wrong.
+            let why = match error {
+                StoreError::Damaged(path, why) => {
+                    format!("cannot read {} ({why}): if its node runs, try again", quoted(path))
+                }
+                error => error.to_string(),
+            };
+            note(format_args!("A journal is passed over, so takedowns may be unknown: {why}"));
         }
         let chunk_bytes = known.network.as_ref().map(|network| network.params().chunk_bytes());
         let heap = Heap::new(folders, chunk_bytes)?;
-        let (heads, mut unconfirmed) = known.heads(&heap);
-        unconfirmed.retain(|name| !name.is_register());
+        let (heads, unconfirmed) = known.heads(&heap);
 
         let mut outcome = Outcome::default();
+        for version in unconfirmed {
+            if heads.get(&version.name) == Some(&version.head()) {
+                outcome.unconfirmed.push(version.name);
+            } else if let Ok(link) = codec::decode::<Link>(&version.link) {
+                let path = self.output.join(link.to_string());
+                outcome.later.insert(format!("{}@{}", version.name, version.number), path);
+                links.push(link);
+            }
+        }
         for (name, number) in known.lost(&heads).iter().filter(|(name, _)| !name.is_register()) {
             outcome.left_out.insert(self.output.join(format!("{name}@{number}")), Cause::Missing);
         }
@@ -72,7 +92,7 @@ impl Args {
         let rescue = Rescue { source: Arc::new(heap.clone()), heads, links, is_withdrawn };
         rescue.run(heap.chunks(), &self.output, &report).await?;
         bar.finish_and_clear();
-        outcome.into_inner().expect("nothing panics under this lock").report(console, &unconfirmed)
+        outcome.into_inner().expect("nothing panics under this lock").report(console)
     }
 
     /// Checks them, and makes the folder to write to.
@@ -118,7 +138,7 @@ fn read_links(path: &Path) -> Result<Vec<Link>> {
 }
 
 impl Outcome {
-    fn report(self, console: Console, unconfirmed: &BTreeSet<Name>) -> Result<()> {
+    fn report(self, console: Console) -> Result<()> {
         let written = |kind| {
             let paths = self.written.iter().filter(move |(its, _)| *its == kind);
             Vec::from_iter(paths.map(|(_, path)| path.to_string_lossy()))
@@ -136,7 +156,12 @@ impl Outcome {
             writeln!(text, "Left out {}: {why}", quoted(path))?;
             list.push(json!({ "path": path.to_string_lossy(), "cause": why }));
         }
-        for name in unconfirmed {
+        for (version, path) in &self.later {
+            let why = "is later than these journals know, and may be the newest";
+            writeln!(text, "{version} {why}. Its place is {}.", quoted(path))?;
+        }
+        let later = self.later.iter().map(|(version, path)| (version, path.to_string_lossy()));
+        for name in &self.unconfirmed {
             writeln!(text, "No journal confirms the version that is written for {name}.")?;
         }
         write!(
@@ -152,7 +177,8 @@ impl Outcome {
         }
         let json = json!({
             "collections": newest, "earlier_versions": earlier, "records": nameless, "loose": loose,
-            "unconfirmed": unconfirmed, "withdrawn": withdrawn, "missing": missing,
+            "unconfirmed": self.unconfirmed, "later_versions": BTreeMap::from_iter(later),
+            "withdrawn": withdrawn, "missing": missing,
         });
         console.report(&json, text)?;
         ensure!(

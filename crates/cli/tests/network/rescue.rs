@@ -85,7 +85,7 @@ fn a_folder_without_its_journal_gives_all_and_says_what_it_cannot_know() -> Resu
         let shell = unpack("bbedf5e5")?;
         shell.script(damage)?;
         let said = shell.script("sectionstore rescue node -o out 2>&1")?;
-        ensure!(said.contains("takedowns may be unknown"), "{said}");
+        ensure!(said.contains("takedowns may be unknown") && !said.contains("move it"), "{said}");
         ensure!(said.contains("No journal confirms the version that is written for census"));
         shell.script("diff -r saved/census out/census")?;
         has_records(&shell, "folder medium small")?;
@@ -161,4 +161,47 @@ fn the_folders_of_two_sections_give_listed_files_whole_and_no_forged_version() -
     let report = shell.script(&format!("sectionstore rescue {nodes:?}/* -o out --json"))?;
     assert_eq!(serde_json::from_str::<Value>(&report)?["collections"], json!(["out/sample"]));
     shell.script("diff -r scans out/sample/scans; cmp short out/$(< link)").map(drop)
+}
+
+#[test]
+fn an_old_journal_hides_no_later_version_and_a_second_run_mixes_no_versions() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, nodes) = (Shell::of(&network), network.dir().join("nodes"));
+    shell.script(&format!(
+        "mkdir -p old bare/chunks scans/box; echo 1884 > scans/year; echo draft > scans/box/draft
+         sectionstore put scans --into sample/scans; cp {nodes:?}/1/journal.redb old
+         echo 1885 > scans/year; rm scans/box/draft; sectionstore put scans --into sample/scans"
+    ))?;
+    network.run(&["dev", "down", "--dir", &network.dir().to_string_lossy()])?;
+    shell.script(&format!(
+        "for node in {nodes:?}/[0-4]; do cp -f $node/chunks/* bare/chunks; done"
+    ))?;
+
+    let report = shell.json("rescue old bare -o out")?;
+    let later = report["later_versions"]["sample@3"].as_str().expect("it is named");
+    shell.script(&format!(
+        "diff -r scans {later}/scans; grep -q draft out/sample/scans/box/draft"
+    ))?;
+
+    let report = shell.json(&format!("rescue old bare {}/1 -o out", nodes.display()))?;
+    assert_eq!(report["later_versions"], json!({}));
+    shell.script("diff -r scans out/sample/scans")?;
+    assert_eq!(
+        shell.script("cd out/sample@2 && grep -r . | sort")?,
+        "scans/box/draft:draft\nscans/year:1884"
+    );
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a withdrawn file of an earlier run is not named")]
+fn a_second_run_names_what_the_first_should_not_have_written() {
+    let shell = unpack("bbedf5e5").unwrap();
+    shell.script("mkdir bare; cp -r node/chunks bare; sectionstore rescue bare -o out").unwrap();
+    let report = shell.json("rescue bare node -o out").unwrap();
+    let withdrawn = paths(&report["withdrawn"]);
+    assert!(
+        withdrawn == ["out/census/1911/private"],
+        "a withdrawn file of an earlier run is not named: {withdrawn:?}"
+    );
 }
