@@ -1,5 +1,7 @@
 //! What kind of content a file is, for `Content-Type`.
 
+use std::borrow::Cow;
+
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
 use encoding_rs::{Encoding, UTF_8};
 
@@ -24,7 +26,7 @@ pub(crate) fn sniff(bytes: &[u8]) -> &'static str {
 /// The `Content-Type` of a file of type `mime` that begins with `start`. For a text, it has the encoding.
 pub(crate) fn labelled(mime: &str, start: &[u8]) -> String {
     let Some(kind) = mime.strip_prefix("text/") else { return mime.to_owned() };
-    let encoding = encoding(start);
+    let (_, encoding, _) = read(start);
     // These can name their own encoding, and the header would overrule that with a guess.
     if ["html", "xml", "css"].contains(&kind) && (start.is_ascii() || encoding != UTF_8) {
         return mime.to_owned();
@@ -34,31 +36,20 @@ pub(crate) fn labelled(mime: &str, start: &[u8]) -> String {
 
 /// The beginning of a text, as a browser would read it from a disk.
 pub(crate) fn decode(start: &[u8]) -> String {
-    encoding(start).decode(start).0.into_owned()
+    read(start).0.into_owned()
 }
 
-fn encoding(start: &[u8]) -> &'static Encoding {
-    // The detector gives the same answer for UTF-8, but scores every other encoding on the way.
-    let guess = || {
-        if is_utf8(start) {
-            UTF_8
-        } else {
-            let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
-            detector.feed(start, false);
-            detector.guess(None, Utf8Detection::Allow)
-        }
-    };
-    Encoding::for_bom(start).map_or_else(guess, |(encoding, _)| encoding)
-}
-
-/// The last character may have been cut in two.
-fn is_utf8(start: &[u8]) -> bool {
-    str::from_utf8(start).err().is_none_or(|error| error.error_len().is_none())
+fn read(start: &[u8]) -> (Cow<'_, str>, &'static Encoding, bool) {
+    let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
+    detector.feed(start, false);
+    detector.guess(None, Utf8Detection::Allow).decode(start)
 }
 
 fn is_text(start: &[u8]) -> bool {
     let plain = |byte: &u8| !byte.is_ascii_control() || byte.is_ascii_whitespace();
-    !start.is_empty() && is_utf8(start) && start.iter().all(plain)
+    // The last character may have been cut in two.
+    let is_utf8 = str::from_utf8(start).err().is_none_or(|error| error.error_len().is_none());
+    !start.is_empty() && is_utf8 && start.iter().all(plain)
 }
 
 /// Whether a browser must be kept from running this content as a page of the gateway. That is
