@@ -26,6 +26,8 @@ use crate::{
 
 /// So many records share one pass over their folder. Their entries take a few MiB.
 const BATCH: usize = 16_384;
+/// A disk needs few chunks on their way. Each has a thread, and the allocator keeps what each thread has freed.
+const WINDOW_BYTES: usize = 16 << 20;
 /// The differences between two versions that are kept in memory. Beyond, the older is written whole.
 const MOST_DIFFERENCES: u64 = 1 << 20;
 
@@ -279,7 +281,8 @@ impl Writer<'_> {
         pages: HashMap<Address, Bytes>,
     ) -> Result<(), Error> {
         let (source, is_withdrawn) = (self.rescue.source.clone(), self.rescue.is_withdrawn.clone());
-        let reader = Reader::new(Arc::new(Passing { source, is_withdrawn, pages }));
+        let reader = Reader::new(Arc::new(Passing { source, is_withdrawn, pages }))
+            .with_window(WINDOW_BYTES);
         let (top, done) = (std::path::absolute(path).map_err(Error::at(path))?, Mutex::new(0));
         let advance = |progress: crate::TransferProgress| {
             let before = std::mem::replace(&mut *lock(&done), progress.done_bytes);
