@@ -50,3 +50,13 @@ A file of 3 MB was cut after the first, corrected, and resumed.
 | Numbered links in the plain listing | rclone and `wget -np` follow only links below the listing's URL, so mirrors would be empty. The listing names its numbered URL above the rows. |
 
 Pages already led only to numbered downloads. The guide no longer offers `/c/NAME`.
+
+## The attack
+
+By someone who did not write it.
+
+- **Uploads are no slower.** One run had shown 2.05 s against 1.22 s for 50 MB. Five alternating runs with new bytes, each release on six nodes of its own in memory, gave 0.32 to 0.47 s, and 0.33 to 0.55 s for 0.3.0.
+- The guide's wget and rclone commands, aimed at `/c/NAME/`, mirror names with spaces, `%`, `?`, `#`, `:` and accents, and take up a correction of the same length. wget keeps a file's name after its 307.
+- Each of the eleven new unit tests of uploads, downloads and pages failed with its fix taken out.
+- A text's encoding had shortcuts of our own for byte order marks and UTF-8. The libraries do both, so the shortcuts are gone.
+- By reading, the 307 leads to a path from the host's top, as all our redirects do. So wget cannot fetch `/c/NAME/path` through a proxy that serves the gateway under a folder and leaves `Location` alone.
