@@ -712,7 +712,9 @@ async fn a_line_covers_every_spelling_of_its_path_and_both_twins() {
             for way in
                 [format!("/c/box/{path}"), format!("/a/{root}/{path}"), site.save(bytes).await]
             {
-                assert_eq!(site.get(&way, &[]).await.status(), 451, "{way} under {start}");
+                // A file's own link gives 503 until the search has ended.
+                assert_ne!(site.get(&way, &[]).await.status(), 200, "{way} under {start}");
+                until(&site, &way, 451).await;
             }
         }
         // No line counts as a mistake, which would keep this one from being lifted.
