@@ -232,3 +232,6 @@ It deletes no rule, as the list stays for all others, and a lineage that outlast
 **The other two are untouched by it.** W27's alarm is true: the section did merge past the order, and a lineage shows just that. And the list cannot leave the order, which would end the limit of 4,000, while maps of 0.3.0 read it.
 
 **What would close it** is a checkpoint that names the orders behind each point, and a second key that has followed the proofs before it signs. That moves the trust from a section to the checkpoint's keys, and changes a format. It was not tried.
+
+A second reader applied the patch to a later commit, and got the table's figures from the map's 111 tests. The argument holds for a map that starts from a checkpoint. It does not show that the third answer is worthless:
+that stops two of the three lies for a member that has followed both sides and never restarted, and nobody has counted how many elders are such.

@@ -186,3 +186,7 @@ That last test is crude: an earlier order for any other section trips it. A mark
 
 **What held.** By reading, only joins, evidence of double votes, a node's own standing and the choice of candidates look among the banned, each for a node's address, and nothing shows or counts them. Shedding drops marks, as stated above.
 `audit`, `diff` and `restore` cross a skip on real processes (`a_re_founding_skips_numbers_only_if_a_version_may_be_unknown`). The scenario `cited` of `testing/promises` has two sets of elders publish to two names at once.
+Gateways gave 404 for an undone version once they had heard of the order. A gateway's cache, a purge and a deny line across a skip were only read, and have unit tests.
+
+**Programs of 0.3.0,** run against names that had skipped, gave no wrong bytes. `get` and a gateway serve the newest version and those since the skip, and `put` goes on from them. Earlier numbers give errors that mislead ("no well-formed manifest", "taken down", 400 or 503), though a command first says that it is too old.
+`log` stops at the skip, and `audit` fails.

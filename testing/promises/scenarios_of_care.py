@@ -353,6 +353,58 @@ def came_back(net):
 
 
 @scenario
+def cited(net):
+    """A quorum of elders goes on behind a cut, before and after the rest are re-founded. Both sides publish to two names, and every number is read."""
+    net.flags = lambda i: ['--refound-after', '10']
+    net.found(20, '--elders 7 --spares 9 --split-at 40', refounds=True, forks=True)
+    net.add_name('alpha')
+    for k in range(2):
+        net.grant(f'beta{k}', 'beta')  # The re-founded state will not have heard of this name.
+    time.sleep(5)
+    net.look()
+    net.status('old')
+    net.status('new')
+    few = [n for n in net.up() if n is net.nodes[0] or n not in net.elders()][:9]
+    net.kill(*few)
+    for node in net.up():  # Whoever publishes among the few must be able to read alpha@1.
+        for chunk in node.chunks():
+            for heir in [n for n in few if not n.has(chunk)]:
+                shutil.copy(node.path(chunk), heir.path(chunk))
+    cut = net.cut(*few, net.user('new'))
+    net.wake(*few)
+    given = {'alpha@1'}
+
+    def publish(who, k):
+        for name in ('alpha', 'beta'):
+            written = surely(lambda: net.put(who, small(net, ''), f'{name}/p0', f'{name}{k}'))
+            given.add(f"{name}@{written['version']}")
+            net.get(who, f"{name}@{written['version']}", must=True)
+
+    def read_all():
+        for what in sorted(given):
+            at_once(*[lambda who=who: net.get(who, what, timeout=20) for who in ('old', 'new')], lambda: net.read_name(what, 'p0'))
+
+    net.phase('the old elders go on unseen')
+    publish('old', 0)
+    net.note('fault', kind='re-founding', who='')  # Beforehand, as there are two histories before the command ends.
+    refound = lambda: net.command('new', 'steward', 'refound', '/', '--yes', '--ticket', net.first_ticket)[0]  # It names the founder.
+    if not net.wait(lambda: not refound()['code'] or time.sleep(4), 120):
+        raise SetupFailed(refound()['said'])
+    net.phase('both sides publish')
+    for who, k in (('new', 1), ('old', 0), ('new', 1)):
+        publish(who, k)
+    read_all()
+    net.heal(cut)
+    net.phase('the old elders yield')
+    net.wait(lambda: all(n.status().get('generation', 0) >= 10 ** 9 for n in net.up()), 90)
+    publish('new', 1)
+    read_all()
+    for name in ('alpha', 'beta'):
+        result, log, _ = net.command('new', 'log', name, '--json')
+        net.note('log', name=name, versions=[[v['version'], v['link']] for v in (log or {}).get('versions', [])], **result)
+
+
+@scenario
 def unseated(net):
     """An elder votes both ways, two holders refuse all chunks, and one withholds them, in a network without spares."""
     net.found(26, '--elders 10 --spares 0 --merge-at 12')
