@@ -70,7 +70,7 @@ No fork in ten runs of each scenario ([the table](../testing/promises/RESULTS.md
 ## What is left
 
 - **More than f snapshots that have forgotten votes of the open slot** abstain, and their section waits for a re-founding. A machine at a load of 350 brought that about twice. [Letting them vote forks](bug-old-disks-fork-the-history.md#a-fix-that-failed-forgotten-rounds).
-- **A tip has no hash.** So two branches at the same generation do not notice each other until one moves, and then only the one behind raises the alarm. Nodes do not pass it on. Of six runs that let two branches meet, three raised no alarm on the branch that was watched.
+- **A tip has no hash.** So two branches with the same members at the same generation do not notice each other until one moves. [Other branches do](audit-rebuilt.md#forks-that-nodes-did-not-notice).
 - **Over two thirds of the adults on the stale side** still fork: `snapshots_fork_nothing_although_over_two_thirds_of_the_adults_have_missed_the_entry`. So does an entry that too few members have heard of, and a forgotten lock, of which the adults know nothing.
 - **A snapshot that includes the machine's memory** resumes without a start. So does a word that an owner gives for a snapshot.
 

@@ -164,7 +164,7 @@ impl From<&Request> for Kind {
 impl From<&NoteBody> for Kind {
     fn from(body: &NoteBody) -> Self {
         match body {
-            NoteBody::Ahead | NoteBody::Refounded(_) => Self::Ahead,
+            NoteBody::Ahead | NoteBody::Refounded(_) | NoteBody::Forked => Self::Ahead,
             NoteBody::Consensus(_) => Self::Consensus,
             NoteBody::Report(_) => Self::Report,
             NoteBody::Ready(_) => Self::Ready,

@@ -330,15 +330,26 @@ impl Chain {
         }
     }
 
-    /// The proof of the section, with the entries that conflict with it. A re-founding that conflicts
-    /// is in a proof of its own.
+    /// The entries that conflict with the section. A re-founding that conflicts is in a proof of its own.
+    pub fn conflicts(&self) -> impl Iterator<Item = &Arc<Certified>> {
+        let forks =
+            self.resolver.map().forks().filter(|it| it.prefix.overlaps(self.section.prefix()));
+        forks.map(|fork| &fork.conflicting).filter(|it| it.approval.is_none())
+    }
+
+    /// Tells `peer` if the section has forked. A node looks up only those who claim to be ahead, so
+    /// the branch that is further on would never see the other.
+    pub fn warn_of_fork(&mut self, peer: PublicKey) {
+        if self.conflicts().next().is_some() {
+            self.out.notify(self.resolver.book().peer(peer), NoteBody::Forked);
+        }
+    }
+
+    /// The proof of the section, with the entries that conflict with it.
     pub fn answer_lookup(&self, since: Generation) -> Response {
         let contacts = || contacts_of(&self.section, self.resolver.book());
         let correction = self.proof_chain.correction(&self.section, since, contacts);
-        let forks =
-            self.resolver.map().forks().filter(|it| it.prefix.overlaps(self.section.prefix()));
-        let entries = forks.map(|fork| fork.conflicting.clone()).filter(|it| it.approval.is_none());
-        let mut conflicts = Vec::from_iter(entries.take(MAX_CONFLICTS));
+        let mut conflicts = Vec::from_iter(self.conflicts().take(MAX_CONFLICTS).cloned());
         if !conflicts.is_empty() {
             conflicts = fitting(conflicts, codec::encoded_len(&correction));
         }

@@ -36,10 +36,13 @@ impl Node {
         let closest =
             |to| Response::Nodes(routes.closest(&chain.section, chain.resolver.book(), to));
         Some(match request {
-            Request::Ping => Response::Pong {
-                contacts: self.directory.digest(),
-                filling: self.archive.is_filling(now),
-            },
+            Request::Ping => {
+                chain.warn_of_fork(from.key);
+                Response::Pong {
+                    contacts: self.directory.digest(),
+                    filling: self.archive.is_filling(now),
+                }
+            }
             Request::Map { .. } if chain.section.generation == 0 && !chain.is_member() => {
                 Response::Refused(Refusal::Starting)
             }
@@ -152,6 +155,11 @@ impl Node {
             NoteBody::Ahead => {}
             NoteBody::Refounded(order) if order.approval.is_some() => self.chain.compare(&order),
             NoteBody::Refounded(_) => {}
+            NoteBody::Forked => {
+                if tip.prefix.overlaps(own.prefix) && self.chain.conflicts().next().is_none() {
+                    self.follower.behind(now, from);
+                }
+            }
             NoteBody::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
             // The node that asks to leave may have the last copy of entries that this one lacks. It
             // will ask again, and meanwhile counts as leaving.

@@ -367,6 +367,8 @@ pub enum NoteBody {
     Leaving,
     /// To a section that may have merged without it: the re-founding of one of its parts.
     Refounded(Arc<Certified>),
+    /// To whoever probes the sender, or answers its probe: a lookup at the sender shows a fork.
+    Forked,
 }
 
 /// A holder's statement that it has a chunk on disk.

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::history::{Certified, Change, Entry, Section};
-use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, Response};
+use sectionstore_protocol::map::Correction;
+use sectionstore_protocol::wire::{Note, NoteBody, Refusal, Reply, Request, Response};
 use sectionstore_sim::liar::{Liar, Lies};
-use sectionstore_sim::{Message, World, secs};
+use sectionstore_sim::{HostId, Message, World, secs};
 
 use crate::words::*;
 
@@ -38,6 +39,56 @@ fn nodes_that_know_of_a_fork_hand_it_to_a_new_client_also_after_a_restart() {
         assert_eq!(world.write(client, new).err(), Some(WriteError::Fork));
         nodes[1..].iter().for_each(|node| world.restart(*node));
     }
+}
+
+/// Kills the `first` to know of the fork. Says how many of the other nodes had raised the alarm by then.
+fn alarms_after(world: &mut World, first: HostId) -> usize {
+    world.run_for(secs(30));
+    world.kill(first);
+    let has_alarm = |node: &HostId| {
+        world.disk(*node).journal.base.as_ref().is_some_and(|map| map.forks().count() == 1)
+    };
+    world.nodes().into_iter().filter(|node| *node != first).filter(has_alarm).count()
+}
+
+#[test]
+fn one_node_that_has_met_a_fork_tells_its_whole_section() {
+    let mut world = one_section(46, 4, 10);
+    let (nodes, entry) = (world.nodes(), other_handover(&world));
+    world.expected_conflicts.insert(entry.header().hash());
+    let body = NoteBody::Decided { entry, contacts: Vec::new() };
+    world.inject(nodes[0], nodes[1], Message::Note(Note { tip: Default::default(), body }));
+    assert_eq!(alarms_after(&mut world, nodes[1]), nodes.len() - 1);
+}
+
+/// Answers as a node does that has other members at the same generation, after this entry.
+#[derive(Debug)]
+struct OnAnotherBranch(Arc<Certified>);
+
+impl Liar for OnAnotherBranch {
+    fn reply(&mut self, _: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        let response = match (request, reply.response) {
+            (Request::Contacts(_), _) => Response::Refused(Refusal::Stranger),
+            (_, Response::Pong { contacts, filling }) => {
+                Response::Pong { contacts: !contacts, filling }
+            }
+            (_, Response::Map(proof)) => {
+                Response::Map(Correction { steps: vec![self.0.clone()], ..proof })
+            }
+            (_, response) => response,
+        };
+        Some(Reply { response, ..reply })
+    }
+}
+
+#[test]
+fn two_branches_at_the_same_generation_notice_each_other() {
+    let mut world = one_section(46, 4, 10);
+    world.run_for(secs(60));
+    let (nodes, entry) = (world.nodes(), other_handover(&world));
+    world.expected_conflicts.insert(entry.header().hash());
+    world.corrupt(nodes[1], OnAnotherBranch(entry.certified));
+    assert_eq!(alarms_after(&mut world, nodes[1]), nodes.len() - 1);
 }
 
 /// Says that these entries conflict with its proof.
