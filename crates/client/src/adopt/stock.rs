@@ -14,11 +14,11 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::network::RECEIPTS;
-use sectionstore_protocol::wire::{Response, custody};
+use sectionstore_protocol::wire::custody;
 use sectionstore_protocol::{Address, PublicKey};
 use tokio::time::{Instant, timeout_at};
 
-use crate::audit::Nodes;
+use crate::audit::{Nodes, read_list};
 use crate::cover::{lock, temporary};
 use crate::{Client, Error};
 
@@ -26,8 +26,6 @@ use crate::{Client, Error};
 const FAULTY: usize = RECEIPTS - 1;
 /// Each has a call to every member under way.
 const SECTIONS_AT_ONCE: usize = 4;
-/// Ends a liar's list. It is 4 TiB of full chunks.
-const MOST_LISTED: usize = 1 << 22;
 /// The last members of a section are waited for this long, and as long again as the others have taken.
 const GRACE: Duration = Duration::from_secs(2);
 
@@ -196,32 +194,29 @@ async fn list_member(
     (key, number): (PublicKey, u32),
     all: &Mutex<Chunks>,
 ) -> Option<()> {
-    let (prefix, mut after) = (section.prefix(), None);
-    for _ in 0..MOST_LISTED / custody::PAGE {
-        let Response::Custody(custody::Response::List { chunks, more }) =
-            nodes.ask(section, key, custody::Request::List { prefix, after }.into()).await?
-        else {
-            return None;
-        };
-        let (mut all, last) = (lock(all), chunks.last().map(|(chunk, _)| *chunk));
-        let page = chunks.into_iter().take(custody::PAGE);
-        for (address, len) in page.filter(|(chunk, _)| prefix.covers(chunk)) {
+    let prefix = section.prefix();
+    let take = |page: &[(Address, u32)]| {
+        let mut all = lock(all);
+        for &(address, len) in page {
             let first = Stored { address, len, listers: [number, 0, 0] };
             all.entry(address).or_insert(first).add_lister(number, len);
         }
-        if !more {
-            return Some(());
-        }
-        after = Some(last.filter(|_| last > after)?);
-    }
-    None
+        true
+    };
+    read_list(
+        nodes,
+        (section, key),
+        (prefix, |after| custody::Request::List { prefix, after }),
+        take,
+    )
+    .await
 }
 
 #[cfg(test)]
 mod tests {
     use sectionstore_protocol::Params;
     use sectionstore_protocol::testing::Cast;
-    use sectionstore_protocol::wire::Request;
+    use sectionstore_protocol::wire::{Request, Response};
 
     use super::*;
 

@@ -24,6 +24,35 @@ const PROOFS_AT_ONCE: usize = 4;
 /// The chunks of a long list that are tried. An honest member's may be rotten, or just deleted.
 const SAMPLES: usize = 4;
 
+/// Asks a member for one `page` of a list after another, and hands `take` their chunks under `prefix`,
+/// with their lengths, until it returns false. None if the member stops answering first.
+pub(crate) async fn read_list(
+    nodes: &impl Nodes,
+    (section, key): (&Section, PublicKey),
+    (prefix, page): (Prefix, impl Fn(Option<Address>) -> custody::Request),
+    mut take: impl FnMut(&[(Address, u32)]) -> bool,
+) -> Option<()> {
+    let mut after = None;
+    for _ in 0..MAX_LISTED / custody::PAGE {
+        let Response::Custody(custody::Response::List { mut chunks, more }) =
+            nodes.ask(section, key, page(after).into()).await?
+        else {
+            return None;
+        };
+        let last = chunks.last().map(|(chunk, _)| *chunk);
+        if more && last <= after {
+            return None;
+        }
+        after = last;
+        chunks.truncate(custody::PAGE);
+        chunks.retain(|(chunk, _)| prefix.covers(chunk));
+        if !take(&chunks) || !more || after >= Some(prefix.last()) {
+            return Some(());
+        }
+    }
+    None
+}
+
 /// Each method gives None if the member stops answering.
 pub(super) struct Member<'a, N> {
     pub nodes: &'a N,
@@ -107,33 +136,20 @@ impl<N: Nodes> Member<'_, N> {
         Some(places)
     }
 
-    /// Asks for one `page` of a list after another.
     async fn pages(
         self,
         page: impl Fn(Option<Address>) -> custody::Request,
         (prefix, most): (Prefix, usize),
         is_wanted: impl Fn(&Address) -> bool,
     ) -> Option<BTreeSet<Address>> {
-        let (mut listed, mut after) = (BTreeSet::new(), None);
-        for _ in 0..MAX_LISTED / custody::PAGE {
-            let Response::Custody(custody::Response::List { chunks, more }) =
-                self.ask(page(after)).await?
-            else {
-                return None;
-            };
-            let last = chunks.last().map(|(chunk, _)| *chunk);
-            if more && last <= after {
-                return None;
-            }
-            after = last;
-            let counts = |it: &Address| prefix.covers(it) && !self.takedowns.is_purged(it);
-            let chunks = chunks.into_iter().take(custody::PAGE).map(|(chunk, _)| chunk);
-            listed.extend(chunks.filter(counts).filter(&is_wanted));
-            if !more || listed.len() > most || after >= Some(prefix.last()) {
-                return Some(listed);
-            }
-        }
-        None
+        let mut listed = BTreeSet::new();
+        let take = |page: &[(Address, u32)]| {
+            let chunks = page.iter().map(|(chunk, _)| *chunk);
+            listed.extend(chunks.filter(|it| !self.takedowns.is_purged(it) && is_wanted(it)));
+            listed.len() <= most
+        };
+        read_list(self.nodes, (self.section, self.key), (prefix, page), take).await?;
+        Some(listed)
     }
 
     /// This is only the member's word, and changes no verdict.

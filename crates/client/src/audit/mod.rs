@@ -26,6 +26,7 @@ pub use copies::{Copies, CountScope, UnderReplicated};
 pub use fixity::{Fixity, Inventory, InventoryItem};
 use futures_util::{StreamExt, stream};
 pub use histories::check_histories;
+pub(crate) use member::read_list;
 use published::Published;
 pub use records::Records;
 pub use replay::{Gap, Histories, HistoryFault};
