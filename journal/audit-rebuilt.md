@@ -61,8 +61,8 @@ An entry can only be judged with its parent's state, so a verified range always 
 | Fail until the staff accept each gap | Every first audit of a network that is over a month old would fail, and the staff would learn to accept unread. |
 | **Stretches that wait for their gaps** | Chosen. Each is replayed alone from its bookmark. Another walk passing by removes nothing, which was the old fault. It is in the bookmark's own file, so the two cannot disagree. |
 
-A failed audit still moves no section's bookmark. Nothing is lost by that: an entry stops failing audits when it is half as old as nodes keep
-entries, and the other sections' entries are then still there.
+At first a failed audit moved no section's bookmark, as an entry stops failing audits when it is half as old as nodes keep entries. That was
+[wrong](#one-fault-left-all-other-sections-unread).
 
 The deadline could not simply end a walk: on a slow link an old invalid entry would then pass. So after five minutes a walk gives up only on an entry that
 two thirds of the members lack, and asks those who have given nothing first. After two hours it fails.
@@ -72,6 +72,50 @@ two thirds of the members lack, and asks those who have given nothing first. Aft
 The rebuild was expected to be smaller. It grew from 2,435 lines to about 3,100: the slices, the second look, the guests, the registers and the deadlines are all new rules, and the tests of
 slow links and silent members left nothing of the old ones to delete.
 
+## The attack
+
+### Forks that nodes did not notice
+
+Two branches of 4 elders and 5 adults were made to meet, and the elders of the second were watched for an alarm.
+
+| program | runs with an alarm there |
+|---|---|
+| 0.3.0 | 3 of 4 |
+| with the roll call and `Response::Forked` | 1 of 4 |
+| with the two rules below | 6 of 6, each on all 8 nodes |
+
+The first guess was that the roll call had broken something. But the fault is older: a node looks up only a peer that claims a later generation. So the branch
+that is behind raises the alarm, the one that is ahead never does, and at equal generations neither does. Which case a run meets depends on the handovers that each branch happens to need.
+
+| option | why not, or why |
+|---|---|
+| A hash in the tip, or in each answer to a probe | It would also find branches with the same members. But it changes the commonest messages, and tells the branch that is ahead nothing. |
+| Push the conflicting entry | The other branch has that entry already. The one that it lacks is a step somewhere in the sender's proof, which a lookup finds. |
+| **A node with an alarm adds an empty note to each probe and answer, and the receiver looks it up** | Chosen. It needs no state, reaches nodes that come back later, and gives a liar no more than a false tip does. |
+| **A member that calls the node a stranger, at the node's own tip, is looked up** | Chosen. Branches with other members have other digests of contacts, so they ask each other for contacts anyway. |
+
+A sound network sends no message for either rule. Branches with the same members at the same generation remain unnoticed by nodes until one moves. An audit asks every member, and so sees both.
+The cost: a fork that one node is shown, by a retired key too, now stops all of its section's writers and not only those who ask that node.
+
+### One fault left all other sections unread
+
+An invalid entry, or one that every member has lost, fails each audit until its own section has made 1,536 more. In a quiet section that takes months, while a
+busy register fills another section's 3,072 entries in a day. The replay also ends at the first fault. So the others' entries were dropped unread, and `--keep` kept none.
+
+After a fault that is no fork, the audit now replays each of the bookmark's sections alone, and moves those on that are sound. That fetches their entries twice, but only on a failure.
+A section that has merged, or has a gap that may hide a merge, stays: if one side of a merge moved on alone, the other side's walk would later look like a fork.
+A first audit has only the genesis to begin from, so it still keeps nothing if it fails.
+
+### What held
+
+- 24 random histories with splits, merges and an invalid entry in some, each audited six times while other entries were withheld (`tests/random.rs`).
+- Bookmarks and `.gaps` files that 0.3.0 had written beside a paused node, with `--keep` and without. 0.3.0 also reads the new bookmark.
+- A whole audit of nodes that run 0.3.0.
+
+Little could be deleted. The count and the search for unlisted records now share the reading of a member's list. They do not share its pace: the search
+gives the last three members seconds, which would make an audit call their copies missing.
+
 ## Left as it was
 
 `status` still exits with 0 for an unconfirmed section, and marks it. It is a view and no verdict, and the staff need it most when a quorum is lost.
+Release 0.3.0 documents that exit code, and scripts that watch the map through an outage, as the lab and the check of the promises do, drop the map on any other.

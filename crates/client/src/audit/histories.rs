@@ -7,11 +7,11 @@ use futures_util::{StreamExt, stream};
 use sectionstore_protocol::Network;
 use sectionstore_protocol::history::{Certified, Entry, Section};
 use sectionstore_protocol::lookup::LookupError;
-use sectionstore_protocol::map::{Fork, Map};
+use sectionstore_protocol::map::{Fork, Map, tiles};
 use tokio::time::Instant;
 
 use super::backlog::{Backlog, Walked};
-use super::replay::{Bookmark, End, Histories, HistoryFault, Mark, Replay};
+use super::replay::{Ancestors, Bookmark, End, Histories, HistoryFault, Mark, Replay};
 use super::{Nodes, Records, SECTIONS_AT_ONCE, fetch};
 use crate::Error;
 
@@ -36,12 +36,18 @@ pub async fn check_histories(
     shown.retain(|seen| !map.is_retired(&seen.header));
     let known_fork = new_alarm(network, map, &shown);
     let walker = Walker { nodes, network, heads };
-    let mut replay = Replay::new(network, &start, records.old(), shown);
+    let begin = || Replay::new(network, &start, records.old(), shown.clone());
+    let mut replay = begin();
     let ends = Vec::from_iter(heads.iter().map(End::at));
     walker.follow(&mut replay, &ends, |head, entries| writer.append(head, entries)).await?;
     let (ends, open) = replay.unverified();
     let (found, end) = replay.finish();
-    let Ok(end) = end else { return Ok(found) };
+    let Ok(end) = end else {
+        if known_fork.is_none() && !matches!(found.fault, Some(HistoryFault::Fork { .. })) {
+            walker.keep_what_is_sound(begin(), records, &backlog).await?;
+        }
+        return Ok(found);
+    };
     if let Some(fork) = known_fork {
         let fault =
             HistoryFault::Fork { prefix: fork.prefix, entry: fork.conflicting.header.hash() };
@@ -89,6 +95,59 @@ impl<N: Nodes> Walker<'_, N> {
             junctions.lock().expect("nothing panics under it").clone_from(replay.junctions());
         }
         Ok(())
+    }
+
+    /// After a fault, moves the bookmark on for the sections that have none. Or else one section's
+    /// lasting fault would leave all the others unread until their nodes had dropped the entries.
+    async fn keep_what_is_sound(
+        &self,
+        mut replay: Replay<'_>,
+        records: &Records,
+        backlog: &Backlog,
+    ) -> Result<(), Error> {
+        let start @ Bookmark { sections, .. } = replay.start;
+        if sections.len() == 1 {
+            return Ok(());
+        }
+        let (mut writer, old) = (records.begin(self.network, start)?, replay.old);
+        let mut parts = stream::iter(sections)
+            .map(async |stood| (stood, self.sound_heirs(start, stood, old).await))
+            .buffered(SECTIONS_AT_ONCE);
+        while let Some((stood, heirs)) = parts.next().await {
+            for (head, entries) in heirs.unwrap_or_else(|| vec![(stood.clone(), Vec::new())]) {
+                let entries = entries.into_iter().map(|it| (it.header().hash(), it)).collect();
+                let entries = Ancestors { entries, ..Ancestors::default() };
+                writer.append(&head, &replay.follow(End::at(&head), entries))?;
+            }
+        }
+        match replay.finish() {
+            (found, Ok(end)) if found.entries > 0 => writer.finish(&end, backlog),
+            _ => Ok(()),
+        }
+    }
+
+    /// The heads that come from `stood` alone, with their entries, if all of those are there and valid.
+    /// After a merge or a re-founding, its addresses can move on only together with others.
+    async fn sound_heirs(
+        &self,
+        start: &Bookmark,
+        stood: &Section,
+        old: u32,
+    ) -> Option<Vec<(Section, Vec<Entry>)>> {
+        let own = stood.prefix();
+        let heads = self.heads.iter().filter(|head| own.contains(head.prefix()));
+        tiles(own, heads.clone().map(|head| head.prefix())).then_some(())?;
+        let (mut replay, mut heirs) = (Replay::new(self.network, start, old, vec![]), Vec::new());
+        let keep = |head: &Section, entries: &[Entry]| {
+            heirs.push((head.clone(), entries.to_vec()));
+            Ok(())
+        };
+        self.follow(&mut replay, &Vec::from_iter(heads.map(End::at)), keep).await.ok()?;
+        let is_own =
+            |it: &Entry| it.certified.approval.is_none() && own.contains(it.header().scope());
+        let Histories { fault, gaps, .. } = replay.found();
+        (fault.is_none() && gaps.is_empty() && heirs.iter().flat_map(|it| &it.1).all(is_own))
+            .then_some(heirs)
     }
 
     /// Walks each stretch that is due. Gives the findings of the first that has a fault.

@@ -16,6 +16,7 @@ mod checkpoints;
 mod counting;
 mod liars;
 mod open_gaps;
+mod random;
 mod refoundings;
 mod resuming;
 mod silence;

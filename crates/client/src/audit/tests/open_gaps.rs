@@ -183,6 +183,11 @@ async fn a_damaged_bookmark_neither_fails_every_audit_nor_hides_an_entry() {
     }
 }
 
+/// Where the backlog begins in the bookmark's file.
+fn end_of_bookmark(file: &[u8]) -> usize {
+    8 + 32 + u64::from_le_bytes(*file.first_chunk().unwrap()) as usize
+}
+
 /// Its file ends after the first item. Its other file, of open gaps, may have forgotten any of them.
 #[tokio::test(start_paused = true)]
 async fn a_bookmark_of_the_last_release_does_no_harm_and_hides_no_entry() {
@@ -194,8 +199,7 @@ async fn a_bookmark_of_the_last_release_does_no_harm_and_hides_no_entry() {
         story.audit_with(&nodes, heads, &records).await;
         let path = dir.path().join(format!("{}.audit", story.cast.network.id()));
         let (bytes, gaps) = (std::fs::read(&path).unwrap(), path.with_added_extension("gaps"));
-        let first = 8 + 32 + u64::from_le_bytes(*bytes.first_chunk().unwrap()) as usize;
-        std::fs::write(&path, &bytes[..first]).unwrap();
+        std::fs::write(&path, &bytes[..end_of_bookmark(&bytes)]).unwrap();
         if has_file_of_gaps {
             std::fs::write(&gaps, "rot").unwrap();
         }
@@ -328,7 +332,8 @@ impl Patchy {
         let mut files = std::fs::read_dir(self.dir.path()).unwrap().map(|it| it.unwrap().path());
         let gaps =
             files.find(|path| path.extension().is_some_and(|it| it == "audit" || it == "kept"));
-        gaps.unwrap().metadata().unwrap().len()
+        let bytes = std::fs::read(gaps.unwrap()).unwrap();
+        (bytes.len() - end_of_bookmark(&bytes)) as u64
     }
 }
 

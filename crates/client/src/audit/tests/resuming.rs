@@ -255,3 +255,55 @@ async fn a_fork_that_one_member_knows_of_fails_the_audit_unless_it_is_forged() {
         }
     }
 }
+
+/// One half has an invalid entry, and the other half's nodes drop theirs from day to day.
+#[tokio::test(start_paused = true)]
+async fn a_lasting_fault_of_one_section_leaves_no_other_unread() {
+    for (keep, faulty) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let (dir, (mut story, root)) = (tempfile::tempdir().unwrap(), Story::begin());
+        let (records, halves) = (records(&dir, keep), story.split(&root));
+        assert_eq!(story.audit_into(&halves, &records).await.fault, None);
+        let mut heads = halves.clone();
+        heads[faulty] = story.remove_without_evidence(&halves[faulty]).remove(0);
+        let lasting = story.entries.len();
+        for _ in 0..3 {
+            heads[1 - faulty] = story.idle(&heads[1 - faulty], 5);
+            let fault = story.audit_into(&heads, &records).await.fault;
+            let prefix = halves[faulty].prefix();
+            assert!(
+                matches!(fault, Some(HistoryFault::Invalid { prefix: at, .. }) if at == prefix)
+            );
+            story.entries.truncate(lasting);
+        }
+        // As if the fault had been a bad dream.
+        heads[faulty] = story.idle(&halves[faulty], 2);
+        let found = story.audit_into(&heads, &records).await;
+        assert_eq!((found.fault, found.entries, found.gaps), (None, 2, vec![]));
+        if keep {
+            story.forget(0);
+            let found = story.audit_into(&heads, &Records { from_start: true, ..records }).await;
+            assert_eq!((found.fault, found.gaps), (None, vec![]));
+        }
+    }
+}
+
+/// The halves have merged and split again, so that the sound one descends from both.
+#[tokio::test(start_paused = true)]
+async fn a_failed_audit_does_not_move_one_side_past_a_merge() {
+    for lacking in 0..2 {
+        let (dir, (mut story, root)) = (tempfile::tempdir().unwrap(), Story::begin());
+        let (records, halves) = (records(&dir, false), story.split(&root));
+        story.audit_into(&halves, &records).await;
+        let (zero, one) = (story.prepare_merge(&halves[0]), story.prepare_merge(&halves[1]));
+        let sealed = story.seal(&one);
+        let merged = story.absorb(&zero, sealed);
+        let mut heads = story.split(&merged);
+        heads[lacking] = story.idle(&heads[lacking], 1);
+        let last = story.entries.pop().unwrap();
+        let fault = story.audit_into(&heads, &records).await.fault;
+        assert!(matches!(fault, Some(HistoryFault::Withheld { .. })), "{fault:?}");
+        story.entries.push(last);
+        let found = story.audit_into(&heads, &records).await;
+        assert_eq!((found.fault, found.entries), (None, 6));
+    }
+}
