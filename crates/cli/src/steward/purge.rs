@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use bytesize::ByteSize;
 use sectionstore_client::adopt::Seeking;
 use sectionstore_client::cover::{LineOutcome, TakedownLine};
 use sectionstore_client::{Client, Link, NetworkCover, Reference, Root, Sparing};
@@ -18,6 +19,7 @@ use super::adopt;
 use super::announce::store_and_deliver;
 use super::folder::{RootKey, Steward};
 use super::session::SharedFlags;
+use super::withdraw::kept_by_records;
 use super::withdrawals::{LOST, UNRECORDED, Withdrawal, Withdrawals};
 use crate::console::{self, Console, count, note};
 
@@ -117,6 +119,10 @@ impl Purge {
             if !line.holds_in_versions && outcome.spared > 0 {
                 warnings.push(editable(withdrawal));
             }
+            warnings.extend(kept_by_records(&withdrawal.what, outcome));
+        }
+        if found.pieces > 0 && !goes.is_empty() {
+            warnings.push(small_files_at_risk(client, found.pieces));
         }
         let unread = format!(
             "no node gives {} now, and what cannot be read is not purged: try again later",
@@ -271,11 +277,28 @@ fn deletion(withdrawal: &Withdrawal, gone: usize, outcome: &LineOutcome) -> Stri
     let Withdrawal { number, what, withdrawn, .. } = withdrawal;
     let example = outcome.spared_in.clone().zip(outcome.spared_by.as_deref());
     let example = example.map(|(root, path)| Reference::new(root, path).to_string());
+    // Any publisher could end a withdrawal by listing its files, so only the steward gives them back.
+    let example = example.map(|example| {
+        format!(
+            ", as at {example:?}. Readers get those only after `steward withdraw --undo {number}`"
+        )
+    });
     format!(
         "Purging withdrawal {number} ({what}) deletes {}. {} stay withdrawn, as another record or withdrawal has them too{}.",
         count(gone, "chunk"),
         withdrawn.len(),
-        String::from_iter(example.map(|example| format!(", as at {example:?}")))
+        example.unwrap_or_default()
+    )
+}
+
+/// What no search can rule out while the network has so many `pieces`.
+fn small_files_at_risk(client: &Client, pieces: usize) -> String {
+    format!(
+        "the network has {} of files of up to {} that no publisher has listed, such as those that 0.3.0 has saved \
+         without a name. Only its link says which chunks such a file has. One that is also in what is purged, \
+         or shares a chunk with it, is lost for good, unless you give its link with --spare.",
+        count(pieces, "chunk"),
+        ByteSize(4 * client.network().params().chunk_bytes() as u64)
     )
 }
 

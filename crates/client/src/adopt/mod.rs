@@ -74,10 +74,14 @@ pub(crate) struct Nameless {
     reader: Reader,
     takedowns: Takedowns,
     stock: Arc<Stock>,
+    /// Whether enough members have said what they store.
+    is_stock_whole: bool,
     listed: BTreeMap<Name, Vec<Link>>,
     /// The registers whose newest version is withdrawn. What they list may be made up, and spares if it is stored.
     given_up: BTreeSet<Name>,
     strays: Vec<Stray>,
+    /// How many chunks are loose, or have been adopted as files by themselves. Only a thorough search counts them.
+    pub pieces: usize,
     /// The registers' own chunks.
     pub needed: BTreeSet<Address>,
     /// Why some records may not have been found.
@@ -118,16 +122,27 @@ impl Nameless {
         sparing: &Sparing,
     ) -> Result<Self, Error> {
         let seeking = sparing.nameless.clone().unwrap_or_default();
-        let (listed, strays, needed, unread_in) = Default::default();
-        let stock = Arc::new(stock);
+        let (listed, strays, pieces, needed, unread_in) = Default::default();
+        let (stock, is_stock_whole) = (Arc::new(stock), doubt.is_none());
         let (registers, names): (BTreeMap<_, _>, _) =
             heads.clone().into_iter().partition(|it| it.0.is_register());
         let given_up = registers.iter().filter(|(_, head)| takedowns.of(&head.record).is_some());
         let given_up = given_up.map(|(register, _)| register.clone()).collect();
-        let mut found =
-            Self { reader, takedowns, stock, listed, given_up, strays, needed, doubt, unread_in };
-        let mut unread = found.read_registers(&registers).await?;
-        seeking.disowned.iter().for_each(|key| drop(found.listed.remove(&Name::register(key))));
+        let mut found = Self {
+            reader,
+            takedowns,
+            stock,
+            is_stock_whole,
+            listed,
+            given_up,
+            strays,
+            pieces,
+            needed,
+            doubt,
+            unread_in,
+        };
+        let disowned = BTreeSet::from_iter(seeking.disowned.iter().map(Name::register));
+        let mut unread = found.read_registers(&registers, &disowned).await?;
 
         let Self { reader, stock, listed, .. } = &found;
         let known = lines.iter().filter_map(target).chain(&sparing.links);
@@ -149,13 +164,35 @@ impl Nameless {
             }
         }
         found.leave_out_parts(lines, &seeking).await;
+        if seeking.is_thorough {
+            found.pieces = found.count_pieces(&seeking.adopters)?;
+        }
         Ok(found)
+    }
+
+    fn count_pieces(&self, adopters: &[PublicKey]) -> Result<usize, Error> {
+        let registers = BTreeSet::from_iter(adopters.iter().map(Name::register));
+        let adopted = registers.iter().filter_map(|register| self.listed.get(register)).flatten();
+        let chunk_bytes = self.reader.shape().chunk_bytes as u64;
+        let is_piece = |it: &&Link| matches!(it, Link::File(file) if file.bytes <= chunk_bytes);
+        let tops = HashSet::<Address>::from_iter(self.strays.iter().map(|stray| stray.manifest));
+        self.stock.chunks()?.try_fold(adopted.filter(is_piece).count(), |count, chunk| {
+            let chunk = chunk?.address;
+            Ok(count + usize::from(self.is_loose(&chunk) && !tops.contains(&chunk)))
+        })
+    }
+
+    /// Whether nothing names `chunk`, and it is not taken down.
+    fn is_loose(&self, chunk: &Address) -> bool {
+        [Mark::Opened, Mark::Data].iter().all(|mark| !self.stock.is(chunk, *mark))
+            && self.takedowns.of(chunk).is_none()
     }
 
     /// Gives the chunks that could not be read.
     async fn read_registers(
         &mut self,
         heads: &BTreeMap<Name, Head>,
+        disowned: &BTreeSet<Name>,
     ) -> Result<Vec<Address>, Error> {
         let mut unread = Vec::new();
         let pages =
@@ -166,11 +203,12 @@ impl Nameless {
             self.needed.extend(page.list.filter(|_| page.links.is_ok()));
             self.needed.insert(page.record);
             match page.links {
+                Err(Error::Closed) => return Err(Error::Closed),
+                _ if disowned.contains(&page.register) => {}
                 Ok(links) => self.listed.entry(page.register).or_default().extend(links),
                 Err(Error::Unavailable(chunk)) if !self.given_up.contains(&page.register) => {
                     unread.push(chunk)
                 }
-                Err(Error::Closed) => return Err(Error::Closed),
                 Err(_) => {}
             }
         }
@@ -212,9 +250,11 @@ impl Nameless {
         sparing: &'a Sparing,
     ) -> impl Iterator<Item = Vec<Collection>> + Send + 'a {
         // A listed record has been saved whole, so what it lacks may come back, unless that is given up as lost.
+        // A withdrawal can be undone, and does not wait for that: any publisher can list a link that leads nowhere.
+        let can_wait = sparing.earlier_versions || !self.is_stock_whole;
         let (stock, takedowns) = (self.stock.clone(), self.takedowns.clone());
         let unless_lost = self.reader.clone().with_filter(move |chunk| {
-            let is_lost = !stock.has(&chunk) && takedowns.of(&chunk).is_some();
+            let is_lost = !stock.has(&chunk) && (!can_wait || takedowns.of(&chunk).is_some());
             if is_lost { Err(Error::TakenDown(chunk)) } else { Ok(()) }
         });
         let collection = |root: Root, link: &Link, reader: &Reader| Collection {
@@ -263,13 +303,10 @@ impl Nameless {
             }
         }
 
-        let is_loose = |Stored { address, .. }: &Stored| {
-            [Mark::Opened, Mark::Data].iter().all(|mark| !stock.is(address, *mark))
-                && takedowns.of(address).is_none()
-        };
         // A chunk that so few have is made up, was never acknowledged, or is being repaired.
         let mut is_wanted = |chunk: &Stored| {
-            let (is_loose, is_scarce) = (is_loose(chunk), chunk.doubtful_listers().is_some());
+            let (is_loose, is_scarce) =
+                (self.is_loose(&chunk.address), chunk.doubtful_listers().is_some());
             found.scarce += usize::from(is_loose && is_scarce);
             is_loose && !is_scarce
         };

@@ -3,6 +3,7 @@
 use sectionstore_protocol::testing::key;
 
 use super::*;
+use crate::cover::Cover;
 use crate::takedown::cover_names;
 use crate::testing::Memory;
 use crate::{CollectionVersion, Edit, FolderEntry, Sink};
@@ -50,13 +51,18 @@ impl Store {
         self.find(&[], &seeking(&[])).await.unlisted().await
     }
 
-    async fn covered(&self, line: TakedownLine, sparing: &Sparing) -> BTreeSet<Address> {
+    async fn cover(&self, line: TakedownLine, sparing: &Sparing) -> Cover {
         let (lines, mut heads) = ([line], self.heads.clone());
         heads.retain(|name, _| !name.is_register());
         let (nameless, reader) = (self.find(&lines, sparing).await, self.memory.reader());
         let found = cover_names(&reader, &lines, sparing, (&heads, Some(&nameless))).await;
-        let mut cover = found.unwrap().0;
-        assert!(cover.unread.is_none() && nameless.doubt.is_none());
+        assert!(nameless.doubt.is_none());
+        found.unwrap().0
+    }
+
+    async fn covered(&self, line: TakedownLine, sparing: &Sparing) -> BTreeSet<Address> {
+        let mut cover = self.cover(line, sparing).await;
+        assert!(cover.unread.is_none());
         cover.lines.remove(0).covered.into_iter().collect()
     }
 
@@ -214,4 +220,54 @@ async fn an_unlisted_small_file_is_spared_although_a_withdrawn_folder_has_it_too
     let saved = store.file(10).await;
     let covered = store.covered(whole(&store.folder(&[("copy", &saved)])), &seeking(&[])).await;
     assert!(!covered.contains(&saved.top()[0]), "the small file is taken down");
+}
+
+/// The same holds if the two files differ in their last chunks: nothing ties the loose one to the first.
+#[tokio::test]
+#[should_panic(expected = "the shared chunk is taken down")]
+async fn an_unlisted_small_file_keeps_a_chunk_that_it_shares_with_a_withdrawn_file() {
+    let store = Store::new();
+    let put = async |last| {
+        let bytes = [&[1, 2].repeat(KIB / 2)[..], &[last; 9]].concat();
+        store.memory.publisher().put_stream(&bytes[..]).await.unwrap()
+    };
+    let (doomed, saved) = (put(1).await, put(2).await);
+    let covered = store.covered(whole(&doomed), &seeking(&[])).await;
+    assert!(!covered.contains(&saved.top()[0]), "the shared chunk is taken down");
+}
+
+#[tokio::test]
+async fn a_listed_link_that_leads_nowhere_stops_a_purge_and_no_withdrawal() {
+    let mut store = Store::new();
+    let scan = store.file(10).await;
+    let nowhere = store.folder(&[("scan", &scan)]);
+    store.memory.state().chunks.remove(&nowhere.top()[0]);
+    store.decide(store.memory.save_page(None, std::slice::from_ref(&nowhere)));
+    assert_eq!(store.covered(whole(&scan), &seeking(&[])).await, [scan.top()[0]].into());
+    let purge = Sparing { earlier_versions: true, ..seeking(&[]) };
+    assert_eq!(store.cover(whole(&scan), &purge).await.unread_in, [Root::Link(nowhere)].into());
+}
+
+#[tokio::test]
+async fn an_unreadable_register_is_no_doubt_once_its_grant_is_disowned() {
+    let mut store = Store::new();
+    let junk = store.file(10).await;
+    let page = store.decide(store.memory.save_page(None, &[junk]));
+    store.memory.state().chunks.remove(&page.link().top()[0]);
+    assert!(store.find(&[], &seeking(&[])).await.doubt.is_some());
+    let nameless = Some(Seeking { disowned: vec![page.publisher()], ..Seeking::default() });
+    assert!(store.find(&[], &Sparing { nameless, ..Sparing::default() }).await.doubt.is_none());
+}
+
+#[tokio::test]
+async fn a_draft_that_spares_from_a_purge_is_shown_by_its_link() {
+    let mut store = Store::new();
+    let scan = store.file(10).await;
+    let (doomed, draft) = (store.folder(&[("a", &scan)]), store.folder(&[("b", &scan)]));
+    store.decide(store.memory.save_version("maps", None, &store.folder(&[])));
+    store.memory.save_version("maps", None, &draft);
+    let purge = Sparing { earlier_versions: true, ..seeking(&[]) };
+    let outcome = store.cover(whole(&doomed), &purge).await.lines.remove(0);
+    assert_eq!(outcome.spared_in, Some(Root::Link(draft.clone())));
+    assert_eq!(outcome.spared_in_records, [(draft, 1)].into());
 }

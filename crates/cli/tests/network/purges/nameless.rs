@@ -66,8 +66,49 @@ fn a_purge_spares_a_record_that_was_saved_after_the_withdrawal() -> Result<()> {
     archive.steward(&format!("withdraw {}", archive.shell.run("put a")?))?;
     let b = archive.save_unlisted("b")?;
     assert_eq!(archive.chunks(1, "withdrawn")?.len(), 9);
+    let said = archive.steward("purge 1")?;
+    let way_back =
+        format!("{b}/bagit.txt\". Readers get those only after `steward withdraw --undo 1`");
+    assert!(said.contains(&way_back) && !said.contains("lost for good"), "{said}");
     assert_eq!(archive.purge(1, "")?.len(), 8);
     archive.has_bag(&b, "b")
+}
+
+/// One example would not do: it may be the `bagit.txt` that the steward expects.
+#[test]
+fn a_withdrawal_names_each_record_that_keeps_a_part_readable() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    ["all/a", "all/b"].into_iter().try_for_each(|name| archive.bag(name))?;
+    archive.scan("all/a/letter", 5000)?;
+    archive.edit("put all --into letters")?;
+    archive.shell.script("mkdir x y; cp all/a/data/scan x; cp all/a/letter y")?;
+    let (x, y) = (archive.save_unlisted("x")?, archive.shell.run("put y")?);
+    let said = archive.steward("withdraw letters/a")?;
+    assert!(said.contains(&format!("links:\n  {x} (6 chunks)\n  {y} (2 chunks)")), "{said}");
+    let said = archive.steward(&format!("withdraw letters/a {x} {y}"))?;
+    assert!(said.contains("covers 10 chunks, and spares 1 that collections reach"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_purge_says_before_it_signs_that_unlisted_small_files_are_at_risk() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    archive.scan("one", 6000)?;
+    archive.shell.script("cp one two; echo more >> two")?;
+    let (one, two) = (archive.save_unlisted("one")?, archive.save_unlisted("two")?);
+    archive.network.await_repair("every copy", || archive.shell.run("audit"))?;
+    archive.steward(&format!("withdraw {one}"))?;
+    archive.steward("withdraw --list")?;
+    for _ in ["loose", "adopted"] {
+        let shown = archive.shell.script("! sectionstore steward purge 1 2>&1")?;
+        assert!(
+            shown.contains("has 1 chunk of files of up to 16.0 KiB that no publisher"),
+            "{shown}"
+        );
+        archive.steward("adopt")?;
+    }
+    assert_eq!(archive.purge(1, &format!("--spare {two}"))?.len(), 1);
+    archive.has(&two, "two")
 }
 
 /// Only its note shows that the file has been saved by itself.
