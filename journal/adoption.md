@@ -33,10 +33,31 @@ Two plain `put`s shared `bagit.txt`. After one was purged the other could not be
 
 ## What cannot be told apart
 
-[docs/takedowns.md](../docs/takedowns.md#records-without-a-name) has the table. Until it is adopted, any publisher can put an unlisted record whole into his junk, and a purge of that deletes it.
-Comparing the stamps of a part and of its parent might show that another grant saved the part first. That was not tried.
+[docs/takedowns.md](../docs/takedowns.md#records-without-a-name) has the table. A file of up to four chunks, or a record that lies wholly inside another, has no manifest that the search could find.
+On a network that 0.3.0 had filled, a purge of a folder destroyed a small file that another grant had saved before. These were weighed:
+
+| evidence | verdict |
+|---|---|
+| A loose chunk may be the rest of a file whose first chunk is being purged. | Nothing ties the two together. Every old upload leaves loose chunks, so to keep what they might share would end all purges, and a refusal would be overruled by habit. The purge counts them in a warning before the root signs. |
+| A loose chunk is as long as the purged file's last. | All scans of one size have that, and two files that differ in length do not. |
+| **A copy keeps the stamp of the grant that saved it first.** | Chosen. A purge keeps what four copies show to be another grant's. That stops a publisher who copies a record into his junk, and saves a gateway's upload from a purge of a collection. |
+
+Stamps show nothing if one grant saved both, or if the purged record came first. One keeper who helps the publisher can show that publisher's stamp, as the first own stamp settles a chunk: to wait for four
+would cost a timeout for each chunk while nodes are off. The grants are noted with the withdrawal, or a second purge would find the top chunk gone and delete the rest.
 
 A withdrawal has to choose too. A scan that was saved by itself, and then in a box, now stays readable when the box is withdrawn. The command shows the link. The other choice lets a publisher have any record hidden by copying it.
+
+## The attack on the code
+
+| tried | outcome |
+|---|---|
+| A box shares `bagit.txt` with a collection, and its scans with two records without a name. | One example was shown, which could be the harmless one, and no command shows an unlisted record. Now a warning names the records and their shares. |
+| A draft spares from a purge. | It was shown under the number of a version that is another's, so it could not be withdrawn. Now its link is shown. |
+| A listed link leads nowhere, by loss or by malice. | Every withdrawal was refused without `--force`, for good. A withdrawal now passes over what no member has. A purge still refuses. |
+| A thief's register has unreadable pages. | Each had to be given up, even with all his work withdrawn. Now his register raises no doubt. |
+| The library saves a record that shares a withdrawn chunk. | The purge spares the chunk, and now says that `--undo` gives it back. To release it unasked would let any publisher end a withdrawal. `put` refuses such a record. |
+| Four of nine nodes upgraded. | `withdraw` and `purge` spare, `suspects` counts the old nodes as silent, and `adopt` fails with the reason. Once all are upgraded, a second `adopt` finds nothing. |
+| Two of nine nodes frozen, and then two more. | A withdrawal took 2.7 and 4.3 s to show its effect, where 0.3.0 took 1.3 and 1.4 s (one run, on a busy machine). The purge went on once the section had removed sleepers, so a manifest that only removed nodes have spares nothing. |
 
 ## Cost
 

@@ -275,7 +275,7 @@ impl Client {
             Some(head) => History::read(&reader, &head, None).await?.records,
             None => Default::default(),
         };
-        let History { records, links } = History::read(&reader, &last.head(), None).await?;
+        let History { records, links, .. } = History::read(&reader, &last.head(), None).await?;
         let out = links.into_iter().filter(|(number, _)| kept.get(number) != records.get(number));
         let root = |number| Root::Name(last.name().clone(), Some(number));
         Ok(out.filter_map(|(number, link)| Some((root(number), link.ok()?))).collect())

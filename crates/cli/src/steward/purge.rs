@@ -47,6 +47,9 @@ pub struct Purge {
     /// Go on although a section has been re-founded. Check first that `log` shows every name's versions
     #[arg(long)]
     after_refounding: bool,
+    /// Delete even the chunks that another grant had saved first. A record without a name may lose them
+    #[arg(long)]
+    whoever_saved: bool,
     #[command(flatten)]
     root_key: RootKey,
     #[command(flatten)]
@@ -110,6 +113,22 @@ impl Purge {
         let sifted = client.sift(goes.difference(&purged).copied().collect(), Duration::MAX).await;
         goes.retain(|chunk| !sifted.needed.contains(chunk) && !sifted.unread.contains(chunk));
         let (mut text, mut shown, mut warnings) = (Vec::new(), Vec::new(), Vec::new());
+        // A small file, or a record that lies wholly inside these, leaves no other trace unless it is listed.
+        let mut of_others = if self.whoever_saved { BTreeSet::new() } else { goes.clone() };
+        for ((at, line), LineOutcome { covered, .. }) in
+            chosen.iter().zip(&lines).zip(&found.cover.lines)
+        {
+            let savers = &mut withdrawals.all[*at].savers;
+            savers.extend(client.savers(line).await?);
+            let asked = covered.iter().filter(|it| !savers.is_empty() && of_others.contains(it));
+            let theirs = client.saved_by_others(savers, asked.copied().collect()).await?;
+            covered
+                .iter()
+                .filter(|it| !theirs.contains(it))
+                .for_each(|own| _ = of_others.remove(own));
+        }
+        goes.retain(|chunk| !of_others.contains(chunk));
+        warnings.extend((!of_others.is_empty()).then(|| saved_by_others(of_others.len())));
         for ((at, line), outcome) in chosen.iter().zip(&lines).zip(&found.cover.lines) {
             let withdrawal = &mut withdrawals.all[*at];
             let before = withdrawal.withdrawn.len();
@@ -270,6 +289,14 @@ async fn await_notes(chosen: impl Iterator<Item = &Withdrawal>) {
         ));
         tokio::time::sleep(left).await;
     }
+}
+
+fn saved_by_others(chunks: usize) -> String {
+    format!(
+        "this does not delete {} that another grant had saved first, perhaps in a record that is not listed. \
+         If that too should go, run this again with --whoever-saved.",
+        count(chunks, "chunk")
+    )
 }
 
 /// What a purge does to `withdrawal`, from which it has taken the chunks that are `gone`.

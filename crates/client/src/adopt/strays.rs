@@ -65,7 +65,7 @@ impl Search<'_> {
     ) -> Result<(Vec<Stray>, Vec<Address>), Error> {
         let (mut versions, mut missed) = (BTreeMap::new(), Vec::new());
         for (name, head) in names {
-            let History { records, links } = History::read(self.reader, head, None).await?;
+            let History { records, links, .. } = History::read(self.reader, head, None).await?;
             records.values().for_each(|record| self.stock.mark(record, Mark::Opened));
             let links = links.into_iter().filter_map(|(number, link)| Some((number, link.ok()?)));
             let links = BTreeMap::from_iter(links);

@@ -80,7 +80,7 @@ impl Published {
     async fn walk(&self, reader: &Reader, head: &Head, takedowns: &Takedowns) -> Result<(), Error> {
         let walker = Walker::new(self, reader, takedowns);
         // Versions' records are never withheld, so they do not go through the filter.
-        let History { records, links } = History::read(reader, head, None).await?;
+        let History { records, links, .. } = History::read(reader, head, None).await?;
         self.add(records.into_values(), Duty::UntilPurged)?;
         links.values().filter_map(|link| link.as_ref().err()).for_each(|cause| walker.note(cause));
         let mut links = links.values().rev();

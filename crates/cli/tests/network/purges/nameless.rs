@@ -81,12 +81,47 @@ fn a_withdrawal_names_each_record_that_keeps_a_part_readable() -> Result<()> {
     ["all/a", "all/b"].into_iter().try_for_each(|name| archive.bag(name))?;
     archive.scan("all/a/letter", 5000)?;
     archive.edit("put all --into letters")?;
-    archive.shell.script("mkdir x y; cp all/a/data/scan x; cp all/a/letter y")?;
+    archive.shell.script("mkdir x y; cp all/a/data/scan x/copy; cp all/a/letter y")?;
     let (x, y) = (archive.save_unlisted("x")?, archive.shell.run("put y")?);
     let said = archive.steward("withdraw letters/a")?;
     assert!(said.contains(&format!("links:\n  {x} (6 chunks)\n  {y} (2 chunks)")), "{said}");
     let said = archive.steward(&format!("withdraw letters/a {x} {y}"))?;
     assert!(said.contains("covers 10 chunks, and spares 1 that collections reach"), "{said}");
+    Ok(())
+}
+
+/// Nothing else shows that the letter was saved by itself, or that the first scan has a chunk of the second.
+#[test]
+fn a_purge_keeps_what_another_grant_had_saved_first() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    archive.scan("one", 6000)?;
+    archive.scan("box/letter", 6000)?;
+    archive.scan("box/bad", 3000)?;
+    archive.shell.script("cp one two; echo more >> two")?;
+    let (one, letter) = (archive.save_unlisted("one")?, archive.save_unlisted("box/letter")?);
+    archive.network.await_repair("every copy", || archive.shell.run("audit"))?;
+    let two = archive.shell.run("put two --grant letters.grant")?;
+    archive.edit("put box --into letters/box")?;
+    archive.steward(&format!("withdraw {two} letters/box"))?;
+    assert!(archive.steward("purge 1")?.contains("deletes 1 chunk."));
+    let gone = archive.chunks(1, "purged")?;
+    wait_until("no copy", || {
+        Ok(!archive.network.census()?.chunks().iter().any(|c| gone.contains(&c.to_string())))
+    })?;
+    assert_eq!(archive.purge(1, "")?.len(), 1, "also once the chunk that showed its grant is gone");
+    archive.has(&one, "one")?;
+    let said = archive.steward("purge 2")?;
+    assert!(said.contains("deletes 2 chunks") && said.contains("not delete 2 chunks"), "{said}");
+    archive.steward("withdraw --undo 2")?;
+    archive.has(&letter, "box/letter")?;
+
+    archive.steward(&format!("withdraw {}", archive.shell.run("put box/letter")?))?;
+    assert_eq!(archive.purge(3, "")?.len(), 2, "by its own link");
+    archive.shell.script("mkdir junk; cp one junk")?;
+    archive
+        .steward(&format!("withdraw {}", archive.shell.run("put junk --grant letters.grant")?))?;
+    assert!(archive.steward("purge 4")?.contains("deletes 1 chunk."));
+    assert_eq!(archive.purge(4, "--whoever-saved")?.len(), 2, "the listed scan spares a third");
     Ok(())
 }
 
