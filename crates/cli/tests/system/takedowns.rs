@@ -214,7 +214,7 @@ fn a_put_publishes_nothing_that_was_purged_while_it_ran() -> Result<()> {
     let put = until_it_asks(shell, "put new --into letters --grant grant")?;
     shell.script("mkdir junk; cp -r new junk/; echo bad > junk/bad")?;
     shell.run(&format!("steward withdraw {} --yes", shell.run("put junk")?))?;
-    assert!(shell.run("steward purge 1 --yes")?.contains("deletes 4 chunks"));
+    assert!(shell.run("steward purge 1 --yes --whoever-saved")?.contains("deletes 4 chunks"));
     let scan = archive.chunks("new/scan")?;
     wait_until("no copy", || Ok(archive.network.census()?.chunks().is_disjoint(&scan)))?;
     shell.write("go", "");
