@@ -52,6 +52,11 @@ impl NetworkDir {
         self.0.join(format!("invites/{index}"))
     }
 
+    /// What its nodes would otherwise leave in the user's home. Scripts take all that is in `nodes` for a node.
+    pub fn data(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
     pub fn gateway(&self, index: usize) -> PathBuf {
         self.0.join(format!("gateways/{index}"))
     }

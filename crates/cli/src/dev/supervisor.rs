@@ -182,7 +182,7 @@ impl Supervisor {
         command.args(limits.or(self.roster.settings.limits).flags());
         command.arg("--dir").arg(&dir).arg("--invite").arg(path);
         // These nodes are thrown away, and should leave no notes in the user's home.
-        command.env("XDG_DATA_HOME", std::path::absolute(dir.with_file_name("data"))?);
+        command.env("XDG_DATA_HOME", std::path::absolute(self.home.data())?);
         let address = invite.invitation().address(&self.steward.network).to_string();
         let node = NodeProcess {
             index,
