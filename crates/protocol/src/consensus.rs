@@ -18,7 +18,7 @@ pub enum Message {
     Proposal(Proposal),
     /// Votes of one slot and round: the sender's own, or those that it passes on.
     Votes(Vec<SignedVote>),
-    /// The sender's journal is a copy, and it will vote again once this slot is filled without it.
+    /// The sender's journal is a copy or lacks votes, and it would have this slot filled without it.
     Restored(Slot),
 }
 
@@ -112,7 +112,7 @@ pub enum Logged {
     Input(Input),
     /// An own vote, against which the replay is checked.
     Cast(SignedVote),
-    /// The elder has lost track of its own votes, and signs nothing more in this slot.
+    /// The elder has lost track of its own votes, and of its locks in this slot. What follows is not replayed.
     Abstained,
 }
 

@@ -82,6 +82,12 @@ impl Ballots {
         self.rounds.get(&round).into_iter().flatten()
     }
 
+    /// The latest round in which more than f elders have voted.
+    pub fn furthest_round(&self) -> Option<u32> {
+        let is_reached = |votes: &[SignedVote]| voters(votes).len() > self.authority.tolerated();
+        self.rounds.iter().rfind(|(_, votes)| is_reached(votes)).map(|(round, _)| *round)
+    }
+
     /// All votes.
     pub fn iter(&self) -> impl Iterator<Item = &SignedVote> {
         self.rounds.values().flatten()
@@ -106,7 +112,8 @@ impl Ballots {
         std::mem::take(&mut self.evidence)
     }
 
-    fn first(&self, like: &SignedVote) -> Option<&SignedVote> {
+    /// The vote that is recorded for the same voter, round and step.
+    pub fn first(&self, like: &SignedVote) -> Option<&SignedVote> {
         let same =
             |cast: &&SignedVote| cast.vote.kind == like.vote.kind && cast.voter == like.voter;
         self.of_round(like.vote.round).find(same)

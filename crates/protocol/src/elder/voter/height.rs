@@ -14,10 +14,11 @@ use super::ballots::{Ballots, voters};
 use super::engine::{Broken, Engine, Output};
 use super::inbox::{Forgotten, Inbox};
 use super::log::Log;
+use super::rejoin::Rejoin;
 use crate::consensus::{Input, Logged, Message, RoundStep};
 use crate::elder::Stall;
 use crate::elder::revocations::{is_unwelcome, without_the_revocable};
-use crate::history::{Change, Draft, SignedVote, Slot, VoteKind};
+use crate::history::{Change, Draft, SignedVote, Slot, Vote, VoteKind};
 use crate::io::{Context, earliest};
 use crate::{PublicKey, Time, codec};
 
@@ -92,7 +93,8 @@ impl Height {
         if !logged.is_empty()
             && let Err(error) = height.replay(cx, log, logged)
         {
-            (height.phase, height.error) = (HeightPhase::Abstaining, Some(error));
+            height.error = Some(error);
+            height.forget(cx);
         }
         height
     }
@@ -226,6 +228,10 @@ impl Height {
                 empty.expect("a section that is not sealed can change nothing")
             });
             self.inbox.adopt(&draft);
+            // The engine would back its own proposal at once, and not wait for the witnesses.
+            let round = self.round();
+            self.inbox.rejoin.iter_mut().for_each(|rejoin| rejoin.pass_over(round));
+            self.raise_floor(cx, log);
             self.apply(cx, log, Input::Value(draft));
         }
     }
@@ -243,10 +249,11 @@ impl Height {
                 return;
             }
         }
-        let floor = self.inbox.floor(cx.section);
-        if matches!(&self.phase, HeightPhase::Running(running) if running.engine.floor() != floor) {
-            self.apply(cx, log, Input::Floor(floor));
+        self.rejoin(cx, log);
+        if matches!(self.phase, HeightPhase::Abstaining) {
+            return;
         }
+        self.raise_floor(cx, log);
         while let Some(input) = self.inbox.next(cx.section).or_else(|| self.overdue(cx, absent)) {
             self.apply(cx, log, input);
         }
@@ -255,6 +262,7 @@ impl Height {
 
     /// When [`Self::advance`] next has something to do.
     pub fn poll_timeout(&self) -> Option<Time> {
+        let look = self.inbox.rejoin.as_ref().map(Rejoin::poll_timeout);
         match &self.phase {
             HeightPhase::Asleep(Alarm::At(at)) => Some(*at),
             HeightPhase::Asleep(Alarm::Off) if self.inbox.is_wanted() => {
@@ -262,14 +270,56 @@ impl Height {
             }
             HeightPhase::Running(running) => {
                 let step = running.engine.deadlines().values().min().map(|at| *at + self.lag);
-                earliest([step, Some(running.next_tick)])
+                earliest([step, Some(running.next_tick), look])
             }
+            HeightPhase::Abstaining => look,
             _ => None,
         }
     }
 
     fn round(&self) -> u32 {
-        if let HeightPhase::Running(running) = &self.phase { running.engine.round() } else { 0 }
+        match &self.phase {
+            HeightPhase::Running(running) => running.engine.round(),
+            HeightPhase::Abstaining => self.inbox.ballots.furthest_round().unwrap_or(0),
+            HeightPhase::Asleep(_) | HeightPhase::Decided => 0,
+        }
+    }
+
+    fn raise_floor(&mut self, cx: &mut Context, log: &mut Log) {
+        let floor = self.inbox.floor(cx.section);
+        if matches!(&self.phase, HeightPhase::Running(running) if running.engine.floor() != floor) {
+            self.apply(cx, log, Input::Floor(floor));
+        }
+    }
+
+    /// Has an elder that abstains [vote again](super::rejoin), if its section cannot do without.
+    fn rejoin(&mut self, cx: &mut Context, log: &mut Log) {
+        let Some(rejoin) = &mut self.inbox.rejoin else { return };
+        let is_abstaining = matches!(self.phase, HeightPhase::Abstaining);
+        if rejoin.take_look(cx.now) {
+            log.send(cx, Message::Restored(self.slot()), |_| true);
+            if is_abstaining && let Some(round) = self.inbox.unvoted_round(cx.section) {
+                self.leap(cx, log, round);
+            }
+        }
+        if is_abstaining && self.inbox.leaps().is_some_and(|leaps| *leaps.start() <= self.round()) {
+            let votes = self.inbox.ballots.of_round(self.round()).copied().collect();
+            self.start(cx, log);
+            self.raise_floor(cx, log);
+            self.apply(cx, log, Input::Skip(votes));
+        }
+    }
+
+    /// Prevotes nil in `round`, unless we are known to have got further. It needs no record, as a restart abstains anew.
+    fn leap(&mut self, cx: &mut Context, log: &mut Log, round: u32) {
+        let vote = Vote { slot: self.slot(), round, kind: VoteKind::Prevote, value: None };
+        let latest = self.latest_vote(&cx.key.public());
+        if latest.is_none_or(|latest| latest.vote.round < round || latest.vote == vote) {
+            self.inbox.count(SignedVote::new(cx.network, cx.key, vote));
+            self.inbox.rejoin.iter_mut().for_each(|rejoin| rejoin.pass_over(round));
+            let votes = self.inbox.ballots.of_round(round).copied().collect();
+            log.send(cx, Message::Votes(votes), |_| true);
+        }
     }
 
     fn start(&mut self, cx: &mut Context, log: &mut Log) {
@@ -291,11 +341,18 @@ impl Height {
     }
 
     fn abstain(&mut self, cx: &mut Context, log: &mut Log) {
-        if !matches!(self.phase, HeightPhase::Abstaining) {
-            self.phase = HeightPhase::Abstaining;
+        if self.inbox.rejoin.is_none() {
             log.record(Logged::Abstained);
             log.sync(cx);
         }
+        self.forget(cx);
+    }
+
+    /// We may have cast any vote, and so confirm nothing more.
+    fn forget(&mut self, cx: &Context) {
+        (self.phase, self.precommitted) = (HeightPhase::Abstaining, true);
+        self.inbox.forgetful.insert(cx.key.public());
+        self.inbox.rejoin = Some(Rejoin::new(cx.now));
     }
 
     /// Runs the logged inputs again, sending nothing. It fails unless they give the logged votes.
@@ -315,7 +372,7 @@ impl Height {
                 }
                 Logged::Cast(vote) => cast.push(vote),
                 Logged::Abstained => {
-                    self.phase = HeightPhase::Abstaining;
+                    self.forget(cx);
                     return Ok(());
                 }
             }

@@ -5,9 +5,11 @@
 //! than f elders.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use super::ballots::{Ballots, is_far, voters};
 use super::malachite::Proposers;
+use super::rejoin::{Rejoin, witnesses};
 use crate::consensus::{Input, Message, Proposal};
 use crate::elder::revocations::is_unwelcome;
 use crate::history::{Change, Draft, Seat, Section, SignedVote, Vote, VoteKind};
@@ -41,6 +43,10 @@ pub struct Inbox {
     /// If we may have forgotten a lock, the elders that have not. The engine sees a proposal only once
     /// more than f of them have voted for it, as one of those is in any quorum that has locked.
     pub originals: Option<BTreeSet<PublicKey>>,
+    /// If we have forgotten votes, how far we have got with voting again.
+    pub rejoin: Option<Rejoin>,
+    /// The elders that say that they may have forgotten votes.
+    pub forgetful: BTreeSet<PublicKey>,
     /// Who has sent us each vote as its own.
     first_hand: BTreeMap<Vote, BTreeSet<PublicKey>>,
     /// The latest round that each elder has itself shown us to be in. A vote that is passed on may be from one
@@ -50,8 +56,6 @@ pub struct Inbox {
     floor: u32,
     /// Whether we have ignored a proposal for something in it that we know to be revoked.
     pub has_ignored: bool,
-    /// Whether an elder waits for this slot to be filled without it.
-    is_awaited: bool,
     proposals: BTreeMap<u32, Vec<Signature>>,
     polkas: BTreeSet<u32>,
 }
@@ -63,7 +67,7 @@ impl Inbox {
         let ballots = Ballots::new(section.slot(), section.authority.clone());
         let proposers = proposers(section);
         let (may_recall, recalled, originals, first_hand) = Default::default();
-        let (has_ignored, is_awaited) = Default::default();
+        let (has_ignored, forgetful, rejoin) = Default::default();
         Self {
             ballots,
             proposers,
@@ -77,7 +81,8 @@ impl Inbox {
             reached: BTreeMap::new(),
             floor: u32::MAX,
             has_ignored,
-            is_awaited,
+            forgetful,
+            rejoin,
             proposals,
             polkas,
         }
@@ -85,7 +90,7 @@ impl Inbox {
 
     /// Whether some elder has a reason for a height, if only for an empty one.
     pub fn is_wanted(&self) -> bool {
-        self.work.is_some() || self.is_awaited
+        self.work.is_some() || !self.forgetful.is_empty()
     }
 
     /// Whether to start the height at once: round 0's proposer has proposed a real change, or more
@@ -99,24 +104,42 @@ impl Inbox {
     /// The first round in which we may vote for a value. A round begins only after a quorum has precommitted in
     /// the one before. So our forgotten votes are at most one round beyond the furthest of any f + 1 originals.
     pub fn floor(&mut self, section: &Section) -> u32 {
-        let Some(originals) = &self.originals else { return 0 };
+        let leapt = self.leaps().map_or(0, |leaps| leaps.end().saturating_add(1));
+        let Some(originals) = &self.originals else { return leapt };
         let mut rounds = Vec::from_iter(originals.iter().filter_map(|key| self.reached.get(key)));
         rounds.sort();
         if let Some(round) = rounds.get(section.authority.tolerated()) {
             self.floor = self.floor.min(round.saturating_add(2));
         }
-        self.floor
+        self.floor.max(leapt)
+    }
+
+    /// The rounds that we have leapt to, having forgotten votes.
+    pub fn leaps(&self) -> Option<&RangeInclusive<u32>> {
+        self.rejoin.as_ref()?.leaps.as_ref()
+    }
+
+    /// A round in which we can have cast nothing but a nil prevote, once every witness has shown its own.
+    pub fn unvoted_round(&self, section: &Section) -> Option<u32> {
+        let witnesses = witnesses(&section.authority, &self.forgetful)?;
+        let rounds: Option<Vec<_>> = witnesses.iter().map(|key| self.reached.get(key)).collect();
+        rounds?.into_iter().max()?.checked_add(2)
     }
 
     /// The next input that the engine may see.
     pub fn next(&mut self, section: &Section) -> Option<Input> {
-        let is_due = |input: &Input| match (input, &self.originals) {
-            (Input::Proposal { proposal, .. }, Some(originals)) => {
+        let is_due = |input: &Input| match input {
+            Input::Proposal { proposal, .. } if self.is_forgetful() => {
                 let value = Some(proposal.draft.header.hash());
                 let votes = self.first_hand.iter();
                 let backing = votes.filter(|(v, _)| (v.round, v.value) == (proposal.round, value));
                 let backers = BTreeSet::from_iter(backing.flat_map(|(_, voters)| voters).copied());
-                backers.intersection(originals).count() > section.authority.tolerated()
+                let authority = &section.authority;
+                let is_echo = |of| backers.intersection(of).count() > authority.tolerated();
+                let is_unanimous = |of: BTreeSet<_>| of.is_subset(&backers);
+                self.originals.as_ref().is_none_or(is_echo)
+                    && (self.rejoin.is_none()
+                        || witnesses(authority, &self.forgetful).is_some_and(is_unanimous))
             }
             _ => true,
         };
@@ -139,9 +162,18 @@ impl Inbox {
                 }
             }
             Message::Heartbeat(_) => drop(self.callers.insert(from)),
-            Message::Restored(_) => self.is_awaited = true,
+            Message::Restored(_) => drop(self.forgetful.insert(from)),
             Message::Proposal(proposal) => self.admit_proposal(cx, proposal, current),
-            Message::Votes(votes) => return self.admit_votes(cx, from, votes, current),
+            Message::Votes(votes) if self.ballots.verify(cx.network, &votes) => {
+                let recalled = self.admit_own(cx, &votes);
+                // A vote that contradicts one that we remember is for others to bring against us.
+                let own = cx.key.public();
+                if votes.iter().all(|vote| vote.voter != own || self.ballots.contains(vote)) {
+                    self.admit_votes(cx, from, votes, current);
+                }
+                return recalled;
+            }
+            Message::Votes(_) => {}
         }
         Ok(())
     }
@@ -173,6 +205,10 @@ impl Inbox {
         if !empty && self.work.is_none() {
             self.work = Some(draft.clone());
         }
+    }
+
+    fn is_forgetful(&self) -> bool {
+        self.originals.is_some() || self.rejoin.is_some()
     }
 
     fn judge(&mut self, cx: &Context, draft: &Draft) -> bool {
@@ -211,36 +247,40 @@ impl Inbox {
         }
     }
 
-    fn admit_votes(
-        &mut self,
-        cx: &Context,
-        from: PublicKey,
-        votes: Vec<SignedVote>,
-        current: u32,
-    ) -> Result<(), Forgotten> {
-        let Some(first) = votes.first().filter(|_| self.ballots.verify(cx.network, &votes)) else {
-            return Ok(());
-        };
-        let own = cx.key.public();
+    /// Takes those of some genuine votes that are ours, and that we do not remember.
+    fn admit_own(&mut self, cx: &Context, votes: &[SignedVote]) -> Result<(), Forgotten> {
+        let (own, mut result) = (cx.key.public(), Ok(()));
         for signed in votes.iter().filter(|vote| vote.voter == own) {
             if self.ballots.contains(signed) {
                 continue;
+            } else if self.ballots.first(signed).is_some() {
+                return Err(Forgotten);
             }
             // No elder gets beyond this vote while its section has no quorum, and then none can be
             // spared. It takes no lock, so to cast the same one again is all that it asks of us.
             let is_first = (signed.vote.round, signed.vote.kind) == (0, VoteKind::Prevote)
                 && self.ballots.iter().all(|vote| vote.voter != own);
-            if !(self.may_recall && is_first) {
-                return Err(Forgotten);
-            }
             self.count(*signed);
-            self.recalled = Some(*signed);
+            if self.may_recall && is_first {
+                self.recalled = Some(*signed);
+                continue;
+            }
+            // Another's lock may rest on it.
+            self.backlog.push_back(Input::Vote(*signed));
+            if self.leaps().is_none_or(|leaps| *leaps.start() <= signed.vote.round) {
+                result = Err(Forgotten);
+            }
         }
+        result
+    }
+
+    fn admit_votes(&mut self, cx: &Context, from: PublicKey, votes: Vec<SignedVote>, current: u32) {
+        let Some(first) = votes.first() else { return };
         let (round, authority) = (first.vote.round, &cx.section.authority);
         // An elder sends votes of a round that it has left only as the precommits that ended it, or as a bare polka.
         let is_prevote = |signed: &SignedVote| signed.vote.kind == VoteKind::Prevote;
         // Until the echo begins, a message may also have been on its way since before the restore.
-        if self.originals.is_some()
+        if self.is_forgetful()
             && votes.iter().any(|signed| signed.voter == from && is_prevote(signed))
             && !(votes.iter().all(is_prevote) && polka(&votes, authority.quorum()).is_some())
         {
@@ -249,7 +289,7 @@ impl Inbox {
         }
         if is_far(round, current) {
             if voters(&votes).len() <= authority.tolerated() {
-                return Ok(());
+                return;
             }
             if self.ballots.of_round(round).next().is_none() {
                 self.backlog.push_back(Input::Skip(votes.clone()));
@@ -272,7 +312,6 @@ impl Inbox {
         {
             self.backlog.push_back(Input::Polka(polka));
         }
-        Ok(())
     }
 }
 

@@ -5,7 +5,8 @@
 //!
 //! - **It never contradicts itself.** Nothing that it signs leaves before the [`log`] that led to it
 //!   is durable. After a restart it replays the log and asks the others for its own votes ([`vote_recovery`]). If
-//!   anyone shows it an own vote that it has forgotten, it abstains for the rest of the slot. If its
+//!   anyone shows it an own vote that it has forgotten, it abstains for the rest of the slot, unless
+//!   more than f have forgotten and [`rejoin`]. If its
 //!   journal is a copy, it signs nothing until its owner [trusts](Voter::trust) that again, or has
 //!   it [echo](Voter::echo) the others. If all that it has forgotten is its first prevote, it then casts that one again.
 //! - **It confirms a generation only while it has precommitted no value after it.**
@@ -26,6 +27,7 @@ mod log;
 mod malachite;
 mod missed_votes;
 mod recent_votes;
+mod rejoin;
 #[cfg(test)]
 mod tests;
 mod vote_recovery;

@@ -1,11 +1,11 @@
 //! Any start may be from a snapshot, so a node signs only once over two thirds of the adults have answered.
 
-use sectionstore_protocol::history::Tip;
+use sectionstore_protocol::history::{Tip, VoteKind};
 use sectionstore_protocol::node::Stall;
 use sectionstore_protocol::wire::{Refusal, Reply, Request, Response};
 use sectionstore_protocol::{Hash, Prefix, PublicKey};
 use sectionstore_sim::liar::{Liar, Lies};
-use sectionstore_sim::{Direction, HostId, Kind, Message, Setup, World, secs};
+use sectionstore_sim::{Direction, Envelope, HostId, Kind, Message, Setup, World, secs};
 
 use super::{backups, decide_something, stall};
 use crate::words::*;
@@ -189,5 +189,68 @@ fn a_sole_elder_waits_for_its_owner_although_every_adult_answers() {
     assert_eq!(stall(&world, elder), Some(Stall::AwaitsOwner));
     world.vouch(elder);
     world.grow(4);
+    assert_works(&mut world);
+}
+
+/// While f elders are cut off, the others vote for `seconds` and decide nothing, as `lost` messages go missing.
+/// Then f + 1 of them come back from snapshots, and the partition ends. Gives those, and the first f.
+fn forget_an_open_slot(
+    seats: u8,
+    seconds: u64,
+    lost: fn(&Envelope) -> bool,
+) -> (World, Vec<HostId>, Vec<HostId>) {
+    let mut world = one_section(10, seats, 2 * usize::from(seats) + 2);
+    let (sitting, f) = (elders(&world), root(&world).authority.tolerated());
+    let (apart, restored) = (&sitting[..f], &sitting[f..=2 * f]);
+    let (old, generation) = (backups(&world, restored), root(&world).generation);
+    world.partition(apart, Direction::Both);
+    let held = world.drop_messages(lost);
+    world.leave(adults(&world)[0]);
+    world.run_for(secs(seconds));
+    restored.iter().for_each(|node| world.kill(*node));
+    world.run_for(secs(1));
+    assert_eq!(root(&world).generation, generation);
+    world.heal();
+    old.into_iter().for_each(|(node, disk)| world.restart_from(node, disk));
+    world.run_until("they abstain", secs(30), |w| {
+        restored.iter().all(|node| stall(w, *node) == Some(Stall::Abstaining))
+    });
+    world.unfilter(held);
+    (world, restored.to_vec(), apart.to_vec())
+}
+
+fn is_proposal(envelope: &Envelope) -> bool {
+    envelope.kind == Kind::Consensus && votes(envelope).is_empty()
+}
+
+fn has_lock(envelope: &Envelope) -> bool {
+    votes(envelope).iter().any(|it| it.vote.kind == VoteKind::Precommit && it.vote.value.is_some())
+}
+
+/// They have forgotten one failed round, many, or a lock. None contradicts itself, so none is banned.
+#[test]
+fn more_than_f_snapshots_that_have_forgotten_votes_of_the_open_slot_vote_again() {
+    for lost in [is_proposal, has_lock] {
+        for (seats, seconds) in [(4, 8), (7, 15), (7, 150), (19, 30)] {
+            let (mut world, restored, _) = forget_an_open_slot(seats, seconds, lost);
+            let generation = root(&world).generation;
+            world.run_until("an entry", secs(120), |w| root(w).generation > generation);
+            assert_works(&mut world);
+            assert!(restored.iter().all(|node| world.is_member(*node)));
+        }
+    }
+}
+
+/// It may be the only honest one that knows of a decision.
+#[test]
+fn snapshots_that_have_forgotten_votes_wait_for_an_elder_that_is_away() {
+    let (mut world, restored, apart) = forget_an_open_slot(7, 15, is_proposal);
+    let generation = root(&world).generation;
+    world.kill(apart[0]);
+    world.run_for(secs(600));
+    assert_eq!(root(&world).generation, generation);
+    restored.iter().for_each(|node| world.restart(*node));
+    world.restart(apart[0]);
+    world.run_until("an entry", secs(120), |w| root(w).generation > generation);
     assert_works(&mut world);
 }

@@ -2,6 +2,7 @@
 //!
 //! The network is their enemy. It leaves elders behind in old rounds, and shows no copy a vote that it has forgotten,
 //! but for the first. So nobody abstains, and only the echo keeps a second value from being certified.
+//! In a second kind of run the restored elders know that they have forgotten votes, and rejoin.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,8 @@ const QUORUM: usize = 5;
 struct Run {
     elders: Vec<Solo>,
     copies: BTreeSet<usize>,
+    /// Those that are shown what they have forgotten.
+    abstainers: Vec<usize>,
     /// Each elder's log at every moment so far.
     backups: Vec<Vec<Vec<Logged>>>,
     /// Who has ever sent each precommit for a value.
@@ -23,6 +26,17 @@ struct Run {
 }
 
 impl Run {
+    fn new(seed: u64) -> Self {
+        Self {
+            elders: (0..7).map(Solo::numbered).collect(),
+            copies: BTreeSet::new(),
+            abstainers: Vec::new(),
+            backups: vec![vec![Vec::new()]; 7],
+            precommits: BTreeMap::new(),
+            rng: fastrand::Rng::with_seed(seed),
+        }
+    }
+
     /// For some seconds, only a quorum of the elders hears anything. Each of them misses some steps.
     fn go_on(&mut self, forgetful: &[usize]) {
         let mut awake = Vec::from_iter(0..7);
@@ -31,6 +45,10 @@ impl Run {
             awake.sort_by_key(|elder| !forgetful.contains(elder));
         }
         awake.truncate(QUORUM + usize::from(self.rng.u8(..4) == 0));
+        self.exchange(&awake);
+    }
+
+    fn exchange(&mut self, awake: &[usize]) {
         let (percent, mut fates) = (self.rng.choice([0, 10, 30]).unwrap(), BTreeMap::new());
         for _ in 0..self.rng.usize(1..30) {
             for from in 0..7 {
@@ -87,7 +105,7 @@ impl Run {
                 signed.voter == own
                     && !(is_first && is_blank || solo.log.contains(&Logged::Cast(*signed)))
             };
-            if votes.iter().any(is_forgotten) {
+            if votes.iter().any(is_forgotten) && !self.abstainers.contains(&to) {
                 return;
             }
             // One link to each elder loses locks, or all would soon know of a decision, and say no more.
@@ -128,13 +146,7 @@ impl Run {
 
 /// Gives how many values have been certified.
 fn run(seed: u64) -> usize {
-    let mut run = Run {
-        elders: (0..7).map(Solo::numbered).collect(),
-        copies: BTreeSet::new(),
-        backups: vec![vec![Vec::new()]; 7],
-        precommits: BTreeMap::new(),
-        rng: fastrand::Rng::with_seed(seed),
-    };
+    let mut run = Run::new(seed);
     let mut forgetful = Vec::from_iter(0..7);
     run.rng.shuffle(&mut forgetful);
     forgetful.truncate(run.rng.usize(3..=4));
@@ -151,4 +163,44 @@ fn run(seed: u64) -> usize {
 #[test]
 fn copies_that_echo_certify_no_second_value_whatever_they_have_forgotten() {
     (0..50).for_each(|seed| assert!(run(seed) < 2, "seed {seed} has forked"));
+}
+
+/// Three elders lose their logs again and again, and abstain. A fourth lies: it loses its log too, and goes on.
+/// Gives how many values have been certified, and whether one of the three has backed any after its loss.
+fn run_with_abstainers(seed: u64) -> (usize, bool) {
+    let (mut run, mut forgetful) = (Run::new(seed), Vec::from_iter(0..7));
+    run.rng.shuffle(&mut forgetful);
+    forgetful.truncate(4);
+    run.abstainers = forgetful[..3].to_vec();
+    let mut has_rejoined = false;
+    for phase in 0..12 {
+        let before = run.certified();
+        if phase < 2 || run.rng.u8(..4) == 0 {
+            run.go_on(&forgetful);
+        } else {
+            run.exchange(&[0, 1, 2, 3, 4, 5, 6]);
+        }
+        let backs = |it: &Logged| matches!(it, Logged::Cast(cast) if cast.vote.value.is_some());
+        let mut logs = run.elders.iter().map(|solo| &solo.log);
+        has_rejoined |= logs.any(|log| log.contains(&Logged::Abstained) && log.iter().any(backs));
+        if run.certified() != before || run.rng.u8(..6) == 0 {
+            for &elder in &forgetful {
+                run.act(elder);
+                let is_shown = run.abstainers.contains(&elder);
+                run.elders[elder].log = Vec::from_iter(is_shown.then_some(Logged::Abstained));
+                run.elders[elder].start(false);
+            }
+        }
+    }
+    let liar = run.elders[0].key(forgetful[3]).public();
+    assert!(run.elders.iter().flat_map(Solo::accused).all(|key| key == liar), "seed {seed}");
+    (run.certified().len(), has_rejoined)
+}
+
+#[test]
+fn elders_that_rejoin_certify_no_second_value_and_contradict_no_vote() {
+    let runs = Vec::from_iter((0..300).map(run_with_abstainers));
+    assert_eq!(runs.iter().position(|(certified, _)| *certified > 1), None);
+    assert!(runs.iter().filter(|(_, has_rejoined)| *has_rejoined).count() >= 10);
+    println!("REJ {}", runs.iter().filter(|(_, has_rejoined)| *has_rejoined).count());
 }
