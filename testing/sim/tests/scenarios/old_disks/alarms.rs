@@ -39,6 +39,25 @@ fn nodes_that_know_of_a_fork_hand_it_to_a_new_client_also_after_a_restart() {
         assert_eq!(world.write(client, new).err(), Some(WriteError::Fork));
         nodes[1..].iter().for_each(|node| world.restart(*node));
     }
+
+    // As `steward clear-alarm` does. It ends the alarm for good, also for a client that has one.
+    world.run_for(secs(20));
+    let (staff, mut notices) = (world.add_client(), world.notices().clone());
+    world.read(staff, chunk).unwrap();
+    let end = world.client(staff).map().ended_by(entry.header()).unwrap();
+    notices.amend_root(world.network(), world.cast().root(), |it| it.cleared = vec![end]).unwrap();
+    world.announce(&notices);
+    for _ in 0..2 {
+        world.run_for(secs(20));
+        for client in [staff, world.add_client()] {
+            world.save(client, 2);
+        }
+        for &node in &nodes[1..] {
+            let asked = world.ask(node, Request::Map { address: chunk, since: 0 }).unwrap();
+            assert!(matches!(asked.response, Response::Map(_)));
+        }
+        nodes[1..].iter().for_each(|node| world.restart(*node));
+    }
 }
 
 /// Kills the `first` to know of the fork. Says how many of the other nodes had raised the alarm by then.

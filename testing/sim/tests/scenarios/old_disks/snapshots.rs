@@ -254,3 +254,27 @@ fn snapshots_that_have_forgotten_votes_wait_for_an_elder_that_is_away() {
     world.run_until("an entry", secs(120), |w| root(w).generation > generation);
     assert_works(&mut world);
 }
+
+/// Those who stay away are elders as far as a quorum allows. The others then restart once more, one after another.
+#[test]
+fn a_small_section_outlasts_a_power_cut_unaided_if_under_a_third_of_its_adults_stay_away() {
+    for count in 4..=10 {
+        let mut world = one_section(10, 7, count);
+        let (sitting, f) = (elders(&world), root(&world).authority.tolerated());
+        let mut away = [&sitting[..f], &adults(&world)].concat();
+        away.truncate((count - 1) / 3);
+        let mut back = world.nodes();
+        back.iter().for_each(|node| world.cut_power(*node));
+        back.retain(|node| !away.contains(node));
+        for node in [&back[..], &back].concat() {
+            if world.node(node).is_some() {
+                world.kill(node);
+            }
+            world.restart_unattended(node);
+            world.run_for(secs(1));
+        }
+        await_removal(&mut world, &away);
+        world.grow(2);
+        assert_works(&mut world);
+    }
+}
