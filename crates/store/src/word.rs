@@ -7,7 +7,7 @@
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-use sectionstore_os::file_id;
+use sectionstore_os::{file_id, let_others_read, owner};
 use sectionstore_protocol::{Hash, codec};
 use tracing::warn;
 
@@ -29,7 +29,9 @@ pub fn give(dir: &Path) -> io::Result<()> {
     take(dir)?;
     let temporary = dir.join(format!("{FILE}.new"));
     files::remove(&temporary)?;
-    fs::File::create(&temporary)?;
+    // The node may run as another user, and would not start with a word that it cannot read. A file system
+    // that refuses has no such users.
+    let_others_read(&fs::File::create(&temporary)?).ok();
     let name = codec::encode(&file_id(&temporary)?);
     fs::write(&temporary, &name)?;
     let outer = outer_half(&name);
@@ -55,8 +57,11 @@ pub fn take(dir: &Path) -> io::Result<Word> {
     let word = if said != codec::encode(&file_id(&path)?) {
         Word::Absent
     } else {
-        // A half that cannot be removed could be used twice, so it does not count.
-        fs::remove_file(outer_half(&said)).map_or(Word::InnerHalf, |()| Word::Whole)
+        // A half that cannot be removed could be used twice, so it does not count. Nor does one that a
+        // stranger has made, as any user can see its name and make it again.
+        let (outer, giver) = (outer_half(&said), owner(&fs::metadata(&path)?));
+        let is_givers = fs::symlink_metadata(&outer).is_ok_and(|it| owner(&it) == giver);
+        if fs::remove_file(outer).is_ok() && is_givers { Word::Whole } else { Word::InnerHalf }
     };
     files::remove(&path)?;
     files::sync_parent(&path)?;
@@ -68,4 +73,20 @@ fn outer_half(name: &[u8]) -> PathBuf {
     let memory = Path::new("/dev/shm");
     let folder = if memory.is_dir() { memory.into() } else { env::temp_dir() };
     folder.join(format!("sectionstore-vouch-{}", Hash::of("owner's word", &name)))
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    /// It takes root to stand in for another user.
+    #[test]
+    fn an_outer_half_that_another_user_has_made_does_not_count() {
+        let dir = tempfile::tempdir().unwrap();
+        give(dir.path()).unwrap();
+        let outer = outer_half(&fs::read(dir.path().join(FILE)).unwrap());
+        let is_strangers = std::os::unix::fs::chown(outer, Some(65532), None).is_ok();
+        let expected = if is_strangers { Word::InnerHalf } else { Word::Whole };
+        assert_eq!(take(dir.path()).unwrap(), expected);
+    }
 }

@@ -222,7 +222,7 @@ impl Init {
              Keep {dir} secret, and back it up. Move {root_key} to a safe: it can replace \
              a stolen key, and nothing can replace it.\n\n\
              Move the folder {founder_dir} to the machine at {socket} (keep no copy), and run there:\n  \
-             {program} node vouch --dir {founder_dir}    # once, to say that it is no backup\n  \
+             {program} node vouch --dir {founder_dir}    # says that it is no backup; again after a restart, until there are four nodes\n  \
              {program} node --dir {founder_dir} --listen {listen} --advertise {socket}{contact}\n\
              The network takes writes once it has five nodes. Invite them, and a publisher:\n  \
              {program} steward invite --dir {dir} --count 4\n  \

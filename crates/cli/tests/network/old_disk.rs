@@ -3,6 +3,7 @@
 //! A storm seldom asks a node in that moment, as it is short. Here all others are paused, so it lasts.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
@@ -177,6 +178,16 @@ fn a_founder_that_restarts_admits_nobody_until_its_owner_vouches_for_it() -> Res
     // The inner half alone, as when the node is a service under another user.
     shell.script("touch founder/no-backup")?;
     wait_until("the admission", || Ok(status("volunteer")?.standing == Standing::Adult))
+}
+
+/// As with `sudo`, for a service. A word that the node could not read kept it from starting.
+#[test]
+fn a_word_can_be_read_by_the_nodes_user_whatever_the_umask_of_its_giver() -> Result<()> {
+    let (shell, program) = (Shell::new(), env!("CARGO_BIN_EXE_sectionstore"));
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    shell.script(&format!("umask 077; '{program}' node vouch --dir founder"))?;
+    assert_eq!(fs::metadata(shell.path("founder/no-backup"))?.mode() & 0o777, 0o644);
+    Ok(())
 }
 
 /// The files keep their places, so the node's looks at its folder show nothing.

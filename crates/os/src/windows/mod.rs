@@ -94,6 +94,11 @@ pub fn is_private(path: &Path) -> io::Result<bool> {
     Ok(allowing.peek().is_some() && !allowing.any(is_for_all))
 }
 
+/// Lets whoever can enter its folder read the file. It has inherited that.
+pub fn let_others_read(_: &File) -> io::Result<()> {
+    Ok(())
+}
+
 /// Whose file it is, where the system says so.
 pub fn owner(_: &Metadata) -> Option<u32> {
     None
