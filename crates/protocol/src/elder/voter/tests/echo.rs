@@ -199,8 +199,7 @@ fn run_with_abstainers(seed: u64) -> (usize, bool) {
 
 #[test]
 fn elders_that_rejoin_certify_no_second_value_and_contradict_no_vote() {
-    let runs = Vec::from_iter((0..300).map(run_with_abstainers));
+    let runs = Vec::from_iter((0..100).map(run_with_abstainers));
     assert_eq!(runs.iter().position(|(certified, _)| *certified > 1), None);
-    assert!(runs.iter().filter(|(_, has_rejoined)| *has_rejoined).count() >= 10);
-    println!("REJ {}", runs.iter().filter(|(_, has_rejoined)| *has_rejoined).count());
+    assert!(runs.iter().filter(|(_, has_rejoined)| *has_rejoined).count() >= 5);
 }

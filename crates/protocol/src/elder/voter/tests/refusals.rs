@@ -735,3 +735,29 @@ fn no_elder_is_silent_before_three_heights_in_a_row_and_15_seconds() {
         );
     }
 }
+
+/// Elders 4 and 5 have forgotten their votes too. The others are the witnesses, and one of them is a round ahead.
+#[test]
+fn an_elder_rejoins_two_rounds_beyond_its_witnesses_and_backs_only_what_all_of_them_back() {
+    let mut solo = Solo::new();
+    let (draft, slot) = (solo.draft(0), solo.section.slot());
+    let prevote = |solo: &mut Solo, from, round, draft| {
+        solo.hear(from, Message::Votes(solo.votes([from], round, Prevote, draft)));
+    };
+    solo.hear_votes([OWN], 0, Precommit, None);
+    (4..6).for_each(|elder| solo.hear(elder, Message::Restored(slot)));
+    (0..3).for_each(|elder| prevote(&mut solo, elder, 0, None));
+    solo.wait(10_000);
+    assert!(solo.sent.iter().all(|message| *message == Message::Restored(slot)));
+    prevote(&mut solo, 3, 1, None);
+    solo.wait(1000);
+    assert_eq!([1, 2, 3].map(|round| solo.voted(round, Prevote)), [None, None, Some(None)]);
+
+    solo.hear_votes(4..6, 3, Prevote, None);
+    solo.hear_proposal(4, None, &draft);
+    (0..3).for_each(|elder| prevote(&mut solo, elder, 4, Some(&draft)));
+    assert_eq!(solo.voted(4, Prevote), None);
+    prevote(&mut solo, 3, 4, Some(&draft));
+    assert_eq!(solo.voted(4, Prevote), Some(Some(draft.header.hash())));
+    assert!(!solo.confirms());
+}
