@@ -164,13 +164,11 @@ impl Inbox {
             Message::Heartbeat(_) => drop(self.callers.insert(from)),
             Message::Restored(_) => drop(self.forgetful.insert(from)),
             Message::Proposal(proposal) => self.admit_proposal(cx, proposal, current),
-            Message::Votes(votes) if self.ballots.verify(cx.network, &votes) => {
+            Message::Votes(mut votes) if self.ballots.verify(cx.network, &votes) => {
                 let recalled = self.admit_own(cx, &votes);
                 // A vote that contradicts one that we remember is for others to bring against us.
-                let own = cx.key.public();
-                if votes.iter().all(|vote| vote.voter != own || self.ballots.contains(vote)) {
-                    self.admit_votes(cx, from, votes, current);
-                }
+                votes.retain(|vote| vote.voter != cx.key.public() || self.ballots.contains(vote));
+                self.admit_votes(cx, from, votes, current);
                 return recalled;
             }
             Message::Votes(_) => {}
@@ -253,8 +251,12 @@ impl Inbox {
         for signed in votes.iter().filter(|vote| vote.voter == own) {
             if self.ballots.contains(signed) {
                 continue;
-            } else if self.ballots.first(signed).is_some() {
-                return Err(Forgotten);
+            }
+            let has_leapt_short = self.leaps().is_some_and(|it| *it.start() <= signed.vote.round);
+            let is_news = self.rejoin.is_none() || has_leapt_short;
+            if self.ballots.first(signed).is_some() {
+                result = if is_news { Err(Forgotten) } else { result };
+                continue;
             }
             // No elder gets beyond this vote while its section has no quorum, and then none can be
             // spared. It takes no lock, so to cast the same one again is all that it asks of us.
@@ -267,7 +269,7 @@ impl Inbox {
             }
             // Another's lock may rest on it.
             self.backlog.push_back(Input::Vote(*signed));
-            if self.leaps().is_none_or(|leaps| *leaps.start() <= signed.vote.round) {
+            if is_news {
                 result = Err(Forgotten);
             }
         }

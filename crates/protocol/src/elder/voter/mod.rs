@@ -85,7 +85,7 @@ pub struct Voter {
     vote_recovery: Option<VoteRecovery>,
     /// Whether the journal is a copy, which may lack votes of any slot.
     is_copy: bool,
-    is_held: bool,
+    held_since: Option<Time>,
     confirmations: Confirmations,
     missed_votes: MissedVotes,
     absent: BTreeSet<PublicKey>,
@@ -105,7 +105,7 @@ impl Voter {
             log,
             vote_recovery: start.map(|_| VoteRecovery::new(cx)),
             is_copy,
-            is_held,
+            held_since: is_held.then_some(cx.now),
             confirmations: Confirmations::default(),
             missed_votes: MissedVotes::new(cx.now),
             absent: BTreeSet::new(),
@@ -194,7 +194,10 @@ impl Voter {
 
     /// Enough adults have answered since the node's start.
     pub fn release(&mut self, cx: &mut Context) {
-        self.is_held = false;
+        let anew = self.held_since.take().and_then(|since| VoteRecovery::after_hold(cx, since));
+        if let Some(earlier) = anew.and_then(|anew| self.vote_recovery.replace(anew)) {
+            earlier.cancel(cx);
+        }
         self.advance(cx);
     }
 
@@ -353,7 +356,7 @@ impl Voter {
     }
 
     fn may_sign(&self) -> bool {
-        !self.is_held && (!self.is_copy || self.height.echoes()) && self.has_recovered()
+        self.held_since.is_none() && (!self.is_copy || self.height.echoes()) && self.has_recovered()
     }
 
     fn has_recovered(&self) -> bool {

@@ -15,6 +15,8 @@ use crate::{PublicKey, Time};
 
 /// Enough for a dial and a round trip on a poor link.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Enough for dials that have backed off, after a partition.
+const PATIENCE_AFTER_A_HOLD: Duration = Duration::from_secs(8);
 /// A call stays open this long, also while it is repeated. On starved machines every answer is late,
 /// and an elder that took none of them would never vote.
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -38,6 +40,8 @@ pub struct VoteRecovery {
     satisfied: bool,
     /// Whether an earlier slot's vote recovery was satisfied already.
     is_repeat: bool,
+    /// Whether it also waits for those that the failure detector cannot reach.
+    awaits_absent: bool,
 }
 
 impl VoteRecovery {
@@ -54,9 +58,21 @@ impl VoteRecovery {
             retry_gap: FIRST_RETRY,
             satisfied: false,
             is_repeat: false,
+            awaits_absent: false,
         };
         vote_recovery.ask(cx);
         vote_recovery
+    }
+
+    /// Asks anew if the adults, whom the elder has awaited `since` then, have been slow. A partition may just have
+    /// ended. Those beyond it hold the forgotten votes, and are still taken for absent.
+    pub fn after_hold(cx: &mut Context, since: Time) -> Option<Self> {
+        let wait_for_all_until = Some(cx.now + PATIENCE_AFTER_A_HOLD);
+        (cx.now - since > PATIENCE).then(|| Self {
+            wait_for_all_until,
+            awaits_absent: true,
+            ..Self::new(cx)
+        })
     }
 
     /// The section has moved on. Asks again about the new slot if this elder may have voted in it
@@ -116,7 +132,8 @@ impl VoteRecovery {
             self.retry_gap = (self.retry_gap * 2).min(SLOWEST_RETRY);
             self.ask(cx);
         }
-        let awaited = |key| !self.ahead.contains(key) && !absent.contains(key);
+        let awaited =
+            |key| !self.ahead.contains(key) && (self.awaits_absent || !absent.contains(key));
         let waiting = self.unanswered.iter().any(awaited);
         self.wait_for_all_until.take_if(|until| *until <= cx.now);
         let authority = &cx.section.authority;

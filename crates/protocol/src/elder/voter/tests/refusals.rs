@@ -761,3 +761,38 @@ fn an_elder_rejoins_two_rounds_beyond_its_witnesses_and_backs_only_what_all_of_t
     assert_eq!(solo.voted(4, Prevote), Some(Some(draft.header.hash())));
     assert!(!solo.confirms());
 }
+
+/// The quorum that has answered it first may have been on the stale side of a partition.
+#[test]
+fn an_elder_that_has_long_awaited_the_adults_asks_for_its_votes_again_also_the_absent() {
+    let mut solo = Solo::new();
+    let start = crate::elder::Start { is_copy: false, is_held: true };
+    solo.lend(|voter, cx| *voter = Some(Voter::new(cx, Vec::new(), Some(start))));
+    let absent = [4, 5].map(|elder| solo.key(elder).public());
+    solo.act(|voter, _| voter.set_absent(absent.into()));
+    let answer = |solo: &mut Solo| {
+        (0..4).for_each(|i| solo.answer(i, solo.section.tip(), Response::OwnVotes(Vec::new())));
+    };
+    answer(&mut solo);
+    solo.wait(30_000);
+    solo.act(Voter::release);
+    assert!(!solo.confirms());
+    answer(&mut solo);
+    solo.wait(7000);
+    assert!(!solo.confirms());
+    solo.wait(1000);
+    assert!(solo.confirms());
+}
+
+#[test]
+fn an_elder_that_has_contradicted_a_forgotten_vote_still_rejoins() {
+    let mut solo = Solo::new();
+    let (draft, slot) = (solo.draft(0), solo.section.slot());
+    solo.hear_proposal(0, None, &draft);
+    (4..6).for_each(|elder| solo.hear(elder, Message::Restored(slot)));
+    for _ in 0..8 {
+        (0..4).for_each(|i| solo.hear(i, Message::Votes(solo.votes([i, OWN], 0, Prevote, None))));
+        solo.wait(1000);
+    }
+    assert_eq!((solo.voted(2, Prevote), solo.accused()), (Some(None), Vec::new()));
+}
