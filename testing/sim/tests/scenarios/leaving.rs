@@ -120,20 +120,26 @@ fn a_chunk_stays_readable_if_its_keepers_leave_while_the_next_are_full() {
 
 /// A node that has restarted no longer says that others stand in for it, so the reader stops short of those.
 #[test]
-#[should_panic(expected = "Unavailable")]
+#[should_panic(expected = "after the restart")]
 fn a_chunk_that_only_stand_ins_have_is_read_just_after_the_full_nodes_have_restarted() {
-    let mut world = one_section(43, 13, 60);
-    let (chunk, reader) = (world.stock(1, 1024)[0], world.add_client());
+    let mut world = one_section(20, 13, 60);
+    let chunk = world.stock(1, 1024)[0];
     let mut leavers = nearest(&world, &chunk, 21);
     let full = leavers.split_off(7);
     full.iter().for_each(|node| world.fill_disk(*node, Some(0)));
     leavers.iter().for_each(|node| world.leave(*node));
     world.run_for(secs(120));
+    let mut stand_ins = world.keepers(&chunk);
+    stand_ins.retain(|node| !leavers.contains(node));
+    fail_in_turn(&mut world, &stand_ins, 0);
     world.stop_departed(&mut leavers);
     assert_readable(&mut world, chunk);
     full.iter().for_each(|node| world.vouch(*node));
-    world.run_for(secs(1));
-    world.read(reader, chunk).unwrap();
+    for _ in 0..60 {
+        world.run_for(secs(1));
+        let reader = world.add_client();
+        assert_eq!(world.read(reader, chunk).err(), None, "after the restart");
+    }
 }
 
 #[test]
