@@ -58,6 +58,7 @@ A withdrawal has to choose too. A scan that was saved by itself, and then in a b
 | The library saves a record that shares a withdrawn chunk. | The purge spares the chunk, and now says that `--undo` gives it back. To release it unasked would let any publisher end a withdrawal. `put` refuses such a record. |
 | Four of nine nodes upgraded. | `withdraw` and `purge` spare, `suspects` counts the old nodes as silent, and `adopt` fails with the reason. Once all are upgraded, a second `adopt` finds nothing. |
 | Two of nine nodes frozen, and then two more. | A withdrawal took 2.7 and 4.3 s to show its effect, where 0.3.0 took 1.3 and 1.4 s (one run, on a busy machine). The purge went on once the section had removed sleepers, so a manifest that only removed nodes have spares nothing. |
+| The outside check's `purged`. | It failed in one of four finished runs, at a load of up to 279: the keeper on 20 KB/s had its copy 24 s after it woke, and not at 46 s. 0.3.0 passed two of two, at a load of up to 113. The cause was not found. A keeper logged that it was cut off in two of the four runs, and in neither of 0.3.0's. |
 
 ## Cost
 
