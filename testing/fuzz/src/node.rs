@@ -3,8 +3,8 @@
 
 use sectionstore_protocol::consensus::{Message, Proposal};
 use sectionstore_protocol::custody::Limits;
-use sectionstore_protocol::history::Change;
 use sectionstore_protocol::disk::Journal;
+use sectionstore_protocol::history::Change;
 use sectionstore_protocol::node::{Boot, Event, Node};
 use sectionstore_protocol::wire::{Note, NoteBody};
 use sectionstore_protocol::{Signature, Time, codec};
