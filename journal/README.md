@@ -53,6 +53,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [tables.md](tables.md) | One table of speeds, and one routing table. |
 | [confirmation.md](confirmation.md) | Knowing without clocks that a generation is current. |
 | [stale-reports.md](stale-reports.md) | Why `status` and `audit` confirm the map, and a starting node still gives out its own. |
+| [roll-call.md](roll-call.md) | A restarted node signs nothing until over two thirds of the adults have answered, and a sole elder needs its owner. |
 
 | Chunks | |
 |---|---|
@@ -70,6 +71,9 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [names.md](names.md) | Names and their versions, editing a folder that is only in the network, and how a gateway follows them. |
 | [ingest.md](ingest.md) | What limits writing. |
 | [write-path.md](write-path.md) | A write asks for room first, looks again if it was slow, and goes round what it cannot reach; `put` waits. |
+| [bug-purge-freezes-nodes.md](bug-purge-freezes-nodes.md) | A large purge froze every node. |
+| [suspects.md](suspects.md) | Naming who brings chunks under a revoked grant. |
+| [rescue.md](rescue.md) | Getting an archive back from nodes' folders. |
 
 | Between machines | |
 |---|---|
@@ -105,6 +109,13 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [takedowns.md](takedowns.md) | What a line of the deny list covers and spares, and finding that in bounded memory. |
 | [lab.md](lab.md) | One harness for real processes, with only the judge apart. |
 | [local-networks.md](local-networks.md) | How `dev` runs a network, and what "ready" means. |
+| [registers.md](registers.md) | Each grant lists its nameless records in a name of its own. |
+| [adoption.md](adoption.md) | Takedowns, and records that nothing lists. |
+| [audit-rebuilt.md](audit-rebuilt.md) | The audit keeps what it has verified, and looks again. |
+| [edited-files.md](edited-files.md) | One reader for the files that people edit, and what a gateway does with an unclear deny list. |
+| [accents.md](accents.md) | Matching names whose accents are stored differently, without changing links. |
+| [bug-mirrors-and-resumed-downloads.md](bug-mirrors-and-resumed-downloads.md) | Wrong bytes through uploads, rclone's mirror and resumed downloads. |
+| [bug-unknown-shown-as-zero.md](bug-unknown-shown-as-zero.md) | Pages said zero where nobody had answered. |
 
 ## The bugs of the last round
 
@@ -121,7 +132,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | L6 | ["Saved" was said of chunks that had no sound copy](bug-saved-without-receipts.md) | fixed |
 | L7 | [In a network of one section, leavers left a single copy](bug-last-stayers.md) | fixed |
 | L8 | [Leavers drained a section to four adults](bug-drained-section.md) | fixed |
-| L9 | [A leaver skipped the copies that it could not read](bug-leaver-skips-unreadable-copies.md) | partly fixed |
+| L9 | [A leaver skipped the copies that it could not read](bug-leaver-skips-unreadable-copies.md) | fixed |
 | L10 | [Elders with old disks forked the history](bug-old-disks-fork-the-history.md) | partly fixed |
 | L11 | [A slow `put --into` undid what another had published meanwhile](bug-overlapping-puts.md) | fixed |
 | L12 | [A re-founding dropped acknowledged versions](bug-refounding-drops-versions.md) | partly fixed |
@@ -137,7 +148,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | W2 | [One child's elders confirmed an address of the other](bug-confirmation-across-a-split.md) | fixed |
 | W3 | [A node with an old disk answered before it had caught up](bug-old-disk-answers.md) | fixed |
 | W4 | [A restored node signed two contacts with one version](bug-two-contacts-with-one-version.md) | fixed |
-| W5 | [`audit` passed records that had no sound copy](bug-audit-passes-rotten-copies.md) | partly fixed |
+| W5 | [`audit` passed records that had no sound copy](bug-audit-passes-rotten-copies.md) | fixed for listed records |
 | W6 | [One lying member could pass an audit, fail it, or hold it up](bug-audit-liars.md) | fixed |
 | W7 | [A gateway erased the fork alarm of a command on the same machine](bug-erased-fork-alarm.md) | fixed |
 | W8 | [Gateways denied a version that had been announced](bug-announced-version.md) | fixed |
@@ -176,7 +187,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | S14 | [Two lying holders block a write for ever](bug-two-refusers.md) | partly fixed |
 | S14 | [One lying elder undid a demotion](bug-undone-demotion.md) | fixed |
 | S15 | [A publisher takes the room that is kept for repair](bug-room-for-repair.md) | partly fixed |
-| S16 | [The founder's retired key stops a client's writes](bug-retired-founder.md) | partly fixed |
+| S16 | [The founder's retired key stops a client's writes](bug-retired-founder.md) | fixed for new networks |
 | S17 | [Eight addresses used up a node's allowance](bug-rubbish-uses-up-an-allowance.md) | fixed |
 | S18 | [Secrets lay where others could read them](bug-secrets-lie-open.md) | fixed |
 | S19 | [A replaced steward's key changed the terms of what the root had kept](bug-terms-of-kept-invites.md) | fixed |
@@ -237,7 +248,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | P34 | [Many leavers can get a starved elder removed](bug-leavers-overload-a-starved-elder.md) | open |
 | P35 | [Three liars keep a chunk from its holders](bug-liars-keep-a-chunk-from-its-holders.md) | fixed |
 | P36 | [An elder that is alone in a height repeats itself](bug-lone-elder-repeats-itself.md) | open |
-| P37 | [On slow links `audit` failed a sound history, and passed a broken one](bug-audit-pages-too-long.md) | partly fixed |
+| P37 | [On slow links `audit` failed a sound history, and passed a broken one](bug-audit-pages-too-long.md) | fixed |
 | P38 | [Many newcomers on slow links hold each other up, and the leavers too](bug-newcomers-hold-each-other-up.md) | open |
 | P39 | [Four lying neighbours kept a newcomer waiting](bug-liars-keep-a-newcomer-waiting.md) | partly fixed |
 | J1 | [The sweep passed even if leavers handed nothing over](bug-blind-sweep.md) | fixed |
