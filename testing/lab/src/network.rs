@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
-use sectionstore_client::Client;
+use sectionstore_client::{Client, Link};
 use serde::Deserialize;
 
 use crate::gateway::RUNTIME;
@@ -241,10 +241,17 @@ impl Network {
         const QUIET: Duration = Duration::from_secs(10);
         wait_for("the sections to come to rest", || {
             let map = self.settle()?;
+            ensure!(!self.has_unlisted_uploads(), "a gateway has yet to list its uploads");
             std::thread::sleep(QUIET);
             ensure!(self.map()? == map, "another entry has come");
             Ok(map)
         })
+    }
+
+    /// A gateway lists its uploads by an entry, up to half a minute after it has noted them as files.
+    fn has_unlisted_uploads(&self) -> bool {
+        let mut files = walkdir::WalkDir::new(self.dir().join("gateways")).into_iter().flatten();
+        files.any(|file| file.file_name().to_string_lossy().parse::<Link>().is_ok())
     }
 
     /// Saves `count` chunks of `len` bytes, and waits until each has its `copies`.
