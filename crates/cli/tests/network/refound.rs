@@ -160,6 +160,8 @@ fn a_cited_version_never_leads_to_other_bytes_after_a_re_founding() -> Result<()
     ["maps", "plans", "notes"].into_iter().try_for_each(grant)?;
     put("maps", "one")?;
     put("notes", "one")?;
+    // Until spares have fetched it, a chunk may lie wholly among the six that go first, or the five that go next.
+    network.await_copies(&network.census()?.chunks(), 7)?;
     let side = network.settle_seats()?.sections.remove(0);
     let plain = side.adults.iter().filter(|adult| !side.elders.contains(adult));
     let few = plain.take(6).map(|adult| network.node(adult)).collect::<Result<Vec<_>>>()?;
