@@ -63,7 +63,7 @@ The first left three cases that it need not have, and one of them was its own do
 ## What is left
 
 The four cases of the next section, and two more. **A copy that has forgotten a vote beyond the first prevote** abstains for that slot, as it may have lost a lock. If its section needs it, that waits for the dead or for a re-founding.
-It takes a section that loses its quorum in the middle of a decision, and then has an elder restored. To let it vote [was tried, and forks](#a-fix-that-failed-forgotten-rounds).
+It takes a section that loses its quorum in the middle of a decision, and then has an elder restored. To let it vote [was tried, and forks](#a-fix-that-failed-forgotten-rounds). More than f of them [go on if every other elder votes](roll-call.md#the-stall-of-the-forgetful).
 
 **A copy does not take over another elder's lock.** By reading, if liars and copies are more than f, a few honest elders may have precommitted a value for which only liars hold the certificate. Those elders answer and do not confirm,
 and a copy that its section needs then votes unlocked, which can fork that slot. That is the forgotten vote that only liars hold, as before the second fix, but here the copy has a sign of it. It takes a liar among those whom the copy echoes. To wait whenever an elder has precommitted would stall a section after a power cut with false alarms.

@@ -65,11 +65,12 @@ An entry that lies two or more beyond the node's own, in the same term, proves n
 
 ## On real disk images
 
-No fork in ten runs of each scenario ([the table](../testing/promises/RESULTS.md)). The founder's passed ten times, and `snapshot-seven` eight times: the other two ended in the stall below.
+No fork in ten runs of each scenario ([the table](../testing/promises/RESULTS.md)). The founder's passed ten times, and `snapshot-seven` eight times: the other two ended in [a stall](#the-stall-of-the-forgetful), which is mended.
 
 ## What is left
 
-- **More than f snapshots that have forgotten votes of the open slot** abstain, and their section waits for a re-founding. A machine at a load of 350 brought that about twice. [Letting them vote forks](bug-old-disks-fork-the-history.md#a-fix-that-failed-forgotten-rounds).
+- **More than f snapshots that have forgotten votes of the open slot** wait while any other elder is away, and for a re-founding if they are a quorum themselves. One that votes before it is shown its forgotten vote can be banned.
+- **Elders that restart before a dead third of the adults is removed** wait for an adult, their owners or a re-founding, where 0.3.0 went on.
 - **A tip has no hash.** So two branches with the same members at the same generation do not notice each other until one moves. [Other branches do](audit-rebuilt.md#forks-that-nodes-did-not-notice).
 - **Over two thirds of the adults on the stale side** still fork: `snapshots_fork_nothing_although_over_two_thirds_of_the_adults_have_missed_the_entry`. So does an entry that too few members have heard of, and a forgotten lock, of which the adults know nothing.
 - **A snapshot that includes the machine's memory** resumes without a start. So does a word that an owner gives for a snapshot.
@@ -77,4 +78,44 @@ No fork in ten runs of each scenario ([the table](../testing/promises/RESULTS.md
 ## Found on the way
 
 Before new keys were spared the wait, every simulated run took another path. Four scenarios then changed their outcome at their own seeds. One was an expected failure that passed, and two, of stripes and strays, were not looked into.
-`a_chunk_stays_readable_if_its_keepers_leave_while_the_next_are_full` had a read fail as unavailable, just after its seven leavers had gone and fourteen full nodes had restarted. Eight other seeds passed. It was not traced to its cause.
+`a_chunk_stays_readable_if_its_keepers_leave_while_the_next_are_full` had a read fail as unavailable, just after its seven leavers had gone and fourteen full nodes had restarted. [Its cause](#the-read) is older than the wait.
+
+## The attack
+
+### The stall of the forgetful
+
+In both failed runs the seven were killed in an open slot. Once the partition had ended, they were shown their votes and abstained "until the next entry". The other twelve were no quorum, and an abstention
+is in the log. So the stall **never ended by itself,** nor by a restart or `node vouch`.
+
+| way out | verdict |
+|---|---|
+| Cast the votes that were shown again, and echo f + 1 | [Forks with one liar among four.](bug-old-disks-fork-the-history.md#a-fix-that-failed-forgotten-rounds) |
+| Sign nil in the old rounds, as a copy does | It contradicts votes that all hold, so all seven would be banned. |
+| Take over the others' locks | It needs a new message, and a way to lock Malachite. |
+| **Leap over the old rounds, and back only what every other elder prevotes** (`voter/rejoin.rs`) | They are needed only if they are more than f, and just that many votes take the others to a later round. No new message. |
+
+A second value now takes a whole quorum of the forgetful and of liars, such as seven and six of 19. Those could fork before, by showing no vote. But where an honest elder holds an early vote of theirs, the section
+used only to stall. No rule can both end the stall and exclude that case, as the forgetful see the same in both.
+`elders_that_rejoin…` lets three of seven forget again and again, beside a liar. None of 300 seeds forked or contradicted a vote, and 39 rejoined. Without the witnesses, seed 11 forks. Without the leap none fails, so that has a directed test.
+
+**Ten seeds passed, and proved nothing:** none met the stall. So we cut a seventh elder off as well, which leaves the seven with votes and no quorum. Of two such runs, one still stalled.
+We take it that an elder had voted anew before it was shown its old vote, which the logs do not show. Its question for its votes had been answered on the stale side, and each sight of the contradiction began its wait again.
+It now asks anew after a long wait for the adults, and rejoins after a contradiction too. Of four more such runs two met the stall, and had an entry 6 s later.
+
+**Ten new seeds then passed nine times.** At 3447 the seven were killed 8 ms after a `put` had ended, and were all five holders of a chunk that no census ever saw. Every recorded write was read back, so it will have been
+the register's newest page, before its spares had copies. `audit` was right to fail, and the judge does not know registers. We changed neither it nor the scenario.
+
+### The read
+
+It came again in one seed of 30 with `World::stock`'s restart unvouched. Five stand-ins had the chunk, beyond fourteen full nodes. A node forgets at a restart that it is full, until its next store fails. So only three said "takes no copies",
+and the reader stopped short of the stand-ins. With every restart vouched, and so with no roll call, 6 seeds of 12 show it: `a_chunk_that_only_stand_ins_have_is_read_just_after…`, which is expected to fail.
+So the harness hides no fault of the wait, but that scenario passes by its seed. The two scenarios of stripes and strays were again not looked into.
+
+### What else was tried
+
+- **Power cuts** in sections of 4 to 10, with just under a third away, end unaided (`a_small_section_outlasts…`).
+- **A third of the adults die, and the elders restart in turn.** With 10 s or 30 s between restarts the dead were removed first, in sections of 6 and 18. With 1 s they never were, nor with 5 s if f elders were among the dead.
+- **The word,** with real processes: after a reboot, and for a node of another user, `node status` says what to do, and that works. Root's word under a umask of 077 ended the node with "Permission denied", and a node of root's
+  took an outer half that any user had made again. Both are mended. No systemd and no container was run. By reading, both are the case of another user.
+- **A retired key can alarm every node, and so every publisher,** where on 0.3.0 it had to be asked by each. By reading, a client judges the entry as before, so a checkpoint or a retired founder shields it as before.
+  The root's clearing ends the alarm in nodes and clients, also over a restart (`nodes_that_know_of_a_fork…`).
