@@ -12,8 +12,8 @@ pub mod faults;
 pub mod figures;
 mod fleet;
 pub mod gateway;
-#[cfg(target_os = "linux")]
 mod holdings;
+#[cfg(target_os = "linux")]
 pub mod homes;
 pub mod kit;
 mod lease;
@@ -26,6 +26,8 @@ pub mod network;
 mod observer;
 pub mod plan;
 mod process;
+#[cfg(target_os = "linux")]
+pub mod reads;
 mod recorder;
 #[cfg(target_os = "linux")]
 pub mod routers;

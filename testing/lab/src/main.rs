@@ -14,11 +14,9 @@ use sectionstore_lab::faults::timeline::{Fault, Phase};
 use sectionstore_lab::figures::Figure;
 use sectionstore_lab::kit::{self, Kit};
 use sectionstore_lab::load::Collection;
+use sectionstore_lab::namespace::{ISOLATED, isolated};
 use sectionstore_lab::plan::Plan;
 use sectionstore_lab::{Gateway, Load, Network, Routes, Victims, Workload, machine, run};
-
-/// Set for the run that is inside the namespaces.
-const ISOLATED: &str = "SECTIONSTORE_LAB_ISOLATED";
 
 #[derive(Parser)]
 #[command(about)]
@@ -39,6 +37,9 @@ enum Command {
     /// Runs a command while the nodes of a local network are behind home links
     #[cfg(target_os = "linux")]
     Homes(sectionstore_lab::homes::Homes),
+    /// Prints a table of reads from many homes, for one build or several: calm, under faults, in blackouts
+    #[cfg(target_os = "linux")]
+    Reads(sectionstore_lab::reads::Reads),
     /// Times reads from homes behind NAT and relays, with and without open connections. Needs root
     #[cfg(target_os = "linux")]
     Routers(sectionstore_lab::routers::Routers),
@@ -163,6 +164,8 @@ fn main() -> Result<()> {
         #[cfg(target_os = "linux")]
         Command::Routers(_) if env::var_os(ISOLATED).is_none() => isolate(),
         #[cfg(target_os = "linux")]
+        Command::Reads(reads) => process::exit(i32::from(!reads.run(&binary)?)),
+        #[cfg(target_os = "linux")]
         Command::Routers(routers) => routers.run(&binary),
         Command::Run(options) => judged_run(&options),
         Command::Fleet(plan) => plan.play(),
@@ -191,12 +194,8 @@ fn judged_run(options: &run::Options) -> Result<()> {
     Ok(())
 }
 
-/// Runs this command again as the first process of new namespaces, so that all ends with it.
 fn isolate() -> Result<()> {
-    let mut unshare = process::Command::new("unshare");
-    unshare.env(ISOLATED, "1").args(["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]);
-    let error = unshare.arg(env::current_exe()?).args(env::args_os().skip(1)).exec();
-    Err(error).context("cannot run unshare")
+    Err(isolated()?.exec()).context("cannot run unshare")
 }
 
 fn load(binary: PathBuf, args: LoadArgs) -> Result<()> {
@@ -241,7 +240,7 @@ fn load(binary: PathBuf, args: LoadArgs) -> Result<()> {
     }
     if let Some(file) = samples {
         let mut file = fs::File::options().create(true).append(true).open(file)?;
-        file.write_all(report.samples.as_bytes())?;
+        file.write_all(report.samples().as_bytes())?;
     }
     if let Some(skipped) = victims.map(|victims| victims.skipped).filter(|skipped| *skipped > 0) {
         eprintln!("{skipped} faults were skipped, as they would have broken a quorum");

@@ -1,11 +1,26 @@
 //! Network namespaces, and home routers made of them. This needs Linux, root, iproute2 and nftables.
 
+use std::env;
 use std::io::Read;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result};
 
 use crate::process::output;
+
+/// The variable that is set for the copy of a command that [`isolated`] runs.
+pub const ISOLATED: &str = "SECTIONSTORE_LAB_ISOLATED";
+
+/// This command again, in new namespaces, so that all that it starts ends with it.
+pub fn isolated() -> Result<Command> {
+    let mut unshare = Command::new("unshare");
+    unshare.env(ISOLATED, "1").args(["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]);
+    unshare.args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
+    // A namespace's first process ignores Ctrl-C, so a shell takes that place.
+    unshare.args(["sh", "-c", r#""$0" "$@"; exit"#]);
+    unshare.arg(env::current_exe()?).args(env::args_os().skip(1));
+    Ok(unshare)
+}
 
 /// How a router picks the public port for a packet.
 #[derive(Clone, Copy, Debug)]

@@ -57,6 +57,9 @@ pub struct Node {
     pub address: Address,
     /// `failed` if it has ended by itself.
     pub state: String,
+    /// Whether it is outside the region at home.
+    #[serde(default)]
+    pub abroad: bool,
 }
 
 impl Node {
@@ -132,7 +135,7 @@ impl Network {
         output(self.command().args(args))
     }
 
-    fn run_dev(&self, words: &str) -> Result<()> {
+    pub(crate) fn run_dev(&self, words: &str) -> Result<()> {
         let dir = self.dir.to_string_lossy();
         let args = ["dev"].into_iter().chain(words.split_whitespace()).chain(["--dir", &dir]);
         self.run(&Vec::from_iter(args)).map(drop)
@@ -294,7 +297,12 @@ impl Network {
     }
 
     /// How many of `chunks` lack some of their `count` copies, if they are fewer than `limit`.
-    fn fewer_short(&self, chunks: &BTreeSet<Address>, count: usize, limit: usize) -> Result<usize> {
+    pub(crate) fn fewer_short(
+        &self,
+        chunks: &BTreeSet<Address>,
+        count: usize,
+        limit: usize,
+    ) -> Result<usize> {
         let (map, census) = (self.map()?.only(&self.addresses()?), self.census()?);
         let short = census.short(&map, chunks, count);
         let example = short.first().map(|chunk| (chunk, census.lacking(&map, chunk, count)));

@@ -256,7 +256,8 @@ impl<'a> Run<'a> {
         let Options { binary, out, .. } = options;
         let caching = (options.file_rate > 0).then(|| {
             let binary = options.upgrade_to.as_ref().unwrap_or(binary);
-            GatewayProcess::with_cache(binary, out, "files-map", &ticket, &kit.grant, CACHE_MIB)
+            let command = std::process::Command::new(binary);
+            GatewayProcess::with_cache(command, out, "files-map", &ticket, &kit.grant, CACHE_MIB)
         });
         let files = caching.transpose()?.map(|it| Files::new(it, load.clone(), recorder.clone()));
         let names = (options.name_rate > 0)

@@ -5,6 +5,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
+use serde_json::{Value, json};
 
 /// Promise 5's three minutes. A wait for repair gets no more, however slow the machine is.
 pub const REPAIR: Duration = Duration::from_secs(180);
@@ -60,6 +61,14 @@ pub fn wait_until(what: &str, mut check: impl FnMut() -> Result<bool>) -> Result
     wait_for(what, || {
         ensure!(check()?, "it has not happened");
         Ok(())
+    })
+}
+
+/// Waits until an audit finds no holder or spare without its copy. `run` is given the command's line.
+pub fn await_spares(run: impl Fn(&str) -> Result<String>) -> Result<()> {
+    wait_until("all copies", || {
+        let audit: Value = serde_json::from_str(&run("audit --quick --json")?)?;
+        Ok(audit["copies"]["short"] == json!([]) && audit["copies"]["missing_spares"] == 0)
     })
 }
 

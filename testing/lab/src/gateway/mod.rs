@@ -6,7 +6,9 @@
 
 mod process;
 
+use std::net::IpAddr;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, RANGE};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, LOCATION, RANGE};
 use hyper::http::request::Builder;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::client::legacy::Client;
@@ -108,16 +110,39 @@ pub struct Gateway {
     url: Arc<str>,
     token: Option<Arc<str>>,
     routes: Arc<Routes>,
+    /// How many redirects its reads have followed, if they do.
+    redirects: Option<Arc<AtomicUsize>>,
 }
 
 impl Gateway {
     /// The gateway at `url`, which takes uploads with the bearer `token`.
     pub fn new(url: &str, token: Option<&str>, routes: Routes) -> Self {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        let client = Client::builder(TokioExecutor::new()).build(connector);
         let url = url.trim_end_matches('/').into();
-        Self { client, url, token: token.map(Arc::from), routes: routes.into() }
+        Self {
+            client: client(None),
+            url,
+            token: token.map(Arc::from),
+            routes: routes.into(),
+            redirects: None,
+        }
+    }
+
+    /// The same gateway by other routes.
+    #[must_use]
+    pub fn by(&self, routes: Routes) -> Self {
+        Self { routes: routes.into(), ..self.clone() }
+    }
+
+    /// The same, but a read follows a temporary redirect, as a browser would, and adds to `count`.
+    #[must_use]
+    pub fn following(self, count: Arc<AtomicUsize>) -> Self {
+        Self { redirects: Some(count), ..self }
+    }
+
+    /// Another client of the same gateway, whose connections come from `address`.
+    #[must_use]
+    pub fn called_from(&self, address: IpAddr) -> Self {
+        Self { client: client(Some(address)), ..self.clone() }
     }
 
     /// Uploads one file, once.
@@ -198,7 +223,15 @@ impl Gateway {
         let request = self.read_request(&record.link, range.as_ref())?;
         let whole = 0..record.content.len;
         self.in_time(async {
-            let response = self.send(request, Bytes::new()).await?;
+            let mut response = self.send(request, Bytes::new()).await?;
+            if let (Some(count), StatusCode::TEMPORARY_REDIRECT) =
+                (&self.redirects, response.status())
+                && let Some(location) = response.headers().get(LOCATION)
+            {
+                count.fetch_add(1, Relaxed);
+                let request = self.request(location.to_str().map_err(miss)?);
+                response = self.send(request, Bytes::new()).await?;
+            }
             match (response.status(), range) {
                 (StatusCode::PARTIAL_CONTENT, Some(range)) => verify(response, record, range).await,
                 // HTTP lets a server ignore a range.
@@ -248,6 +281,13 @@ impl Gateway {
         let limit = Duration::from_secs_f64(self.routes.timeout);
         tokio::time::timeout(limit, work).await.map_err(miss)?
     }
+}
+
+fn client(from: Option<IpAddr>) -> Client<HttpConnector, Full<Bytes>> {
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    connector.set_local_address(from);
+    Client::builder(TokioExecutor::new()).build(connector)
 }
 
 fn parallel(contents: &[Content]) -> usize {

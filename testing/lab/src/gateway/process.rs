@@ -13,6 +13,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::StatusCode;
 use hyper::header::{CONTENT_LOCATION, LOCATION};
+use rustix::process::Signal;
 use sectionstore_checker::content;
 use sectionstore_checker::record::Answer;
 use sectionstore_client::testing::Memory;
@@ -27,7 +28,7 @@ const TOKEN: &str = "TheTokenOfTheCheckersOwnGateway0";
 const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct GatewayProcess {
-    http: Gateway,
+    pub http: Gateway,
     chunk_bytes: usize,
     pub process: Child,
 }
@@ -41,11 +42,12 @@ impl GatewayProcess {
         ticket: &Ticket,
         grant: &Grant,
     ) -> Result<Self> {
-        Self::with_cache(binary, out, map, ticket, grant, 0)
+        Self::with_cache(Command::new(binary), out, map, ticket, grant, 0)
     }
 
+    /// `command` is the binary, or something that runs it.
     pub fn with_cache(
-        binary: &Path,
+        mut command: Command,
         out: &Path,
         map: &str,
         ticket: &Ticket,
@@ -57,7 +59,6 @@ impl GatewayProcess {
         let url = format!("http://{}", listener.local_addr()?);
         fs::create_dir_all(out.join("logs"))?;
         let log = File::options().create(true).append(true).open(out.join("logs/gateway.log"))?;
-        let mut command = Command::new(binary);
         command.args(["gateway", "--listen-on-stdin", "--token", TOKEN]);
         command.args(["--cache-mib", &cache_mib.to_string()]).stdin(OwnedFd::from(listener));
         command.args(["--ticket", &ticket.to_string(), "--grant", &grant.to_string()]);
@@ -65,6 +66,12 @@ impl GatewayProcess {
         let http = Gateway::new(&url, Some(TOKEN), Routes::default());
         let chunk_bytes = ticket.genesis.params.chunk_bytes();
         Ok(Self { http, chunk_bytes, process: Child::spawn(&mut command)? })
+    }
+
+    /// Ends it as its operator would, so that it closes its connections and saves what it has learnt.
+    pub fn stop(mut self) -> Result<()> {
+        self.process.process().signal(Signal::TERM)?;
+        Ok(self.process.0.wait().map(drop)?)
     }
 
     /// Its Prometheus metrics.

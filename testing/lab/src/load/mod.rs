@@ -26,7 +26,7 @@ use tokio::sync::Semaphore;
 
 pub use self::collection::Collection;
 use self::report::Sample;
-pub use self::report::{Report, Row, percentile};
+pub use self::report::{Report, Row, Trace, percentile};
 pub use self::workload::{Kind, Workload};
 use self::workload::{Mix, Operation};
 use crate::gateway::RUNTIME;
@@ -158,7 +158,7 @@ impl Shared {
                 this.perform(operation, due).await;
             } else if !this.stopped.load(Relaxed) {
                 let miss = Failure::Miss("too many requests under way".into());
-                this.time(operation.kind(), due, async { Err(miss) }).await;
+                this.time(operation.kind(), None, due, async { Err(miss) }).await;
             }
         })
     }
@@ -168,16 +168,17 @@ impl Shared {
         let kind = operation.kind();
         match operation {
             Operation::Read(_, record, range) => {
-                self.time(kind, due, read(gateway, record, range)).await;
+                self.time(kind, Some(record.link.clone()), due, read(gateway, record, range)).await;
             }
             Operation::Run(first, turns) => {
-                self.time(kind, due, read(gateway, first, None)).await;
+                self.time(kind, Some(first.link.clone()), due, read(gateway, first, None)).await;
                 for (pause, page) in turns {
                     tokio::time::sleep(pause).await;
                     if self.stopped.load(Relaxed) {
                         return;
                     }
-                    self.time(Kind::Turn, Instant::now(), read(gateway, page, None)).await;
+                    let link = Some(page.link.clone());
+                    self.time(Kind::Turn, link, Instant::now(), read(gateway, page, None)).await;
                 }
             }
             Operation::Write(content) => {
@@ -187,7 +188,7 @@ impl Shared {
                     lock(&self.mix).unread.push_back(record);
                     Ok(content.len)
                 };
-                self.time(kind, due, write).await;
+                self.time(kind, None, due, write).await;
             }
         }
     }
@@ -195,12 +196,13 @@ impl Shared {
     async fn time(
         &self,
         kind: Kind,
+        link: Option<String>,
         due: Instant,
         request: impl Future<Output = Result<u64, Failure>>,
     ) {
         let lag = due.elapsed();
         let result = request.await;
-        lock(&self.samples).push(Sample { kind, due, lag, took: due.elapsed(), result });
+        lock(&self.samples).push(Sample { kind, link, due, lag, took: due.elapsed(), result });
     }
 }
 

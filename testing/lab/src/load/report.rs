@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use serde::Serialize;
 
@@ -15,6 +15,8 @@ const QUOTED: usize = 8;
 /// One request and its end.
 pub(super) struct Sample {
     pub kind: Kind,
+    /// What was read. A write has none.
+    pub link: Option<String>,
     /// When it should have been sent.
     pub due: Instant,
     /// How much later it was sent.
@@ -23,6 +25,21 @@ pub(super) struct Sample {
     pub took: Duration,
     /// The bytes moved.
     pub result: Result<u64, Failure>,
+}
+
+/// One request, with what is needed to find it in a gateway's log.
+#[derive(Clone, Debug, Serialize)]
+pub struct Trace {
+    /// When it was due, as a Unix time in seconds.
+    pub due: f64,
+    /// The same from the start of the load.
+    pub second: f64,
+    /// From then to the last byte, or to the failure.
+    pub ms: f64,
+    /// What was read.
+    pub link: Option<String>,
+    /// Why it failed.
+    pub failure: Option<String>,
 }
 
 /// The requests of one kind that were due in one phase.
@@ -52,9 +69,9 @@ pub struct Report {
     pub violations: BTreeMap<String, usize>,
     /// How late the generator itself sent requests, at the 99th percentile. It is part of the times.
     pub lag_p99_ms: Option<f64>,
-    /// A line for each request: when it was due in seconds, a comma, and its time in ms or `miss`.
+    /// Every request, in the order in which they ended.
     #[serde(skip)]
-    pub samples: String,
+    pub traces: Vec<Trace>,
 }
 
 impl Report {
@@ -79,16 +96,25 @@ impl Report {
                 Failure::Violation(why) => *report.violations.entry(why.clone()).or_default() += 1,
             }
         }
-        let line = |sample: &Sample| {
-            let due = phases.first().map_or(Duration::ZERO, |(_, start)| sample.due - *start);
-            let took = time(sample.result.is_ok().then(|| millis(sample.took)));
-            format!("{:.1},{took}\n", due.as_secs_f64())
+        let (now, unix) = (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default());
+        let trace = |sample: &Sample| Trace {
+            due: unix.saturating_sub(now - sample.due).as_secs_f64(),
+            second: phases.first().map_or(0.0, |(_, start)| (sample.due - *start).as_secs_f64()),
+            ms: millis(sample.took),
+            link: sample.link.clone(),
+            failure: sample.result.as_ref().err().map(Failure::to_string),
         };
-        report.samples = samples.iter().map(line).collect();
+        report.traces = samples.iter().map(trace).collect();
         let mut lags = Vec::from_iter(samples.iter().map(|sample| sample.lag));
         lags.sort_unstable();
         report.lag_p99_ms = percentile(&lags, lags.len(), 990).map(millis);
         report
+    }
+
+    /// A line for each request: when it was due in seconds, a comma, and its time in ms or `miss`.
+    pub fn samples(&self) -> String {
+        let took = |trace: &Trace| time(trace.failure.is_none().then_some(trace.ms));
+        self.traces.iter().map(|trace| format!("{:.1},{}\n", trace.second, took(trace))).collect()
     }
 }
 

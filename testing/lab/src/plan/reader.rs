@@ -122,7 +122,7 @@ impl Share<'_> {
 
     fn gateway(&self, map: &str) -> Result<GatewayProcess> {
         GatewayProcess::with_cache(
-            &self.plan.paths.binary,
+            std::process::Command::new(&self.plan.paths.binary),
             &self.out,
             map,
             &self.kit.ticket,

@@ -15,15 +15,17 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use clap::Parser;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use self::internet::{Flows, Internet, ip};
-use crate::homes::HomeLink;
+use crate::homes::{HomeLink, Links, go_last};
 use crate::load::percentile;
 use crate::namespace::{Namespace, Nat};
 use crate::process::{Child, output};
-use crate::{Content, Failure, Gateway, Record, Routes, sleep_until, wait_until};
+use crate::wait::await_spares;
+use crate::{Content, Failure, Gateway, Process, Record, Routes, sleep_until, wait_until};
 
 /// The nodes are parties 1 and up.
 const RELAY: u8 = 250;
@@ -36,7 +38,7 @@ const SETTLE: Duration = Duration::from_secs(7);
 const IDLE: Duration = Duration::from_secs(60);
 
 /// The network, and what to measure on it.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Parser)]
 pub struct Routers {
     /// Each prints a line of JSON
     #[arg(required = true)]
@@ -78,8 +80,9 @@ enum Figure {
     Idle,
 }
 
-struct World<'a> {
-    options: &'a Routers,
+/// A running network behind routers.
+pub(crate) struct World {
+    options: Routers,
     binary: PathBuf,
     dir: PathBuf,
     internet: Internet,
@@ -93,18 +96,9 @@ impl Routers {
     pub fn run(&self, binary: &Path) -> Result<()> {
         let scratch = tempfile::tempdir()?;
         let dir = self.keep.as_deref().unwrap_or(scratch.path());
-        fs::create_dir_all(dir)?;
-        let mut world = World {
-            options: self,
-            binary: fs::canonicalize(binary)?,
-            dir: fs::canonicalize(dir)?,
-            internet: Internet::new(self.link, Duration::from_millis(self.relay_trip)),
-            processes: Vec::new(),
-            namespaces: Vec::new(),
-        };
-        world.start()?;
+        let world = World::new(self.clone(), binary, dir)?;
         let records = world.save()?;
-        world.internet.slow_down(1..=self.nodes);
+        world.slow_down();
         for figure in &self.figures {
             let mut line = match figure {
                 Figure::Warm => world.warm(&records)?,
@@ -118,7 +112,39 @@ impl Routers {
     }
 }
 
-impl World<'_> {
+impl World {
+    fn new(options: Routers, binary: &Path, dir: &Path) -> Result<Self> {
+        fs::create_dir_all(dir)?;
+        let mut world = Self {
+            binary: fs::canonicalize(binary)?,
+            dir: fs::canonicalize(dir)?,
+            internet: Internet::new(options.link, Duration::from_millis(options.relay_trip)),
+            options,
+            processes: Vec::new(),
+            namespaces: Vec::new(),
+        };
+        world.start()?;
+        Ok(world)
+    }
+
+    /// The usual one, with so many `nodes`. It leaves the files `ticket` and `grant` in `dir`.
+    pub fn with(binary: &Path, dir: &Path, nodes: u8, link: HomeLink) -> Result<Self> {
+        Self::new(Routers { nodes, link, ..Routers::parse_from(["routers", "warm"]) }, binary, dir)
+    }
+
+    /// From now on the nodes are behind their home links.
+    pub fn slow_down(&self) {
+        self.internet.slow_down(1..=self.options.nodes);
+    }
+
+    pub fn links(&self) -> &Links {
+        self.internet.links()
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = Process> {
+        self.processes.iter().skip(usize::from(!self.options.no_routers)).map(Child::process)
+    }
+
     fn start(&mut self) -> Result<()> {
         self.internet.attach(GATEWAY, None)?;
         self.run(&format!("steward init --address {}:4919 --founder-dir 1 >ticket", ip(1)))?;
@@ -160,7 +186,7 @@ impl World<'_> {
         }
         let mut command = machine.enter(&self.command(line));
         command.envs(std::env::vars_os()).stderr(self.log(&party.to_string())?);
-        self.processes.push(Child::spawn(command.stdout(Stdio::null()))?);
+        self.processes.push(go_last(|| Child::spawn(command.stdout(Stdio::null())))?);
         self.namespaces.push(machine);
         Ok(())
     }
@@ -169,11 +195,7 @@ impl World<'_> {
     fn save(&self) -> Result<Vec<Record>> {
         let (_process, gateway) = self.gateway(&format!("--token {TOKEN} --grant grant"))?;
         let records = gateway.save_all(&Content::series(1, self.options.records, RECORD_BYTES))?;
-        wait_until("all copies", || {
-            let audit: Value =
-                serde_json::from_str(&self.run("audit --quick --json --ticket ticket")?)?;
-            Ok(audit["copies"]["short"] == json!([]) && audit["copies"]["missing_spares"] == 0)
-        })?;
+        await_spares(|line| self.run(&format!("{line} --ticket ticket")))?;
         Ok(records)
     }
 
@@ -198,9 +220,9 @@ impl World<'_> {
         // The nodes close the connections that they have made for repair.
         sleep(IDLE);
         let sample = || {
-            self.internet.take_counts();
+            self.internet.take_flows();
             sleep(IDLE);
-            self.internet.take_counts().0
+            self.internet.take_flows()
         };
         let (without, gateway) = (sample(), self.warm_gateway(records)?);
         sleep(SETTLE);
@@ -227,20 +249,24 @@ impl World<'_> {
         records: &[Record],
         read: impl Fn(&Record) -> Result<Result<Duration, Failure>> + Sync,
     ) -> Result<Value> {
-        let Routers { reads, rate, no_routers, .. } = *self.options;
+        let Routers { reads, rate, no_routers, .. } = self.options;
         let relay = self.processes[0].process();
-        let ((_, before), relay_cpu) = (self.internet.take_counts(), relay.cpu()?);
+        self.internet.take_flows();
+        let relay_cpu = relay.cpu()?;
         let (mut due, mut rng) = (Instant::now(), fastrand::Rng::with_seed(1));
-        let results = thread::scope(|scope| {
-            let threads = Vec::from_iter(records.iter().cycle().take(reads).map(|record| {
-                due += Duration::from_secs_f64(-(1.0 - rng.f64()).ln() / rate);
-                sleep_until(due);
-                scope.spawn(|| read(record))
-            }));
-            let ended =
-                threads.into_iter().map(|thread| thread.join().expect("a read has panicked"));
-            ended.collect::<Result<Vec<_>>>()
-        })?;
+        let work = || {
+            thread::scope(|scope| {
+                let threads = Vec::from_iter(records.iter().cycle().take(reads).map(|record| {
+                    due += Duration::from_secs_f64(-(1.0 - rng.f64()).ln() / rate);
+                    sleep_until(due);
+                    scope.spawn(|| read(record))
+                }));
+                let ended =
+                    threads.into_iter().map(|thread| thread.join().expect("a read has panicked"));
+                ended.collect::<Result<Vec<_>>>()
+            })
+        };
+        let (results, carried) = self.internet.links().during(|_| Ok(()), work)?;
         let is_wrong = |result: &&Result<_, _>| matches!(result, Err(Failure::Violation(_)));
         let wrong = results.iter().find(is_wrong);
         ensure!(wrong.is_none(), "the store broke a promise: {wrong:?}");
@@ -248,12 +274,11 @@ impl World<'_> {
         times.sort_unstable();
         let ms =
             |per_mille| percentile(&times, reads, per_mille).map(|time| time.as_millis() as u64);
-        let (flows, after) = self.internet.take_counts();
+        let flows = self.internet.take_flows();
         let received = |is_from: &dyn Fn(u16) -> bool| {
             let [_, bytes] = sum(&flows, |from, to| is_from(from) && to == u16::from(GATEWAY));
             round(bytes / (reads as u64 * RECORD_BYTES) as f64)
         };
-        let late = after.packets_delivered_late - before.packets_delivered_late;
         let relay_cpu = (relay.cpu()? - relay_cpu).as_secs_f64() * 1e3 / reads as f64;
         Ok(json!({
             "reads": reads,
@@ -261,7 +286,7 @@ impl World<'_> {
             "ms": { "p50": ms(500), "p90": ms(900), "p99": ms(990) },
             "bytes_received_for_each_read": { "all": received(&|_| true), "relayed": received(&|from| from == u16::from(RELAY)) },
             "relay_cpu_ms_a_read": (!no_routers).then(|| round(relay_cpu)),
-            "late_packets": round(late as f64 / (after.packets - before.packets) as f64),
+            "late_packets": round(carried.packets_delivered_late as f64 / carried.packets as f64),
         }))
     }
 

@@ -34,7 +34,7 @@ use self::stand_ins::{Knowledge, StandIns};
 use self::veteran::Veteran;
 use super::{rounded, seconds, spread};
 use crate::gateway::GatewayProcess;
-use crate::homes::{Detour, HomeLink};
+use crate::homes::{self, Emulator, HomeLink};
 use crate::process::{Child, number_after, output};
 
 /// The size of the record that a new reader opens.
@@ -168,7 +168,7 @@ impl Aged {
         let chunks = memory.state().chunks.clone();
         let (yesterday, today): (Vec<_>, _) = lived.into_iter().map(|(_, y, t)| (y, t)).unzip();
         // First, as a change of routes makes each transport look at its interfaces again.
-        let detour = Detour::new(self.link)?;
+        let detour = homes::detour(self.link)?;
         let all = runtime.block_on(StandIns::start(network.clone(), &notices, today, chunks))?;
         eprintln!("{} stand-ins are running", all.live.len());
         let (directing, trip) = (all.clone(), self.link.round_trip());
@@ -195,7 +195,7 @@ struct Stage<'a> {
     /// From the first day.
     ticket: Ticket,
     all: &'a StandIns,
-    detour: Detour,
+    detour: Emulator,
 }
 
 impl Stage<'_> {
@@ -213,17 +213,10 @@ impl Stage<'_> {
 
     /// What `work` gives, with what the home links have carried meanwhile.
     fn behind_links(&self, work: impl FnOnce() -> Result<Value> + Send) -> Result<Value> {
-        let mut homes = self.all.live.values().map(|it| it.peer.reach.sockets[0].port()).zip(0..);
-        let (figures, carried) = thread::scope(|scope| {
-            let work = scope.spawn(work);
-            let carried = self.detour.carry(|links| {
-                homes.by_ref().for_each(|(port, index)| links.add_home(port, index));
-                Ok(!work.is_finished())
-            });
-            (work.join().expect("it does not panic"), carried)
-        });
-        let mut figures = figures?;
-        figures["links"] = json!(carried?);
+        let homes = self.all.live.values().map(|it| it.peer.reach.sockets[0].port());
+        homes.zip(0..).for_each(|(port, index)| self.detour.links.add_home(port, index));
+        let (mut figures, carried) = self.detour.links.during(|_| Ok(()), work)?;
+        figures["links"] = json!(carried);
         eprintln!("{figures}");
         Ok(figures)
     }

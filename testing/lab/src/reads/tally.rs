@@ -1,0 +1,205 @@
+//! What a row's reads took and cost, and the line of the table that says so.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+
+use super::cores;
+use super::stage::Stage;
+use crate::Load;
+use crate::gateway::{GatewayProcess, RUNTIME};
+use crate::homes::Carried;
+use crate::load::{Trace, percentile};
+use crate::process::number_after;
+
+pub const HEADER: &str =
+    " reads miss  p50   p99 p99.9   max   gw nodes fetch wire hedge  n2n busy late";
+/// With a greater share of late packets, the emulator's own delays are in the p99.
+const MOST_LATE: f64 = 0.01;
+/// With fewer reads, a p99.9 rests on fewer than ten.
+const READS_FOR_P999: usize = 10_000;
+
+/// The sums of one line.
+#[derive(Default, Serialize)]
+pub struct Tally {
+    #[serde(skip)]
+    pub traces: Vec<Trace>,
+    /// Further lines of the same row, each with its name.
+    #[serde(skip)]
+    pub parts: Vec<(&'static str, Tally)>,
+    seconds: f64,
+    gateway_seconds: f64,
+    /// Beyond what the nodes take when nobody reads.
+    node_seconds: f64,
+    served_bytes: f64,
+    fetched_bytes: f64,
+    hedges: f64,
+    /// Of the cores that the lab may use: the ticks in which they were busy, and all ticks.
+    ticks: [f64; 2],
+    carried: Carried,
+    pub notes: BTreeMap<&'static str, f64>,
+    pub error: Option<String>,
+}
+
+impl Tally {
+    /// Adds the reads of `load`, which runs for as long as `meanwhile` does.
+    pub fn watch<T: Send>(
+        &mut self,
+        stage: &Stage,
+        gateway: &GatewayProcess,
+        load: impl FnOnce() -> Load + Send,
+        meanwhile: impl FnOnce() -> Result<T> + Send,
+    ) -> Result<T> {
+        let (before, nodes, began) = (counters(gateway)?, stage.node_seconds()?, Instant::now());
+        let ((outcome, traces), carried) = stage.during(|| {
+            let load = load();
+            Ok((meanwhile(), finish(load)?))
+        })?;
+        self.traces.extend(traces);
+        self.carried.add(carried);
+        let seconds = began.elapsed().as_secs_f64();
+        self.seconds += seconds;
+        let (used, count) = stage.node_seconds_since(&nodes)?;
+        self.node_seconds += used - stage.idle_cores * count as f64 * seconds;
+        let Self {
+            gateway_seconds, served_bytes, fetched_bytes, hedges, ticks: [busy, all], ..
+        } = self;
+        let sums = [gateway_seconds, served_bytes, fetched_bytes, hedges, busy, all];
+        for ((sum, after), before) in sums.into_iter().zip(counters(gateway)?).zip(before) {
+            *sum += after - before;
+        }
+        outcome
+    }
+
+    pub fn reads(&self) -> usize {
+        self.traces.len()
+    }
+
+    /// Notes a figure that only some rows have. Of several, the greatest is kept.
+    pub fn worst(&mut self, name: &'static str, value: f64) {
+        self.notes.entry(name).and_modify(|most| *most = most.max(value)).or_insert(value);
+    }
+
+    /// The further line with this `name`.
+    pub fn part(&mut self, name: &'static str) -> &mut Self {
+        let index = self.parts.iter().position(|part| part.0 == name).unwrap_or_else(|| {
+            self.parts.push((name, Self::default()));
+            self.parts.len() - 1
+        });
+        &mut self.parts[index].1
+    }
+
+    fn late(&self) -> f64 {
+        self.carried.packets_delivered_late as f64 / self.carried.packets as f64
+    }
+
+    /// Whether the figures can be trusted.
+    pub fn is_sound(&self) -> bool {
+        self.error.is_none() && !self.is_void()
+    }
+
+    fn is_void(&self) -> bool {
+        self.late() > MOST_LATE
+    }
+
+    /// The columns of [`HEADER`], and the notes.
+    pub fn line(&self) -> String {
+        let answered = self.traces.iter().filter(|trace| trace.failure.is_none());
+        let (reads, mut times) = (self.reads(), Vec::from_iter(answered.map(|trace| trace.ms)));
+        times.sort_unstable_by(f64::total_cmp);
+        let [p50, p99, p999, max] =
+            [500, 990, 999, 1000].map(|rank| match percentile(&times, reads, rank) {
+                _ if reads == 0 || rank == 999 && reads < READS_FOR_P999 => "-".into(),
+                Some(ms) => shown(ms, usize::from(ms < 10.0)),
+                None => "miss".into(),
+            });
+        let gib = self.served_bytes / f64::from(1 << 30);
+        let [gateway, nodes] = [self.gateway_seconds, self.node_seconds].map(|s| shown(s / gib, 1));
+        let [fetched, wire] = [self.fetched_bytes, self.carried.bytes_to_clients as f64]
+            .map(|bytes| shown(bytes / self.served_bytes, 2));
+        let between = shown(self.carried.bytes_between_nodes as f64 / 1e6 / self.seconds, 1);
+        let (busy, late) =
+            (shown(100.0 * self.ticks[0] / self.ticks[1], 0), shown(100.0 * self.late(), 2));
+        let (misses, hedges) = (
+            reads - times.len(),
+            if self.seconds > 0.0 { shown(self.hedges, 0) } else { "-".into() },
+        );
+        let mut line = format!(
+            "{reads:6} {misses:4} {p50:>4} {p99:>5} {p999:>5} {max:>5} {gateway:>4} {nodes:>5} {fetched:>5} \
+             {wire:>4} {hedges:>5} {between:>4} {busy:>4} {late:>4}"
+        );
+        line.extend(
+            self.notes
+                .iter()
+                .map(|(name, value)| format!(" {name}={}", (value * 10.0).round() / 10.0)),
+        );
+        line.extend(self.is_void().then_some(" VOID"));
+        line.extend(
+            self.error.iter().map(|error| format!(" FAILED: {:.120}", error.replace('\n', " "))),
+        );
+        line
+    }
+}
+
+/// Ends `load`, and gives its requests. It is an error if a wrong answer was among them.
+pub fn finish(mut load: Load) -> Result<Vec<Trace>> {
+    load.phase("all");
+    let (report, _) = load.finish()?;
+    ensure!(report.violations.is_empty(), "a promise is broken: {:?}", report.violations);
+    Ok(report.traces)
+}
+
+/// What [`Tally::watch`] sums, in its order.
+fn counters(gateway: &GatewayProcess) -> Result<[f64; 6]> {
+    let metrics = RUNTIME.block_on(gateway.metrics())?;
+    let [served, fetched, hedges] = ["served_bytes", "fetched_bytes", "hedges"].map(|name| {
+        number_after(&metrics, &format!("sectionstore_{name}_total "))
+            .with_context(|| format!("no metric of {name}"))
+    });
+    let [busy, all] = cores::ticks()?;
+    Ok([gateway.process.process().cpu()?.as_secs_f64(), served?, fetched?, hedges?, busy, all])
+}
+
+fn shown(value: f64, decimals: usize) -> String {
+    if value.is_finite() { format!("{value:.decimals$}") } else { "-".into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Read N takes N ms, and the first `misses` fail.
+    fn tally(reads: usize, misses: usize) -> Tally {
+        let trace = |n: usize| Trace {
+            due: 0.0,
+            second: 0.0,
+            ms: n as f64,
+            link: None,
+            failure: (n <= misses).then(String::new),
+        };
+        Tally { traces: (1..=reads).map(trace).collect(), ..Tally::default() }
+    }
+
+    fn times(tally: &Tally) -> String {
+        Vec::from_iter(tally.line().split_whitespace().take(6)).join(" ")
+    }
+
+    #[test]
+    fn a_p999_needs_10_000_reads_and_a_quick_error_counts_as_slowest() {
+        assert_eq!(times(&tally(9_999, 0)), "9999 0 5000 9900 - 9999");
+        assert_eq!(times(&tally(10_000, 0)), "10000 0 5000 9900 9990 10000");
+        assert_eq!(times(&tally(10_000, 11)), "10000 11 5011 9911 miss miss");
+    }
+
+    #[test]
+    fn over_one_late_packet_in_a_hundred_voids_a_line() {
+        for (late, is_void) in [(10, false), (11, true)] {
+            let carried =
+                Carried { packets: 1000, packets_delivered_late: late, ..Carried::default() };
+            let tally = Tally { carried, ..tally(1, 0) };
+            assert_eq!((tally.line().contains("VOID"), tally.is_sound()), (is_void, !is_void));
+        }
+    }
+}
