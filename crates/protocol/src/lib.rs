@@ -7,6 +7,7 @@
 //!
 //! A peer's bad input is a typed error. A broken invariant of our own is a panic.
 
+pub mod abroad;
 pub mod address;
 pub mod admission;
 pub mod allowance;
@@ -39,6 +40,7 @@ pub mod voucher;
 pub mod wire;
 pub mod zone;
 
+pub use abroad::Abroad;
 pub use address::{Address, Prefix};
 pub use admission::{Grant, Invite, Stamp, Ticket};
 pub use contact::{Contact, Peer, Reach};

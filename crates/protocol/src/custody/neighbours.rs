@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::catalog::{Catalog, Known};
 use super::flags::{Flag, Flags};
+use crate::abroad::{Abroad, COPIES_ABROAD};
 use crate::history::{Generation, Role, State};
 use crate::io::{CallId, Context};
 use crate::network::HOLDERS;
@@ -89,6 +90,7 @@ impl Neighbour {
 pub struct Neighbours {
     own: Address,
     copies: usize,
+    abroad: Abroad,
     table: BTreeMap<Address, Neighbour>,
     /// The generation that gave this node its radius as an adult, if it is one.
     adult_since: Option<Generation>,
@@ -121,6 +123,7 @@ impl Neighbours {
         Self {
             own: cx.address,
             copies,
+            abroad: Abroad::default(),
             table: BTreeMap::new(),
             adult_since: None,
             radius,
@@ -282,7 +285,7 @@ impl Neighbours {
     /// The same for another adult.
     pub fn assigned_share_of(&self, cx: &Context, other: Address) -> Share {
         let radius = cx.section.members.get(&other).map(|member| member.radius).unwrap_or_default();
-        Share::new((other, radius), cx.section.prefix(), cx.section.places(), self.copies)
+        Share::assigned(cx, (other, radius), self.copies)
     }
 
     /// **The rule for fetching.** Gives a function that counts the usable adults that are ahead of
@@ -311,9 +314,16 @@ impl Neighbours {
             let has = |it: &&(&Address, &Neighbour)| {
                 known.claims.has(it.1.flag) && self.is_behind(chunk, **it)
             };
-            let ahead = doubted.iter().filter(has).count();
-            self.share.rank(chunk).is_some_and(|rank| rank + ahead < self.copies)
+            let ahead = || doubted.iter().filter(has).map(|(address, _)| *address);
+            self.share.rank_near(chunk).is_some_and(|rank| rank + ahead().count() < self.copies)
+                || self.keeps_abroad(chunk, ahead())
         }
+    }
+
+    /// Whether the node keeps a copy of `chunk` abroad, with these adults `ahead` that the share leaves out.
+    fn keeps_abroad<'a>(&self, chunk: &Address, ahead: impl Iterator<Item = &'a Address>) -> bool {
+        let ahead = ahead.filter(|adult| self.abroad.has(adult));
+        self.share.rank_abroad(chunk).is_some_and(|rank| rank + ahead.count() < COPIES_ABROAD)
     }
 
     fn is_behind(&self, chunk: &Address, (address, other): (&Address, &Neighbour)) -> bool {
@@ -337,10 +347,13 @@ impl Neighbours {
                 (!full.heard || known.claims.has(full.flag) || trusts && full.is_doubted())
                     && self.is_behind(chunk, (address, full))
             };
-            let rank = self.share.rank(chunk)? + full.iter().filter(usable).count();
-            let rank =
-                rank.saturating_sub(leavers.iter().filter(lacks).take(FALSE_LEAVERS).count());
-            (rank < self.copies).then_some(rank)
+            let ahead = || full.iter().filter(usable).map(|(address, _)| *address);
+            let near = self.share.rank_near(chunk).map(|rank| {
+                let false_leavers = leavers.iter().filter(lacks).take(FALSE_LEAVERS);
+                (rank + ahead().count()).saturating_sub(false_leavers.count())
+            });
+            let far = || self.keeps_abroad(chunk, ahead()).then_some(HOLDERS);
+            near.filter(|rank| *rank < self.copies).or_else(far)
         }
     }
 
@@ -394,15 +407,16 @@ impl Neighbours {
                 cx.section.adults().filter(|(at, _)| **at != self.own && self.is_relied_on(at));
             self.doubts_leavers = self.lingers && self.is_adult() && stay.count() < HOLDERS;
         }
-        let (prefix, places) = (cx.section.prefix(), || cx.section.places());
+        self.abroad = cx.section.abroad(cx.notices);
         let members =
             cx.section.members.iter().filter(|(_, m)| with_newcomers || m.role == Role::Adult);
         let others = members.map(|(address, member)| (*address, member.radius));
         let has_all = |n| self.has_all(n);
         let usable = others.filter(|(at, _)| !self.stands_in() || self.get(at).is_none_or(has_all));
         let copies = self.copies.max(if self.doubts_leavers { HOLDERS + FALSE_LEAVERS } else { 0 });
-        let share = Share::new((self.own, self.radius.max(self.aim)), prefix, usable, copies);
-        self.assigned_share = Share::new((self.own, self.radius), prefix, places(), self.copies);
+        let widest = (self.own, self.radius.max(self.aim));
+        let share = Share::with_abroad(widest, cx.section.prefix(), usable, copies, &self.abroad);
+        self.assigned_share = Share::assigned(cx, (self.own, self.radius), self.copies);
         let before = std::mem::replace(&mut self.share, share);
         // After a promotion or a change of radius it asks everyone again. Chunks that were written
         // while it was fetching have not been offered to it, as it was not yet their keeper.
@@ -415,7 +429,8 @@ impl Neighbours {
         let (mut takers, idle): (Vec<_>, Vec<_>) =
             cx.section.places().partition(|(adult, _)| self.is_relied_on(adult));
         takers.retain(|(adult, _)| *adult != self.own || !self.leaving);
-        let mut close = overlapping_adults(&self.own, cx.section.prefix(), &takers, self.copies);
+        let mut close =
+            overlapping_adults(&self.own, cx.section.prefix(), &takers, self.copies, &self.abroad);
         // Those that take no copies stay in view, so that their recovery is noticed.
         close.extend(idle.into_iter().map(|(adult, _)| adult));
         close.sort_unstable_by_key(|adult| adult.distance(&self.own));

@@ -126,6 +126,7 @@ fn notices(cast: &Cast, section: &Section) -> Notices {
         revoked: list([4; 32]),
         withdrawn: list([5; 32]),
         zones: list(block),
+        abroad: List::default(),
     };
     notices.amend_steward_slightly(network, &steward, |notice| *notice = stewards).unwrap();
     let point = Point { authority: section.authority.id(), generation: 9, head: section.head() };

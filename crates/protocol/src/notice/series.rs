@@ -127,6 +127,8 @@ pub struct StewardNotice {
     pub withdrawn: List,
     /// The table from addresses to providers, as [`Block`](crate::zone::Block)s.
     pub zones: List,
+    /// The zones outside the home region, as [`abroad::item`](crate::abroad::item)s.
+    pub abroad: List,
 }
 
 impl StewardNotice {
@@ -147,6 +149,6 @@ impl Series for StewardNotice {
     }
 
     fn lists(&self) -> Vec<&List> {
-        vec![&self.withdrawn, &self.revoked, &self.zones]
+        vec![&self.withdrawn, &self.revoked, &self.zones, &self.abroad]
     }
 }

@@ -6,7 +6,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Call, Note, Reply, Response};
+use super::{Call, Note, Reply, Request, Response, custody};
 use crate::codec::{self, Malformed};
 
 /// A message whose bytes may depend on the protocol that its connection has agreed on.
@@ -22,7 +22,20 @@ pub trait Versioned: Serialize + DeserializeOwned {
     }
 }
 
-impl Versioned for Call {}
+impl Versioned for Call {
+    fn encode_in(&self, protocol: u32) -> Vec<u8> {
+        use custody::Request::{Compare, ListShare};
+        if protocol >= 5 {
+            return codec::encode(self);
+        }
+        let mut call = self.clone();
+        if let Request::Custody(Compare { share, .. } | ListShare { share, .. }) = &mut call.request
+        {
+            share.leave_out_abroad();
+        }
+        codec::encode(&call)
+    }
+}
 
 impl Versioned for Reply {
     fn encode_in(&self, protocol: u32) -> Vec<u8> {

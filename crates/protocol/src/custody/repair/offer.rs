@@ -92,15 +92,17 @@ impl Offers {
     /// offered only to the holders that lack it.
     fn offer(&mut self, cx: &mut Context, catalog: &Catalog, neighbours: &Neighbours) {
         let mut offers = BTreeMap::<_, Vec<_>>::new();
+        let abroad = cx.section.abroad(cx.notices);
         for (chunk, written) in std::mem::take(&mut self.stored) {
             let Some(known) = catalog.copy(&chunk) else { continue };
             let mut others = if written { cx.network.params().copies() } else { HOLDERS } - 1;
-            for (address, _) in cx.section.closest(&chunk, usize::MAX) {
+            let keepers = cx.section.keepers(&chunk, cx.network.params(), &abroad);
+            for (address, key) in cx.section.closest(&chunk, usize::MAX) {
                 let Some(neighbour) = neighbours.get(&address).filter(|n| n.copies_count()) else {
                     continue;
                 };
                 let has = known.claims.has(neighbour.flag);
-                if others > 0 && (written || !has) {
+                if others > 0 && (written || !has) || written && keepers.contains(&(address, key)) {
                     offers.entry(address).or_default().push((chunk, known.len));
                 }
                 others = others.saturating_sub(usize::from(has || !neighbour.full));

@@ -213,7 +213,7 @@ fn share_with<'a>(
     radius: Radius,
     count: usize,
 ) -> Vec<(&'a Address, &'a Known)> {
-    let share = Share::new((cx.address, radius), cx.section.prefix(), cx.section.places(), count);
+    let share = Share::assigned(cx, (cx.address, radius), count);
     let all = storage.catalog.under(share.prefix(), None);
     all.filter(|(chunk, known)| real(known) && share.covers(chunk)).collect()
 }

@@ -98,10 +98,11 @@ impl Suspicions {
         trusted.retain(|(adult, _)| all.is_usable(adult) && !suspected.contains(adult));
         // This node would be a keeper without the member, so it is at most the next after them.
         let reach = cx.network.params().copies() + 1;
+        let abroad = cx.section.abroad(cx.notices);
         let matters = |member: &Address| {
             let adults = [&trusted[..], &[(*member, Radius::UNLIMITED)]].concat();
             all.get(member).is_some_and(|neighbour| neighbour.close)
-                || overlapping_adults(&cx.address, cx.section.prefix(), &adults, reach)
+                || overlapping_adults(&cx.address, cx.section.prefix(), &adults, reach, &abroad)
                     .contains(member)
         };
         suspected.retain(|member| !self.looks.contains_key(member) && matters(member));
