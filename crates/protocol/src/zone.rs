@@ -57,6 +57,11 @@ impl Block {
         item[28..].copy_from_slice(&self.provider.to_be_bytes());
         item
     }
+
+    /// The provider of the block that has this `item`.
+    pub fn provider_in(item: &Item) -> u32 {
+        u32::from_be_bytes(item.as_chunks().0[7])
+    }
 }
 
 /// A zone label that is empty, too long or not plain text.
@@ -65,7 +70,8 @@ impl Block {
 pub struct BadLabel;
 
 impl Zone {
-    const LABEL_BYTES: usize = 12;
+    /// The longest label.
+    pub const LABEL_BYTES: usize = 12;
 
     /// The zone that the steward calls `label`.
     pub fn labelled(label: &str) -> Result<Self, BadLabel> {
@@ -84,8 +90,7 @@ impl Zone {
             let (place, mut sought) = (place(ip.to_canonical()), [0xff; 32]);
             sought[..9].copy_from_slice(&place);
             let row = notices.floor(&notices.steward().zones, &sought)?;
-            let provider = u32::from_be_bytes(row.as_chunks().0[7]);
-            (place[..] <= row[9..18]).then_some(Self::Provider(provider))
+            (place[..] <= row[9..18]).then_some(Self::Provider(Block::provider_in(&row)))
         };
         ip.and_then(listed).unwrap_or(Self::of_ip(ip))
     }

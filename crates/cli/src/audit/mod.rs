@@ -280,6 +280,8 @@ fn copies_json(copies: &Copies) -> Value {
         "more_short": copies.more_short,
         "missing_spares": copies.missing_spares,
         "surplus": copies.surplus,
+        "short_abroad": copies.lacking_abroad.map(|it| it.short),
+        "none_abroad": copies.lacking_abroad.map(|it| it.none),
         "silent": hex(&copies.silent),
         "full": hex(&copies.full),
         "unheard": Vec::from_iter(copies.unheard.iter().map(Prefix::to_string)),
@@ -298,6 +300,13 @@ fn copies_text(copies: &Copies) -> String {
     }
     let Copies { missing_spares, surplus, .. } = copies;
     lines.push(format!("  spares still to be filled {missing_spares}, copies elsewhere {surplus}"));
+    lines.extend(copies.lacking_abroad.map(|it| {
+        format!(
+            "  short of four copies abroad: {}, of which {} with none",
+            count(it.short, "chunk"),
+            it.none
+        )
+    }));
     for UnderReplicated { chunk, copies, lacking } in copies.short.iter().take(SHORTFALLS_SHOWN) {
         lines.push(format!("  SHORT {chunk}: copies {copies}, none on holders {lacking:?}"));
     }

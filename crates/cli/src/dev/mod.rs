@@ -3,6 +3,7 @@
 //! It is founded and joined with the steward's and the volunteer's own code. A [`supervisor`]
 //! process runs it; the commands here start the supervisor, ask it for things, and wait.
 
+mod abroad;
 mod advice;
 mod control;
 mod process;
@@ -20,7 +21,7 @@ use sectionstore_protocol::Zone;
 use serde_json::json;
 
 use self::control::ControlRequest;
-use self::roster::{NetworkDir, Roster};
+use self::roster::{NetworkDir, Roster, Settings};
 use crate::console::{Console, note};
 use crate::limits::LimitFlags;
 
@@ -50,7 +51,7 @@ enum Command {
         /// How many
         #[arg(value_name = "N")]
         count: u16,
-        /// Put them all in this zone
+        /// Put them all in this zone. After `dev --abroad`, a label that begins with "abroad" is abroad
         #[arg(long, value_name = "LABEL", value_parser = Zone::labelled)]
         zone: Option<Zone>,
         /// Return only once they are adults
@@ -142,8 +143,11 @@ async fn down(home: &NetworkDir) -> Result<()> {
     Ok(())
 }
 
-/// The zone that node `index` is dealt.
-fn zone_of(index: usize, zones: Option<u16>) -> Option<Zone> {
-    let label = format!("zone-{}", index.checked_rem(zones?.into())?);
+/// The zone that node `index` is dealt. If some are abroad and no zones were asked for, each node has its own.
+/// Seats then go as they do without zones, whereas two zones would get half of them each.
+fn zone_of(index: usize, Settings { zones, abroad, .. }: &Settings) -> Option<Zone> {
+    let zones = zones.or(abroad.any().then_some(u16::MAX))?;
+    let region = if abroad.has(index) { abroad::LABEL } else { "zone" };
+    let label = format!("{region}-{}", index.checked_rem(zones.into())?);
     Some(Zone::labelled(&label).expect("the label is short and plain"))
 }

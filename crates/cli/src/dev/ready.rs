@@ -17,12 +17,12 @@ use crate::console;
 use crate::limits::LimitFlags;
 
 /// Far longer than any one step of growing takes, also on a busy laptop.
-const STALL: Duration = Duration::from_secs(120);
+pub const STALL: Duration = Duration::from_secs(120);
 /// Nodes that may be joining at once. All share one machine, and their handshakes can starve it: with
 /// 256 at a time, a busy one never got to 1,000 nodes.
 const JOINERS: usize = 48;
 /// Between looks at the map, each of which costs a node of every section a little work.
-const INTERVAL: Duration = Duration::from_millis(100);
+pub const INTERVAL: Duration = Duration::from_millis(100);
 /// A map that takes longer is likely to be stuck on a node that has been paused.
 const LOOK: Duration = Duration::from_secs(15);
 const WELCOME: &str = "Hello from Sectionstore.\n";

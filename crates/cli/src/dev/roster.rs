@@ -8,6 +8,7 @@ use sectionstore_node::Status;
 use sectionstore_protocol::node::Standing;
 use serde::{Deserialize, Serialize};
 
+use super::abroad::NodesAbroad;
 use crate::console::{program, quoted};
 use crate::limits::LimitFlags;
 use crate::secret;
@@ -112,6 +113,8 @@ pub struct Settings {
     pub nodes: usize,
     pub gateways: usize,
     pub zones: Option<u16>,
+    #[serde(default)]
+    pub abroad: NodesAbroad,
     pub cache_mib: Option<usize>,
     pub limits: LimitFlags,
 }
@@ -122,6 +125,8 @@ pub struct NodeProcess {
     #[serde(flatten)]
     pub process: Process,
     pub address: String,
+    #[serde(default)]
+    pub abroad: bool,
     /// Those that `dev add` gave it. They come before the network's.
     #[serde(default)]
     pub limits: LimitFlags,

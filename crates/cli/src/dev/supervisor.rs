@@ -160,7 +160,7 @@ impl Supervisor {
             // The key may have been replaced since the supervisor started.
             let ticket = self.steward.ticket.clone();
             let steward = Steward { ticket, ..Steward::open(&self.home.steward())? };
-            let zone = zone.or(super::zone_of(index, self.roster.settings.zones));
+            let zone = zone.or(super::zone_of(index, &self.roster.settings));
             let terms = Terms {
                 label: Some(format!("node-{index}")),
                 zone,
@@ -188,6 +188,7 @@ impl Supervisor {
             index,
             process: process::start(&mut command, dir, log)?,
             address,
+            abroad: self.roster.settings.abroad.includes(invite.zone),
             limits,
         };
         match self.roster.nodes.get_mut(index) {

@@ -11,6 +11,7 @@ use rustix::process::Signal;
 use sectionstore_protocol::Hash;
 use tokio::time::{Duration, sleep, timeout};
 
+use super::abroad::{self, NodesAbroad};
 use super::control::{self, ControlRequest};
 use super::roster::{NetworkDir, Roster, Settings, last_words, typed};
 use super::{DirFlag, POLL, advice, process, ready, sample};
@@ -38,6 +39,9 @@ pub struct Up {
     /// Deal the nodes out over this many zones
     #[arg(long, value_name = "Z", value_parser = clap::value_parser!(u16).range(1..))]
     zones: Option<u16>,
+    /// Put this many of the nodes abroad, and the rest in the home region
+    #[arg(long, value_name = "N")]
+    abroad: Option<usize>,
     /// Each gateway's cache of chunks, in MiB; 0 turns it off
     #[arg(long, value_name = "C")]
     cache_mib: Option<usize>,
@@ -55,7 +59,7 @@ impl Up {
         let mut interrupts = Interrupts::catch()?;
         // Before any folder is made.
         if secret::is_vacant(&self.place.dir) {
-            self.params.complete()?;
+            self.first_settings()?;
         }
         let home = NetworkDir::create(&self.place.dir)?;
         let lock = lock(&home).await?;
@@ -95,6 +99,7 @@ impl Up {
             nodes: self.nodes.map_or(before.nodes, NonZeroUsize::get),
             gateways: self.gateways.unwrap_or(before.gateways),
             zones: self.zones.or(before.zones),
+            abroad: before.abroad,
             cache_mib: self.cache_mib.or(before.cache_mib),
             limits: self.limits.or(before.limits),
         };
@@ -109,14 +114,30 @@ impl Up {
             typed(home.path()),
             params::flags(&params)
         );
+        let roster = Roster::load(home)?;
+        let abroad = roster.settings.abroad.count;
+        ensure!(
+            self.abroad.is_none_or(|asked| asked == abroad),
+            "the network in {} has --abroad {abroad}: delete it, or name another folder with --dir",
+            typed(home.path())
+        );
         note(format_args!("Bringing back the network in {}.", typed(home.path())));
-        Roster::load(home)
+        Ok(roster)
+    }
+
+    /// Those that a new network is founded with.
+    fn first_settings(&self) -> Result<Settings> {
+        let nodes = self.nodes.map_or(USUAL_NODES, NonZeroUsize::get);
+        let abroad = NodesAbroad::last(self.abroad.unwrap_or(0), nodes, &self.params.complete()?)?;
+        let (zones, limits) = (self.zones, LimitFlags::default());
+        Ok(Settings { nodes, gateways: 1, zones, abroad, cache_mib: None, limits })
     }
 
     fn found(&self, home: &NetworkDir) -> Result<Roster> {
         let params = self.params.complete()?;
         let free = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
-        let zone = super::zone_of(0, self.zones);
+        let settings = self.first_settings()?;
+        let zone = super::zone_of(0, &settings);
         home.furnish()?;
         let founder = Founder {
             dir: &home.node(0),
@@ -129,20 +150,13 @@ impl Up {
         let (steward, invite) = Steward::found(&home.steward(), &root_key, params, founder)?;
         secret::create(&home.invite(0), &invite.to_string())?;
         note(format_args!("Starting a network in {}.", typed(home.path())));
-        let limits = LimitFlags::default();
         Ok(Roster {
             ticket: steward.ticket.to_string(),
             grant: steward.grant(Some(sample::NAME.parse()?), Some("dev".into()))?.to_string(),
             token: Hash(secret::entropy()?).to_string(),
             gateways: Vec::new(),
             nodes: Vec::new(),
-            settings: Settings {
-                nodes: USUAL_NODES,
-                gateways: 1,
-                zones: None,
-                cache_mib: None,
-                limits,
-            },
+            settings,
         })
     }
 
@@ -160,6 +174,9 @@ impl Up {
         let mut nodes = control::ask(home, &ControlRequest::List).await?;
         ready::grow(home, &mut nodes, Roster::load(home)?.settings.nodes).await?;
         let sections = ready::settle(home, &nodes).await?;
+        if Roster::load(home)?.settings.abroad.any() {
+            abroad::name_region(home, &nodes, &sections).await?;
+        }
         let writable = sections.iter().all(|section| section.takes_writes());
         if writable {
             sample::save(home).await?;

@@ -5,6 +5,7 @@ mod adopt;
 mod announce;
 mod clear;
 mod folder;
+mod home;
 mod ledger;
 mod purge;
 mod refound;
@@ -62,6 +63,8 @@ pub enum Command {
     Relays(NameRelays),
     /// Make one zone of each large provider, from a public table of addresses
     Zones(zones::Args),
+    /// Name the home region, so that each chunk also has four copies outside it
+    Home(home::Args),
     /// Have all nodes and gateways refuse a record to readers. This can be undone
     Withdraw(withdraw::Withdraw),
     /// Have all nodes delete what has been withdrawn, for good. This needs the root key
@@ -155,6 +158,7 @@ pub struct NameRelays {
 impl Command {
     pub async fn run(self, console: Console) -> Result<()> {
         match self {
+            Self::Home(args) => args.run(console).await,
             Self::Zones(args) => args.run(console).await,
             Self::Refound(args) => args.run(console).await,
             Self::Withdraw(args) => args.run(console).await,

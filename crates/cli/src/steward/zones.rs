@@ -24,6 +24,16 @@ const GAP_V4: u128 = 1 << 16;
 const GAP_V6: u128 = 1 << 96;
 /// Lines above the first row. A file with more is no table.
 const MOST_HEADINGS: usize = 20;
+/// The IPv4 addresses from which on a provider gets a zone, unless the steward says otherwise.
+pub(super) const LARGE: u64 = 1 << 18;
+
+/// A row of a public table.
+#[derive(Debug)]
+pub(super) struct Row {
+    pub block: Block,
+    /// In capitals, if one follows the AS number.
+    pub country: Option<String>,
+}
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,7 +42,7 @@ pub struct Args {
     #[arg(value_name = "FILE", required_unless_present = "none")]
     files: Vec<PathBuf>,
     /// Keep only providers with at least this many IPv4 addresses
-    #[arg(long, value_name = "COUNT", default_value_t = 1 << 18)]
+    #[arg(long, value_name = "COUNT", default_value_t = LARGE)]
     least_addresses: u64,
     /// Use no table any more
     #[arg(long, conflicts_with = "files")]
@@ -43,14 +53,7 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
-        let mut rows = Vec::new();
-        for file in &self.files {
-            let name = quoted(file);
-            let text = text::read(file).with_context(|| format!("cannot read {name}"))?;
-            let (blocks, headings) = parse(&text).with_context(|| format!("in {name}"))?;
-            headings.iter().for_each(|at| note(format_args!("Line {at} of {name} is a heading.")));
-            rows.extend(blocks);
-        }
+        let rows = read(&self.files)?;
         let (read, blocks) = (rows.len(), condense(rows, self.least_addresses));
         ensure!(
             self.none || !blocks.is_empty(),
@@ -79,9 +82,41 @@ impl Args {
     }
 }
 
+/// The rows of all these `files`.
+pub(super) fn read(files: &[PathBuf]) -> Result<Vec<Row>> {
+    let mut all = Vec::new();
+    for file in files {
+        let name = quoted(file);
+        let text = text::read(file).with_context(|| format!("cannot read {name}"))?;
+        let (rows, headings) = parse(&text).with_context(|| format!("in {name}"))?;
+        headings.iter().for_each(|at| note(format_args!("Line {at} of {name} is a heading.")));
+        all.extend(rows);
+    }
+    Ok(all)
+}
+
+/// `text` in capitals, if it has the form of a country's code.
+pub(super) fn country(text: &str) -> Option<String> {
+    let is_code = text.len() == 2 && text.bytes().all(|byte| byte.is_ascii_alphabetic());
+    is_code.then(|| text.to_ascii_uppercase())
+}
+
+/// The providers that have `least` IPv4 addresses or more in `blocks`.
+pub(super) fn large_providers<'a>(
+    blocks: impl Iterator<Item = &'a Block>,
+    least: u64,
+) -> BTreeSet<u32> {
+    let mut sizes = BTreeMap::<u32, u128>::new();
+    for Block { first, last, provider } in blocks {
+        *sizes.entry(*provider).or_default() +=
+            if first.is_ipv4() { bits(*last) - bits(*first) + 1 } else { 0 };
+    }
+    sizes.into_iter().filter(|(_, size)| *size >= least.into()).map(|(it, _)| it).collect()
+}
+
 /// The rows, and the numbers of the lines above them that have no address. A row begins `FIRST LAST NUMBER` or
 /// `NETWORK/BITS NUMBER`, with tabs, commas or semicolons between. Number 0 stands for addresses that are not routed.
-fn parse(text: &str) -> Result<(Vec<Block>, Vec<usize>)> {
+pub(super) fn parse(text: &str) -> Result<(Vec<Row>, Vec<usize>)> {
     let delimiter = text.lines().find_map(|line| {
         let (first, _) = line.split_once(['\t', ',', ';'])?;
         is_address(bare(first)).then(|| line.as_bytes()[first.len()])
@@ -118,7 +153,9 @@ fn parse(text: &str) -> Result<(Vec<Block>, Vec<usize>)> {
             Some((_, rest)) if hides_a_row(rest) => {
                 bail!("line {} has two rows: put a line break between them", number())
             }
-            Some((block, _)) => blocks.push(block),
+            Some((block, rest)) => {
+                blocks.push(Row { block, country: rest.first().and_then(|it| country(it)) })
+            }
             None if blocks.is_empty() && is_heading() => {
                 ensure!(
                     headings.len() < MOST_HEADINGS,
@@ -134,7 +171,7 @@ fn parse(text: &str) -> Result<(Vec<Block>, Vec<usize>)> {
             ),
         }
     }
-    blocks.retain(|block| block.provider != 0);
+    blocks.retain(|row| row.block.provider != 0);
     ensure!(!blocks.is_empty(), "there is no row with an AS number");
     Ok((blocks, headings))
 }
@@ -170,12 +207,10 @@ fn bare(field: &str) -> &str {
 
 /// The ranges of the providers that have the `least` IPv4 addresses or more, in order and without
 /// overlaps. Where rows overlap, the one that begins first wins.
-fn condense(mut rows: Vec<Block>, least: u64) -> Vec<Block> {
-    let mut sizes = BTreeMap::<u32, u128>::new();
-    for row in rows.iter().filter(|row| row.first.is_ipv4()) {
-        *sizes.entry(row.provider).or_default() += bits(row.last) - bits(row.first) + 1;
-    }
-    rows.retain(|row| sizes.get(&row.provider).copied().unwrap_or(0) >= least.into());
+fn condense(rows: Vec<Row>, least: u64) -> Vec<Block> {
+    let mut rows = Vec::from_iter(rows.into_iter().map(|row| row.block));
+    let large = large_providers(rows.iter(), least);
+    rows.retain(|row| large.contains(&row.provider));
     rows.sort_by_key(|row| row.first);
     let mut blocks: Vec<Block> = Vec::new();
     for mut row in rows {

@@ -4,6 +4,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod abroad;
 // Only Linux gives loopback more than one address.
 #[cfg(target_os = "linux")]
 mod allowance;

@@ -19,7 +19,7 @@ use super::member::Member;
 use super::pace::Pace;
 use super::published::Published;
 use super::slice::{SLICE_CHUNKS, Slice, is_unheard};
-use super::{Nodes, SECTIONS_AT_ONCE};
+use super::{LackingAbroad, Nodes, SECTIONS_AT_ONCE};
 use crate::Error;
 
 /// The looks at one slice. Those after the second happen only while its section or its takedowns change.
@@ -54,6 +54,8 @@ pub struct Copies {
     pub missing_spares: usize,
     /// Copies on nodes that are neither holders nor spares. Nor does that.
     pub surplus: usize,
+    /// None if the network has no home region.
+    pub lacking_abroad: Option<LackingAbroad>,
     /// The members that stopped answering, or took far too long. Their copies do not count.
     pub silent: Vec<Address>,
     /// The sections in which the silent are enough to be all the holders of a chunk, which then nobody
@@ -95,6 +97,8 @@ impl Copies {
         }
         self.missing_spares += other.missing_spares;
         self.surplus += other.surplus;
+        self.lacking_abroad =
+            self.lacking_abroad.into_iter().chain(other.lacking_abroad).reduce(LackingAbroad::plus);
         join(&mut self.silent, other.silent);
         join(&mut self.unheard, other.unheard);
         join(&mut self.full, other.full);
@@ -239,7 +243,8 @@ impl<N: Nodes> Count<'_, N> {
             if !section.prefix().contains(prefix) || !slice.look(section, &members, pace).await {
                 return Ok(None);
             }
-            found = slice.tally(network.params(), (section, takedowns), &published);
+            let abroad = nodes.abroad(section).await;
+            found = slice.tally(network.params(), (section, takedowns, &abroad), &published);
             if found.short.is_empty() && found.unheard.is_empty() {
                 break;
             }

@@ -4,6 +4,7 @@
 //! is on its holders. Neither takes a node's word for anything that can be proved. Both keep what they
 //! have verified, and report whatever should be there and could not be verified.
 
+mod abroad;
 mod backlog;
 mod copies;
 mod fetch;
@@ -22,6 +23,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+pub use abroad::LackingAbroad;
 pub use copies::{Copies, CountScope, UnderReplicated};
 pub use fixity::{Fixity, Inventory, InventoryItem};
 use futures_util::{StreamExt, stream};
@@ -34,7 +36,7 @@ use sectionstore_protocol::history::Section;
 use sectionstore_protocol::map::tiles;
 use sectionstore_protocol::notice::{Checkpoint, Point, Takedowns};
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
-use sectionstore_protocol::{Address, Network, Notices, Prefix, PublicKey};
+use sectionstore_protocol::{Abroad, Address, Network, Notices, Prefix, PublicKey};
 
 use crate::{Client, Error};
 
@@ -142,6 +144,11 @@ pub trait Nodes {
         None
     }
 
+    /// The members of `section` that are abroad.
+    async fn abroad(&self, _section: &Section) -> Abroad {
+        Abroad::default()
+    }
+
     /// [`Self::call`] with patience for a node that is busy or has just started.
     async fn ask(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
         for attempt in 1..=ATTEMPTS {
@@ -160,6 +167,10 @@ impl Nodes for Client {
     async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
         let reply = Self::call(self, node, Call { known: section.tip(), request }, TIMEOUT).await;
         reply.ok().map(|reply| reply.response)
+    }
+
+    async fn abroad(&self, section: &Section) -> Abroad {
+        section.abroad(&self.notices().await.unwrap_or_default())
     }
 
     async fn current(&self, address: Address) -> Option<(Section, Takedowns)> {

@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::notice::Takedowns;
-use sectionstore_protocol::{Address, Params, Prefix};
+use sectionstore_protocol::{Abroad, Address, Params, Prefix};
 
 use super::member::Member;
 use super::pace::Pace;
 use super::published::Duty;
-use super::{Copies, Nodes, UnderReplicated};
+use super::{Copies, LackingAbroad, Nodes, UnderReplicated};
 
 /// The most chunks that one member has in a slice. The lists of 100 members then take about 50 MB.
 pub(super) const SLICE_CHUNKS: usize = if cfg!(test) { 64 } else { 8192 };
@@ -142,7 +142,7 @@ impl<'a> Slice<'a> {
     pub fn tally(
         &self,
         params: &Params,
-        (section, takedowns): (&Section, &Takedowns),
+        (section, takedowns, abroad): (&Section, &Takedowns, &Abroad),
         published: &BTreeMap<Address, Duty>,
     ) -> Copies {
         let is_due = |(chunk, duty): &(&Address, &Duty)| {
@@ -155,8 +155,13 @@ impl<'a> Slice<'a> {
             counts.entry(*chunk).and_modify(|copies| *copies += 1);
         }
         let mut found = Copies { chunks: counts.len(), ..Copies::default() };
+        let outside = Vec::from_iter(self.holdings.iter().filter(|(at, _)| abroad.has(at)));
+        let copies_abroad = |chunk| outside.iter().filter(|(_, it)| it.contains(chunk)).count();
+        found.lacking_abroad = section
+            .has_home_region()
+            .then(|| LackingAbroad::among(counts.keys().map(copies_abroad)));
         for (chunk, copies) in counts {
-            let keepers = section.closest(&chunk, params.copies());
+            let keepers = section.keepers(&chunk, params, abroad);
             let (holders, spares) = keepers.split_at(keepers.len().min(HOLDERS));
             let lacks = |at: &Address| !self.holdings.get(at).is_some_and(|it| it.contains(&chunk));
             let lacking = Vec::from_iter(holders.iter().map(|(at, _)| *at).filter(lacks));

@@ -7,7 +7,7 @@ use axum::extract::{Query, State};
 use axum::response::Response;
 use futures_util::future::join_all;
 use maud::{Markup, html};
-use sectionstore_client::audit::glance;
+use sectionstore_client::audit::{Nodes, glance};
 use sectionstore_client::{Reader, Reference};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::network::HOLDERS;
@@ -79,7 +79,7 @@ async fn row(site: &Site, health: &NetworkHealth, chunk: Address) -> Markup {
     let Some(section) = health.map.section(&chunk) else {
         return html! { tr { td { (short(&chunk)) } td colspan="2" { "Its section has not been reached." } } };
     };
-    let keepers = section.closest(&chunk, client.network().params().copies());
+    let keepers = section.keepers(&chunk, client.network().params(), &client.abroad(section).await);
     let held = join_all(keepers.iter().map(|(_, key)| glance::has(client, section, *key, chunk)));
     let held = held.await;
     let marks = keepers.iter().zip(&held).map(|((address, _), held)| mark(*held, short(address)));

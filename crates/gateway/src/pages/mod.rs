@@ -1,5 +1,6 @@
 //! The gateway's own pages: the network, one section, and where a link's copies are.
 
+mod abroad;
 mod atlas;
 mod copies;
 mod network;
@@ -32,6 +33,7 @@ struct Site {
     shared: Shared,
     collection: Option<Root>,
     asking: Asking,
+    abroad: abroad::Sampler,
     /// By the hash of their last entry.
     histories: Cache<Hash, Arc<Vec<Entry>>>,
 }
@@ -67,6 +69,7 @@ impl Drop for Turn<'_> {
 
 pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
     let (asking, histories) = (Asking::default(), Cache::new(HISTORIES));
+    let abroad = abroad::Sampler::default();
     let front = Router::new().route("/", get(network::get));
     if collection.is_none() { front } else { Router::new() }
         .route("/network", get(network::get))
@@ -74,7 +77,13 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
         .route("/section/{prefix}", get(section::get))
         .route("/copies", get(copies::get))
         .route("/robots.txt", get(ROBOTS))
-        .with_state(Arc::new(Site { shared: shared.clone(), collection, asking, histories }))
+        .with_state(Arc::new(Site {
+            shared: shared.clone(),
+            collection,
+            asking,
+            abroad,
+            histories,
+        }))
 }
 
 fn home() -> Markup {

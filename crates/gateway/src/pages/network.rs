@@ -23,7 +23,11 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
         h1 { "The network" }
         p { "Every byte that this gateway sends is verified against its link." }
         div #alarms data-live { (alarms(&health)) }
-        dl #figures data-live { (figures(&health)) (room(&health)) (reads(&site.shared.metrics.recent_reads)) }
+        dl #figures data-live {
+            (figures(&health))
+            @if let Some(figure) = super::abroad::lacking(&site, &health) { (figure) }
+            (room(&health)) (reads(&site.shared.metrics.recent_reads))
+        }
         div #basis data-live { (basis(&health, &health.total)) }
         div #atlas data-live { (atlas::draw(&health)) (legend(&health)) }
         h2 { label for="link" { "Find a record" } }

@@ -8,6 +8,8 @@ use sectionstore_protocol::{Address, PublicKey};
 pub const HOLDERS: usize = 5;
 /// The receipts that save it, and so the failures that can lose it.
 pub const RECEIPTS: usize = 4;
+/// Its copies outside the home region.
+pub const COPIES_ABROAD: usize = 4;
 
 /// Whether `agreeing` are more than two thirds of `elders`.
 pub fn is_supermajority(agreeing: usize, elders: usize) -> bool {

@@ -3,6 +3,7 @@
 //! Time passes only in `run_for`, `run_until` and what is built on them. Everything else that a
 //! scenario does happens in an instant.
 
+mod abroad;
 mod allowance;
 mod beat;
 mod clients;

@@ -4,7 +4,9 @@
 //! it: its outcome, and that the situation which it is about really arose.
 #![allow(clippy::unwrap_used)]
 
+mod abroad;
 mod allowances;
+mod blackouts;
 mod capacity;
 mod checkers;
 mod client;
