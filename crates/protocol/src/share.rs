@@ -31,7 +31,7 @@ pub struct Share {
 
 /// The addresses at which fewer than `copies` others come before the owner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Area<Surrounded = bool> {
+pub(crate) struct Area<Surrounded = bool> {
     /// The leading bits of its address, and its reach.
     owner: (u64, u64),
     copies: u8,
@@ -47,7 +47,7 @@ struct Area<Surrounded = bool> {
 
 /// The end of a share in a message. Protocol 4 has a `bool` here, which is encoded as the first two are.
 #[derive(Clone, Serialize, Deserialize)]
-enum Ending {
+pub(crate) enum Ending {
     Open,
     Surrounded,
     Abroad { is_surrounded: bool, abroad: Box<Area> },

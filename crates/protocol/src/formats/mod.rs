@@ -3,6 +3,7 @@
 //! Keys and signatures are real and the same in every run. So the bytes also pin each hash and each
 //! signed statement. Add a new sample at the end of its list, and change no old one.
 
+mod abroad;
 mod history;
 mod messages;
 
@@ -214,6 +215,7 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
     check(fixtures, "directions", &[Directions { notices, peers }]);
     check(fixtures, "notices-5", &founding_notices(&parts.cast));
     check_stored(fixtures, &parts);
+    abroad::check_samples(fixtures, &parts.cast);
 
     let mut responses = variants::<wire::Response>();
     responses.retain(|(.., variant)| variant != "Verified"); // It never travels.
@@ -242,6 +244,7 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
         variants::<VoteKind>(),
         variants::<Intent>(),
         variants::<Zone>(),
+        variants::<share::Ending>(),
     ]);
 }
 

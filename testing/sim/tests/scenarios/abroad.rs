@@ -1,6 +1,7 @@
 //! Every chunk has four copies outside the home region.
 
 use sectionstore_protocol::chunk::footprint;
+use sectionstore_protocol::wire::{Request, custody};
 use sectionstore_protocol::{Address, Radius};
 use sectionstore_sim::{Detail, HostId, Setup, World, chaos, secs};
 
@@ -59,6 +60,31 @@ fn a_newcomer_abroad_has_its_far_copies_before_it_displaces_their_keepers() {
     world.run_until("it is an adult", secs(180), |w| w.is_adult(newcomer));
     assert!(far_copies(&world, &chunks).iter().filter(|it| it.1 == newcomer).count() > 20);
     assert_eq!(world.missing_copy_abroad(), None);
+}
+
+#[test]
+fn copies_abroad_are_fetched_before_other_spares() {
+    let mut setup = Setup { zones: 4, chunk_weight: 20_000, ..Setup::new(7).one_section(7) };
+    setup.params.spares = 6;
+    let mut world = World::grown(setup, 24);
+    world.name_home_region();
+    world.stock(1500, 64);
+    let node = world.add_node();
+    assert!(world.is_abroad(node));
+    let sent = world.record(move |envelope| envelope.from == node);
+    world.settle();
+    let fetched = sent.take().into_iter().filter_map(|it| match it.message.request()? {
+        Request::Custody(custody::Request::Fetch { address, .. }) => Some(*address),
+        _ => None,
+    });
+    let spares = fetched.filter(|chunk| !world.holders(chunk).contains(&node));
+    let are_abroad = Vec::from_iter(spares.map(|it| world.keepers_abroad(&it).contains(&node)));
+    let count = |spares: &[bool]| spares.iter().filter(|is_abroad| **is_abroad).count();
+    let (abroad, all) = (count(&are_abroad), are_abroad.len());
+    assert!(abroad > 50 && all > abroad + 50, "{abroad} of {all}");
+    // A source that has none of the copies abroad is not left idle.
+    let first = count(&are_abroad[..abroad]);
+    assert!(first * 10 > abroad * 8, "{first} of the first {abroad} of {all}");
 }
 
 #[test]

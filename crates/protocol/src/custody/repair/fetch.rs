@@ -61,6 +61,8 @@ const LONGEST_DISK_REST: u32 = 10;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Group {
     spare: bool,
+    /// Whether they are spares that wait for the copies abroad.
+    gives_way: bool,
     /// How many neighbours whose copies count have these chunks. It is zero if the only sources
     /// fail challenges or are stalled.
     copies: u8,
@@ -219,7 +221,8 @@ impl Fetcher {
                     copies > 0 && neighbours.is_growing_into(chunk);
             } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
                 let (as_holder, spare) = (!spare, spare || can_wait(chunk, known));
-                let group = Group { spare, copies, sources, as_holder };
+                let gives_way = !as_holder && neighbours.share().rank_abroad(chunk).is_none();
+                let group = Group { spare, gives_way, copies, sources, as_holder };
                 self.queue.entry(group).or_default().push(*chunk);
             }
         }
