@@ -22,7 +22,7 @@ use sectionstore_protocol::map::Map;
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::{Address, Prefix};
 use tokio::sync::{Semaphore, watch};
-use tokio::time::{Instant, interval, timeout, timeout_at};
+use tokio::time::{Instant, interval, sleep, timeout, timeout_at};
 use tracing::warn;
 
 use crate::deny::DenyList;
@@ -46,6 +46,8 @@ const WANTED_FOR: Duration = Duration::from_secs(600);
 const ASKED_BITS: u8 = 14;
 /// For one lookup, or for the records of one section's new versions.
 const FETCH_WITHIN: Duration = Duration::from_secs(2);
+/// For the first sight of a section, if most of its nodes are dark. It leaves half of a request's time for the rest.
+const FIND_WITHIN: Duration = Duration::from_secs(10);
 const RECORDS_AT_ONCE: usize = 32;
 /// Anyone can ask for a name that does not exist, so only so many such requests ask the network.
 const LOOKUPS_AT_ONCE: usize = 8;
@@ -209,6 +211,10 @@ impl Names {
             }
             latest = self.latest(name);
         }
+        if !reaches(&latest) && latest.confirmed.is_none() {
+            self.take_unconfirmed(name, number, asked).await?;
+            latest = self.latest(name);
+        }
         // Without a quorum it ceases to be current, so this ends within CURRENT_FOR.
         while let Some(began) = latest.confirmed.filter(|began| *began < asked && !reaches(&latest))
         {
@@ -224,6 +230,30 @@ impl Names {
             }
             (_, true, None) => Err(Error::NoSuchName(name)),
         }
+    }
+
+    /// Reads the newest version that the map has of `name`, if that is at least `number`. In a blackout that
+    /// can take longer than the rounds allow, so it gets the time of any other read.
+    async fn take_unconfirmed(
+        &self,
+        name: &Name,
+        number: u64,
+        asked: Instant,
+    ) -> Result<(), Error> {
+        let address = name.address(self.client.network());
+        let section = loop {
+            match self.client.map().await?.section(&address) {
+                Some(section) => break section.clone(),
+                None if asked.elapsed() > FIND_WITHIN => return Ok(()),
+                // `follow` is looking it up.
+                None => sleep(LOOK_EVERY).await,
+            }
+        };
+        let head = section.collections().find(|(it, head)| *it == name && head.number >= number);
+        if let Some((_, head)) = head {
+            self.note(self.reader.version(head.record).await?, section.generation, asked);
+        }
+        Ok(())
     }
 
     /// The version with `number`, which is `later` or one before it.
