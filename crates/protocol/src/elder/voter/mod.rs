@@ -15,12 +15,13 @@
 //! - **It believes nothing unchecked**, and what it keeps for a peer is bounded ([`inbox`]).
 //!
 //! Catching up is the node's job, and not the voter's. An elder that has decided sends nothing more
-//! for that slot. Those who have not keep resending, with their old tips, and the node tells them
+//! for that slot. Those who have not keep [resending](gossip), with their old tips, and the node tells them
 //! that they are behind.
 
 mod ballots;
 mod confirm;
 mod engine;
+mod gossip;
 mod height;
 mod inbox;
 mod log;
@@ -242,7 +243,7 @@ impl Voter {
                 let error = format!("its own proposal is invalid: {invalid}");
                 self.events.push_back(VoterEvent::Failed(error));
             }
-            self.height.offer(cx, &mut self.log, draft.and_then(Result::ok));
+            self.height.offer(cx, &mut self.log, draft.and_then(Result::ok), &self.absent);
             self.advance(cx);
         }
     }
@@ -375,7 +376,7 @@ impl Voter {
         } else if !self.recent_votes.has(slot) {
             return Some(message);
         } else if let Message::Votes(votes) = message {
-            for voter in self.recent_votes.admit(cx, &mut self.log, from, &votes) {
+            for voter in self.recent_votes.admit(cx, &mut self.log, &votes) {
                 self.missed_votes.excuse(&voter);
             }
         }

@@ -3,8 +3,8 @@
 //! A height ends as soon as a quorum agrees. By then a liar's two conflicting votes may have
 //! reached different elders, and nobody has both. Two things bring them together:
 //!
-//! - Of two votes in the deciding round, at least one is against the decision. Elders pass on each
-//!   such vote once, which costs nothing while all agree.
+//! - Of two votes in the deciding round, at least one is against the decision. Each elder that learns of
+//!   such a vote passes it on once, to the next [`WITNESSES`] seats, so that it goes round them all. That costs nothing while all agree.
 //! - Elders that were cut off keep resending the votes that they hold, and do so a last time when they
 //!   find that they have missed the decision. So the others remember the prevotes of many slots back,
 //!   and take them from anyone who had a seat then.
@@ -12,6 +12,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::ballots::{Ballots, is_far, voters};
+use super::gossip::ring;
 use super::log::Log;
 use crate::PublicKey;
 use crate::consensus::Message;
@@ -21,6 +22,9 @@ use crate::wire::NoteBody;
 
 /// Ten days of a real section's history, and minutes of the busiest, for 4 MB with 19 elders.
 const SLOTS_KEPT: usize = 1024;
+/// Only so many faulty elders in a row can stop a vote on its way round. That is over f up to 25 elders,
+/// and 14 liars among 43 sit so in one section of 7,000.
+const WITNESSES: usize = 9;
 /// The rounds of a missed slot whose votes are handed in. The others have seldom needed more.
 const ROUNDS_HANDED_IN: u32 = 4;
 
@@ -48,7 +52,7 @@ impl RecentVotes {
         let decision = certified.precommit();
         ballots.add_certificate(certified);
         self.evidence.extend(ballots.take_evidence());
-        pass_on(cx, log, decision, ballots.of_round(decision.round));
+        pass_on(cx, log, &ballots, decision, ballots.of_round(decision.round));
         let missing = ballots.missing();
         if let Some((older, ..)) = self.slots.front_mut() {
             older.keep_only_prevotes();
@@ -73,14 +77,13 @@ impl RecentVotes {
         &mut self,
         cx: &mut Context,
         log: &mut Log,
-        from: PublicKey,
         votes: &[SignedVote],
     ) -> BTreeSet<PublicKey> {
         for (age, (ballots, decision)) in self.slots.iter_mut().enumerate() {
             let near = votes.iter().all(|signed| !is_far(signed.vote.round, decision.round));
             if near && ballots.verify(cx.network, votes) {
                 let new: Vec<_> = votes.iter().filter(|vote| ballots.add(**vote)).collect();
-                pass_on(cx, log, *decision, new.into_iter().filter(|vote| vote.voter == from));
+                pass_on(cx, log, ballots, *decision, new.into_iter());
                 self.evidence.extend(ballots.take_evidence());
                 return voters(votes.iter().filter(|_| age == 0));
             }
@@ -109,12 +112,15 @@ pub fn hand_in(cx: &mut Context, ballots: &Ballots) {
 fn pass_on<'a>(
     cx: &mut Context,
     log: &mut Log,
+    ballots: &Ballots,
     decision: Vote,
     votes: impl Iterator<Item = &'a SignedVote>,
 ) {
     let dissents = |vote: &Vote| vote.round == decision.round && vote.value != decision.value;
     let against: Vec<_> = votes.filter(|signed| dissents(&signed.vote)).copied().collect();
     if !against.is_empty() {
-        log.send(cx, Message::Votes(against), |_| true);
+        let witnesses = ring(cx).into_iter().filter(|key| ballots.has_seat(key));
+        let next = Vec::from_iter(witnesses.take(WITNESSES));
+        log.send(cx, Message::Votes(against), |key| next.contains(key));
     }
 }

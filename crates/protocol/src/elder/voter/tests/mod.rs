@@ -3,6 +3,7 @@
 
 mod council;
 mod echo;
+mod gossip;
 mod refusals;
 mod solo;
 
@@ -188,9 +189,7 @@ fn one_liar_starts_no_height_and_fills_no_memory() {
 }
 
 /// Two elders have asked it for a height, and have forgotten that in a power cut.
-/// Open: journal/bug-lone-elder-repeats-itself.md.
 #[test]
-#[should_panic(expected = "the lone elder repeats itself")]
 fn an_elder_that_is_alone_in_an_empty_height_falls_quiet() {
     let mut council = Council::new(4, 0, 0);
     let slot = draft(&council, Change::empty()).header.slot();

@@ -1,0 +1,177 @@
+//! What an elder sends again while a height lasts, and to whom.
+//!
+//! Tendermint assumes that whatever one honest elder has received reaches all of them in the end, also a vote that a
+//! liar has sent to only one. If each elder passed every vote to every other, that would cost the cube of the elders.
+//! So would drafts, which carry a signature of each. Therefore, at each tick:
+//!
+//! - **What an elder has signed itself goes to all.** That makes up for lost notes.
+//! - **Others' votes, and the work, go to the next [`FANOUT`] elders in turn.** The turn goes round all seats whatever
+//!   anyone says, so neither liars nor cuts can keep a vote from an elder to which any path of honest links leads.
+//!   Those who receive it do the same, so it usually reaches 43 elders in five ticks.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::ballots::voters;
+use super::inbox::Inbox;
+use super::log::Log;
+use crate::consensus::Message;
+use crate::history::Draft;
+use crate::io::Context;
+use crate::{PublicKey, Time, codec};
+
+/// With a third of the elders faulty, three have an honest one among them 26 times in 27.
+const FANOUT: usize = 3;
+/// How often a round's messages are sent again, if they take no time to arrive.
+const TICK: Duration = Duration::from_secs(1);
+/// After each run of this many ticks in one round, they come a [`TICK`] further apart...
+const TICKS_PER_PACE: u32 = 10;
+/// ...up to this many. A section may be without its quorum for days.
+const SLOWEST_PACE: u32 = 5;
+/// After so many ticks, which take 100 s, a height that hardly anyone wants falls quiet.
+const LONELY_TICKS: u32 = 40;
+/// The bytes a second that an elder is taken to send: 10 Mbit/s.
+const UPLINK: usize = 1_250_000;
+/// How much of that it spends on sending one message again. If copies of a large draft came faster
+/// than the link carries them, they would share it and none would ever arrive.
+const RESENT_BYTES_PER_TICK: usize = UPLINK / 10;
+
+/// The other elders, beginning with the one whose seat follows this one's.
+pub fn ring(cx: &Context) -> Vec<PublicKey> {
+    let (own, seats) = (cx.key.public(), &cx.section.authority.seats);
+    let mut keys = Vec::from_iter(seats.iter().map(|seat| seat.key));
+    keys.rotate_left(seats.iter().position(|seat| seat.key == own).unwrap_or(0));
+    keys.retain(|key| *key != own);
+    keys
+}
+
+/// How long a proposer needs to send a draft of this size to all.
+pub fn time_to_send(cx: &Context, draft: &Draft) -> Duration {
+    let bytes = codec::encoded_len(draft) * cx.section.authority.seats.len();
+    Duration::from_millis((bytes / (UPLINK / 1000)) as u64)
+}
+
+/// To how many an elder may send `draft` at once, when all the others may be doing the same.
+pub fn affordable(draft: &Draft) -> usize {
+    (RESENT_BYTES_PER_TICK / codec::encoded_len(draft)).max(FANOUT)
+}
+
+/// The resending of one running height.
+pub struct Gossip {
+    /// What we have published in this round, besides our votes.
+    published: Vec<Message>,
+    /// The ticks of this round.
+    ticks: u32,
+    next_tick: Time,
+    /// The ticks of all rounds, so that the turn gets round the [`ring`] however short those are.
+    turn: usize,
+}
+
+impl Gossip {
+    /// Nothing is sent again before `from` and a tick.
+    pub fn new(from: Time) -> Self {
+        Self { published: Vec::new(), ticks: 0, next_tick: from + TICK, turn: 0 }
+    }
+
+    /// The same for a later round.
+    pub fn start_round(&mut self, from: Time) {
+        self.published.clear();
+        self.hurry(from);
+    }
+
+    /// Goes back to the first pace.
+    pub fn hurry(&mut self, from: Time) {
+        (self.ticks, self.next_tick) = (0, self.next_tick.min(from + TICK));
+    }
+
+    /// Keeps a message of this round, to send it again.
+    pub fn keep(&mut self, message: Message) {
+        self.published.push(message);
+    }
+
+    /// Whether the height has nothing to decide, and too few have joined it to make the others do so. Then it is as
+    /// good as asleep: we have precommitted nothing, and whoever has work or more votes wakes us by passing those on.
+    pub fn is_quiet(&self, inbox: &Inbox) -> bool {
+        self.ticks >= LONELY_TICKS && !inbox.is_wanted() && is_lonely(inbox)
+    }
+
+    /// When the next tick is due.
+    pub fn poll_timeout(&self, inbox: &Inbox) -> Option<Time> {
+        (!self.is_quiet(inbox)).then_some(self.next_tick)
+    }
+
+    /// Sends others' votes to the few whose turn it is, and gives those.
+    pub fn pass_on(&self, cx: &mut Context, log: &mut Log, votes: Message) -> BTreeSet<PublicKey> {
+        let few = self.pick(cx, &votes, FANOUT, |_| true);
+        log.send(cx, votes, |key| few.contains(key));
+        few
+    }
+
+    /// Sends again whatever another elder may have missed of `round`, if that is due. While messages `lag`,
+    /// copies would only queue behind them, so the ticks are that much further apart.
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        inbox: &Inbox,
+        round: u32,
+        lag: Duration,
+    ) {
+        if !cx.now.reached(self.poll_timeout(inbox)) {
+            return;
+        }
+        self.ticks = self.ticks.saturating_add(1);
+        self.next_tick = cx.now + TICK * (1 + self.ticks / TICKS_PER_PACE).min(SLOWEST_PACE) + lag;
+        if log.is_syncing() {
+            return;
+        }
+        self.turn += 1;
+        let (own, votes) =
+            (cx.key.public(), Vec::from_iter(inbox.ballots.of_round(round).copied()));
+        // Whoever has voted for a value has entered the round, and has the proposal.
+        let informed = voters(votes.iter().filter(|signed| signed.vote.value.is_some()));
+        let fanout = if *inbox.proposers.of_round(round) == own { usize::MAX } else { FANOUT };
+        for message in &self.published {
+            let to = self.pick(cx, message, fanout, |key| !informed.contains(key));
+            log.send(cx, message.clone(), |key| to.contains(key));
+        }
+        if let Some(work) = inbox.work.clone().map(Message::Work) {
+            let may_be_quiet = is_lonely(inbox);
+            let to =
+                self.pick(cx, &work, FANOUT, |key| may_be_quiet || !inbox.callers.contains(key));
+            log.send(cx, work, |key| to.contains(key));
+        }
+        let cast = Vec::from_iter(votes.iter().filter(|signed| signed.voter == own).copied());
+        if !votes.is_empty() {
+            let few = self.pass_on(cx, log, Message::Votes(votes));
+            log.send(cx, Message::Votes(cast.clone()), |key| {
+                !cast.is_empty() && !few.contains(key)
+            });
+        }
+    }
+
+    /// Up to `fanout` of the elders that are `wanted`, from where the turn has got to. A large message has
+    /// a turn only at some ticks.
+    fn pick(
+        &self,
+        cx: &Context,
+        message: &Message,
+        fanout: usize,
+        wanted: impl Fn(&PublicKey) -> bool,
+    ) -> BTreeSet<PublicKey> {
+        let mut others = ring(cx);
+        let fanout = fanout.min(others.len());
+        let every = 1 + codec::encoded_len(message) * fanout / RESENT_BYTES_PER_TICK;
+        if fanout == 0 || !self.turn.is_multiple_of(every) {
+            return BTreeSet::new();
+        }
+        let first = self.turn / every * fanout % others.len();
+        others.rotate_left(first);
+        others.into_iter().filter(wanted).take(fanout).collect()
+    }
+}
+
+/// Whether no round has the votes of more than f elders.
+fn is_lonely(inbox: &Inbox) -> bool {
+    inbox.ballots.furthest_round().is_none()
+}
