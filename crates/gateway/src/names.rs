@@ -242,7 +242,7 @@ impl Names {
     ) -> Result<(), Error> {
         let address = name.address(self.client.network());
         let section = loop {
-            match self.client.map().await?.section(&address) {
+            match self.client.map().await?.section(&address).filter(|it| it.generation > 0) {
                 Some(section) => break section.clone(),
                 None if asked.elapsed() > FIND_WITHIN => return Ok(()),
                 // `follow` is looking it up.
