@@ -15,6 +15,7 @@ use crate::history::{
     VoteKind,
 };
 use crate::names::{StampedVersion, Version};
+use crate::network::Seating;
 use crate::notice::{
     self, BadNotice, Checkpoint, Epoch, Notices, SecondKey, StewardKey, StewardNotice,
 };
@@ -135,6 +136,15 @@ impl Cast {
     ) -> Result<(), BadNotice> {
         let proposal = notices.propose(&self.network, service, checkpoint)?;
         notices.countersign(&self.network, &self.second_key(notices), proposal)
+    }
+
+    /// `notices`, after the root has set the `seating`.
+    pub fn with_seating(&self, notices: &Notices, seating: Seating) -> Notices {
+        let mut notices = notices.clone();
+        let signed =
+            notices.amend_root(&self.network, self.root(), |it| it.seating = Some(seating));
+        signed.expect("it is the root's key");
+        notices
     }
 
     /// Another network with the same steward and founder, so that only its id tells it apart.

@@ -107,12 +107,12 @@ impl Up {
     }
 
     fn reopen(&self, home: &NetworkDir) -> Result<Roster> {
-        let params = *Steward::open(&home.steward())?.network.params();
+        let steward = Steward::open(&home.steward())?;
+        let sizes = params::Sizes::of(&steward.network, &steward.notices);
         ensure!(
-            self.params.agrees_with(&params),
-            "the network in {} has {}: delete it, or name another folder with --dir",
+            self.params.agrees_with(&sizes),
+            "the network in {} has {sizes}: delete it, or name another folder with --dir",
             typed(home.path()),
-            params::flags(&params)
         );
         let roster = Roster::load(home)?;
         let abroad = roster.settings.abroad.count;
@@ -128,7 +128,8 @@ impl Up {
     /// Those that a new network is founded with.
     fn first_settings(&self) -> Result<Settings> {
         let nodes = self.nodes.map_or(USUAL_NODES, NonZeroUsize::get);
-        let abroad = NodesAbroad::last(self.abroad.unwrap_or(0), nodes, &self.params.complete()?)?;
+        let abroad =
+            NodesAbroad::last(self.abroad.unwrap_or(0), nodes, &self.params.complete()?.params)?;
         let (zones, limits) = (self.zones, LimitFlags::default());
         Ok(Settings { nodes, gateways: 1, zones, abroad, cache_mib: None, limits })
     }

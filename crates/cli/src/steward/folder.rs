@@ -12,13 +12,14 @@ use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::notice::{List, SecondKey, StewardKey, Versions};
 use sectionstore_protocol::{
-    Genesis, Grant, Invite, Name, Network, Notices, Params, Peer, Prefix, PublicKey, Reach,
-    SecretKey, Ticket, Zone, codec,
+    Genesis, Grant, Invite, Name, Network, Notices, Peer, Prefix, PublicKey, Reach, SecretKey,
+    Ticket, Zone, codec,
 };
 
 use super::ledger::{self, Issued};
 use super::undone::Undone;
 use crate::console::note;
+use crate::params::Sizes;
 use crate::secret::{self, fresh_key};
 use crate::words;
 
@@ -136,7 +137,7 @@ impl Steward {
     pub fn found(
         dir: &Path,
         root_key: &Path,
-        params: Params,
+        sizes: Sizes,
         founder: Founder,
     ) -> Result<(Self, Invite)> {
         for dir in [dir, founder.dir] {
@@ -152,7 +153,7 @@ impl Steward {
             root: root.public(),
             steward: key.public(),
             service: service.public(),
-            params,
+            params: sizes.params,
             founder: node_key.public(),
             founder_invite: invite_key.public(),
             founder_zone: founder.zone.unwrap_or(Zone::of_ip(Some(founder.socket.ip()))),
@@ -163,7 +164,8 @@ impl Steward {
         let mut notices = Notices::default();
         notices.amend_root(&network, &root, |notice| {
             // With one elder to a section, every term is a lone one.
-            notice.founding.is_required = !founder.is_trial && params.elders > 1;
+            notice.founding.is_required = !founder.is_trial && sizes.seating.elders > 1;
+            notice.seating = sizes.noticed();
             notice.contacts = founder.contacts;
         })?;
         let ticket = Ticket { genesis, peers, notices: notices.clone() };

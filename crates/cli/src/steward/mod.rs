@@ -10,6 +10,7 @@ mod ledger;
 mod purge;
 mod refound;
 mod require;
+mod resize;
 mod revoke;
 mod rivals;
 mod root;
@@ -73,6 +74,8 @@ pub enum Command {
     Adopt(adopt::Adopt),
     /// Ask all who run an older protocol to upgrade, and print a ticket that spreads the news
     RequireProtocol(require::Args),
+    /// Change how many elders sections seat, and when they split. This needs the root key
+    Resize(resize::Args),
     /// As a last resort, give new elders to sections whose quorum is gone for good
     Refound(refound::Args),
     /// With the root key: retire the founder's key, or end the fork alarms that retired elders have caused
@@ -168,6 +171,7 @@ impl Command {
             Self::Init(init) => init.run(console),
             Self::Invite(invites) => invites.run(console),
             Self::RequireProtocol(args) => args.run(console).await,
+            Self::Resize(args) => args.run(console).await,
             Self::Relays(relays) => relays.run(console).await,
             Self::Ledger(ledger) => ledger.run(console),
             Self::Revoke(revoke) => revoke.run(console).await,
@@ -219,7 +223,7 @@ impl Init {
             SocketAddr::V6(_) => format!("[::]:{}", socket.port()),
         };
         let contact = if is_contact { " --stable-contact" } else { "" };
-        let (program, params) = (program(), params::flags(steward.network.params()));
+        let (program, params) = (program(), params::Sizes::of(&steward.network, &steward.notices));
         note(format_args!(
             "Founded network {network:.8} ({params}).\n\
              Its ticket, for all readers, is also in {dir}/{TICKET_FILE}.\n\

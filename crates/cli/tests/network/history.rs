@@ -110,6 +110,20 @@ fn the_default_section_has_19_elders_and_outlives_six_of_them_dying_at_once() ->
     Ok(())
 }
 
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_grown_default_section_has_43_elders_and_outlives_14_of_them_dying_at_once() -> Result<()> {
+    let network = start("--nodes 66 --spares 6");
+    let (load, elders) = (load(&network), network.settle_seats()?.elders());
+    assert_eq!(elders.len(), 43);
+    for elder in elders.iter().step_by(3).take(14) {
+        network.kill(&network.node(elder)?)?;
+    }
+    assert_eq!(network.settle_seats()?.elders().len(), 34);
+    assert_whole(&network, load);
+    Ok(())
+}
+
 /// Killing a process drops nothing that it has written, so only the simulator tests the fsyncs.
 #[test]
 fn s12_a_section_that_dies_all_at_once_comes_back_with_every_saved_chunk() {

@@ -133,11 +133,15 @@ impl Archive {
 }
 
 fn await_whole(shell: &Shell, program: &str, adults: usize) -> Result<()> {
+    await_seated(shell, program, adults, 7)
+}
+
+fn await_seated(shell: &Shell, program: &str, adults: usize, elders: usize) -> Result<()> {
     wait_until("all adults, and a quorum of their elders", || {
         let map = shell.script(&format!("{program} status --json --members --ticket ticket"))?;
         let section = &serde_json::from_str::<serde_json::Value>(&map)?["sections"][0];
         let count = |role: &str| section[role].as_array().map(Vec::len);
-        Ok((count("adults"), count("elders")) == (Some(adults), Some(7))
+        Ok((count("adults"), count("elders")) == (Some(adults), Some(elders))
             && section["confirmed"] == true)
     })
 }
@@ -191,4 +195,51 @@ fn a_network_of_the_last_release_is_upgraded_node_by_node_and_no_read_fails() ->
     })?;
     archive.stop("gateway", Signal::TERM)?;
     archive.examine(&shell)
+}
+
+/// One node and the gateway stay old. Three deaths would have stopped the seven elders of its genesis.
+#[test]
+fn an_upgraded_network_seats_more_elders_by_the_roots_notice_while_it_runs() -> Result<()> {
+    const GROWN: usize = 16;
+    let shell = shell_with_old_program()?;
+    let mut archive = Archive::found(&shell)?;
+    for i in 1..GROWN {
+        if i < NODES {
+            archive.stop(&node(i), Signal::TERM)?;
+        } else if i > NODES {
+            shell.script(&format!(
+                "umask 077; sectionstore steward invite --ticket ticket > invite{i}"
+            ))?;
+            let line =
+                format!("node --dir node{i} --invite invite{i} --no-page --listen 127.0.0.1:0");
+            archive.lines.insert(node(i), line);
+        }
+        archive.start(&shell, NEW, &node(i));
+        wait_for("the node", || shell.run(&format!("node status --dir node{i}")))?;
+        await_whole(&shell, OLD, NODES.max(i + 1))?;
+    }
+
+    shell.refuses("steward resize --ticket ticket --elders 4", "founded with 7 elders");
+    shell.refuses("steward resize --ticket ticket --elders 44", "up to 61");
+    shell.refuses("steward resize --ticket ticket --split-at 19", "at least merge-at");
+    let said = shell.run("steward resize --ticket ticket")?;
+    ensure!(said.contains("up to 43 elders") && said.contains("64 adults"), "{said}");
+    await_seated(&shell, OLD, GROWN, 10)?;
+
+    let sits = |i: &usize| {
+        shell.json(&format!("node status --dir node{i}")).is_ok_and(|it| it["standing"] == "Elder")
+    };
+    wait_until("all know of their seats", || Ok((1..GROWN).filter(sits).count() == 10))?;
+    for i in Vec::from_iter((1..GROWN).rev().filter(sits).take(3)) {
+        archive.stop(&node(i), Signal::KILL)?;
+    }
+    await_whole(&shell, OLD, GROWN - 3)?;
+    let link = shell.script("date | tee new | ./old put - --ticket ticket --grant grant")?;
+    shell.script(&format!("curl -sSf {}/a/{link} | cmp - new", archive.url))?;
+    read(&shell, &archive.url)?;
+    wait_until("the old node has followed", || {
+        let own: serde_json::Value = shell.script("cat node0/status.json")?.parse()?;
+        Ok(own["generation"] == shell.json("status --ticket ticket")?["sections"][0]["generation"])
+    })?;
+    wait_for("the audit", || shell.run("audit --keep kept --from-start --ticket ticket")).map(drop)
 }

@@ -54,7 +54,9 @@ impl Revocations {
 /// takedowns that nobody has must not hold up a revocation.
 pub fn due_notices(cx: &Context) -> Option<Notices> {
     let (newest, adopted) = (cx.notices, &cx.section.notices);
-    let differs = newest.amends(adopted) || newest.takes_down_otherwise(adopted);
+    let differs = newest.amends(adopted)
+        || newest.takes_down_otherwise(adopted)
+        || newest.root().seating != adopted.root().seating;
     let is_due = (newest.revokes_otherwise(adopted) || differs && newest.has_takedown_lists())
         && newest.versions().is_ahead_of(adopted.versions())
         && newest.has_revocations();

@@ -119,6 +119,7 @@ fn notices(cast: &Cast, section: &Section) -> Notices {
         least_protocol: FIRST_PROTOCOL,
         purges: 1,
         founding: Default::default(),
+        seating: None,
     };
     notices.amend_root(network, cast.root(), |notice| *notice = roots).unwrap();
     let stewards = StewardNotice {

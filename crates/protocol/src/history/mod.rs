@@ -18,6 +18,7 @@ mod numbering;
 mod refounding;
 mod revocation;
 mod rules;
+mod seats;
 mod shedding;
 mod state;
 #[cfg(test)]

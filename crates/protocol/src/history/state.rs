@@ -1,4 +1,4 @@
-//! A section at one generation: who is in it, who holds what, and who should be its elders.
+//! A section at one generation: who is in it, and who holds what.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::entry::tolerated;
 use super::{
     Ancestry, Authority, Certified, Generation, Observation, Outcome, Refounding, Seat, Slot, Term,
 };
@@ -245,64 +244,6 @@ impl State {
         !self.sealed && self.protocol <= PROTOCOL + 1 && self.adults().nth(HOLDERS - 1).is_some()
     }
 
-    /// The elders that the adults under `prefix` should have, in the order of their addresses.
-    ///
-    /// Adults rank by a hash of their address, which nobody can improve by waiting. To spread the
-    /// seats, an adult is moved back by how many adults of its zone are ahead of it beyond the
-    /// first few: f - 1, or f if two zones have most adults. Those who have been found inactive come behind everyone
-    /// else, and the most recent of them last.
-    pub fn preferred(&self, params: &Params, prefix: Prefix) -> Vec<Seat> {
-        let mut ranked: Vec<_> = self
-            .adults()
-            .filter(|(address, _)| prefix.covers(address))
-            .map(|(address, m)| {
-                (self.ranked_last.get(address), Hash::of("rank", address), address, m)
-            })
-            .collect();
-        ranked.sort_unstable_by_key(|(ranked_last, rank, ..)| (*ranked_last, *rank));
-        let tolerated = tolerated(ranked.len().min(params.elders.into()));
-        let seats_for_a_zone = seats_for_a_zone(tolerated, ranked.iter().map(|it| it.3.zone));
-
-        let mut ahead = BTreeMap::<Zone, usize>::new();
-        let mut spread: Vec<_> = ranked
-            .into_iter()
-            .map(|(ranked_last, rank, address, member)| {
-                let ahead = ahead.entry(member.zone).or_default();
-                *ahead += 1;
-                let crowding = ahead.saturating_sub(seats_for_a_zone);
-                (ranked_last, crowding, rank, Seat { address: *address, key: member.key })
-            })
-            .collect();
-        spread.sort_unstable();
-        let mut seats: Vec<_> = spread.iter().take(3 * tolerated + 1).map(|r| r.3).collect();
-        seats.sort_unstable();
-        seats
-    }
-
-    /// The elders that a handover would install, if one is due.
-    pub fn due_handover(&self, params: &Params) -> Option<Vec<Seat>> {
-        let preferred = self.preferred(params, self.prefix());
-        (!self.sealed && preferred != self.authority.seats).then_some(preferred)
-    }
-
-    /// Whether the adult at `address` has been found inactive in this very term.
-    pub fn is_ranked_last(&self, address: &Address) -> bool {
-        self.ranked_last.get(address).is_some_and(|at| *at > self.authority.since)
-    }
-
-    /// The children and their elders, if a split is due: each half has enough adults, and they cover
-    /// all of its addresses without help from the other half.
-    pub fn due_split(&self, params: &Params) -> Option<[(Prefix, Vec<Seat>); 2]> {
-        let children = self.prefix().children()?;
-        let grown = |child: &Prefix| {
-            self.adults().filter(|(address, _)| child.covers(address)).count()
-                >= params.split_at.into()
-                && self.least_coverage(*child) >= params.copies()
-        };
-        (self.prepared_merge.is_none() && children.iter().all(grown))
-            .then(|| children.map(|child| (child, self.preferred(params, child))))
-    }
-
     /// The depth to merge up to, if the section is too small and has not prepared to merge yet.
     pub fn due_merge_depth(&self, params: &Params) -> Option<u8> {
         let small = self.adults().count() < params.merge_at.into();
@@ -339,20 +280,6 @@ impl State {
             other.sealed.then(|| Observation::SiblingSealed(other.head()))
         }
     }
-}
-
-/// How many seats one zone gets while there are other candidates, given each candidate's zone.
-///
-/// With all f that are `tolerated`, the loss of that zone and one more death would stop the section.
-/// So it is one fewer, unless two zones have over three fifths of the adults. The few others would then
-/// be nearly sure of seats, and liars take care to be among those. A fork is worse than a pause.
-fn seats_for_a_zone(tolerated: usize, zones: impl Iterator<Item = Zone>) -> usize {
-    let mut sizes = BTreeMap::<Zone, usize>::new();
-    zones.for_each(|zone| *sizes.entry(zone).or_default() += 1);
-    let mut sizes = Vec::from_iter(sizes.into_values());
-    sizes.sort_unstable();
-    let (largest, all): (usize, usize) = (sizes.iter().rev().take(2).sum(), sizes.iter().sum());
-    if tolerated > 1 && largest * 5 <= all * 3 { tolerated - 1 } else { tolerated }
 }
 
 /// A state with the entry that produced it. One that comes from a peer means nothing until the

@@ -10,8 +10,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{BadNotice, Epoch, List, RoleKey};
+use crate::network::Seating;
 use crate::relays::Relay;
-use crate::{Hash, Network, PublicKey};
+use crate::{Hash, Network, Params, PublicKey};
 
 /// The content of one key's notices. Each notice replaces the one before in full.
 pub trait Series: Clone + Default + Serialize + DeserializeOwned {
@@ -69,6 +70,8 @@ pub struct RootNotice {
     pub purges: u32,
     /// What the root says of the founder's key.
     pub founding: Founding,
+    /// The sizes of sections, if they are not those in the genesis.
+    pub seating: Option<Seating>,
 }
 
 /// The root's word on the terms in which one key decided alone, as the founder's does at first.
@@ -90,6 +93,11 @@ impl Founding {
 impl RootNotice {
     /// Every party asks them all, and every ticket names them.
     pub const MAX_CONTACTS: usize = 5;
+
+    /// The sizes of sections in a network with these `params`. Sizes that cannot work count as none.
+    pub fn seating(&self, params: &Params) -> Seating {
+        self.seating.filter(|it| it.check(params).is_ok()).unwrap_or_else(|| params.into())
+    }
 }
 
 impl Series for RootNotice {

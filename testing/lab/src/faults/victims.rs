@@ -119,12 +119,12 @@ impl Victims<'_> {
 
     /// Unused invites that let the largest section split.
     fn joiners(&self) -> Vec<usize> {
-        let split_at = usize::from(self.fleet.kit.network.params().split_at);
         let largest = self.sections.iter().max_by_key(|section| section.members.len());
         let mut joiners = Vec::new();
         for (section, half) in largest.iter().flat_map(|section| {
             section.prefix().children().into_iter().flatten().map(move |half| (section, half))
         }) {
+            let split_at = usize::from(section.seating(self.fleet.kit.network.params()).split_at);
             let members = section.members.keys().filter(|member| half.covers(member)).count();
             let unused = unused(self.fleet).filter(|i| half.covers(&self.fleet.kit.address(*i)));
             joiners.extend(unused.take(split_at.saturating_sub(members)));

@@ -5,6 +5,7 @@ mod refounding;
 mod registers;
 mod revocation;
 mod rules;
+mod seats;
 mod sizes;
 mod state;
 

@@ -111,6 +111,12 @@ fn the_fullest_batch_is_within_the_limit_on_a_change_and_that_within_a_message()
     // Even if all sign, and not just a quorum.
     let signed = encoded_len(&cast.decide(&section, Change::empty()).0.certified);
     assert!(Change::MAX_BYTES + 2 * signed < crate::wire::MAX_CONTROL_BYTES);
+
+    for seats in (34..=usize::from(crate::network::Seating::MAX_ELDERS)).step_by(3) {
+        let reports = seats * (Report::most_observations(seats) * 33 + 72);
+        assert!(changes + reports + notices + Batch::MAX_PROOFS * 460 < Change::MAX_BYTES);
+        assert!(Change::MAX_BYTES + 2 * signed * seats / 31 < crate::wire::MAX_CONTROL_BYTES);
+    }
 }
 
 #[test]

@@ -130,6 +130,10 @@ fn a_state_sheds_the_least_harmful_first_and_can_always_be_absorbed() {
     let quorum = usize::from(Params::MAX_ELDERS) * 2 / 3 + 1;
     let reports = quorum * (Report::MAX_OBSERVATIONS * 33 + 70);
     assert!(State::MAX_BYTES + reports + 8 * 1024 <= Change::MAX_BYTES);
+    for seats in (34..=usize::from(crate::network::Seating::MAX_ELDERS)).step_by(3) {
+        let reports = (seats * 2 / 3 + 1) * (Report::most_observations(seats) * 33 + 70);
+        assert!(State::MAX_BYTES + reports + seats * 129 + 4096 <= Change::MAX_BYTES);
+    }
 }
 
 /// Otherwise any elder could make an entry of 115 KB out of nothing.

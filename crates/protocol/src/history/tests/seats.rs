@@ -1,0 +1,79 @@
+//! The sizes that the root's notice sets.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::network::Seating;
+
+fn adopt(cast: &Cast, section: &Section, seating: Seating) -> Section {
+    let notices = Some(Box::new(cast.with_seating(&section.notices, seating)));
+    next(cast, section, Change::Batch(Batch { notices, ..Batch::default() }))
+}
+
+fn upgrade(cast: &Cast, section: &Section) -> Section {
+    next(cast, section, cast.find(section, &[Observation::Upgraded(5)]))
+}
+
+fn seats(section: &Section) -> usize {
+    section.preferred(&Params::default(), section.prefix()).len()
+}
+
+/// A section that has just begun to go by the default seating.
+fn reseated(adults: u32) -> (Cast, Section) {
+    let (cast, section) = grown(Params::default(), adults);
+    let section = adopt(&cast, &upgrade(&cast, &section), Seating::default());
+    (cast, section)
+}
+
+#[test]
+fn seats_grow_with_two_thirds_of_the_adults_from_19_to_43() {
+    let (mut cast, mut section) = reseated(4);
+    let mut first_with = BTreeMap::new();
+    for adults in 5..=110 {
+        section = cast.grow(&section, [adults - 1]).1;
+        first_with.entry(seats(&section)).or_insert(adults);
+    }
+    assert!(first_with.keys().copied().eq((4..=43).step_by(3)));
+    let adults = Vec::from_iter(first_with.into_values());
+    assert_eq!(adults, [5, 7, 10, 13, 16, 19, 33, 38, 42, 47, 51, 56, 60, 65]);
+}
+
+#[test]
+fn a_section_goes_by_the_notice_only_once_it_has_adopted_it_and_the_rules_of_protocol_5() {
+    let (cast, old) = grown(Params::default(), 110);
+    let adopted = adopt(&cast, &old, Seating::default());
+    let outcomes = [upgrade(&cast, &old), adopted.clone(), upgrade(&cast, &adopted)]
+        .map(|it| (seats(&it), it.due_split(&Params::default()).is_some()));
+    assert_eq!(outcomes, [(19, true), (19, true), (43, false)]);
+}
+
+#[test]
+fn a_section_splits_once_each_half_has_64_adults() {
+    let (mut cast, mut section) = reseated(110);
+    while section.due_split(&Params::default()).is_none() {
+        section = cast.grow(&section, [section.members.len() as u32]).1;
+    }
+    let halves = split(&cast, &section).map(|it| (it.members.len(), it.authority.seats.len()));
+    assert_eq!(halves.iter().min(), Some(&(64, 40)));
+}
+
+#[test]
+fn no_further_seat_goes_to_an_adult_that_is_ranked_last() {
+    let (_, section) = reseated(70);
+    let with_active = |active| {
+        let mut section = section.clone();
+        let state = Arc::make_mut(&mut section.state);
+        state.ranked_last.extend(state.members.keys().skip(active).map(|address| (*address, 1)));
+        seats(&section)
+    };
+    assert_eq!([43, 42, 25, 19, 3].map(with_active), [43, 40, 25, 19, 19]);
+}
+
+#[test]
+fn sizes_that_cannot_work_count_as_none() {
+    let (cast, section) = reseated(70);
+    for (elders, split_at) in [(16, 64), (44, 64), (64, 64), (43, 19), (43, 501)] {
+        let seating = adopt(&cast, &section, Seating { elders, split_at }).seating(&<_>::default());
+        assert_eq!(seating, Seating { elders: 19, split_at: 45 });
+    }
+}
