@@ -7,6 +7,7 @@ pub mod confirmation;
 pub mod deletion;
 pub mod history;
 pub mod refounding;
+pub mod seats;
 pub mod succession;
 
 #[cfg(test)]

@@ -4,12 +4,14 @@
 //! Each second a node goes. Half of those ask to, and half are killed, whether or not their section
 //! can spare another elder. The figures of one seed are meant to be read alone, and not summed.
 
+mod drops;
 mod figures;
 mod run;
 
 use std::time::Duration;
 
 use run::Run;
+use sectionstore_protocol::network::Seating;
 use sectionstore_protocol::{Notices, Params, Ticket};
 
 use crate::{Conditions, Detail, Setup, Tally, World, millis};
@@ -39,11 +41,14 @@ pub struct Scale {
     /// Reads begun each second. There is a write for every twenty.
     #[arg(long, default_value_t = 200)]
     pub reads: usize,
-    /// Elders in a section.
-    #[arg(long, default_value_t = Params::default().elders)]
+    /// Times that a tenth of the nodes are killed at once, a minute apart, after the churn.
+    #[arg(long, default_value_t = 0)]
+    pub drops: u64,
+    /// The most elders in a section.
+    #[arg(long, default_value_t = Seating::default().elders)]
     pub elders: u8,
     /// The adults that each half needs for a split.
-    #[arg(long, default_value_t = Params::default().split_at)]
+    #[arg(long, default_value_t = Seating::default().split_at)]
     pub split_at: u16,
     /// A section with fewer adults merges.
     #[arg(long, default_value_t = Params::default().merge_at)]
@@ -78,6 +83,9 @@ impl Scale {
         run.idle();
         if self.minutes > 0 {
             self.churn(&mut run, prepare);
+        }
+        if self.drops > 0 {
+            drops::play(&mut run, self.drops);
         }
         run.end()
     }
@@ -125,9 +133,22 @@ impl Scale {
 /// As options on the command line.
 impl std::fmt::Display for Scale {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { nodes, minutes, joins, storm, reads, elders, split_at, merge_at, within_f } =
-            self;
-        write!(f, "--nodes {nodes} --minutes {minutes} --joins {joins} --storm {storm} ")?;
+        let Self {
+            nodes,
+            minutes,
+            joins,
+            storm,
+            reads,
+            drops,
+            elders,
+            split_at,
+            merge_at,
+            within_f,
+        } = self;
+        write!(
+            f,
+            "--nodes {nodes} --minutes {minutes} --joins {joins} --storm {storm} --drops {drops} "
+        )?;
         write!(f, "--reads {reads} --elders {elders} --split-at {split_at} --merge-at {merge_at}")?;
         f.write_str(if *within_f { " --within-f" } else { "" })
     }

@@ -106,7 +106,7 @@ impl Run {
         name: &str,
         seconds: u64,
         gateways: &[HostId],
-        upset: impl Fn(&mut Self, u64),
+        mut upset: impl FnMut(&mut Self, u64),
     ) {
         let (sent, mut readers) = (Sent::so_far(&self.world), Readers::new(&self.world, gateways));
         for second in 0..seconds {
@@ -137,7 +137,7 @@ impl Run {
         (0..self.scale.joins).for_each(|_| _ = self.world.add_node());
     }
 
-    fn lose_one(&mut self) {
+    pub fn lose_one(&mut self) {
         let node = self.any_node();
         if self.world.dice.bool() {
             self.kill(node);
@@ -207,7 +207,7 @@ impl Run {
     }
 
     /// Keeps a step's figures, and gives the name that they are kept under.
-    fn report(&mut self, step: &str, tally: Tally) -> String {
+    pub fn report(&mut self, step: &str, tally: Tally) -> String {
         self.steps += 1;
         let name = format!("{:>2} {step}", self.steps);
         self.tally.merge_as(&name, tally);

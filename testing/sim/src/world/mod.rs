@@ -139,6 +139,7 @@ impl World {
             cast,
             notices: Notices::default(),
         };
+        setup.seating.into_iter().for_each(|seating| world.resize(seating));
         world.found();
         world
     }

@@ -6,6 +6,7 @@
 
 use sectionstore_protocol::Notices;
 use sectionstore_protocol::lookup::Directions;
+use sectionstore_protocol::network::Seating;
 
 use super::{Event, World};
 use crate::host::Input;
@@ -39,6 +40,11 @@ impl World {
     /// Gives one running host `notices`, as its transport would.
     pub fn hand_notices(&mut self, host: HostId, notices: &Notices) {
         self.input(host, Input::Notices(notices.clone().into()));
+    }
+
+    /// Has the root set the sizes of sections.
+    pub fn resize(&mut self, seating: Seating) {
+        self.announce(&self.cast.with_seating(&self.notices, seating));
     }
 
     /// Has the root name a stable contact. Later tickets and invites name it too.

@@ -1,4 +1,4 @@
-//! Sections of the sizes that a steward gets by default. Most other scenarios use smaller ones.
+//! Sections of the sizes that 0.3.0 has by default. `seating` has the same with today's.
 
 use std::collections::BTreeSet;
 

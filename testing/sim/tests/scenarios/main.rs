@@ -34,6 +34,7 @@ mod registers;
 mod repair;
 mod replays;
 mod revocation;
+mod seating;
 mod seats;
 mod signature_checks;
 mod sizes;

@@ -131,7 +131,18 @@ fn race_a_split_and_a_handover(world: &mut World) {
 fn a_growing_network_under_churn_breaks_no_promise() {
     let (nodes, minutes, joins, storm, reads) = (240, 1, 4, 3, 20);
     let (elders, split_at, merge_at, within_f) = (13, 20, 16, true);
-    let scale = Scale { nodes, minutes, joins, storm, reads, elders, split_at, merge_at, within_f };
+    let scale = Scale {
+        nodes,
+        minutes,
+        joins,
+        storm,
+        reads,
+        drops: 0,
+        elders,
+        split_at,
+        merge_at,
+        within_f,
+    };
     for seed in 0..3 {
         let tally = scale.run_after(seed, Detail::Nothing, race_a_split_and_a_handover);
         assert!(tally.get("11 all of the churn: split: while a handover was due") > 0);
