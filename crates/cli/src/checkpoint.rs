@@ -122,8 +122,8 @@ fn report(renewed: &Renewed, counts: bool, console: Console) -> Result<()> {
     let repeated = Vec::from_iter(repeated.iter().map(ToString::to_string));
     if !repeated.is_empty() {
         note(format_args!(
-            "warning: the checkpoint repeats the last one for /{}, which has a fork alarm or may be \
-             out of date: see `status`",
+            "warning: the checkpoint repeats the last one for /{}, which has a fork alarm, may be \
+             out of date, or has shown the two signers different histories: see `status`",
             repeated.join(", /")
         ));
     }

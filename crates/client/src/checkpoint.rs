@@ -1,7 +1,6 @@
 //! Signing checkpoints. The [`Service`] proposes each, and the [`Countersigner`] checks it against a map
 //! of its own. It counts only once both have signed.
 
-use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
@@ -19,7 +18,8 @@ pub struct Renewed {
     pub number: u32,
     /// How many sections it has.
     pub sections: usize,
-    /// Those that it repeats from the last one, as they have a fork alarm or no quorum confirms them.
+    /// Those that it repeats from the last one, as they have a fork alarm, or no quorum confirms them, or the
+    /// second key doubts them.
     pub repeated: Vec<Prefix>,
 }
 
@@ -72,16 +72,16 @@ impl Service<'_> {
         if notices.root().founding.blocks_writes() {
             return Err(Error::NotSaved(WriteError::FounderNotRetired));
         }
-        let fresh = BTreeMap::from_iter(sound.iter().map(|s| (s.prefix(), s.into())));
 
         // The countersigner repeats only what it has signed. And the network's proposal may be a thief's.
         let own = last.as_ref().and_then(|last| last.service().proposal.as_ref());
         let previous = notices.service().countersigned().or(own).map(|it| &it.checkpoint);
-        let checkpoint = Checkpoint::renew(previous, &fresh)
+        let checkpoint = Checkpoint::after(previous, &sound)
             .ok_or(Error::NoCheckpoint(repeated.first().copied().unwrap_or_default()))?;
         let is_same_key = |last: &Notices| last.service_key(network).key == self.key.public();
         let used = own.filter(|_| last.as_ref().is_some_and(is_same_key)).map_or(0, |it| it.number);
-        let proposal = notices.propose_after(network, &self.key, used, checkpoint);
+        let doubtful = previous.map(|it| it.doubtful(&sound)).unwrap_or_default();
+        let proposal = notices.propose_after(network, &self.key, used, checkpoint, &doubtful);
         let proposal = proposal.map_err(Error::NoteBody)?;
         Ok((notices, Renewed::new(&proposal, repeated)))
     }
@@ -101,7 +101,9 @@ impl Service<'_> {
         else {
             return Ok(notices);
         };
-        let is_own = |it: &Proposal| it == own || it.number < own.number;
+        let is_own = |it: &Proposal| {
+            last.is_some_and(|last| last.service().proposes(it)) || it.number < own.number
+        };
         match said.proposal.is_none() && said.countersigned().is_some_and(is_own) {
             true => Ok(notices),
             false => Err(Error::ForeignCheckpoint),
@@ -138,14 +140,17 @@ impl Countersigner<'_> {
         let (sound, _) = self.scan().await?;
         self.check_map(&notices).await?;
         let previous = said.countersigned().or(own).map(|it| &it.checkpoint);
-        let proposed = &proposal.checkpoint;
-        let unfounded = audit::first_unfounded(self.client, network, &sound, previous, proposed);
-        if let Some(prefix) = unfounded.await {
-            return Err(Error::UnfoundedCheckpoint(prefix));
-        }
+        let founded =
+            audit::checkpoint::founded(self.client, network, &sound, previous, (&said, proposal));
+        let proposal = founded.await.map_err(Error::UnfoundedCheckpoint)?;
         notices.countersign(network, &self.key, proposal.clone()).map_err(Error::NoteBody)?;
         self.publish(Self::FILE, notices).await?;
-        Ok(Some(Renewed::new(proposal, Vec::new())))
+        // The staff must hear of these: a thief of the service's key could repeat a section for ever.
+        let repeated = proposal.checkpoint.points().iter().filter(|&(prefix, point)| {
+            previous.is_some_and(|last| last.points().get(prefix) == Some(point))
+                && sound.iter().all(|section| section.head() != point.head)
+        });
+        Ok(Some(Renewed::new(&proposal, repeated.map(|(prefix, _)| *prefix).collect())))
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod abroad;
 mod backlog;
+pub(crate) mod checkpoint;
 mod copies;
 mod fetch;
 mod fixity;
@@ -20,23 +21,20 @@ mod slice;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub use abroad::LackingAbroad;
 pub use copies::{Copies, CountScope, UnderReplicated};
 pub use fixity::{Fixity, Inventory, InventoryItem};
-use futures_util::{StreamExt, stream};
 pub use histories::check_histories;
 pub(crate) use member::read_list;
 use published::Published;
 pub use records::Records;
 pub use replay::{Gap, Histories, HistoryFault};
 use sectionstore_protocol::history::Section;
-use sectionstore_protocol::map::tiles;
-use sectionstore_protocol::notice::{Checkpoint, Point, Takedowns};
+use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
-use sectionstore_protocol::{Abroad, Address, Network, Notices, Prefix, PublicKey};
+use sectionstore_protocol::{Abroad, Address, Notices, Prefix, PublicKey};
 
 use crate::{Client, Error};
 
@@ -94,43 +92,6 @@ pub async fn adopted_since(
     section: &Section,
 ) -> Option<Vec<Notices>> {
     fetch::adopted_since(client, client.network(), before, section).await
-}
-
-/// The first section of `proposed` that is not at a recent point, since the `last` checkpoint, in the history
-/// of each `confirmed` section that has addresses of it. One that has others too can only be as in `last`.
-pub(crate) async fn first_unfounded(
-    nodes: &impl Nodes,
-    network: &Network,
-    confirmed: &[Section],
-    last: Option<&Checkpoint>,
-    proposed: &Checkpoint,
-) -> Option<Prefix> {
-    /// About four days' entries. A proposal is checked within minutes.
-    const RECENT: usize = 512;
-    let last = last.map(Checkpoint::points);
-    let floor = &BTreeSet::from_iter(last.iter().flat_map(|it| it.values()).map(|it| it.head));
-    let is_founded = async |prefix: Prefix, point: Point| {
-        let heirs = || confirmed.iter().filter(move |section| section.prefix().overlaps(prefix));
-        // Captured elders can invent their past, so each section speaks only for its own addresses.
-        for heir in heirs() {
-            let claim = (proposed, prefix, point);
-            if !fetch::has_stood_at(nodes, network, heir, claim, (floor, RECENT)).await {
-                return false;
-            }
-        }
-        heirs().any(|heir| heir.prefix().contains(prefix))
-            || tiles(prefix, heirs().map(|heir| heir.prefix()))
-            || last.is_some_and(|last| last.get(&prefix) == Some(&point))
-    };
-    let mut verdicts = stream::iter(proposed.points())
-        .map(async |(prefix, point)| (*prefix, is_founded(*prefix, *point).await))
-        .buffered(SECTIONS_AT_ONCE);
-    while let Some((prefix, is_founded)) = verdicts.next().await {
-        if !is_founded {
-            return Some(prefix);
-        }
-    }
-    None
 }
 
 /// The members, as an audit reaches them.

@@ -5,6 +5,7 @@ mod checkpoint;
 mod forks;
 mod founding;
 mod merge;
+mod renewal;
 #[cfg(test)]
 mod tests;
 mod trust;

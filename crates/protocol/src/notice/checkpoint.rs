@@ -57,6 +57,13 @@ impl Checkpoint {
         Self::new(points)
     }
 
+    /// The same checkpoint, but as the `last` one has it under `prefix`.
+    pub fn repeating(&self, last: &Self, prefix: Prefix) -> Self {
+        let mut fresh = self.points().clone();
+        fresh.retain(|section, _| !section.overlaps(prefix));
+        Self::renew(Some(last), &fresh).expect("the last one fills every hole")
+    }
+
     /// Every section, in the order of addresses.
     pub fn points(&self) -> &BTreeMap<Prefix, Point> {
         &self.0

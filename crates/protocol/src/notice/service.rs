@@ -3,16 +3,21 @@
 //! The service *proposes* a checkpoint. Another machine, with the *second key* and a map of its own,
 //! checks it against the sections and *countersigns* it. Both steps are notices of the service's series.
 //!
+//! A captured section can show each signer another history. So a proposal comes with a *fallback* for
+//! each section, which the second key can countersign in its place.
+//!
 //! The upper half of such a notice's number is that of the countersigned checkpoint in it, which both
 //! keys have signed. So neither key alone can take that checkpoint away, or bring an earlier one back.
 //! The lower half counts the proposals.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use super::signed::{Signed, Step};
 use super::{BadNotice, Checkpoint, Epoch, Notices, RoleKey, Series, amended};
 use crate::crypto::Statement;
-use crate::{Network, PublicKey, SecretKey, Signature};
+use crate::{Network, Prefix, PublicKey, SecretKey, Signature, codec};
 
 /// What the service's two keys say.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +25,14 @@ pub struct ServiceNotice {
     /// What waits for the second key. Nobody else goes by it.
     pub proposal: Option<Proposal>,
     pub(super) countersigned: Option<Countersigned>,
+    fallbacks: Vec<Fallback>,
+}
+
+/// The service's signature on its proposal as that would be if it repeated the last checkpoint under one prefix.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Fallback {
+    repeated: Prefix,
+    signature: Signature,
 }
 
 /// A checkpoint with the first of its signatures.
@@ -77,9 +90,25 @@ impl SecondKey {
 }
 
 impl ServiceNotice {
+    /// Whether `it` is this notice's proposal, or one of its fallbacks.
+    pub fn proposes(&self, it: &Proposal) -> bool {
+        let mut fallbacks = self.fallbacks.iter().filter(|own| own.signature == it.signature);
+        self.proposal.as_ref() == Some(it)
+            || fallbacks.any(|own| self.fallback(own.repeated).as_ref() == Some(it))
+    }
+
     /// The last proposal that has been countersigned.
     pub fn countersigned(&self) -> Option<&Proposal> {
         self.countersigned.as_ref().map(|it| &it.proposal)
+    }
+
+    /// What the service has signed in case the second key doubts `section` in its proposal.
+    pub fn fallback(&self, section: Prefix) -> Option<Proposal> {
+        let Proposal { checkpoint, number, .. } = self.proposal.as_ref()?;
+        let covering = self.fallbacks.iter().filter(|it| it.repeated.contains(section));
+        let Fallback { repeated, signature } = covering.max_by_key(|it| it.repeated.depth())?;
+        let checkpoint = checkpoint.repeating(self.checkpoint()?, *repeated);
+        Some(Proposal { checkpoint, number: *number, signature: *signature })
     }
 
     /// The checkpoint that counts.
@@ -122,25 +151,39 @@ impl Notices {
         key: &SecretKey,
         checkpoint: Checkpoint,
     ) -> Result<Proposal, BadNotice> {
-        self.propose_after(network, key, 0, checkpoint)
+        self.propose_after(network, key, 0, checkpoint, &BTreeSet::new())
     }
 
     /// The same for a service whose `own` last proposal may have been outbid by the countersigning of an
     /// earlier one. If it used a number again, the second key could put an old proposal above a new one.
+    /// It signs a fallback for each of the prefixes in `doubtful`, as far as the notice has room.
     pub fn propose_after(
         &mut self,
         network: &Network,
         key: &SecretKey,
         own: u32,
         checkpoint: Checkpoint,
+        doubtful: &BTreeSet<Prefix>,
     ) -> Result<Proposal, BadNotice> {
         let (signer, mut last) = (self.service_key(network), self.service.clone());
         last.version.number += u64::from(own.saturating_sub(last.version.number as u32));
         let number = (last.version.number as u32).checked_add(1);
         let number = number.ok_or(BadNotice::Exhausted(ServiceNotice::SIGNER))?;
-        let standing = Standing(signer.epoch, number, &checkpoint);
-        let proposal = Proposal { signature: network.sign(key, &standing), number, checkpoint };
-        let change = |notice: &mut ServiceNotice| notice.proposal = Some(proposal.clone());
+        let sign = |it: &Checkpoint| network.sign(key, &Standing(signer.epoch, number, it));
+        let proposal = Proposal { signature: sign(&checkpoint), number, checkpoint };
+        let fallback = |&repeated: &Prefix| {
+            let checkpoint = proposal.checkpoint.repeating(last.content.checkpoint()?, repeated);
+            Some(Fallback { repeated, signature: sign(&checkpoint) })
+        };
+        let change = |notice: &mut ServiceNotice| {
+            (notice.proposal, notice.fallbacks) = (Some(proposal.clone()), Vec::new());
+            // The list's length takes up to two bytes more.
+            let mut bytes = codec::encoded_len(notice) + 2;
+            notice.fallbacks.extend(doubtful.iter().filter_map(fallback).take_while(|it| {
+                bytes += codec::encoded_len(it);
+                bytes <= ServiceNotice::MAX_BYTES
+            }));
+        };
         let service = amended(network, &last, signer, key, Step::Minor, change)?;
         let fault = self.merge_checked(network, &Self { service, ..Self::default() }).1;
         fault.map_or(Ok(proposal), Err)
@@ -159,7 +202,7 @@ impl Notices {
             network.sign(secret, &Standing(epoch, proposal.number, &proposal.checkpoint));
         let countersigned =
             Some(Countersigned { proposal, key: secret.public(), vouched: *vouched, signature });
-        let content = ServiceNotice { proposal: None, countersigned };
+        let content = ServiceNotice { countersigned, ..ServiceNotice::default() };
         let service = Signed::new(network, secret, epoch, number, &content);
         self.merge_checked(network, &Self { service, ..Self::default() }).1.map_or(Ok(()), Err)
     }

@@ -2,8 +2,10 @@
 
 use sectionstore_protocol::Hash;
 use sectionstore_protocol::lookup::ProofChain;
+use sectionstore_protocol::notice::{Checkpoint, Point};
 
 use super::*;
+use crate::audit::checkpoint::{first_unfounded, founded};
 
 fn checkpoint(sections: &[Section]) -> Checkpoint {
     Checkpoint::new(sections.iter().map(|it| (it.prefix(), it.into())).collect()).unwrap()
@@ -126,9 +128,8 @@ async fn a_captured_section_bears_out_no_point_for_the_addresses_of_another() {
     }
 }
 
-/// Open: journal/bug-stolen-keys-and-many-sources.md. The half that keeps its last point has no quorum just then.
+/// The half that keeps its last point has no quorum just then.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it keeps new parties out")]
 async fn no_mix_of_true_points_is_countersigned_while_one_section_is_unconfirmed() {
     let (story, moments) = moments();
     let (last, now) = (&moments[1], moments.last().unwrap());
@@ -139,12 +140,11 @@ async fn no_mix_of_true_points_is_countersigned_while_one_section_is_unconfirmed
 
 /// What an honest service proposes after `last`, if a quorum confirms only these sections.
 fn renewed(last: &Checkpoint, confirmed: &[Section]) -> Checkpoint {
-    let fresh = confirmed.iter().map(|it| (it.prefix(), it.into())).collect();
-    Checkpoint::renew(Some(last), &fresh).unwrap()
+    Checkpoint::after(Some(last), confirmed).unwrap()
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_honest_proposal_is_countersigned_whichever_section_is_unconfirmed_if_it_lets_new_parties_in()
+async fn an_honest_proposal_is_countersigned_whichever_section_is_unconfirmed_and_lets_new_parties_in()
  {
     let (story, moments) = moments();
     for (at, now) in moments.iter().enumerate() {
@@ -152,7 +152,7 @@ async fn an_honest_proposal_is_countersigned_whichever_section_is_unconfirmed_if
             for confirmed in [&now[..], &now[..1], &now[1..]] {
                 let it = renewed(&last, confirmed);
                 let is_signed = story.bears_out(confirmed, Some(&last), &it).await;
-                assert!(is_signed || !lets_in(&story, &it, now), "{it:?} after {last:?}");
+                assert!(is_signed && lets_in(&story, &it, now), "{it:?} after {last:?}");
             }
         }
     }
@@ -171,25 +171,62 @@ async fn an_honest_proposal_is_countersigned_after_a_re_founding() {
     }
 }
 
-/// Open: journal/bug-stolen-keys-and-many-sources.md. It confirms one entry to the service, and its rival to the
-/// second signer.
+impl Story {
+    /// The checkpoint that a new party has after both signers have run, each `shown` other sections.
+    async fn signed(&self, last: &Checkpoint, shown: [&[Section]; 2]) -> Option<Checkpoint> {
+        let (cast, network, mut notices) = (&self.cast, &self.cast.network, Notices::default());
+        cast.sign_checkpoint(&mut notices, cast.service(), last.clone()).unwrap();
+        let (proposed, doubtful) = (renewed(last, shown[0]), last.doubtful(shown[0]));
+        let proposal =
+            notices.propose_after(network, cast.service(), 0, proposed, &doubtful).unwrap();
+        let honest = |section: &Section, _, request: Request| self.answer(section, &request);
+        let said = notices.service().clone();
+        let chosen =
+            founded(&honest, network, shown[1], Some(last), (&said, &proposal)).await.ok()?;
+        assert!(said.proposes(&chosen), "the service takes its key for stolen");
+        notices.countersign(network, &cast.second_key(&notices), chosen).unwrap();
+        Notices::newest(network, [&notices]).service().checkpoint().cloned()
+    }
+}
+
+/// It confirms one entry to the service, and its rival to the second signer. It may also claim to have
+/// split from the other only now.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sound section gets no checkpoint")]
 async fn a_captured_section_blocks_no_checkpoint_of_the_others() {
     let (mut story, root) = Story::begin();
     let halves = story.split(&root);
     let (last, sound) = (checkpoint(&halves), story.decide(&halves[1], Change::empty()).remove(0));
     let shown = [story.decide(&halves[0], Change::empty()).remove(0), sound.clone()];
-    let (proposed, rival) = (renewed(&last, &shown), story.prepare_merge(&halves[0]));
-    assert!(story.bears_out(&shown, Some(&last), &proposed).await);
-    let is_signed = story.bears_out(&[rival, sound], Some(&last), &proposed).await;
-    assert!(is_signed, "the sound section gets no checkpoint");
+    assert_eq!(story.signed(&last, [&shown, &shown]).await, Some(checkpoint(&shown)));
+    let mut views = [shown, [story.prepare_merge(&halves[0]), sound.clone()]];
+    for later in [0, 1000] {
+        for [captured, _] in &mut views {
+            std::sync::Arc::make_mut(&mut captured.state).splits[0].1 += later;
+        }
+        let signed = story.signed(&last, [&views[0], &views[1]]).await;
+        let expected = Some(checkpoint(&[halves[0].clone(), sound.clone()]));
+        assert_eq!(signed, expected, "the sound section gets no checkpoint");
+    }
 }
 
-/// Open: journal/bug-stolen-keys-and-many-sources.md. The service repeats the point from before the split, which
-/// the half that lives soon no longer bears out. One such point holds up the whole checkpoint.
+/// Open: journal/checkpoint-fallbacks.md. A fallback leaves out one section.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "no checkpoint is countersigned")]
+async fn two_captured_sections_block_no_checkpoint_of_the_others() {
+    let (mut story, root) = Story::begin();
+    let mut before = story.split(&root);
+    let (entries, grown) = story.cast.grow(&before.remove(1), 1000..1080);
+    story.entries.extend(entries);
+    before.extend(story.split(&grown));
+    let shown = Vec::from_iter(before.iter().flat_map(|it| story.decide(it, Change::empty())));
+    let rivals =
+        [story.prepare_merge(&before[0]), story.prepare_merge(&before[1]), shown[2].clone()];
+    let signed = story.signed(&checkpoint(&before), [&shown, &rivals]).await;
+    assert!(signed.is_some(), "no checkpoint is countersigned");
+}
+
+/// The service repeats the point from before the split, which the half that lives soon no longer bears out.
+#[tokio::test(start_paused = true)]
 async fn a_half_that_is_lost_after_a_split_blocks_no_checkpoint() {
     let (mut story, root) = Story::begin();
     let (last, mut alive) = (checkpoint(std::slice::from_ref(&root)), story.split(&root));
