@@ -42,7 +42,7 @@ By someone who did not write it.
 | 0.2.0 with 1 MiB chunks, and lengths on both sides of 16 KiB and 1 MiB | Every file was right. |
 | An old backup beside a newer folder without its journal | **Version 2 was written as the newest, with no word of version 3.** |
 | A second run with newer folders | **A removed file stayed in the newest version.** It is now moved to the version that last had it. |
-| A second run with folders that know of a withdrawal | **The file stays, and is not named.** Still so. |
+| A second run with folders that know of a withdrawal | **The file stayed, and was not named.** It is now deleted and named. |
 | A journal that cannot be read | **The note advised moving it away,** though a running node's may only have been read in mid-write. |
 | A reader of 48 lines in Python, from the page's formats alone | It read names, indexed folders, a file with manifests, and 0.2.0. The page lacked registers, and the jump in numbers. |
 
@@ -55,5 +55,5 @@ For a signed version beyond a journal's word, the options were:
 | Compare its time with the journal's | No. Copies lose their times, and the version's is the publisher's word. |
 | Keep the journal's word, and name and write the other too | Chosen. The folders cannot tell which is right, and the staff can. |
 
-`get` passes over a file that is whole, so it never learns that the file is withdrawn. `rescue` deletes nothing in `OUT`, and the page says to make the last run into an empty one.
-The expected failure is `a_second_run_names_what_the_first_should_not_have_written`.
+`get` passed over a file that is whole, so it never learned that the file is withdrawn. It now shows the source each chunk that it has hashed, which costs no further read. `rescue` then deletes the file.
+It deletes only files whose bytes are exactly the withdrawn record's, so nothing of the user's goes, and `--include-withdrawn` writes them again. Only naming the file would have left a leak under the defaults.

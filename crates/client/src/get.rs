@@ -304,11 +304,16 @@ impl Get<'_> {
         let hidden = path.with_file_name(format!("{start}{name:.16}{end}"));
 
         let room = self.window.admit(link.bytes).await;
-        let wanted = link.clone();
+        let (wanted, source) = (link.clone(), self.reader.source.clone());
         let opened = blocking(move || {
+            let mut refusal = None;
+            let note = |chunk| refusal = refusal.take().or_else(|| source.may_keep(chunk).err());
             let whole = plain_file_bytes(&path)? == Some(wanted.bytes)
-                && scan::link_of(&path, shape)? == wanted;
-            (!whole).then(|| Partial::open(path, hidden)).transpose()
+                && scan::link_of(&path, shape, note)? == wanted;
+            match whole {
+                true => refusal.map_or(Ok(None), Err),
+                false => Partial::open(path, hidden).map(Some),
+            }
         });
         let Some(partial) = opened.await?.map(Arc::new) else {
             self.meter.advance(link.bytes);

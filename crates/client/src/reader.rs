@@ -49,6 +49,11 @@ pub trait ChunkSource: Send + Sync {
     fn read_manifest(&self, address: Address) -> BoxFuture<'_, Result<Bytes, Error>> {
         self.read(address, Some(0..manifest::MAX_BYTES as u32 + 1), 0)
     }
+
+    /// Fails if a file with this chunk must not count as fetched, although it is on the disk already.
+    fn may_keep(&self, _address: Address) -> Result<(), Error> {
+        Ok(())
+    }
 }
 
 /// Turns links into files and folders.

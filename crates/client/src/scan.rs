@@ -128,10 +128,16 @@ impl Tree {
     }
 }
 
-/// The link that the file at `path` would get.
-pub(crate) fn link_of(path: &Path, shape: Shape) -> Result<FileLink, Error> {
+/// The link that the file at `path` would get. `note` sees each of its chunks.
+pub(crate) fn link_of(
+    path: &Path,
+    shape: Shape,
+    mut note: impl FnMut(Address),
+) -> Result<FileLink, Error> {
     let version = FileIdentity::of(&fs::metadata(path).map_err(Error::at(path))?);
-    cut_file(path, version, shape, &mut |chunk| Ok(Address::of_chunk(&chunk)))
+    cut_file(path, version, shape, &mut |chunk| {
+        Ok(Address::of_chunk(&chunk)).inspect(|it| note(*it))
+    })
 }
 
 /// Emits nothing of a file that is no longer as it was `listed`.

@@ -194,14 +194,16 @@ fn an_old_journal_hides_no_later_version_and_a_second_run_mixes_no_versions() ->
 }
 
 #[test]
-#[should_panic(expected = "a withdrawn file of an earlier run is not named")]
-fn a_second_run_names_what_the_first_should_not_have_written() {
-    let shell = unpack("bbedf5e5").unwrap();
-    shell.script("mkdir bare; cp -r node/chunks bare; sectionstore rescue bare -o out").unwrap();
-    let report = shell.json("rescue bare node -o out").unwrap();
-    let withdrawn = paths(&report["withdrawn"]);
-    assert!(
-        withdrawn == ["out/census/1911/private"],
-        "a withdrawn file of an earlier run is not named: {withdrawn:?}"
-    );
+fn a_second_run_takes_back_what_the_first_should_not_have_written() -> Result<()> {
+    let shell = unpack("bbedf5e5")?;
+    shell.script("mkdir bare; cp -r node/chunks bare; sectionstore rescue bare -o out")?;
+    shell.script("test -e out/census/1911/private")?;
+    let report = shell.json("rescue bare node -o out")?;
+    assert_eq!(paths(&report["withdrawn"]), ["out/census/1911/private"]);
+    shell.script("sectionstore rescue bare node -o fresh && diff -r out fresh")?;
+
+    // A file of the user's own in its place is no copy of it.
+    shell.script("echo mine >out/census/1911/private; sectionstore rescue bare node -o out")?;
+    assert_eq!(shell.script("cat out/census/1911/private")?, "mine");
+    Ok(())
 }

@@ -3,6 +3,8 @@
 //! The names come first, then what the registers list, then what the [search](crate::adopt) finds by its
 //! manifests, and last each chunk that nothing names. Every file is verified, and appears only when whole.
 
+mod withdrawn;
+
 use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::ops::Range;
@@ -15,6 +17,7 @@ use futures_util::{StreamExt, stream};
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::{Address, Name};
 
+use self::withdrawn::take_back;
 use crate::adopt::stock::{Mark, Stock, Stored};
 use crate::adopt::strays::Search;
 use crate::cover::lock;
@@ -31,6 +34,9 @@ const WINDOW_BYTES: usize = 16 << 20;
 /// The differences between two versions that are kept in memory. Beyond, the older is written whole.
 const MOST_DIFFERENCES: u64 = 1 << 20;
 
+/// Says whether a chunk is withdrawn or purged.
+pub type IsWithdrawn = Arc<dyn Fn(&Address) -> bool + Send + Sync>;
+
 /// The chunks to rescue records from, and what is known of them.
 pub struct Rescue {
     /// Gives each chunk verified, or else [`Error::Unavailable`].
@@ -40,7 +46,7 @@ pub struct Rescue {
     /// Records that are known to have been saved.
     pub links: Vec<Link>,
     /// The chunks to leave out.
-    pub is_withdrawn: Arc<dyn Fn(&Address) -> bool + Send + Sync>,
+    pub is_withdrawn: IsWithdrawn,
 }
 
 /// What a rescue reports as it goes.
@@ -114,11 +120,19 @@ impl Rescue {
         let mut loose = Vec::new();
         for chunk in stock.chunks()? {
             let Stored { address, len, .. } = chunk?;
-            if !stock.is(&address, Mark::Opened) && !stock.is(&address, Mark::Data) {
+            let is_loose = !stock.is(&address, Mark::Opened) && !stock.is(&address, Mark::Data);
+            if is_loose || (self.is_withdrawn)(&address) {
                 // A chunk of which no copy is sound is reported under the length that its file has.
                 let read = self.source.read(address, None, 0).await;
                 let bytes = read.map_or(len.max(1).into(), |bytes| bytes.len() as u64);
-                loose.push(by_link(&Link::File(FileLink { bytes, top: vec![address] })));
+                let entry = by_link(&Link::File(FileLink { bytes, top: vec![address] }));
+                if is_loose {
+                    loose.push(entry);
+                } else {
+                    // It may have been loose in a run with fewer folders.
+                    let record = (&entry.link, &*out.join(&entry.name));
+                    take_back(&reader, &self.is_withdrawn, record, Path::new("")).await?;
+                }
             }
             if loose.len() == BATCH {
                 writer.all(out, std::mem::take(&mut loose), Kind::Loose).await?;
@@ -296,6 +310,9 @@ impl Writer<'_> {
         for left_out in left_out {
             let within = left_out.strip_prefix(&top).unwrap_or(&left_out);
             let cause = self.cause(&reader, link, within).await;
+            if matches!(cause, Cause::Withdrawn) {
+                take_back(self.reader, &self.rescue.is_withdrawn, (link, &top), within).await?;
+            }
             (self.report)(Event::LeftOut(path.join(within).components().collect(), cause));
         }
         Ok(())
@@ -329,7 +346,7 @@ impl Writer<'_> {
 /// [`Reader::get`] goes on past what is taken down. So this source calls a missing chunk that too.
 struct Passing {
     source: Arc<dyn ChunkSource>,
-    is_withdrawn: Arc<dyn Fn(&Address) -> bool + Send + Sync>,
+    is_withdrawn: IsWithdrawn,
     /// Those of a made-up folder.
     pages: HashMap<Address, Bytes>,
 }
@@ -346,11 +363,13 @@ impl ChunkSource for Passing {
         len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
-            if (self.is_withdrawn)(&address) {
-                return Err(Error::TakenDown(address));
-            }
+            self.may_keep(address)?;
             self.source.read(address, range, len).await.map_err(|_| Error::TakenDown(address))
         })
+    }
+
+    fn may_keep(&self, address: Address) -> Result<(), Error> {
+        if (self.is_withdrawn)(&address) { Err(Error::TakenDown(address)) } else { Ok(()) }
     }
 
     fn read_manifest(&self, address: Address) -> BoxFuture<'_, Result<Bytes, Error>> {

@@ -1,0 +1,56 @@
+//! Deleting what an earlier rescue has written, before any folder told it of the withdrawal.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use futures_util::StreamExt;
+use sectionstore_os::names;
+
+use super::{IsWithdrawn, slashed};
+use crate::error::blocking;
+use crate::{Error, Link, Reader, scan};
+
+/// Deletes the withdrawn files at and below `within`, of the record `link` that is written at `top`.
+/// A file goes only if it has exactly the record's bytes, so nothing of the user's own does.
+pub(super) async fn take_back(
+    reader: &Reader,
+    is_withdrawn: &IsWithdrawn,
+    (link, top): (&Link, &Path),
+    within: &Path,
+) -> Result<(), Error> {
+    let refuses = is_withdrawn.clone();
+    let public = (reader.clone())
+        .with_filter(move |it| if refuses(&it) { Err(Error::TakenDown(it)) } else { Ok(()) });
+    let mut todo = vec![(slashed(within), PathBuf::from_iter(top.join(within).components()))];
+    let mut folders = Vec::new();
+    while let Some((path, on_disk)) = todo.pop() {
+        let Ok(found) = fs::symlink_metadata(&on_disk) else { continue };
+        let is_hidden = matches!(public.resolve(link, &path).await, Err(Error::TakenDown(_)));
+        match reader.resolve(link, &path).await {
+            Ok(Link::File(file)) if found.is_file() => {
+                let (shape, is_withdrawn) = (reader.shape(), is_withdrawn.clone());
+                blocking(move || {
+                    let mut must_go = is_hidden;
+                    let its = scan::link_of(&on_disk, shape, |it| must_go |= is_withdrawn(&it))?;
+                    match must_go && its == file {
+                        true => fs::remove_file(&on_disk).map_err(Error::at(&on_disk)),
+                        false => Ok(()),
+                    }
+                })
+                .await?;
+            }
+            Ok(Link::Folder(folder)) if found.is_dir() => {
+                let mut entries = reader.list(&folder);
+                while let Some(Ok(entry)) = entries.next().await {
+                    let path = format!("{path}/{}", entry.name).trim_start_matches('/').to_owned();
+                    todo.extend(names::to_disk(entry.name).map(|name| (path, on_disk.join(name))));
+                }
+                folders.extend(is_hidden.then_some(on_disk));
+            }
+            _ => {}
+        }
+    }
+    // Their names are withdrawn too. One that still holds a file of the user's stays.
+    folders.iter().rev().for_each(|folder| drop(fs::remove_dir(folder)));
+    Ok(())
+}
