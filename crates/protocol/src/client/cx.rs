@@ -14,7 +14,7 @@ use super::speeds::{CallCost, Speeds};
 use super::stragglers::Stragglers;
 use crate::crypto::Nonces;
 use crate::history::{Member, Role, Section, Tip};
-use crate::io::{CallId, CallResult, Outbox, back_off};
+use crate::io::{CallId, CallResult, Outbox, Part, back_off};
 use crate::lookup::{LookupError, Resolver, StableContacts};
 use crate::map::Map;
 use crate::wire::Request;
@@ -224,7 +224,7 @@ impl Cx<'_> {
     fn send(&mut self, to: PublicKey, request: Request, len: u32, timeout: Duration) -> CallId {
         let known = self.map().tip(&self.op.address);
         let peer = self.shared.resolver.book().peer(to);
-        let id = self.shared.out.call(peer, known, request, timeout);
+        let id = self.shared.out.call(Part::Client, peer, known, request, timeout);
         let load = self.shared.speeds.begin(self.shared.now, to, id, len);
         self.op.calls.insert(id, Sent { to, at: self.shared.now, load });
         self.shared.callers.insert(id, self.id);

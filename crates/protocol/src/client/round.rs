@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use super::proof::Confirmed;
 use crate::history::{Generation, SeatIndex, Section, Tip};
-use crate::io::{CallId, CallResult, Outbox};
+use crate::io::{CallId, CallResult, Outbox, Part};
 use crate::lookup::Resolver;
 use crate::wire::{Confirmation, Forwarded, Reply, Request, Response};
 use crate::{Address, Hash, Network, PublicKey, Signature, Time};
@@ -127,7 +127,7 @@ impl Round {
             Some(via) => (via, Request::Forward { to: ask.elder, request }),
         };
         let (peer, known) = (rcx.resolver.book().peer(callee), self.latest.section.tip());
-        let id = rcx.out.call(peer, known, request, timeout);
+        let id = rcx.out.call(Part::Client, peer, known, request, timeout);
         self.calls.insert(id, ask);
         id
     }

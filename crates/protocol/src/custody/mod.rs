@@ -63,7 +63,7 @@ use crate::chunk::{Chunk, footprint};
 use crate::crypto::Nonces;
 use crate::disk::{DiskResult, Done, VoucherId};
 use crate::history::{Generation, Intent, Join, Section};
-use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
+use crate::io::{CallId, CallResult, Context, DiskId, Origin, Part, RequestId, earliest};
 use crate::voucher::{MAX_VOUCHED, Voucher};
 use crate::wire::custody::{PAGE, Request, Response, Stats};
 use crate::wire::{self, Refusal};
@@ -372,7 +372,12 @@ impl Custody {
             if seat.key == own {
                 self.refusers.complaint(cx, own, holder, chunk);
             } else {
-                cx.call(seat.key, Request::Complain { holder, chunk }.into(), COMPLAINT_TIMEOUT);
+                cx.call(
+                    Part::Custody,
+                    seat.key,
+                    Request::Complain { holder, chunk }.into(),
+                    COMPLAINT_TIMEOUT,
+                );
             }
         }
     }

@@ -8,7 +8,7 @@ use super::catalog::{Catalog, Known};
 use super::flags::{Flag, Flags};
 use crate::abroad::{Abroad, COPIES_ABROAD};
 use crate::history::{Generation, Role, State};
-use crate::io::{CallId, Context};
+use crate::io::{CallId, Context, Part};
 use crate::network::HOLDERS;
 use crate::share::{Share, overlapping_adults};
 use crate::wire::Request;
@@ -64,7 +64,7 @@ impl Neighbour {
     pub fn call(&self, cx: &mut Context, request: impl Into<Request>, timeout: Duration) -> CallId {
         let known = cx.book.get(&self.peer.key).map(|contact| &contact.peer);
         let peer = known.unwrap_or(&self.peer).clone();
-        cx.out.call(peer, cx.section.tip(), request.into(), timeout)
+        cx.out.call(Part::Custody, peer, cx.section.tip(), request.into(), timeout)
     }
 
     pub fn answers(&self) -> bool {

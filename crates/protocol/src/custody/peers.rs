@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::history::{Generation, Section, Tip};
-use crate::io::{CallId, CallResult, Context};
+use crate::io::{CallId, CallResult, Context, Part};
 use crate::wire::{Reply, Request, Response};
 use crate::{Address, Peer, PublicKey, Time};
 
@@ -81,7 +81,7 @@ impl Provers {
     ) -> CallId {
         let foreign = self.foreign.iter().find_map(|foreign| foreign.peers.get(&key));
         let peer = foreign.cloned().unwrap_or_else(|| cx.book.peer(key));
-        cx.out.call(peer, tip, request.into(), timeout)
+        cx.out.call(Part::Custody, peer, tip, request.into(), timeout)
     }
 
     /// Learns from the end of such a call.

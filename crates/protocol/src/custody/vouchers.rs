@@ -12,7 +12,7 @@ use super::neighbours::{Neighbour, Neighbours};
 use super::storage::Storage;
 use crate::disk::{DiskOp, Record, VoucherId};
 use crate::history::Join;
-use crate::io::{CallId, CallResult, Context, back_off, earliest, said};
+use crate::io::{CallId, CallResult, Context, Part, back_off, earliest, said};
 use crate::voucher::{MAX_VOUCHED, Voucher};
 use crate::wire::custody::{Request, Response, TIME_TO_LIST};
 use crate::{Address, Hash, Prefix, PublicKey, Time, wire};
@@ -202,7 +202,12 @@ impl Vouchers {
         for (key, chunks) in questions {
             let timeout = TIMEOUT + TIME_TO_LIST * 2 * chunks.len() as u32;
             for chunks in chunks.chunks(MAX_VOUCHED) {
-                let call = cx.call(key, Request::Vouch { chunks: chunks.to_vec() }.into(), timeout);
+                let call = cx.call(
+                    Part::Custody,
+                    key,
+                    Request::Vouch { chunks: chunks.to_vec() }.into(),
+                    timeout,
+                );
                 self.calls.insert(call, (key, chunks.to_vec()));
             }
         }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::history::{Observation, Section};
-use crate::io::{CallId, CallResult, Context};
+use crate::io::{CallId, CallResult, Context, Part};
 use crate::map::Map;
 use crate::wire::{NoteBody, Request};
 use crate::{Address, Prefix, PublicKey, Time};
@@ -86,7 +86,8 @@ impl MergeCoordinator {
         if other.prepared_merge.is_none_or(|prepared| prepared > depth) {
             elders.for_each(|elder| cx.out.notify(elder, NoteBody::Merge));
         } else if cx.section.merge_observation(other) == Some(Observation::SiblingWaits) {
-            let ping = |elder| cx.out.call(elder, other.tip(), Request::Ping, PING_TIMEOUT);
+            let ping =
+                |elder| cx.out.call(Part::Elder, elder, other.tip(), Request::Ping, PING_TIMEOUT);
             self.pings = elders.map(ping).collect();
             self.missing = Some(other.authority.quorum());
         }

@@ -28,7 +28,7 @@ use super::walk::CALL_TIMEOUT;
 use crate::contact::{Book, NodeInfo};
 use crate::disk::{DiskOp, Record};
 use crate::history::{Section, Tip};
-use crate::io::{CallId, CallResult, Context, back_off};
+use crate::io::{CallId, CallResult, Context, Part, back_off};
 use crate::wire::{Reply, Request, Response};
 use crate::{Address, Peer, Prefix, Time};
 
@@ -179,11 +179,6 @@ impl RoutingTable {
         self.schedule();
     }
 
-    /// Whether the call is a refresh.
-    pub fn awaits(&self, id: CallId) -> bool {
-        self.caller(id).is_some()
-    }
-
     /// Takes the result of a refresh.
     pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
         let Some(index) = self.caller(id) else { return };
@@ -222,7 +217,16 @@ impl RoutingTable {
             route.failures = route.failures.saturating_add(whom.is_none().into());
             route.call = whom.map(|node| {
                 let request = Request::FindNode(route.target);
-                (cx.out.call(node.peer.clone(), Tip::default(), request, CALL_TIMEOUT), node)
+                (
+                    cx.out.call(
+                        Part::Routes,
+                        node.peer.clone(),
+                        Tip::default(),
+                        request,
+                        CALL_TIMEOUT,
+                    ),
+                    node,
+                )
             });
         }
         self.schedule();

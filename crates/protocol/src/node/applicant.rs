@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::history::{Invalid, Join};
-use crate::io::{CallId, Context};
+use crate::io::{CallId, Context, Part};
 use crate::wire::{Refusal, Request, Response};
 use crate::{Contact, Invite, PublicKey, Time, Zone};
 
@@ -64,7 +64,7 @@ impl Applicant {
         let request = Request::Join(Box::new((join, contact.clone())));
         let elders = section.authority.seats.iter().filter(|seat| seat.key != contact.peer.key);
         self.calls = elders
-            .map(|seat| (cx.call(seat.key, request.clone(), ASK_TIMEOUT), seat.key))
+            .map(|seat| (cx.call(Part::Phase, seat.key, request.clone(), ASK_TIMEOUT), seat.key))
             .collect();
         (self.noted, self.unanswered) = (false, self.unanswered.saturating_add(1));
         self.missing = section.authority.quorum().min(self.calls.len());

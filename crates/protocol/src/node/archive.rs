@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use crate::disk::{DiskOp, DiskResult, Done, Position, Record};
 use crate::history::{Change, Entry, Section};
-use crate::io::{CallId, CallResult, Context, DiskId, Origin, Party, RequestId};
+use crate::io::{CallResult, Context, DiskId, Origin, Part, Party, RequestId};
 use crate::lookup::RoutingTable;
 use crate::wire::{MAX_CONTROL_BYTES, Refusal, Reply, Request, Response, fitting};
 use crate::{Hash, Peer, PublicKey, Time};
@@ -53,7 +53,7 @@ enum Task {
     Waiting(Time),
     /// Is it on disk after all?
     Checking(Hash, DiskId),
-    Fetching(Hash, CallId),
+    Fetching(Hash),
 }
 
 #[derive(Debug)]
@@ -217,8 +217,8 @@ impl Archive {
             self.fill(cx, last, Vec::new());
         } else if let Some(peer) = self.source(cx, routes, rng) {
             let request = Request::Entries { last, max_bytes: self.page_bytes };
-            self.task =
-                Task::Fetching(last, cx.out.call(peer, cx.section.tip(), request, FETCH_TIMEOUT));
+            cx.out.call(Part::Archive, peer, cx.section.tip(), request, FETCH_TIMEOUT);
+            self.task = Task::Fetching(last);
         } else {
             self.retry(cx.now);
         }
@@ -250,13 +250,9 @@ impl Archive {
         rng.choice(peers)
     }
 
-    pub fn awaits(&self, id: CallId) -> bool {
-        matches!(self.task, Task::Fetching(_, own) if own == id)
-    }
-
     /// Gives the entries that have come and are sound.
     pub fn handle_reply(&mut self, cx: &mut Context, result: CallResult) -> Vec<Entry> {
-        let Task::Fetching(last, _) = self.task else { return Vec::new() };
+        let Task::Fetching(last) = self.task else { return Vec::new() };
         let mut page = match result {
             Ok(Reply { response: Response::Entries(page), .. }) => page,
             _ => Vec::new(),

@@ -37,7 +37,7 @@ use std::time::Duration;
 use crate::consensus::Message;
 use crate::elder::Elder;
 use crate::history::{Generation, Section, Tip};
-use crate::io::{CallId, CallResult, Context, back_off};
+use crate::io::{CallId, CallResult, Context, Part, back_off};
 use crate::wire::{NoteBody, Refusal, Reply, Request, Response};
 use crate::{PublicKey, Time};
 
@@ -151,10 +151,6 @@ impl CopyCheck {
         2 * witnesses > members.len() || members.iter().all(|key| self.level.contains(key))
     }
 
-    pub fn awaits(&self, id: CallId) -> bool {
-        self.calls.contains_key(&id)
-    }
-
     /// Takes the result of one of its calls, and gives the callee with its tip.
     pub fn handle_reply(
         &mut self,
@@ -236,7 +232,7 @@ impl CopyCheck {
         if (is_echoed || !self.witnesses.contains(&key))
             && !self.calls.values().any(|(callee, _)| *callee == key)
         {
-            self.calls.insert(cx.call(key, request, TIMEOUT), (key, cx.now));
+            self.calls.insert(cx.call(Part::CopyCheck, key, request, TIMEOUT), (key, cx.now));
         }
     }
 }

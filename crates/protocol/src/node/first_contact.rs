@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::io::{CallId, Context};
+use crate::io::{CallId, Context, Part};
 use crate::wire::Request;
 use crate::{Address, PublicKey, Time};
 
@@ -74,7 +74,7 @@ impl FirstContact {
         let next = others.iter().cycle().skip(self.rounds * PER_ROUND % others.len().max(1));
         for key in next.take(PER_ROUND) {
             if !self.calls.values().any(|callee| callee == key) {
-                self.calls.insert(cx.call(*key, Request::Ping, TIMEOUT), *key);
+                self.calls.insert(cx.call(Part::FirstContact, *key, Request::Ping, TIMEOUT), *key);
             }
         }
         self.rounds += 1;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::history::Authority;
-use crate::io::{CallId, Context};
+use crate::io::{CallId, Context, Part};
 use crate::wire::Request;
 use crate::{Address, Prefix, PublicKey, Time};
 
@@ -68,7 +68,8 @@ impl Follower {
     /// own child, where perhaps nobody has heard of the split, so `from` is asked for the entry.
     pub fn ask_for_split(&mut self, cx: &mut Context, from: PublicKey) {
         if cx.section.knows(&from) && !self.asks.values().any(|(asked, _)| *asked == from) {
-            let id = cx.call(from, Request::Split(cx.section.slot()), SPLIT_TIMEOUT);
+            let id =
+                cx.call(Part::Follower, from, Request::Split(cx.section.slot()), SPLIT_TIMEOUT);
             self.asks.insert(id, (from, Asked::Entry));
         }
     }
@@ -78,7 +79,8 @@ impl Follower {
     /// A lookup would not do: it joins the node's own, and ends at members that know no more.
     pub fn ask_for_proof(&mut self, cx: &mut Context, from: PublicKey, theirs: Prefix) {
         let request = Request::Map { address: theirs.first(), since: cx.section.generation };
-        self.asks.insert(cx.call(from, request, SPLIT_TIMEOUT), (from, Asked::Proof));
+        self.asks
+            .insert(cx.call(Part::Follower, from, request, SPLIT_TIMEOUT), (from, Asked::Proof));
     }
 
     /// Whom `id` asked for a split, if it is such a call.

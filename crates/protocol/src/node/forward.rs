@@ -20,7 +20,7 @@ use std::time::Duration;
 use crate::chunk::footprint;
 use crate::custody::ForwardedWrite;
 use crate::history::Invalid;
-use crate::io::{CallId, CallResult, Context, Origin, RequestId, Source};
+use crate::io::{CallId, CallResult, Context, Origin, Part, RequestId, Source};
 use crate::wire::{Confirmation, Forwarded, Receipt, Refusal, Reply, Response};
 use crate::{Address, PublicKey, Time};
 
@@ -78,7 +78,7 @@ impl OpenRequest {
             chunk.take_if(|_| !self.is_invited);
         }
         let timeout = request.timeout();
-        self.call = Some(cx.call(self.to, request.into(), timeout));
+        self.call = Some(cx.call(Part::Forwarder, self.to, request.into(), timeout));
     }
 }
 
@@ -171,10 +171,6 @@ impl Forwarder {
             }
             _ => Ok(()),
         }
-    }
-
-    pub fn awaits(&self, id: CallId) -> bool {
-        self.open.iter().any(|open| open.call == Some(id))
     }
 
     /// Passes the reply back. Gives the writes that have ended, each with whether the elders should

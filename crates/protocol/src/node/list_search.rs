@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::io::{CallId, CallResult, Context};
+use crate::io::{CallId, CallResult, Context, Part};
 use crate::wire::{Reply, Request, Response};
 use crate::{Hash, PublicKey, Time};
 
@@ -52,16 +52,13 @@ impl ListSearch {
             self.lacking.insert(own);
             for elder in elders.clone().filter(|elder| *elder != own) {
                 if !self.calls.values().any(|callee| *callee == elder) {
-                    let call = cx.call(elder, Request::Notices(Box::default()), TIMEOUT);
+                    let call =
+                        cx.call(Part::ListSearch, elder, Request::Notices(Box::default()), TIMEOUT);
                     self.calls.insert(call, elder);
                 }
             }
         }
         elders.filter(|elder| self.lacking.contains(elder)).count() >= authority.quorum()
-    }
-
-    pub fn awaits(&self, id: CallId) -> bool {
-        self.calls.contains_key(&id)
     }
 
     pub fn handle_reply(&mut self, id: CallId, result: CallResult) {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::history::{Candidate, Certified, Join, Section, SignedConsent};
-use crate::io::{CallId, CallResult, Context, earliest};
+use crate::io::{CallId, CallResult, Context, Part, earliest};
 use crate::map::Map;
 use crate::wire::{ConsentStatus, NoteBody, Reply, Request, Response};
 use crate::{Address, Contact, Invite, Peer, Time, Zone};
@@ -124,10 +124,6 @@ impl QuorumWatch {
         }
     }
 
-    pub fn awaits(&self, id: CallId) -> bool {
-        self.quorum_check.as_ref().is_some_and(|quorum_check| quorum_check.calls.contains(&id))
-    }
-
     /// Counts an elder's answer, if it is from the section of `own`. A node that has never reached
     /// its section knows only the genesis and calls the founder, who may be in another section by
     /// now.
@@ -179,7 +175,7 @@ fn check_quorum(cx: &mut Context, silence: Duration) -> QuorumCheck {
     let others = section.authority.seats.iter().filter(|seat| seat.key != own);
     let request = Request::Confirm { nonce: section.head() };
     let calls: BTreeSet<_> =
-        others.map(|seat| cx.call(seat.key, request.clone(), PERIOD)).collect();
+        others.map(|seat| cx.call(Part::QuorumWatch, seat.key, request.clone(), PERIOD)).collect();
     let missing = section.authority.quorum() - (section.authority.seats.len() - calls.len());
     QuorumCheck { calls, missing, ends: cx.now + PERIOD, silence }
 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use super::member::is_candidate;
 use crate::history::{Generation, Tip};
-use crate::io::{CallId, CallResult, Context, back_off};
+use crate::io::{CallId, CallResult, Context, Part, back_off};
 use crate::wire::{Reply, Request, Response};
 use crate::{Address, PublicKey, Time};
 
@@ -69,10 +69,6 @@ impl RollCall {
         self.next_round = is_awaited.then(|| self.next_round.unwrap_or(cx.now));
     }
 
-    pub fn awaits(&self, id: CallId) -> bool {
-        self.calls.contains_key(&id)
-    }
-
     /// Takes the result of one of its calls, and gives the callee with its tip. A refusal is no answer:
     /// a transport that is busy gives one in the caller's own tip.
     pub fn handle_reply(&mut self, id: CallId, result: CallResult) -> Option<(PublicKey, Tip)> {
@@ -99,7 +95,7 @@ impl RollCall {
             missing.retain(|(_, key)| self.asked.contains(key));
         }
         for (_, key) in missing {
-            self.calls.insert(cx.call(key, Request::Ping, TIMEOUT), key);
+            self.calls.insert(cx.call(Part::RollCall, key, Request::Ping, TIMEOUT), key);
             self.asked.insert(key);
         }
         self.next_round = Some(cx.now + back_off(GAPS, self.rounds));

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::history::Tip;
-use crate::io::{CallId, Context};
+use crate::io::{CallId, Context, Part};
 use crate::lookup::RoutingTable;
 use crate::wire::Request;
 use crate::{Peer, PublicKey, Time};
@@ -71,7 +71,7 @@ impl Touch {
         }
         let is_free = |peer: &&Peer| !self.calls.values().any(|callee| *callee == peer.key);
         if let Some(peer) = routes.live().find(is_free) {
-            let id = cx.out.call(peer.clone(), Tip::default(), Request::Ping, TIMEOUT);
+            let id = cx.out.call(Part::Touch, peer.clone(), Tip::default(), Request::Ping, TIMEOUT);
             self.calls.insert(id, peer.key);
         }
         self.asked += 1;
@@ -80,7 +80,7 @@ impl Touch {
     /// Asks the member `key` for its tip, unless it is being asked.
     pub fn ping(&mut self, cx: &mut Context, key: PublicKey) {
         if !self.calls.values().any(|callee| *callee == key) {
-            self.calls.insert(cx.call(key, Request::Ping, TIMEOUT), key);
+            self.calls.insert(cx.call(Part::Touch, key, Request::Ping, TIMEOUT), key);
         }
     }
 

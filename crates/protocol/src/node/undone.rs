@@ -20,7 +20,7 @@ use std::time::Duration;
 use super::outside::Event;
 use crate::disk::{Abandoned, DiskOp, DiskResult, Done, Record};
 use crate::history::{Change, Section};
-use crate::io::{CallId, CallResult, Context, DiskId, back_off};
+use crate::io::{CallId, CallResult, Context, DiskId, Part, back_off};
 use crate::names::{Head, Name, StampedVersion};
 use crate::wire::{Reply, Request, Response, custody};
 use crate::{Address, Hash, PublicKey, Time, codec};
@@ -168,7 +168,7 @@ impl UndoneVersions {
                         true => Request::BringBack(next.clone().into()),
                         false => Request::Publish(next.clone().into()),
                     };
-                    self.calls.insert(cx.call(elder, request, TIMEOUT), elder);
+                    self.calls.insert(cx.call(Part::Undone, elder, request, TIMEOUT), elder);
                 }
                 _ => self.to_locate.extend(self.missing(cx, name)),
             }
@@ -222,13 +222,9 @@ impl UndoneVersions {
         let own = cx.key.public();
         for (_, holder) in section.holders(&address).into_iter().filter(|(_, key)| *key != own) {
             let fetch = custody::Request::Fetch { address, need: custody::Need::Spare };
-            self.fetches.insert(cx.call(holder, fetch.into(), TIMEOUT), address);
+            self.fetches.insert(cx.call(Part::Undone, holder, fetch.into(), TIMEOUT), address);
         }
         Vec::new()
-    }
-
-    pub fn awaits_record(&self, id: CallId) -> bool {
-        self.fetches.contains_key(&id)
     }
 
     /// Takes a holder's answer. If none has the record, a later round asks again.

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::io::{CallId, Context, earliest};
+use crate::io::{CallId, Context, Part, earliest};
 use crate::wire::Request;
 use crate::{PublicKey, Time};
 
@@ -151,7 +151,10 @@ impl VoteRecovery {
             let open = self.calls.values().find(|(callee, at)| callee == elder && cx.now < *at);
             let late_at = open.map_or(cx.now + PATIENCE, |(_, at)| *at);
             if open.is_none() {
-                self.calls.insert(cx.call(*elder, Request::OwnVotes, TIMEOUT), (*elder, late_at));
+                self.calls.insert(
+                    cx.call(Part::Elder, *elder, Request::OwnVotes, TIMEOUT),
+                    (*elder, late_at),
+                );
             }
             self.retry_at = earliest([self.retry_at, Some(late_at + self.retry_gap)]);
         }
