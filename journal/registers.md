@@ -68,7 +68,7 @@ On a busier machine, that took the median of 25 runs from 191 to 158 ms and the 
 - A record is unlisted until its note has been sent. If no later `put` comes from that machine, or its notes are deleted, it stays so until the staff adopt it. So do the last records of a throttled loop.
 - A register keeps its place for ever, also once its grant is revoked. A network of one section takes 512.
 - A version has room for 23 pointers, so a register ends at 16 million versions: 16 years at the throttle's pace.
-- A busy register adds 2,880 entries a day to its section. Nodes keep 3,072, so that section's history is about one day long and not four weeks, as with a busy name, and only a daily audit replays all of it.
+- A busy register adds 2,880 entries a day to its section, which shortens that section's history: see [history-window](history-window.md).
   By reading, an entry in 30 s does not hold up handovers or deleting, which need a few round trips within one generation. A longer period would make every purge wait as long.
 - A re-founding can set a register back, as it can a name.
 - A version's chunk that is lost for good hides earlier pages, and stops its register if it is the newest. A new grant has a new register.

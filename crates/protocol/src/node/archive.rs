@@ -3,7 +3,8 @@
 //! A node joins, and catches up, from a proof and a snapshot. The entries that it skipped are
 //! fetched afterwards and without hurry, backwards from a hash that it trusts. The invariant is
 //! that each parent of a stored entry is stored, a known gap, or older than the last
-//! [`KEEP_ENTRIES`]. Those are deleted, whatever any notice says.
+//! [`KEEP_ENTRIES`]. Those are deleted, whatever any notice says. Entries that only publish versions
+//! count by their bytes, so that a busy name does not cut weeks of history down to hours.
 //!
 //! After a merge, only the members of the sealed side have its entries, and they may all be
 //! leaving. So they are asked first, and an elder lets nobody leave while it [still lacks
@@ -17,11 +18,13 @@ use crate::history::{Change, Entry, Section};
 use crate::io::{CallResult, Context, DiskId, Origin, Part, Party, RequestId};
 use crate::lookup::RoutingTable;
 use crate::wire::{MAX_CONTROL_BYTES, Refusal, Reply, Request, Response, fitting};
-use crate::{Hash, Peer, PublicKey, Time};
+use crate::{Hash, Peer, PublicKey, Time, codec};
 
 /// How many of its section's latest entries a node keeps. With 4% of the nodes leaving or joining
 /// each hour, that is about four weeks.
 pub const KEEP_ENTRIES: u32 = 3072;
+/// So many bytes of entries that only publish count as one entry. A full window of them takes 432 MiB.
+const VERSION_BYTES_PER_ENTRY: u64 = 128 * 1024;
 
 /// Most gaps are an entry or two, so pages start small and grow.
 const FIRST_PAGE_BYTES: u32 = 2 * 1024;
@@ -63,6 +66,8 @@ pub struct Archive {
     /// The head's.
     position: Position,
     gaps: BTreeMap<Hash, Position>,
+    /// Of stored entries that only publish, and that no position accounts for yet.
+    uncounted_bytes: u64,
     /// The members of the sides that have been absorbed since there was last no gap.
     absorbed: BTreeSet<PublicKey>,
     /// The elders of the last such side, and those who have decided a skipped head since, and left.
@@ -84,6 +89,7 @@ impl Archive {
             keep: KEEP_ENTRIES,
             position,
             gaps,
+            uncounted_bytes: 0,
             absorbed,
             deciders,
             task,
@@ -109,12 +115,18 @@ impl Archive {
         salvaged: Option<Entry>,
     ) -> Vec<Record> {
         let keep = Position::from(self.keep);
-        let (next, gaps) = (self.position + 1, self.gaps.clone());
-        self.position = next;
-        if entry.is_none() {
+        let versions = || if self.weighs_versions() { versions_between(before, head) } else { 0 };
+        let weight = match entry {
+            Some(entry) => self.weigh(entry),
             // Generations can jump, so their difference may be far more than the entries skipped.
             // To count too few only keeps old entries longer. To count too many would drop young ones.
-            self.position += (head.generation - before.generation - 1).min(keep / 4);
+            None => {
+                (head.generation - before.generation).saturating_sub(versions()).min(1 + keep / 4)
+            }
+        };
+        let (next, gaps) = (self.position + weight.min(1), self.gaps.clone());
+        self.position += weight;
+        if entry.is_none() {
             let deciders = head.certified.iter().flat_map(|last| &last.header.authority.seats);
             self.deciders.extend(deciders.map(|seat| seat.key).filter(|key| !head.knows(key)));
             self.gaps.insert(head.head(), self.position);
@@ -136,6 +148,23 @@ impl Archive {
             .chain(gaps)
             .chain([drop])
             .collect()
+    }
+
+    /// A lower limit than the default is an exact count.
+    fn weighs_versions(&self) -> bool {
+        self.keep >= KEEP_ENTRIES
+    }
+
+    /// How many positions `entry`, which is being stored, lies after its parent.
+    fn weigh(&mut self, entry: &Entry) -> Position {
+        let only_publishes = matches!(&*entry.change, Change::Batch(batch)
+            if !batch.versions.is_empty() && batch.versions.len() == batch.changes());
+        if !only_publishes || !self.weighs_versions() {
+            return 1;
+        }
+        let bytes = self.uncounted_bytes + codec::encoded_len(entry) as u64;
+        self.uncounted_bytes = bytes % VERSION_BYTES_PER_ENTRY;
+        bytes / VERSION_BYTES_PER_ENTRY
     }
 
     /// Notes the gap that an absorbed side makes.
@@ -275,9 +304,13 @@ impl Archive {
 
     fn fill(&mut self, cx: &mut Context, gap: Hash, page: Vec<Entry>) {
         // The gap may have grown too old while it was being fetched.
-        let newest = self.gaps.remove(&gap).unwrap_or(0);
-        let page = Vec::from_iter((self.horizon()..=newest).rev().zip(page));
-        let parent = page.last().map(|(position, oldest)| (oldest.header().parent, position - 1));
+        let (mut position, horizon) = (self.gaps.remove(&gap).unwrap_or(0), self.horizon());
+        let page = Vec::from_iter(page.into_iter().map_while(|entry| {
+            let own = (position >= horizon).then_some(position)?;
+            position -= self.weigh(&entry);
+            Some((own, entry))
+        }));
+        let parent = page.last().map(|(_, oldest)| (oldest.header().parent, position));
         self.gaps.extend(parent.filter(|(parent, _)| *parent != cx.network.id()));
         for (position, entry) in &page {
             absorbed(entry).into_iter().for_each(|sealed| self.open_side(sealed, position - 1));
@@ -298,6 +331,13 @@ impl Archive {
         self.task =
             Task::Waiting(now + RETRY.saturating_mul(self.failures).min(RETRY_AT_LEAST_EVERY));
     }
+}
+
+/// How many versions have been published after `before`, up to `head`.
+fn versions_between(before: &Section, head: &Section) -> u64 {
+    let had = |name| before.names.get(name).map_or(0, |old| old.number);
+    let added = head.names.iter().map(|(name, new)| new.number.saturating_sub(had(name)));
+    added.fold(0, u64::saturating_add)
 }
 
 /// The side that `entry` absorbs, whose seal is its second parent.

@@ -4,6 +4,7 @@ use sectionstore_protocol::Grant;
 use sectionstore_protocol::client::{OpOutcome, PublishError};
 use sectionstore_protocol::history::Invalid;
 use sectionstore_protocol::names::{Head, StampedVersion};
+use sectionstore_protocol::node::KEEP_ENTRIES;
 use sectionstore_protocol::testing::{impostor, key};
 use sectionstore_sim::{Batch, Detail, HostId, World, chaos, secs};
 
@@ -78,4 +79,31 @@ fn a_throttled_writer_is_told_so_at_once_and_gets_its_turn_later() {
     assert!(next.version.number > 500 && waited < secs(1), "{:?} after {waited:?}", next.version);
     world.run_for(secs(30));
     assert_eq!(list(&mut world, client, &next), Ok(next.version.head()));
+}
+
+/// A gateway that takes uploads all day lists them every 30 s. This is a day and a third of that.
+#[test]
+fn a_busy_register_does_not_push_the_rest_of_the_history_out() {
+    let mut world = one_section(6, 4, 6);
+    let (client, mut next) = (world.add_client(), world.cast().listing(0, None, ""));
+    let sleeper = adults(&world)[0];
+    while next.version.number <= 3840 {
+        match next.version.number % 900 {
+            1 => world.kill(sleeper),
+            0 => world.restart(sleeper),
+            _ => {}
+        }
+        assert_eq!(list(&mut world, client, &next), Ok(next.version.head()));
+        next = world.cast().listing(0, Some(&next.version), "");
+        world.run_for(secs(30));
+    }
+    world.restart(sleeper);
+    world.grow(1);
+    world.run_for(secs(300));
+    let decisions = world.history().decisions();
+    assert!(decisions.len() > (KEEP_ENTRIES + KEEP_ENTRIES / 4) as usize);
+    for node in world.nodes() {
+        let hashes = decisions.iter().map(|decision| decision.entry.header().hash());
+        assert_eq!(hashes.filter(|hash| !world.disk(node).has_entry(hash)).count(), 0, "{node:?}");
+    }
 }
