@@ -81,23 +81,22 @@ fn a_throttled_writer_is_told_so_at_once_and_gets_its_turn_later() {
     assert_eq!(list(&mut world, client, &next), Ok(next.version.head()));
 }
 
-/// A gateway that takes uploads all day lists them every 30 s. This is a day and a third of that.
+/// A gateway that takes uploads all day lists them every 30 s. Eight registers make a day and a third of that
+/// without meeting the throttle.
 #[test]
 fn a_busy_register_does_not_push_the_rest_of_the_history_out() {
     let mut world = one_section(6, 4, 6);
-    let (client, mut next) = (world.add_client(), world.cast().listing(0, None, ""));
-    let sleeper = adults(&world)[0];
-    while next.version.number <= 3840 {
-        match next.version.number % 900 {
-            1 => world.kill(sleeper),
-            0 => world.restart(sleeper),
-            _ => {}
+    let (client, sleeper) = (world.add_client(), adults(&world)[0]);
+    for grant in 0..8 {
+        world.kill(sleeper);
+        let mut next = world.cast().listing(grant, None, "");
+        while next.version.number <= 490 {
+            assert_eq!(list(&mut world, client, &next), Ok(next.version.head()));
+            next = world.cast().listing(grant, Some(&next.version), "");
         }
-        assert_eq!(list(&mut world, client, &next), Ok(next.version.head()));
-        next = world.cast().listing(0, Some(&next.version), "");
+        world.restart(sleeper);
         world.run_for(secs(30));
     }
-    world.restart(sleeper);
     world.grow(1);
     world.run_for(secs(300));
     let decisions = world.history().decisions();
