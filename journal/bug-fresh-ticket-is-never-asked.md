@@ -1,8 +1,6 @@
 # A node that had slept never asked its fresh ticket
 
-**H23. Partly fixed.** A removed node that came back together with others never got in, even with a fresh ticket.
-
-Still open: a node that has slept together with a quorum of its old elders, as through a re-founding, and is cut off with them after its restart, can take as long again to ask its fresh ticket, unless it is restarted. Expected to fail: `a_sleeper_asks_its_ticket_soon_although_a_quorum_of_its_old_elders_has_slept_with_it`, `a_sleeper_asks_its_ticket_soon_although_its_section_was_re_founded_while_it_slept`.
+**H23. Fixed,** by [one timer](#one-timer). A removed node that came back together with others never got in, even with a fresh ticket.
 
 **How it showed.** Once `sim exodus` [gave no stable contact to all](bug-judges-excuse-too-much.md), seeds 276001 and 276010 broke promise 5. Over a dozen nodes came back together, and stayed outside with the only copies of a chunk.
 
@@ -59,3 +57,25 @@ That leaves a plain limit on the pause, at the cost named above, or one that hol
 (`a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back`). That count does not show the pace of the questions, which `a_node_that_hears_no_quorum_doubts_its_start_once_a_minute` does. A sealed section was only read: its elders answer a ping at their tip, which ends the quick questions.
 
 **Beside [a new party's wait](bug-retired-founder.md#a-new-party-that-hears-of-no-checkpoint)** for its ticket's nodes, nothing changes, by reading. A node waits so only while its journal has no head, and doubts its start only if that has one.
+
+## One timer
+
+By then a node had three schedules: one for the stable contacts, the doubts after a restart with their count of elders, and an applicant's own use of its ticket. The count of elders asked the wrong party.
+Nothing inside a deposed section shows that it is deposed, so only an outsider's answer can end the hurry.
+
+**The rule.** A node asks the stable contacts and one of its ticket's nodes together. The pause is the shortest of these:
+
+| while | pause |
+|---|---|
+| always | a day |
+| after a restart as a member | the time since that restart, and 30 s at least |
+| it is cut off, unheard, or a lookup finds nobody | 5 s, doubling to 10 minutes |
+| it was started with `--ticket`, and neither that ticket nor a contact has answered | a minute |
+
+The doubts, the count of elders, their pings and the applicant's rule are deleted. Both expected failures pass, and so do the two tests that guard the cost, with their old limits.
+
+**Not chosen:** the minute's pause for every restart until an outsider answers. In a network without a contact, nearly every node would dial its dead ticket each minute for good.
+**The price:** a node that is given a ticket, and restarted without it before anyone has answered, doubles its pause again. The contacts get twelve more questions in the day after each restart.
+
+**H12 and H26 are limits.** A party that knows no live address at all cannot be helped by any rule. H26 needs a network without a contact too, or liars among most of the nodes that the contact names:
+`a_stable_contact_lets_a_client_with_a_month_old_map_past_a_liar_in_its_ticket`.

@@ -152,6 +152,9 @@ impl<T: Tap> Driver<T> {
             advertise: config.advertise.clone(),
             epoch: Instant::now(),
         };
+        if config.ticket.is_some() {
+            driver.node.heed_ticket();
+        }
         if let Some(count) = config.keep_entries {
             driver.node.keep_entries(count);
         }

@@ -310,14 +310,14 @@ impl Chain {
 
     /// Begins a lookup of news at one of the ticket's peers. Members come first otherwise, and those
     /// that have been away with this node would end every lookup before it got to a fresh ticket.
-    pub fn ask_ticket(&mut self, now: Time, address: Address, rng: &mut fastrand::Rng) {
-        let peer = Vec::from_iter(rng.choice(&self.identity.invite.ticket.peers).cloned());
-        self.resolver.refresh(now, &mut self.out, address, self.section.generation + 1, peer);
-    }
-
-    /// Whether the ticket names anyone but members, and so may lead to news that they lack.
-    pub fn has_outside_ticket(&self) -> bool {
-        self.identity.invite.ticket.peers.iter().any(|peer| !self.section.knows(&peer.key))
+    pub fn ask_ticket(&mut self, now: Time, rng: &mut fastrand::Rng) {
+        let peers = &self.identity.invite.ticket.peers;
+        // A member hears of the other members' news anyway.
+        if !self.is_member() || peers.iter().any(|peer| !self.section.knows(&peer.key)) {
+            let (address, news) = (self.successor(), self.section.generation + 1);
+            let peer = Vec::from_iter(rng.choice(peers).cloned());
+            self.resolver.refresh(now, &mut self.out, address, news, peer);
+        }
     }
 
     /// Asks a `caller` from another section the way, if the routing table has lost a part of the network.

@@ -4,10 +4,9 @@
 //! says how far to catch up. A liar can cause one useless lookup now and then, and cannot prevent a
 //! real one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::history::Authority;
 use crate::io::{CallId, Context, Part};
 use crate::wire::Request;
 use crate::{Address, Prefix, PublicKey, Time};
@@ -22,12 +21,6 @@ const POLL_EVERY: Duration = Duration::from_secs(3);
 /// lookup took. Such a lookup dials dozens of nodes. If they are silent for lack of processor time,
 /// more dials would keep them so.
 const REST: u32 = 4;
-/// From a restart to the first doubt. Each further one takes twice as long...
-const FIRST_DOUBT: Duration = Duration::from_secs(30);
-/// ...but no longer than this, until a quorum of the node's elders has been heard at its own tip.
-const UNSURE_DOUBT: Duration = Duration::from_secs(60);
-/// How many more of them it pings at each doubt until then. A plain adult seldom hears from most.
-const ELDERS_PER_DOUBT: usize = 3;
 
 /// Enough for a dial and one entry on a poor link.
 const SPLIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -47,11 +40,6 @@ pub struct Follower {
     looking: Option<(Address, Time)>,
     last_took: Duration,
     not_before: Time,
-    /// After a restart: the next doubt, and the pause before it. No entry ends that, as it may be no more
-    /// than the last that a fellow sleeper has had.
-    doubt: Option<(Time, Duration)>,
-    /// The elders that have been heard at the node's own tip since a restart, until they are a quorum.
-    elders_heard: Option<BTreeSet<PublicKey>>,
     /// The members who are being asked for a split, and for what of it.
     asks: BTreeMap<CallId, (PublicKey, Asked)>,
 }
@@ -112,39 +100,6 @@ impl Follower {
         (self.due, self.not_before) = (None, Time::default());
     }
 
-    /// The node has started from a disk by which it is a member.
-    pub fn restarted(&mut self, now: Time) {
-        self.doubt = Some((now + FIRST_DOUBT, FIRST_DOUBT));
-        self.elders_heard = Some(BTreeSet::new());
-    }
-
-    /// `from` is at the same tip as the node, whose elders are `authority`. Fewer than a quorum prove nothing,
-    /// as they may have slept with it while the rest went on.
-    pub fn hear_at_tip(&mut self, authority: &Authority, from: PublicKey) {
-        self.elders_heard.take_if(|heard| {
-            heard.insert(from);
-            heard.retain(|key| authority.has(key));
-            heard.len() >= authority.quorum()
-        });
-    }
-
-    /// The elders to ping at a doubt.
-    pub fn elders_to_ask(&self, authority: &Authority, rng: &mut fastrand::Rng) -> Vec<PublicKey> {
-        let Some(heard) = &self.elders_heard else { return Vec::new() };
-        let unheard =
-            authority.seats.iter().map(|seat| seat.key).filter(|key| !heard.contains(key));
-        rng.choose_multiple(unheard, ELDERS_PER_DOUBT)
-    }
-
-    /// Whether it is time to ask an outsider for news. All whom the node probes
-    /// may have slept with it, so that nothing seems amiss. This has no timer, as the probes wake the node.
-    pub fn doubts_its_start(&mut self, now: Time) -> bool {
-        let Some((_, pause)) = self.doubt.filter(|(at, _)| *at <= now) else { return false };
-        let pause = if self.elders_heard.is_some() { UNSURE_DOUBT } else { pause * 2 };
-        self.doubt = Some((now + pause, pause));
-        true
-    }
-
     /// Whether the node is as far as it can get. Claims that came to nothing do not hold it up.
     pub fn is_caught_up(&self, now: Time) -> bool {
         self.looking.is_none() && (self.due.is_none() || now < self.not_before)
@@ -171,19 +126,5 @@ impl Follower {
             self.due = self.due.map(|(at, from)| (at.max(self.not_before), from));
         }
         true
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A count of requests cannot show this, as a stuck section's members make far more for other reasons.
-    #[test]
-    fn a_node_that_hears_no_quorum_doubts_its_start_once_a_minute() {
-        let (mut follower, start) = (Follower::default(), Time::default());
-        follower.restarted(start);
-        let doubts = |second: &u64| follower.doubts_its_start(start + Duration::from_secs(*second));
-        assert!((0..7200).filter(doubts).eq((30..7200).step_by(60)));
     }
 }

@@ -55,6 +55,7 @@ impl Node {
         // Nodes that were away together answer each other, and would never notice that the section
         // has moved on. So the node asks for news, and asks those who were not away.
         if !peers.is_empty() {
+            self.contacts.set_awaits_outsider(false);
             resolver.refresh(now, out, target, section.generation + 1, peers);
         }
         self.take_notices(now, &notices);
@@ -71,10 +72,13 @@ impl Node {
         Directions::new(notices, known.map(|contact| contact.peer.clone()))
     }
 
-    /// Has the stable contacts asked if it is time.
+    /// Has the stable contacts and the ticket asked, if it is time. The probes wake the node for that.
     pub(super) fn ask_contacts(&mut self, now: Time) {
         if self.liveness.is_cut_off() {
             self.contacts.suspect_lost();
+        }
+        if now.reached(self.contacts.next_round()) {
+            self.chain.ask_ticket(now, &mut self.rng);
         }
         let asked = self.contacts.ask(now, &self.chain.notices);
         self.chain.resolver.expect_bootstrap(asked);

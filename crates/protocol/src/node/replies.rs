@@ -82,6 +82,9 @@ impl Node {
             Part::QuorumWatch => self.quorum_watch.handle_reply(&cx.address, id, &result),
             Part::Resolver => {
                 if let Some((peer, tip)) = chain.resolver.asked(id).cloned().zip(tip) {
+                    if chain.identity.invite.ticket.peers.iter().any(|it| it.key == peer.key) {
+                        self.contacts.set_awaits_outsider(false);
+                    }
                     chain.show_refounding(peer, tip);
                 }
                 chain.resolver.handle_reply(now, &mut chain.out, id, result);

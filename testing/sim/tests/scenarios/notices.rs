@@ -213,9 +213,7 @@ fn wake_behind_a_long_cut(world: &mut World, sleepers: &[HostId]) {
 }
 
 /// Three of four elders have voted for a handover, and have stopped before they heard that it was decided.
-/// Open: journal/bug-fresh-ticket-is-never-asked.md.
 #[test]
-#[should_panic(expected = "the sleeper has got in late")]
 fn a_sleeper_asks_its_ticket_soon_although_a_quorum_of_its_old_elders_has_slept_with_it() {
     // One that watches a node which has gone looks for news anyway.
     (0..12).for_each(sleeps_through_a_handover);
@@ -265,9 +263,7 @@ fn sleeps_through_a_handover(first: usize) {
 }
 
 /// Its elders have slept with it, and the root has re-founded their section meanwhile.
-/// Open: journal/bug-fresh-ticket-is-never-asked.md.
 #[test]
-#[should_panic(expected = "the sleeper has got in late")]
 fn a_sleeper_asks_its_ticket_soon_although_its_section_was_re_founded_while_it_slept() {
     (0..12).for_each(sleeps_through_a_re_founding);
 }
@@ -289,7 +285,7 @@ fn sleeps_through_a_re_founding(first: usize) {
 
 /// It cannot tell this from having been left behind, so it goes on asking, but no more as time goes by.
 #[test]
-fn a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back() {
+fn a_node_that_restarts_without_a_quorum_asks_at_most_once_a_minute_until_that_is_back() {
     let mut world = one_section(118, 7, 30);
     let node = adults(&world)[0];
     let peers = world.disk(node).identity.invite.ticket.peers.clone();

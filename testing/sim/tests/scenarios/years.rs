@@ -298,6 +298,22 @@ fn one_honest_node_lets_a_client_with_a_month_old_map_in_from_a_true_checkpoint(
     }
 }
 
+/// The nodes that the contact names outnumber the liar.
+#[test]
+fn a_stable_contact_lets_a_client_with_a_month_old_map_past_a_liar_in_its_ticket() {
+    let mut world = forgetful(48);
+    world.name_contact();
+    let old_map = saved_map(&mut world);
+    pass_a_month(&mut world);
+    let (section, liar) = (invent(&world).1, adults(&world)[1]);
+    let proof = Correction { steps: Vec::new(), section: Some(section), contacts: vec![] };
+    world.corrupt(liar, Impostor(proof));
+    let ticket = Ticket { peers: vec![world.peer(liar)], ..world.ticket() };
+    let client = world.add_client_with(&ticket, Some(old_map));
+    world.run_for(secs(1));
+    assert_eq!(world.locate(client, ANYWHERE).map(|it| it.head()), Ok(root(&world).head()));
+}
+
 #[test]
 fn s48_a_false_checkpoint_moves_no_node_and_no_client_with_a_map_and_the_root_undoes_it() {
     let mut world = forgetful(48);
