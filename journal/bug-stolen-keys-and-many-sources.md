@@ -2,7 +2,7 @@
 
 **S20. Partly fixed.** Strangers at many addresses could stop reads and writes, a used invite lets its thief take a volunteer's place, and the thieves of the service's and the steward's keys do harm that a new key does not undo.
 
-Still open: a stolen invite takes a sleeping volunteer's place, whoever has both of the checkpoint's keys misleads new parties and loses their writes, and a section that the steward's thief has captured needs a re-founding. A checkpoint that repeats a section without a quorum can keep new parties out of it, after a merge and a split. A captured section, or a half that is lost just after a split, can hold up all new checkpoints until it is re-founded. Expected to fail: `no_mix_of_true_points_is_countersigned_while_one_section_is_unconfirmed`, `a_captured_section_blocks_no_checkpoint_of_the_others`, `a_half_that_is_lost_after_a_split_blocks_no_checkpoint`, `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_checkpoint_by_both_stolen_keys_misleads_no_new_party`, `a_checkpoint_by_both_stolen_keys_loses_no_write_of_a_publisher_who_reaches_honest_nodes`, `replacing_the_key_wins_back_a_captured_section`.
+Still open: a stolen invite takes a sleeping volunteer's place, whoever has both of the checkpoint's keys misleads new parties and loses their writes, and a section that the steward's thief has captured needs a re-founding. Expected to fail: `a_used_invite_lets_no_thief_take_a_sleepers_place`, `a_checkpoint_by_both_stolen_keys_misleads_no_new_party`, `a_checkpoint_by_both_stolen_keys_loses_no_write_of_a_publisher_who_reaches_honest_nodes`, `replacing_the_key_wins_back_a_captured_section`.
 
 [SECURITY.md](../SECURITY.md) has each in full. Three of them had tests that asserted the bug as if it were right, and those assertions are now the expected failures.
 
@@ -75,7 +75,9 @@ Another developer broke it in three ways, by running. Each is mended, and its te
 - **The second key alone brought an earlier checkpoint back.** Its thief let proposals pile up and countersigned the first. The service then used the later numbers again, so an old proposal could outbid a new one. The service now counts on from the last number
   in its folder (`the_second_keys_thief_brings_no_earlier_proposal_back`). By reading, one that has lost that folder can still use a number twice.
 
-**Still open.** The first of these still works while the half that is repeated has no quorum, as the second signer then has no history to check it by. An honest service can sign the same. It loses nothing, and the next checkpoint
+The rest of this part has since been [mended](checkpoint-fallbacks.md).
+
+**Open at the time.** The first of these still works while the half that is repeated has no quorum, as the second signer then has no history to check it by. An honest service can sign the same. It loses nothing, and the next checkpoint
 with that section ends it. A point does not say which split made its prefix, so a fix needs another format. None was tried.
 
 **One point holds up the whole checkpoint,** as a further attack showed by running. Nothing is lost, but proofs grow, and elders who retire meanwhile can still raise an alarm. A re-founding ends both cases.

@@ -34,3 +34,19 @@ A capture can fork the history for good, and this bug only makes writes wait. So
 Nine sections with one to seven zones, 4 to 19 seats and 8 to 24 nodes each lost three elders in turn, and gained three nodes. That took four to six handovers, and there was none in the 200 s after. By reading, the rule does not look at who sits, so it cannot go round in circles.
 
 What is left was put too narrowly. A zone also gets f seats if the others cannot fill the rest: with seven seats and five zones, one had two. By counting, so it is with 19 seats and zones of 9, 9, 9 and 3 adults. No choice of seats avoids that.
+
+## With up to 43 elders
+
+The rule is unchanged, and its cap is now 13 or 14 of 43. The case of two zones is the same. One very large zone is **worse**, as a quorum with one to spare needs 30 adults outside it, and not 14.
+
+| adults | the largest zone that a section outlasts, with one more elder: 19 seats | up to 43 |
+|---|---|---|
+| 33 | 58% | 52% |
+| 65 | 78% | 54% |
+| 98 | 86% | 69% |
+
+`a_section_of_43_elders_survives_the_loss_of_a_zone_with_half_its_adults_and_one_more_elder` passes, and `…_a_zone_with_most_of_its_adults` is expected to fail.
+
+A mend was worked out and not built: seat only so many that those outside the largest zone are a quorum. With 80% of 98 adults in one zone that is 28 seats. Liars are all outside that zone, and so all
+seated either way, but ten of them would then capture the section, and not 15. All nodes of unknown zone count as one zone too, and would shrink the seats for nothing. A fork is worse than a pause, as before.
+An archive whose volunteers are nearly all with one provider can choose `--elders 19`.
