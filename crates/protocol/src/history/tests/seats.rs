@@ -77,3 +77,14 @@ fn sizes_that_cannot_work_count_as_none() {
         assert_eq!(seating, Seating { elders: 19, split_at: 45 });
     }
 }
+
+#[test]
+fn a_re_founding_needs_19_candidates_and_seats_as_many_as_they_allow() {
+    let (mut cast, section) = reseated(70);
+    let section = next(&cast, &section, cast.succession(&section).unwrap());
+    let seated = [18, 19, 50, 70].map(|count| {
+        let order = cast.proposal(&section, 0..count).approve(&cast.network, cast.root(), 1)?;
+        Ok(section.advance(&cast.network, &order)?[0].authority.seats.len())
+    });
+    assert_eq!(seated, [Err(Invalid::TooFewAdults), Ok(19), Ok(31), Ok(43)]);
+}
