@@ -29,7 +29,7 @@
 //! | `tasks` | All that runs: dialling and listening, calls out and in, and staying at a relay. |
 //! | `shared` | The one of each part below that those tasks share. |
 //! | `peers` | Whom we are connected to, and what members and strangers may each cost us. |
-//! | `stream`, `parity`, `pacer`, `turns` | Moving one frame over one QUIC stream, in spite of loss, and under limits that are shared fairly. |
+//! | `stream`, `parity`, `erasure`, `pacer`, `turns` | Moving one frame over one QUIC stream, in spite of loss, and under limits that are shared fairly. |
 //! | `pieces` | Reading a chunk from a node that has no room to hold all of it. |
 //! | `pass` | How a publisher gets room for its uploads that no stranger can take. |
 //! | `rations` | What each member may move past a limit without waiting. |
@@ -46,6 +46,7 @@
 
 mod config;
 mod contacts;
+mod erasure;
 mod fault;
 #[cfg(test)]
 mod formats;
@@ -76,6 +77,7 @@ pub use meter::{Books, Meter};
 pub use pass::Publishing;
 pub use places::{Place, Places};
 pub use progress::Reports;
+pub use quic::buffer::small_buffer_warning;
 pub use quic::endpoint::BindError;
 pub use stats::{BytesByPriority, Stats};
 pub use tasks::gossip::Answered;

@@ -15,16 +15,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use reed_solomon_simd::engine::{DefaultEngine, Naive};
-use reed_solomon_simd::rate::{HighRateDecoder, HighRateEncoder, RateDecoder, RateEncoder};
 
+use crate::erasure::{self, SHARD_BYTES};
 use crate::fault::Fault;
 use crate::frame::{self, Frame, FrameHeader, FrameMessage};
 
 /// A frame of up to this many bytes is short. It is more than one packet holds.
 const SHORT_BYTES: usize = 2048;
-/// Packets do not end where shards do, so small shards waste less.
-const SHARD_BYTES: usize = 256;
 /// About what one packet carries of a stream.
 const PACKET_BYTES: usize = 1400;
 /// The most shards that one lost packet spoils.
@@ -92,20 +89,9 @@ impl Encoder {
 
     /// Computes the parity, of which there must be some.
     pub fn parity(&self) -> Bytes {
-        let Layout { shards, parity_shards, .. } = self.layout;
-        let encode = || {
-            // The faster engines keep a table of 8 MiB, which is a third of an idle node.
-            let mut code =
-                HighRateEncoder::new(shards, parity_shards, SHARD_BYTES, Naive::new(), None)?;
-            self.data
-                .concat()
-                .chunks(SHARD_BYTES)
-                .try_for_each(|it| code.add_original_shard(it))?;
-            let parity = code.encode()?;
-            let sent = parity.recovery_iter().take(self.parity_bytes / SHARD_BYTES);
-            Ok::<_, reed_solomon_simd::Error>(Vec::from_iter(sent).concat().into())
-        };
-        encode().expect("the code supports every layout")
+        let parts = self.data.iter().map(|part| &part[..]);
+        let parity = erasure::encode(parts, self.layout.parity_shards);
+        Bytes::copy_from_slice(&parity.as_flattened()[..self.parity_bytes])
     }
 }
 
@@ -218,9 +204,7 @@ impl Decoder {
         let layout = self.layout.filter(|_| self.is_complete()).ok_or(Fault::Malformed)?;
         let mut start = FrameHeader::BYTES;
         if layout.data_bytes > SHORT_BYTES {
-            if self.of_shards[..layout.shards].iter().any(|count| *count < SHARD_BYTES) {
-                self.rebuild(layout).map_err(|_| Fault::Malformed)?;
-            }
+            self.rebuild(layout)?;
             // Moving the start over the second header is cheaper than moving the rest.
             self.stream.copy_within(..SHORT_BYTES, FrameHeader::BYTES);
             start += FrameHeader::BYTES;
@@ -232,19 +216,22 @@ impl Decoder {
         frame::assemble(protocol, &message, payload)
     }
 
-    fn rebuild(&mut self, layout: Layout) -> Result<(), reed_solomon_simd::Error> {
-        let Layout { shards, parity_shards, .. } = layout;
-        let mut code =
-            HighRateDecoder::new(shards, parity_shards, SHARD_BYTES, DefaultEngine::new(), None)?;
-        for shard in (0..self.of_shards.len()).filter(|it| self.of_shards[*it] == SHARD_BYTES) {
-            let bytes = &self.stream[bytes_of(shard)];
-            match shard.checked_sub(shards) {
-                None => code.add_original_shard(shard, bytes)?,
-                Some(parity) => code.add_recovery_shard(parity, bytes)?,
+    fn rebuild(&mut self, layout: Layout) -> Result<(), Fault> {
+        let is_whole = |shard: usize| self.of_shards[shard] == SHARD_BYTES;
+        let lost = Vec::from_iter((0..layout.shards).filter(|shard| !is_whole(*shard)));
+        if !lost.is_empty() {
+            let (data, parity) = self
+                .stream
+                .as_chunks_mut()
+                .0
+                .split_at_mut_checked(layout.shards)
+                .ok_or(Fault::Malformed)?;
+            let arrived = parity.iter().enumerate().filter(|(at, _)| is_whole(layout.shards + at));
+            let arrived = Vec::from_iter(arrived.take(lost.len()));
+            if arrived.len() < lost.len() {
+                return Err(Fault::Malformed);
             }
-        }
-        for (shard, bytes) in code.decode()?.restored_original_iter() {
-            self.stream[bytes_of(shard)].copy_from_slice(bytes);
+            erasure::rebuild(data, &lost, &arrived, layout.parity_shards);
         }
         Ok(())
     }
