@@ -91,6 +91,9 @@ impl Args {
             trusted_proxies: self.trusted_proxy.clone(),
         };
         allow_many_connections();
+        if let Some(warning) = sectionstore_net::small_buffer_warning() {
+            tracing::warn!("{warning}");
+        }
         sectionstore_node::keep_some_free();
         std::thread::spawn(keep_giving_back);
         let listener = self.bind()?;

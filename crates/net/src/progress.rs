@@ -17,6 +17,9 @@ use crate::sync::lock;
 const EVERY: Duration = Duration::from_millis(20);
 /// A reply that has taken long is reported less often: after this part of its time so far.
 const BACK_OFF: u32 = 8;
+/// A call that leaves this late has waited for a dial, and not only for the end of a batch. It is reported at
+/// once, as the callee has just shown that it is alive.
+const DIALLED: Duration = Duration::from_millis(10);
 
 /// Where reports go. Those that do not fit are dropped, as each has all that the earlier ones had.
 pub type Reports = mpsc::Sender<(CallId, Progress)>;
@@ -50,6 +53,9 @@ impl CallWatch {
     /// The call is leaving now, perhaps anew on another connection.
     pub fn start(&self) {
         *lock(&self.state) = WatchState { sent: Instant::now(), bytes: 0, times: None };
+        if self.began.elapsed() >= DIALLED {
+            self.report();
+        }
     }
 
     pub fn count(&self, bytes: usize) {

@@ -5,7 +5,8 @@
 //!
 //! And a home link spaces its packets, so each would wake the thread anew. While such replies are
 //! awaited the thread therefore sleeps a moment whenever it is idle, and then takes what has come in
-//! one batch, as a network card coalesces its interrupts.
+//! one batch, as a network card coalesces its interrupts. The socket must hold the batch meanwhile, so the
+//! pause is shorter where the system grants it little room.
 
 use std::io;
 use std::sync::Arc;
@@ -16,8 +17,13 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use crate::quic::buffer;
+
 /// What batching may add to a round trip, each way.
-const PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_millis(4);
+/// What one reply is taken to bring each second, by the kernel's count, which is about twice the packets' bytes.
+/// That is 50 Mbit/s, and few homes are faster.
+const REPLY_RATE: f64 = 12_500_000.0;
 
 /// How many calls want packets to be taken in batches. Clones share the count.
 #[derive(Clone, Default)]
@@ -39,10 +45,16 @@ impl Batching {
     }
 
     fn pause(&self) {
-        if self.0.load(Relaxed) > 0 {
-            std::thread::sleep(PAUSE);
+        if let calls @ 1.. = self.0.load(Relaxed) {
+            std::thread::sleep(pause_for(calls, buffer::granted_bytes()));
         }
     }
+}
+
+/// How long so many `calls` take to fill half of a socket's buffer, or else the longest pause.
+fn pause_for(calls: usize, buffer_bytes: usize) -> Duration {
+    LONGEST_PAUSE
+        .min(Duration::from_secs_f64(buffer_bytes as f64 / 2.0 / REPLY_RATE / calls as f64))
 }
 
 /// A runtime with one thread, which ends when this is dropped.
@@ -66,5 +78,42 @@ impl Thread {
         };
         std::thread::Builder::new().name("transport".into()).spawn(run)?;
         Ok(Self { handle: started.await.map_err(io::Error::other)??, _alive: alive })
+    }
+
+    /// How long it has worked, or waited for a core.
+    pub fn busy_time(&self) -> Duration {
+        self.handle.metrics().worker_total_busy_duration(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_fits_the_sockets_buffer() {
+        assert_eq!(pause_for(60, 8 << 20), LONGEST_PAUSE);
+        assert_eq!(pause_for(2, 425_984), LONGEST_PAUSE);
+        assert_eq!(pause_for(60, 425_984).as_micros(), 283);
+    }
+
+    #[tokio::test]
+    async fn a_pause_is_no_work() {
+        let batching = Batching::default();
+        let (_call, thread) = (batching.begin(), Thread::start(batching.clone()).await.unwrap());
+        let start = std::time::Instant::now();
+        let ticks = async {
+            for _ in 0..100 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        thread.handle.spawn(ticks).await.unwrap();
+        assert!(thread.busy_time() + 90 * LONGEST_PAUSE < start.elapsed());
+        let work = async {
+            std::thread::sleep(50 * LONGEST_PAUSE);
+            tokio::time::sleep(3 * LONGEST_PAUSE).await;
+        };
+        thread.handle.spawn(work).await.unwrap();
+        assert!(thread.busy_time() > 40 * LONGEST_PAUSE);
     }
 }

@@ -59,7 +59,7 @@ pub struct Transport {
     askers: HashMap<RequestId, Asker>,
     /// Where the transport's tasks run.
     runtime: Handle,
-    _thread: Option<Thread>,
+    thread: Option<Thread>,
 }
 
 impl Transport {
@@ -70,10 +70,10 @@ impl Transport {
     }
 
     /// Another like it, under `key` and on any port. The two share the notices that they learn.
-    pub async fn sibling(&self, key: SecretKey) -> Result<Self, BindError> {
+    pub fn sibling(&self, key: SecretKey) -> impl Future<Output = Result<Self, BindError>> + use<> {
         let listen = SocketAddr::new(self.shared.config.listen.ip(), 0);
         let config = Config { key, listen, ..self.shared.config.clone() };
-        Self::bind_knowing(config, self.shared.relays.clone()).await
+        Self::bind_knowing(config, self.shared.relays.clone())
     }
 
     async fn bind_knowing(config: Config, relays: KnownRelays) -> Result<Self, BindError> {
@@ -100,8 +100,13 @@ impl Transport {
             calls: HashMap::new(),
             askers: HashMap::new(),
             runtime,
-            _thread: thread,
+            thread,
         })
+    }
+
+    /// How long its own thread has worked, or waited for a core. Zero if it has none.
+    pub fn busy_time(&self) -> Duration {
+        self.thread.as_ref().map_or(Duration::ZERO, Thread::busy_time)
     }
 
     /// The port that was bound.

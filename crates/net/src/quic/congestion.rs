@@ -41,6 +41,11 @@ const INITIAL_WINDOW: u64 = 48_000;
 const NEAR_WINDOW: u64 = 128 * 1024;
 /// In bytes a second: no pace at all.
 const NEAR_RATE: u64 = 10_000_000_000;
+/// A paced path sends this much time's worth at once, as waking the node costs more than several packets. The
+/// household's own packets may wait behind that much. It must stay below the gap that ends a [`Train`].
+const QUANTUM: Duration = Duration::from_millis(8);
+/// That is at least one packet, and at most the twenty that noq sends in one turn.
+const QUANTUM_BYTES: (u64, u64) = (1452, 20 * 1452);
 /// A path is congested if it loses more than this share. A bad home loses half of it at random.
 const LOSSY: f64 = 0.05;
 /// That share is averaged over about this many bytes. Random loss then seldom reaches it.
@@ -148,6 +153,9 @@ impl Controller for Bbr {
         if let Some(most) = self.path.brake.rate() {
             metrics.pacing_rate = Some(metrics.pacing_rate.map_or(most, |rate| rate.min(most)));
         }
+        let quantum = |rate| (rate as f64 * QUANTUM.as_secs_f64()) as u64;
+        metrics.send_quantum =
+            metrics.pacing_rate.map(|rate| quantum(rate).clamp(QUANTUM_BYTES.0, QUANTUM_BYTES.1));
         metrics
     }
 
@@ -277,6 +285,16 @@ mod tests {
         let pace = path.run(20, 60, 5700);
         assert!(pace < 10_000, "{pace} bytes a second are sent into a full link");
         assert!(path.run(120, 1400, 0) >= UNPACED_RATE);
+    }
+
+    #[test]
+    fn a_paced_path_sends_eight_milliseconds_at_once_and_a_slow_one_single_packets() {
+        let Path(mut bbr, _) = Path::new();
+        bbr.path.in_flight = UNPACED_BYTES;
+        for (rate, bytes) in [(125_000.0, 1452), (2_500_000.0, 20_000), (12_500_000.0, 29_040)] {
+            bbr.path.burst_rate = rate;
+            assert_eq!(bbr.metrics().send_quantum, Some(bytes));
+        }
     }
 
     #[test]

@@ -30,7 +30,8 @@ pub const NODE_WINDOW: u32 = 8 * NODE_STREAM_WINDOW;
 /// The same for a stranger's, until it has a large frame to send. Bytes that come out of order
 /// cannot be read, so any connection can fill its window.
 pub const NARROW_WINDOW: u32 = 64 * 1024;
-/// A client only receives what it asked for, so no sender need ever wait for it.
+/// A client only receives what it asked for, so no sender need ever wait for it. By a window
+/// this wide, our copy of noq also knows to acknowledge only every tenth far packet: see vendor/README.md.
 const CLIENT_STREAM_WINDOW: u32 = 8 * 1024 * 1024;
 const CLIENT_WINDOW: u32 = 8 * CLIENT_STREAM_WINDOW;
 /// A few packets, so that a stream moves under the lowest download limit.
@@ -134,8 +135,6 @@ fn quic(config: &Config, estimator: &Arc<UplinkEstimator>) -> QuicTransportConfi
     };
     let mut probes = MtuDiscoveryConfig::default();
     probes.minimum_change(MTU_STEP);
-    // Asking for fewer acknowledgments would save processor time, but noq 1.6 panics when it resends
-    // that request in a probe that is too short for it. See journal/packets.md.
     QuicTransportConfig::builder()
         .congestion_controller_factory(Arc::new(congestion::Factory(estimator.clone())))
         .mtu_discovery_config(Some(probes))
