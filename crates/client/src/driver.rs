@@ -1,6 +1,7 @@
 //! The one task that owns the protocol's client, and gives it sockets, time and a disk.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use sectionstore_net::{Incoming, Reports};
@@ -15,6 +16,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::client::entropy;
 use crate::endpoints::Endpoints;
 use crate::map_file::MapFile;
 use crate::proofs::ProofLog;
@@ -92,10 +94,17 @@ impl Driver {
     /// Runs until it is closed or every sender is gone. `commands` closes only at the very end.
     pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let mut next_save = self.epoch + SAVE_EVERY;
+        let mut timer = pin!(sleep_until(next_save));
         while !self.closing {
+            self.endpoints.grow(Instant::now(), || entropy().ok().map(Into::into));
             self.machine.set_time_asleep(sectionstore_os::time_asleep());
             self.flush();
             let timeout = self.machine.poll_timeout().map(|time| self.epoch + time.0);
+            // Setting a timer may wake the thread that watches them all.
+            let deadline = timeout.map_or(next_save, |timeout| timeout.min(next_save));
+            if deadline != timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
             tokio::select! {
                 command = commands.recv() => match command {
                     Some(command) => command(&mut self),
@@ -112,8 +121,9 @@ impl Driver {
                 }
                 Some((id, progress)) = self.reports.1.recv() => {
                     self.machine.handle_progress(self.now(), id, progress);
+                    self.take_reports();
                 }
-                () = sleep_until(timeout.map_or(next_save, |t| t.min(next_save))) => {
+                () = &mut timer => {
                     self.machine.handle_timeout(self.now());
                     if next_save <= Instant::now() {
                         next_save = Instant::now() + SAVE_EVERY;
@@ -209,11 +219,19 @@ impl Driver {
         self.takedowns.follow(self.machine.notices());
     }
 
+    /// Takes those that wait now. More may come as fast as they are taken.
+    fn take_reports(&mut self) {
+        let now = self.now();
+        for _ in 0..self.reports.1.len() {
+            if let Ok((id, progress)) = self.reports.1.try_recv() {
+                self.machine.handle_progress(now, id, progress);
+            }
+        }
+    }
+
     fn receive(&mut self, incoming: Incoming) {
         // A call's last report must not come after its result.
-        while let Ok((id, progress)) = self.reports.1.try_recv() {
-            self.machine.handle_progress(self.now(), id, progress);
-        }
+        self.take_reports();
         match incoming {
             Incoming::Result(id, result) => match self.calls.remove(&id) {
                 Some(done) => answer(done, result),

@@ -1,32 +1,78 @@
 //! A client's transports. Each reads its socket on one thread, which a gateway would saturate.
 //!
-//! A node is always called from the same one, so it has no more connections for that.
+//! A node is always called from the same one, so it has no more connections for that. Few threads take packets
+//! in larger batches than many, and so cost less. A client therefore begins with few, and adds one whenever they
+//! are busy. The new one takes an equal part of the nodes from each other, and dials those anew.
+
+use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
-use sectionstore_net::{Incoming, Transport};
-use sectionstore_protocol::PublicKey;
+use sectionstore_net::{BindError, Incoming, Transport};
 use sectionstore_protocol::io::NetOp;
+use sectionstore_protocol::{PublicKey, SecretKey};
 use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use tracing::{info, warn};
 
 /// An endpoint fills its own thread. Hashing and passing on what it receives takes about one more.
 const THREADS_EACH: usize = 2;
-/// Enough to fill 10 Gbit/s.
-const MOST: usize = 4;
+/// A client begins with at most so many, which carry about 300 reads of 2 MiB a second from homes.
+const MOST_AT_FIRST: usize = 4;
+/// Threads that work for more than this share of their time keep packets waiting.
+const BUSY: f64 = 0.6;
+/// That share is taken over this long, in which the dials that the last new endpoint has caused are over too.
+const LOOK_EVERY: Duration = Duration::from_secs(3);
 
 pub(crate) struct Endpoints {
     all: Vec<Transport>,
     /// The one that is asked first. They take turns, or a busy client would never hear the last.
     first: usize,
+    /// When their load was last looked at, and how long they had worked by then.
+    looked: (Instant, Duration),
+    binding: JoinSet<Result<Transport, BindError>>,
 }
 
 impl Endpoints {
     pub fn new(all: Vec<Transport>) -> Self {
-        Self { all, first: 0 }
+        Self { all, first: 0, looked: (Instant::now(), Duration::ZERO), binding: JoinSet::new() }
     }
 
-    /// How many this runtime has use for.
+    /// How many to begin with on this runtime.
     pub fn wanted() -> usize {
-        Handle::current().metrics().num_workers().div_ceil(THREADS_EACH).min(MOST)
+        Self::most().min(MOST_AT_FIRST)
+    }
+
+    fn most() -> usize {
+        Handle::current().metrics().num_workers().div_ceil(THREADS_EACH)
+    }
+
+    /// Begins to bind another if they are busy, and takes it into use once it is bound.
+    pub fn grow(&mut self, now: Instant, key: impl FnOnce() -> Option<SecretKey>) {
+        match self.binding.try_join_next() {
+            Some(Ok(Ok(transport))) => {
+                self.all.push(transport);
+                info!(threads = self.all.len(), "packets are now read on one more thread");
+            }
+            Some(Ok(Err(error))) => warn!("no further thread reads packets: {error}"),
+            _ => {}
+        }
+        if now >= self.looked.0 + LOOK_EVERY {
+            self.look(now, self.all.iter().map(Transport::busy_time).sum(), key);
+        }
+    }
+
+    fn look(&mut self, now: Instant, worked: Duration, key: impl FnOnce() -> Option<SecretKey>) {
+        let (since, before) = std::mem::replace(&mut self.looked, (now, worked));
+        let each = worked.saturating_sub(before) / self.all.len() as u32;
+        // One stays one, as its client may have to be known by its key.
+        if each > (now - since).mul_f64(BUSY)
+            && (2..Self::most()).contains(&self.all.len())
+            && self.binding.is_empty()
+            && let Some(key) = key()
+        {
+            self.binding.spawn(self.any().sibling(key));
+        }
     }
 
     /// Any one of them. They share the notices that they learn.
@@ -47,7 +93,7 @@ impl Endpoints {
     }
 
     pub fn towards(&mut self, node: &PublicKey) -> &mut Transport {
-        let index = usize::from(node.0[0]) % self.all.len();
+        let index = place(node, self.all.len());
         &mut self.all[index]
     }
 
@@ -63,10 +109,14 @@ impl Endpoints {
     }
 }
 
+/// Which of `count` endpoints calls `node`. The nth takes one node in n from those before it.
+fn place(node: &PublicKey, count: usize) -> usize {
+    let lot = |index: usize| u16::from_le_bytes([node.0[index % 31], node.0[(index + 1) % 31]]);
+    (1..count).rev().find(|index| usize::from(lot(*index)) % (index + 1) == *index).unwrap_or(0)
+}
+
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use sectionstore_net::Config;
     use sectionstore_protocol::io::CallId;
     use sectionstore_protocol::testing::{Cast, key};
@@ -74,6 +124,39 @@ mod tests {
     use sectionstore_protocol::{Params, Peer};
 
     use super::*;
+
+    #[test]
+    fn a_new_endpoint_takes_an_equal_part_of_the_nodes_and_no_others_move() {
+        let nodes = Vec::from_iter((0..3000).map(|number| key("node", number).public()));
+        for count in 2..=16 {
+            let mut counts = vec![0; count];
+            for node in &nodes {
+                counts[place(node, count)] += count;
+                assert!([count - 1, place(node, count - 1)].contains(&place(node, count)));
+            }
+            assert!(counts.iter().all(|nodes| (2300..3700).contains(nodes)), "{counts:?}");
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 12)]
+    async fn busy_endpoints_get_help_until_half_of_the_cores_read_packets_and_idle_ones_get_none() {
+        let config = Config::client(Cast::new(Params::default()).network, key("client", 0), &[]);
+        let first = Transport::bind(config).await.unwrap();
+        let second = first.sibling(key("client", 1)).await.unwrap();
+        let mut endpoints = Endpoints::new(vec![first, second]);
+        for (load, expected) in
+            [(0.5, 2), (0.7, 3), (0.7, 4), (0.1, 4), (1.0, 5), (1.0, 6), (1.0, 6)]
+        {
+            let ((since, before), count) = (endpoints.looked, endpoints.all.len() as u32);
+            let worked = before + (LOOK_EVERY * count).mul_f64(load);
+            endpoints.look(since + LOOK_EVERY, worked, || Some(key("client", count)));
+            while !endpoints.binding.is_empty() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                endpoints.grow(since, || None);
+            }
+            assert_eq!(endpoints.all.len(), expected);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_busy_endpoint_does_not_keep_another_from_being_heard() {
