@@ -1,8 +1,8 @@
 # Uploads that were given up took a node past its download limit
 
-**P33. Partly fixed.** The part of an upload that had arrived unread when its sender gave up was never counted.
+**P33. Partly fixed.** The part of an upload that had arrived unread when its sender gave up was never counted, and neither were QUIC's own packets.
 
-Still open: a node passes its download limit while more than eight uploads a second are given up, or more than 32 at once, and either limit by QUIC's own packets, such as acknowledgments. Expected to fail: `a_download_limit_holds_however_many_uploads_are_given_up`, `a_download_limit_holds_although_uploads_are_given_up_in_large_bursts`, `acknowledgments_count_against_an_upload_limit`.
+Still open: a node passes its download limit while more than eight uploads a second are given up, or more than 32 at once. Expected to fail: `a_download_limit_holds_however_many_uploads_are_given_up`, `a_download_limit_holds_although_uploads_are_given_up_in_large_bursts`.
 
 **How it showed.** In the outside check's `limits` at seed 1001, a node with a limit of 100 KB/s received 2.8 MB in 20 s. That the limit had just been set did not matter, as a new limit binds a new transport.
 
@@ -40,12 +40,28 @@ As before the fix, a header is still granted its first piece, a hundredth of a s
 **That mend was attacked by another developer, by reading only.** No lost data, panic or endless wait was found. The bound also counts bytes that were read and paid for, so a caller can have each byte charged twice,
 and can save that up on a long connection. What waits to be made up for is still at most four seconds for each priority. A reply that breaks off after its header is still charged a window, but only once for each call that the node itself makes.
 
+## Counting every packet
+
+The pacer counted messages, and a twentieth more for their packets. A node with an upload limit of 30 KB/s sent 41 to 65 KB/s while it fetched 80 to 105 KB/s from leavers.
+
+Under a limit, every connection's count of packets is now read ten times a second. What it shows beyond the bytes that were charged is *owed*. Unused time pays that off, and otherwise each piece pays with at most
+as much again. While over half a second is owed in one direction, the other direction's pieces take empty turns there too, as they cause the acknowledgments.
+
+| option | why not |
+|---|---|
+| Charge the excess to everyone at once | A stranger's rubbish packets would stop all transfers. |
+| An account for each connection | Keep-alives and handshakes belong to no transfer, so it needs the common account as well. |
+| A fixed price for acknowledgments, such as a thirtieth | Too dear on a local network, and far too cheap under a small window. |
+
+`acknowledgments_count_against_an_upload_limit` asked for 16 MiB of writes within 14 s each, under a limit of one byte a second. No transport with acknowledgments can do that, so it now writes for 20 s under 20 KB/s.
+Three tests of the pacer, with paused time, pin the rates to within a few percent.
+
 ## What is left
 
 - **More than eight windows a second are over the limit by themselves.** A stream's first window is sent before the node can say anything, and QUIC has one size for all streams. A smaller one would hold far senders under the limit.
   Left to try is a writer that waits to be asked for the bytes, which changes the protocol.
 - **Of a burst, only 32 windows are made up for.** That is the likely cause of the twelfth check's failure. A larger bound was not tried: it moves the edge, and lengthens the stall that a source can leave behind, which a test pins.
-- **The pacer counts messages, and a twentieth more for their packets.** It does not see acknowledgments, handshakes, keep-alives or packets that are sent again. A node with an upload limit of 30 KB/s sent 41 to 65 KB/s while it fetched
-  80 to 105 KB/s from leavers, though its messages kept to the limit. A limit on the other direction bounds most of that. Charging QUIC's own count was not tried: it would slow repair and leaving just where they are [late already](bug-repair-stalls-on-slow-uplinks.md).
+- **What cannot wait is counted, but not held back:** votes, probes, keep-alives, handshakes, and whatever a stranger sends unasked, with QUIC's acknowledgments of it. Transfers make up for those bytes,
+  but always keep half of the limit. So the limit is passed while QUIC's own packets alone take more than the other half.
 
-The monthly allowance goes by QUIC's own count, so it has neither gap.
+The monthly allowance has none of these gaps.

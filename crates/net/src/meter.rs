@@ -15,8 +15,8 @@ use tokio::time::timeout;
 const READ_EVERY: u64 = 1 << 20;
 /// Packets that carry no message wait for nothing, so this bounds how far a stranger can pass its limit.
 const READ_WITHIN: Duration = Duration::from_millis(250);
-/// What a handshake that comes to no connection is taken to cost, with its repeated packets.
-pub(crate) const HANDSHAKE_BYTES: u64 = 10_000;
+/// What a handshake that comes to no connection is taken to cost each way, with its repeated packets.
+pub(crate) const HANDSHAKE_BYTES: [u64; 2] = [5_000; 2];
 /// What staying in touch with one relay costs each second, outside any connection. Two were measured
 /// at 530 together, and we do not know how that is divided.
 pub(crate) const RELAY_BYTES: u64 = 600;

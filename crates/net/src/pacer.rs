@@ -12,11 +12,18 @@
 //! that window has arrived and is never read. It then takes its turns afterwards, on the account of
 //! whoever began the transfer. A caller is charged no more than its connection has brought.
 //!
+//! An owner's limit goes by QUIC's own count of packets. What that shows beyond the messages is *owed*:
+//! acknowledgments, handshakes, keep-alives and packets sent again. Time that nobody uses pays it off. Otherwise
+//! each piece pays, with at most as much again, so a stranger's flood of packets cannot stop a transfer. And as
+//! one direction's pieces are acknowledged in the other, they wait for turns there too while much is owed.
+//!
 //! With or without a limit, repair also keeps to the rate of the uplink's [`UplinkEstimator`]. There readers
 //! do not wait either, so a wrong rate never holds them back. But their bytes take their turns
 //! afterwards: repair stands still while they go, and they find no queue.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicIsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -37,6 +44,8 @@ const TINY_BYTES: usize = 256;
 const BULK_BYTES: usize = 20 * 1024;
 /// A piece takes this long, which bounds the wait of a higher priority.
 const PIECE: Duration = Duration::from_millis(10);
+/// While nobody waits, the bytes that have gone before their turn take so many turns at once. Each wakes the node.
+const IDLE_PIECES: usize = 10;
 /// Smaller pieces would waste packets.
 const MIN_PIECE_BYTES: usize = 1200;
 /// How far those who never wait can push back those who do.
@@ -47,7 +56,11 @@ const MAX_UNREAD: Duration = Duration::from_secs(4);
 /// When readers begin to use the uplink, they may have all of it for this long. They come in
 /// bursts, and repair has the time in between.
 const HEAD_START: Duration = Duration::from_secs(1);
-/// Packet headers add about a twentieth, and the limit is meant for the wire.
+/// How much may be owed, or be paid before its packets are counted. A flood slows others for twice this long after it.
+const MAX_OWED: Duration = Duration::from_secs(10);
+/// With more than this owed, the other direction waits too.
+const MUCH_OWED: Duration = Duration::from_millis(500);
+/// Packet headers add about a twentieth, which is paid in advance.
 const OVERHEAD: f64 = 1.05;
 
 /// Whether such a message within the section passes a limit without waiting.
@@ -117,6 +130,8 @@ impl Rate {
 #[derive(Clone)]
 pub struct Pacer {
     limits: Vec<RateLimit>,
+    /// The owner's limit on the direction in which our transfers are acknowledged.
+    opposite: Option<RateLimit>,
     /// The bytes of a transfer that may have come before they are granted.
     window: usize,
     meter: Meter,
@@ -128,13 +143,36 @@ struct RateLimit {
     rate: Rate,
     /// Holds at most one ask of each transfer that waits, and is emptied at once.
     asks: mpsc::UnboundedSender<PacerMessage>,
+    /// Only the [`Schedule`] changes it.
+    owed_bytes: Arc<AtomicIsize>,
 }
 
 impl RateLimit {
     fn new(rate: Rate) -> Self {
         let (asks, asked) = mpsc::unbounded_channel();
-        tokio::spawn(Schedule::new(rate.clone()).run(asked));
-        Self { rate, asks }
+        let schedule = Schedule::new(rate.clone());
+        let owed_bytes = schedule.owed_bytes.clone();
+        tokio::spawn(schedule.run(asked));
+        Self { rate, asks, owed_bytes }
+    }
+
+    /// Asking and waiting fail only while the runtime shuts down, when nothing moves any more.
+    async fn wait(&self, class: Priority, piece: TransferPiece) {
+        let (grant, granted) = oneshot::channel();
+        self.asks.send(PacerMessage::Wait(class, piece, grant)).ok();
+        granted.await.ok();
+    }
+
+    /// Takes turns, in which nothing is sent, for as long as much is owed, and for `most` bytes at most.
+    async fn pay_off(&self, class: Priority, by: Initiator, most: usize) {
+        let (bytes, much) =
+            (self.rate.piece_bytes().min(most).max(1), self.rate.bytes_in(MUCH_OWED));
+        for _ in 0..most / bytes {
+            if self.owed_bytes.load(Relaxed) <= much as isize {
+                return;
+            }
+            self.wait(class, TransferPiece { by, bytes, left: bytes, len: bytes }).await;
+        }
     }
 }
 
@@ -145,13 +183,30 @@ enum PacerMessage {
     Gone(usize),
     /// These bytes have arrived for a transfer in this class, which has been given up.
     Unread(Priority, Initiator, usize),
+    /// Packets of so many bytes have been counted, with or without messages in them.
+    Carried(usize),
 }
 
 impl Pacer {
     /// Keeps to `rate` bytes a second.
     pub fn new(rate: Option<u64>) -> Self {
         let limits = Vec::from_iter(rate.map(|rate| RateLimit::new(Rate::Set(rate))));
-        Self { limits, window: 0, meter: Meter::default(), tally: Arc::default() }
+        Self { limits, opposite: None, window: 0, meter: Meter::default(), tally: Arc::default() }
+    }
+
+    /// The upload and the download, with these limits.
+    pub fn both(upload: Option<u64>, download: Option<u64>) -> (Self, Self) {
+        let (mut upload, mut download) = (Self::new(upload), Self::new(download));
+        upload.opposite = download.limits.first().cloned();
+        download.opposite = upload.limits.first().cloned();
+        (upload, download)
+    }
+
+    /// Counts packets against the owner's limit.
+    pub fn count_packets(&self, bytes: u64) {
+        for limit in self.limits.iter().filter(|limit| matches!(limit.rate, Rate::Set(_))) {
+            limit.asks.send(PacerMessage::Carried(bytes as usize)).ok();
+        }
     }
 
     /// For transfers whose senders may be a `window` ahead.
@@ -205,15 +260,12 @@ impl<'a> Transfer<'a> {
         let class = |limit: &RateLimit| limit.rate.class(by, priority, len);
         let limits = pacer.limits.iter().filter(|limit| class(limit).is_some());
         let bytes = limits.map(|limit| limit.rate.piece_bytes()).fold(wanted, usize::min);
-        // Asking and waiting fail only while the runtime shuts down, when nothing moves any more.
+        if let Some(opposite) = pacer.opposite.as_ref().filter(|_| !is_prompt(priority, len)) {
+            opposite.pay_off(priority, by, bytes).await;
+        }
         for limit in &pacer.limits {
             if let Some(class) = class(limit) {
-                let (grant, granted) = oneshot::channel();
-                limit
-                    .asks
-                    .send(PacerMessage::Wait(class, TransferPiece { by, bytes, left, len }, grant))
-                    .ok();
-                granted.await.ok();
+                limit.wait(class, TransferPiece { by, bytes, left, len }).await;
             } else if limit.rate.counts(bytes) {
                 limit.asks.send(PacerMessage::Gone(bytes)).ok();
             }
@@ -279,11 +331,14 @@ struct Schedule {
     /// The most that a class had spent when it went. An idle class cannot save up beyond it.
     level: u64,
     arrivals: u64,
+    /// What packets have carried, less what has been charged.
+    owed_bytes: Arc<AtomicIsize>,
 }
 
 impl Schedule {
     fn new(rate: Rate) -> Self {
-        Self { rate, free_at: Instant::now(), classes: BTreeMap::new(), level: 0, arrivals: 0 }
+        let (classes, owed_bytes) = Default::default();
+        Self { rate, free_at: Instant::now(), classes, level: 0, arrivals: 0, owed_bytes }
     }
 
     async fn run(mut self, mut asked: mpsc::UnboundedReceiver<PacerMessage>) {
@@ -329,6 +384,13 @@ impl Schedule {
                     (left, class.unread) = (left - bytes, class.unread + bytes);
                 }
             }
+            (PacerMessage::Carried(bytes), rate) => {
+                let unused = rate.bytes_in(self.free_at.elapsed().saturating_sub(rate.burst()));
+                self.owe(bytes as isize);
+                self.owe(-(self.owed().min(unused) as isize));
+                // That time is used up now.
+                self.charge(0);
+            }
             (PacerMessage::Gone(bytes), Rate::Estimated(_)) => {
                 let readers = self.wake(Priority::Reader);
                 readers.gone = most.min(readers.gone + bytes);
@@ -350,19 +412,34 @@ impl Schedule {
     }
 
     fn grant_next(&mut self) {
+        let is_awaited = self.classes.values().any(|class| !class.waiting.is_empty());
+        let piece_bytes = self.rate.piece_bytes() * if is_awaited { 1 } else { IDLE_PIECES };
         let busy = self.classes.iter_mut().filter(|(_, class)| class.is_busy());
         let Some((priority, class)) = busy.min_by_key(|(_, class)| class.spent) else { return };
-        if let Some(bytes) = class.take_turn(self.rate.piece_bytes()) {
+        if let Some(bytes) = class.take_turn(piece_bytes) {
             self.level = self.level.max(class.spent);
             class.spent += cost(*priority) * bytes as u64;
+            let most_extra = if *priority == Priority::Agreement { 0 } else { bytes };
             self.charge(bytes);
+            self.charge(self.owed().min(most_extra));
         }
+    }
+
+    fn owed(&self) -> usize {
+        self.owed_bytes.load(Relaxed).max(0) as usize
+    }
+
+    fn owe(&mut self, bytes: isize) {
+        let most = self.rate.bytes_in(MAX_OWED).try_into().unwrap_or(isize::MAX);
+        let owed = self.owed_bytes.load(Relaxed).saturating_add(bytes);
+        self.owed_bytes.store(owed.clamp(-most, most), Relaxed);
     }
 
     fn charge(&mut self, bytes: usize) {
         let earliest = Instant::now().checked_sub(self.rate.burst()).unwrap_or(self.free_at);
         let time = Duration::from_secs_f64(bytes as f64 * OVERHEAD / self.rate.per_second());
         self.free_at = self.free_at.max(earliest) + time;
+        self.owe(-(bytes as f64 * OVERHEAD) as isize);
     }
 }
 
@@ -625,6 +702,52 @@ mod tests {
         }
         let took = millis(pass(&pacer, Priority::Urgent, RATE)).await;
         assert!(took < 1200, "{took} ms");
+    }
+
+    /// Tells `limited` of `packets` in all, ten times a second for a minute, beside an endless transfer through `busy`.
+    /// Gives the rates of that transfer and of the packets.
+    async fn rates_beside(limited: &Pacer, busy: Pacer, packets: fn(u64, u64) -> u64) -> [u64; 2] {
+        let (endless, mut counted) = (busy.clone(), 0);
+        tokio::spawn(async move {
+            loop {
+                pass(&endless, Priority::Urgent, 100_000).await;
+                sleep(Duration::from_millis(10)).await;
+            }
+        });
+        for tick in 1..=600 {
+            sleep(Duration::from_millis(100)).await;
+            let all = packets(tick, busy.tally().urgent);
+            limited.count_packets(all - std::mem::replace(&mut counted, all));
+        }
+        [busy.tally().urgent / 60, counted / 60]
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keep_alives_and_packets_sent_again_count_against_a_limit() {
+        let (upload, _) = Pacer::both(Some(100_000), None);
+        let packets = |tick, sent| 2_000 * tick + sent / 4 * 5;
+        let [_, rate] = rates_beside(&upload, upload.clone(), packets).await;
+        assert!((95_000..101_000).contains(&rate), "{rate}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_download_waits_until_its_acknowledgments_fit_the_upload_limit() {
+        let (upload, download) = Pacer::both(Some(100_000), None);
+        let [_, rate] = rates_beside(&upload, download, |_, fetched| fetched / 30).await;
+        assert!((90_000..102_000).contains(&rate), "{rate}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_packets_leaves_transfers_half_of_a_limit_and_idle_time_makes_up_for_it() {
+        let (upload, download) = Pacer::both(None, Some(100_000));
+        for busy in [&download, &upload] {
+            download.count_packets(1 << 40);
+            let took = millis(pass(busy, Priority::Urgent, 200_000)).await;
+            assert!((4000..4300).contains(&took), "{took} ms");
+        }
+        sleep(MAX_OWED).await;
+        download.count_packets(0);
+        assert!(millis(pass(&download, Priority::Urgent, 200_000)).await < 2150);
     }
 
     #[tokio::test(start_paused = true)]

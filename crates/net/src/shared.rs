@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use sectionstore_protocol::io::Source;
 use sectionstore_protocol::{PublicKey, wire};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -65,7 +66,8 @@ impl Shared {
         let socket = Socket::bind(config.clone(), relays.clone(), estimator.clone()).await?;
         let max_message_bytes = wire::max_message_bytes(config.network.params());
         let (peers, queues) = Peers::new(max_message_bytes);
-        let upload = Pacer::new(config.upload).metered(&config.meter);
+        let (upload, download) = Pacer::both(config.upload, config.download);
+        let upload = upload.metered(&config.meter);
         let shared = Self {
             key: config.key.public(),
             max_message_bytes,
@@ -75,9 +77,7 @@ impl Shared {
             uplink: upload.clone().yielding(estimator.clone()),
             estimator,
             upload,
-            download: Pacer::new(config.download)
-                .receiving(stream_window(&config))
-                .metered(&config.meter),
+            download: download.receiving(stream_window(&config)).metered(&config.meter),
             answers: Rations::new(config.upload, ANSWER_BYTES),
             messages: Rations::new(config.download, MESSAGE_BYTES),
             relay_monitor: RelayMonitor::new(relays.clone()),
@@ -109,12 +109,21 @@ impl Shared {
         )
     }
 
-    /// Brings the meter up to date.
+    /// Counts the bytes of packets, sent and received, against the allowance and the limits.
+    pub fn count_packets(&self, stranger: Option<Source>, [sent, received]: [u64; 2]) {
+        self.config.meter.count(stranger, sent + received);
+        if sent + received > 0 {
+            self.upload.count_packets(sent);
+            self.download.count_packets(received);
+        }
+    }
+
+    /// Brings the meter and the limits up to date.
     pub fn read_meter(&self) {
         self.peers.conns().iter().for_each(|conn| self.meter_conn(conn));
         let since = std::mem::replace(&mut *lock(&self.meter_read_at), Instant::now()).elapsed();
         let rate = RELAY_BYTES * self.relays.list().len() as u64;
-        self.config.meter.count(None, (rate as f64 * since.as_secs_f64()) as u64);
+        self.count_packets(None, [(rate as f64 * since.as_secs_f64()) as u64 / 2; 2]);
         self.config.meter.end_reading();
     }
 
@@ -123,9 +132,9 @@ impl Shared {
         let (meter, bytes) = (&self.config.meter, conn.take_wire_bytes());
         let is_own_business = self.peers.is_member(&conn.origin.key)
             || conn.is_for_custody()
-            || conn.connection.side().is_client() && meter.excuse_dialled(bytes);
+            || conn.connection.side().is_client() && meter.excuse_dialled(bytes[0] + bytes[1]);
         let stranger = (!is_own_business).then(|| conn.origin.source());
-        meter.count(stranger, bytes);
+        self.count_packets(stranger, bytes);
         if stranger.is_some_and(|source| meter.shuts_out(source)) {
             conn.close("your address has had its share of this hour");
         }

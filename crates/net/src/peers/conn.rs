@@ -60,8 +60,8 @@ pub struct Conn {
     wide: AtomicBool,
     for_custody: AtomicBool,
     failed_calls: AtomicUsize,
-    /// The bytes and the packets that the meter has been told of.
-    metered: [AtomicU64; 2],
+    /// The bytes and the packets that the meter has been told of: those sent, and those received.
+    metered: [AtomicU64; 4],
     /// The bytes that the peer has been charged for, as they may have arrived unread.
     unread: AtomicU64,
     /// Of a peer's connections, the one with the latest rank is used.
@@ -143,14 +143,14 @@ impl Conn {
         }
     }
 
-    /// What it has moved both ways since this was last asked, with the packets' headers.
-    pub fn take_wire_bytes(&self) -> u64 {
+    /// What it has sent and received since this was last asked, with the packets' headers.
+    pub fn take_wire_bytes(&self) -> [u64; 2] {
         let stats = self.connection.stats();
         let new =
             |at: usize, all: u64| all.saturating_sub(self.metered[at].fetch_max(all, Relaxed));
         let header = if self.is_relayed() { HEADER_BYTES.1 } else { HEADER_BYTES.0 };
-        new(0, stats.udp_tx.bytes + stats.udp_rx.bytes)
-            + new(1, stats.udp_tx.datagrams + stats.udp_rx.datagrams) * header
+        [(0, stats.udp_tx), (2, stats.udp_rx)]
+            .map(|(at, way)| new(at, way.bytes) + new(at + 1, way.datagrams) * header)
     }
 
     /// How many of these `bytes` can have arrived unread. Over all calls, that is no more than has arrived.

@@ -143,7 +143,7 @@ async fn dial(shared: &Arc<Shared>, session: &Session, reach: &Reach) {
             Some(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
             None => debug!(peer = ?key, "a dial got no answer"),
         }
-        return shared.config.meter.count(None, HANDSHAKE_BYTES);
+        return shared.count_packets(None, HANDSHAKE_BYTES);
     }
 }
 

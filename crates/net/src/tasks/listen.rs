@@ -148,7 +148,7 @@ impl FirstPacketSender {
 
     /// Counts a handshake that has come to no connection.
     fn charge(self, shared: &Shared) {
-        shared.config.meter.count(self.payer(shared), HANDSHAKE_BYTES);
+        shared.count_packets(self.payer(shared), HANDSHAKE_BYTES);
     }
 
     fn knock(

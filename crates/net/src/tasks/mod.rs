@@ -18,8 +18,14 @@ pub mod outbound;
 mod serve;
 
 use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
 
 use crate::shared::Shared;
+
+/// How often packets are counted under a limit on speed. A fast download is acknowledged by some 30 KB meanwhile.
+const COUNT_EVERY: Duration = Duration::from_millis(100);
 
 /// Starts those that run for as long as the transport does.
 pub fn start(shared: &Arc<Shared>) {
@@ -38,8 +44,12 @@ async fn watch_socket(shared: Arc<Shared>) {
 }
 
 async fn read_meter(shared: Arc<Shared>) {
+    let has_limit = shared.config.upload.or(shared.config.download).is_some();
     loop {
-        shared.config.meter.reading_due().await;
+        tokio::select! {
+            () = shared.config.meter.reading_due() => {}
+            () = sleep(COUNT_EVERY), if has_limit => {}
+        }
         shared.read_meter();
     }
 }
