@@ -54,7 +54,7 @@ pub struct Copies {
     pub missing_spares: usize,
     /// Copies on nodes that are neither holders nor spares. Nor does that.
     pub surplus: usize,
-    /// None if the network has no home region.
+    /// None if the network has no home region, or no node has given its list.
     pub lacking_abroad: Option<LackingAbroad>,
     /// The members that stopped answering, or took far too long. Their copies do not count.
     pub silent: Vec<Address>,
@@ -244,7 +244,8 @@ impl<N: Nodes> Count<'_, N> {
                 return Ok(None);
             }
             let abroad = nodes.abroad(section).await;
-            found = slice.tally(network.params(), (section, takedowns, &abroad), &published);
+            found =
+                slice.tally(network.params(), (section, takedowns, abroad.as_ref()), &published);
             if found.short.is_empty() && found.unheard.is_empty() {
                 break;
             }

@@ -37,17 +37,17 @@ pub async fn has(
 }
 
 /// The chunks under `prefix` that lack their copies abroad, by the first page of each member's list. A chunk
-/// that only one member lists may be made up, and is left out. None if no member answers.
+/// that only one member lists may be made up, and is left out. None if no member answers, or it is not known who is abroad.
 pub async fn lacking_abroad(
     client: &Client,
     section: &Section,
     prefix: Prefix,
 ) -> Option<LackingAbroad> {
+    let abroad = client.abroad(section).await?;
     let list = Request::List { prefix, after: None };
     let lists = section.members.values().map(|it| ask(client, section, it.key, list.clone()));
     let lists = join_all(Vec::from_iter(lists)).await;
     lists.iter().flatten().next()?;
-    let abroad = client.abroad(section).await;
     let mut copies = BTreeMap::<Address, (usize, usize)>::new();
     for (member, list) in section.members.keys().zip(lists) {
         let Some(Response::List { chunks, .. }) = list else { continue };

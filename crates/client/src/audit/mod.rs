@@ -44,6 +44,8 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 const ATTEMPTS: u32 = 16;
 /// Grows by this much with each attempt.
 const PAUSE: Duration = Duration::from_millis(100);
+/// How often a few more nodes are asked for the list of zones abroad, which those of protocol 4 never have.
+const LIST_SEARCHES: usize = 32;
 /// Nodes that are asked at once. Most of the time goes on waiting for those that are gone.
 const NODES_AT_ONCE: usize = 256;
 /// Sections that are audited at once. A month of one's entries takes some 15 MB of memory.
@@ -70,6 +72,13 @@ pub async fn copies(client: &Client, scope: &CountScope) -> Result<Copies, Error
         None => Published::gather(client, &sections).await?,
     };
     let context = (scope, &published, &client.fresh_takedowns().await?);
+    if let Some(section) = sections.iter().find(|section| section.has_home_region()) {
+        for _ in 0..LIST_SEARCHES {
+            if client.abroad(section).await.is_some() || client.fetch_notices().await.is_err() {
+                break;
+            }
+        }
+    }
     Ok(Copies { unwalked, ..copies::count(client, client.network(), &sections, context).await? })
 }
 
@@ -105,9 +114,9 @@ pub trait Nodes {
         None
     }
 
-    /// The members of `section` that are abroad.
-    async fn abroad(&self, _section: &Section) -> Abroad {
-        Abroad::default()
+    /// The members of `section` that are abroad. None if it has no home region, or the list is not at hand.
+    async fn abroad(&self, _section: &Section) -> Option<Abroad> {
+        None
     }
 
     /// [`Self::call`] with patience for a node that is busy or has just started.
@@ -130,8 +139,11 @@ impl Nodes for Client {
         reply.ok().map(|reply| reply.response)
     }
 
-    async fn abroad(&self, section: &Section) -> Abroad {
-        section.abroad(&self.notices().await.unwrap_or_default())
+    async fn abroad(&self, section: &Section) -> Option<Abroad> {
+        let notices = self.notices().await.ok()?;
+        let mut pieces = section.notices.steward().abroad.pieces().iter();
+        let is_known = section.has_home_region() && pieces.all(|it| notices.piece(it).is_some());
+        is_known.then(|| section.abroad(&notices))
     }
 
     async fn current(&self, address: Address) -> Option<(Section, Takedowns)> {

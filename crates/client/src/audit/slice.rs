@@ -142,7 +142,7 @@ impl<'a> Slice<'a> {
     pub fn tally(
         &self,
         params: &Params,
-        (section, takedowns, abroad): (&Section, &Takedowns, &Abroad),
+        (section, takedowns, abroad): (&Section, &Takedowns, Option<&Abroad>),
         published: &BTreeMap<Address, Duty>,
     ) -> Copies {
         let is_due = |(chunk, duty): &(&Address, &Duty)| {
@@ -155,11 +155,11 @@ impl<'a> Slice<'a> {
             counts.entry(*chunk).and_modify(|copies| *copies += 1);
         }
         let mut found = Copies { chunks: counts.len(), ..Copies::default() };
+        let (is_known, abroad) = (abroad.is_some(), &abroad.cloned().unwrap_or_default());
         let outside = Vec::from_iter(self.holdings.iter().filter(|(at, _)| abroad.has(at)));
         let copies_abroad = |chunk| outside.iter().filter(|(_, it)| it.contains(chunk)).count();
-        found.lacking_abroad = section
-            .has_home_region()
-            .then(|| LackingAbroad::among(counts.keys().map(copies_abroad)));
+        found.lacking_abroad =
+            is_known.then(|| LackingAbroad::among(counts.keys().map(copies_abroad)));
         for (chunk, copies) in counts {
             let keepers = section.keepers(&chunk, params, abroad);
             let (holders, spares) = keepers.split_at(keepers.len().min(HOLDERS));

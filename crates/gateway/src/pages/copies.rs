@@ -79,7 +79,8 @@ async fn row(site: &Site, health: &NetworkHealth, chunk: Address) -> Markup {
     let Some(section) = health.map.section(&chunk) else {
         return html! { tr { td { (short(&chunk)) } td colspan="2" { "Its section has not been reached." } } };
     };
-    let keepers = section.keepers(&chunk, client.network().params(), &client.abroad(section).await);
+    let abroad = client.abroad(section).await.unwrap_or_default();
+    let keepers = section.keepers(&chunk, client.network().params(), &abroad);
     let held = join_all(keepers.iter().map(|(_, key)| glance::has(client, section, *key, chunk)));
     let held = held.await;
     let marks = keepers.iter().zip(&held).map(|((address, _), held)| mark(*held, short(address)));
