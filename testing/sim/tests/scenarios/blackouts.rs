@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sectionstore_protocol::{Address, Params};
+use sectionstore_protocol::Address;
 use sectionstore_sim::{HostId, Setup, World, secs};
 
 use crate::words::*;
@@ -10,23 +10,29 @@ use crate::words::*;
 /// Writes resume within this time of the last node's return.
 const RESUME_WITHIN: Duration = secs(120);
 
-/// A network with the default sizes, of whose `zones` all but two are dark. Gives its chunks and the dark nodes.
-fn dark(seed: u32, zones: u16) -> (World, Vec<Address>, Vec<HostId>) {
-    let mut world =
-        World::grown(Setup { zones, params: Params::default(), ..Setup::new(seed) }, 60);
+/// One section of the default size, with 43 elders. All but two of its `zones` are at home.
+fn one_large(seed: u32, zones: u16) -> World {
+    World::grown(Setup { zones, ..Setup::new(seed).with_defaults() }, 70)
+}
+
+/// Stocks the network, and cuts the power at home. Gives its chunks and the dark nodes.
+fn black_out(world: &mut World) -> (Vec<Address>, Vec<HostId>) {
     world.name_home_region();
     let chunks = world.stock(100, 1024);
     let reader = world.add_client();
-    read_all(&mut world, reader, &chunks[..10]);
+    read_all(world, reader, &chunks[..10]);
     let mut dark = world.nodes();
     dark.retain(|node| !world.is_abroad(*node));
     world.dice.shuffle(&mut dark);
     dark.iter().for_each(|node| world.cut_power(*node));
-    read_at_once(&mut world, reader, &chunks);
+    read_at_once(world, reader, &chunks);
     world.run_for(secs(600));
+    let survivor = world.nodes()[0];
+    world.kill(survivor);
+    world.restart_unattended(survivor);
     let late_reader = world.add_client();
-    read_at_once(&mut world, late_reader, &chunks);
-    (world, chunks, dark)
+    read_at_once(world, late_reader, &chunks);
+    (chunks, dark)
 }
 
 fn read_at_once(world: &mut World, reader: HostId, chunks: &[Address]) {
@@ -36,11 +42,11 @@ fn read_at_once(world: &mut World, reader: HostId, chunks: &[Address]) {
     }
 }
 
-fn returns(seed: u32, zones: u16, apart: Duration) {
-    let (mut world, chunks, dark) = dark(seed, zones);
+fn returns(mut world: World, apart: Duration) {
+    let (chunks, dark) = black_out(&mut world);
     let client = world.add_client();
     let mut reads = Vec::new();
-    for (node, chunk) in dark.into_iter().zip(&chunks) {
+    for (node, chunk) in dark.into_iter().zip(chunks.iter().cycle()) {
         world.restart_unattended(node);
         reads.push(world.begin_read(client, *chunk, None));
         world.run_for(apart);
@@ -64,21 +70,27 @@ fn returns(seed: u32, zones: u16, apart: Duration) {
 
 #[test]
 fn three_fifths_go_dark_and_return_at_once() {
-    returns(1, 5, secs(0));
+    returns(one_large(1, 5), secs(0));
 }
 
 #[test]
 fn three_fifths_go_dark_and_return_bit_by_bit() {
-    returns(2, 5, secs(10));
+    returns(one_large(2, 5), secs(10));
 }
 
 #[test]
 fn four_fifths_go_dark_and_return_at_once() {
-    returns(3, 10, secs(0));
+    returns(one_large(3, 10), secs(0));
 }
 
 #[test]
 fn four_fifths_go_dark_and_return_bit_by_bit() {
-    returns(4, 10, secs(3));
-    returns(5, 10, secs(30));
+    returns(one_large(5, 10), secs(30));
+}
+
+#[test]
+fn many_sections_go_dark_and_return_bit_by_bit() {
+    let world = World::grown(Setup { zones: 6, ..Setup::new(4).sections(7, 16, 9) }, 200);
+    assert!(world.sections().len() >= 6);
+    returns(world, secs(1));
 }
