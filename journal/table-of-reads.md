@@ -46,3 +46,5 @@ does answer such stalls with four times the traffic.
 - **Setting up** 1,200 nodes takes 108 s on 32 cores: 35 to grow, 20 to save, 32 for the spares' copies and 20 to rest. 600 nodes on 16 cores take 119 to 145. Much of it is the nodes' own timers.
 - **Blackouts,** in single short runs on a busy machine, without copies abroad. With 55% of 200 nodes of 0.3.0 dark, none of 159 reads failed, and p99 was 1,512 ms. With 80% of 120 nodes of `f194ada`, 43 of 212 failed,
   and writes resumed 5.7 s after the return. At first a third of the reads by name counted as misses: they were redirects to the last version seen, which the lab now follows and counts.
+- **One lane's capacity,** with a script that sent 1,400 bytes a packet from 200 homes to two receivers for 4 s, on four cores of a busy machine. At 65,000 packets a second none was late, and at 130,000, 13% were.
+  Offered 250,000, it read about 180,000. So the eight lanes of 32 cores should carry 520,000 if they scale. That was not run.
