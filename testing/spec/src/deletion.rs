@@ -1,132 +1,101 @@
-//! Deleting copies on others' proofs, while changes of radius reorder the adults.
+//! Giving up copies on others' proofs, by deleting them or by leaving.
 //!
-//! Each generation puts the adults in any order: a shrinking radius moves one to the back, and a
-//! growing one forwards. Each node learns of generations at its own pace. It may begin to delete at
-//! any time, is sent proofs that may be long on their way, and deletes once it has [`PROOFS`].
-//! The real number is five. Nobody fails, and nobody fetches.
+//! Any node's proof counts for any other. That covers every order that radii can make, and every stale
+//! view of it. A node may begin at any time, is sent proofs that may be long on their way, and gives its
+//! copy up once it has [`PROOFS`]. The real numbers are five and four. It may also stop short, as in a restart,
+//! and fetch the chunk again. Nobody fails.
 
 use stateright::{Model, Property};
 
 /// The proofs that let a copy go, and so the copies that must always be left.
 pub const PROOFS: usize = 2;
 const NODES: usize = 4;
-const GENERATIONS: usize = 2;
 
 /// A part of the rule that is left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    /// Any adult's proof counts, and not only that of one ahead.
-    AnyPlace,
-    /// A proof counts whatever generation its prover was at.
-    ProverElsewhere,
-    /// A node deletes although it has moved on to a later generation since it asked.
-    MovedOn,
+    /// A node goes on proving its copy while it asks for proofs.
+    ProvesMeanwhile,
+    /// It stops only once it has a first proof.
+    StopsLate,
+    /// It keeps its proofs when it stops short.
+    KeepsProofs,
 }
 
 /// The model.
 #[derive(Clone, Copy, Debug)]
 pub struct Deletion(pub Option<Flaw>);
 
+/// One node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Node {
-    generation: usize,
+pub struct Node {
     has_copy: bool,
-    /// The generation at which it has asked for proofs, and who has given one.
-    attempt: Option<(usize, [bool; NODES])>,
+    is_asking: bool,
+    /// Whose proofs have been sent to it.
+    sent: [bool; NODES],
+    /// Whether any has arrived.
+    has_heard: bool,
 }
 
-/// The order in each generation so far, and the nodes.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct State {
-    orders: Vec<[usize; NODES]>,
-    nodes: [Node; NODES],
-}
+const AT_REST: Node =
+    Node { has_copy: true, is_asking: false, sent: [false; NODES], has_heard: false };
 
-/// What can happen next.
+/// What can happen next to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs)]
 pub enum Action {
-    /// A new generation, in which the adult at this place has shrunk or grown to another.
-    Resize {
-        from: usize,
-        to: usize,
-    },
-    Learn(usize),
-    Ask(usize),
-    Prove {
-        prover: usize,
-        to: usize,
-    },
-    Delete(usize),
+    Ask,
+    IsSentProof { by: usize },
+    Hear,
+    StopShort,
+    GiveUp,
+    Fetch,
 }
 
 impl Model for Deletion {
-    type State = State;
-    type Action = Action;
+    type State = [Node; NODES];
+    type Action = (usize, Action);
 
-    fn init_states(&self) -> Vec<State> {
-        let node = Node { generation: 0, has_copy: true, attempt: None };
-        vec![State { orders: vec![std::array::from_fn(|at| at)], nodes: [node; NODES] }]
+    fn init_states(&self) -> Vec<Self::State> {
+        vec![[AT_REST; NODES]]
     }
 
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        for one in 0..NODES {
-            actions.extend([Action::Learn(one), Action::Ask(one), Action::Delete(one)]);
-            for other in (0..NODES).filter(|other| *other != one) {
-                actions.push(Action::Prove { prover: one, to: other });
-                let is_to_or_from_the_back = one.max(other) == NODES - 1;
-                if state.orders.len() < GENERATIONS && is_to_or_from_the_back {
-                    actions.push(Action::Resize { from: one, to: other });
-                }
-            }
+    fn actions(&self, _: &Self::State, actions: &mut Vec<Self::Action>) {
+        use Action::{Ask, Fetch, GiveUp, Hear, IsSentProof, StopShort};
+        for at in 0..NODES {
+            actions.extend([Ask, Hear, StopShort, GiveUp, Fetch].map(|action| (at, action)));
+            actions.extend((0..NODES).filter(|by| *by != at).map(|by| (at, IsSentProof { by })));
         }
     }
 
-    fn next_state(&self, state: &State, action: Action) -> Option<State> {
-        let mut next = state.clone();
-        let lacks = |flaw| self.0 == Some(flaw);
+    fn next_state(&self, state: &Self::State, (at, action): Self::Action) -> Option<Self::State> {
+        let (mut next, has) = (*state, |flaw| self.0 == Some(flaw));
+        let node = &mut next[at];
+        let is_proved = node.is_asking && node.sent.iter().filter(|is| **is).count() >= PROOFS;
         match action {
-            Action::Resize { from, to } => {
-                let mut order = state.orders.last()?.to_vec();
-                let moved = order.remove(from);
-                order.insert(to, moved);
-                next.orders.push(order.try_into().ok()?);
+            Action::Ask => node.is_asking = node.has_copy,
+            Action::IsSentProof { by } => {
+                let proves = !state[by].is_asking
+                    || has(Flaw::ProvesMeanwhile)
+                    || has(Flaw::StopsLate) && !state[by].has_heard;
+                node.sent[by] |= node.is_asking && state[by].has_copy && proves;
             }
-            Action::Learn(at) => {
-                next.nodes[at].generation += 1;
-                state.orders.get(next.nodes[at].generation)?;
-            }
-            Action::Ask(at) => {
-                let node = &mut next.nodes[at];
-                node.attempt = node.has_copy.then_some((node.generation, [false; NODES]));
-            }
-            Action::Prove { prover, to } => {
-                let (generation, provers) = next.nodes[to].attempt.as_mut()?;
-                let place = |node| state.orders[*generation].iter().position(|at| *at == node);
-                let is_ahead = place(prover) < place(to) || lacks(Flaw::AnyPlace);
-                let is_there = state.nodes[prover].generation == *generation;
-                let counts = is_ahead && (is_there || lacks(Flaw::ProverElsewhere));
-                provers[prover] |= counts && state.nodes[prover].has_copy;
-            }
-            Action::Delete(at) => {
-                let node = &mut next.nodes[at];
-                let (generation, provers) = node.attempt.take()?;
-                let is_current = generation == node.generation || lacks(Flaw::MovedOn);
-                let is_proved = provers.iter().filter(|has| **has).count() >= PROOFS;
-                node.has_copy &= !(is_proved && is_current);
-            }
+            Action::Hear => node.has_heard = node.sent.contains(&true),
+            Action::StopShort if has(Flaw::KeepsProofs) => node.is_asking = false,
+            Action::StopShort => *node = Node { has_copy: node.has_copy, ..AT_REST },
+            Action::GiveUp => *node = is_proved.then_some(Node { has_copy: false, ..AT_REST })?,
+            Action::Fetch => node.has_copy = true,
         }
         Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        fn copies(state: &[Node]) -> usize {
+            state.iter().filter(|node| node.has_copy).count()
+        }
         vec![
-            Property::always("enough copies", |_, state: &State| {
-                state.nodes.iter().filter(|node| node.has_copy).count() >= PROOFS
-            }),
-            Property::sometimes("the first holder has shrunk and deleted", |_, state: &State| {
-                !state.nodes[0].has_copy
-            }),
+            Property::always("enough copies", |_, state: &Self::State| copies(state) >= PROOFS),
+            Property::sometimes("no more", |_, state: &Self::State| copies(state) == PROOFS),
         ]
     }
 }
@@ -143,7 +112,7 @@ mod tests {
 
     #[test]
     fn each_part_of_the_rule_is_needed() {
-        for flaw in [Flaw::AnyPlace, Flaw::ProverElsewhere, Flaw::MovedOn] {
+        for flaw in [Flaw::ProvesMeanwhile, Flaw::StopsLate, Flaw::KeepsProofs] {
             counterexample(Deletion(Some(flaw)), "enough copies");
         }
     }

@@ -26,7 +26,7 @@ pub struct Known {
     pub held: bool,
     /// Whether it has been. Then no neighbour has made it up.
     pub was_held: bool,
-    /// How many of its holders may change before [`handoff`](super::handoff) asks about it again.
+    /// How many of its holders may change before the node asks about it again.
     pub confirmed: u8,
     /// The neighbours that are believed to have it.
     pub claims: Flags,
@@ -89,6 +89,11 @@ impl Catalog {
         let start = after.map_or(Bound::Included(prefix.first()), Bound::Excluded);
         let rest = self.chunks.range((start, Bound::Unbounded));
         rest.take_while(move |(address, _)| prefix.covers(address))
+    }
+
+    /// The chunks beyond `after` that are held, in order.
+    pub fn held(&self, after: Option<Address>) -> impl Iterator<Item = (&Address, &Known)> {
+        self.under(Prefix::ROOT, after).filter(|(_, known)| known.held)
     }
 
     /// Whether a chunk is held that `prefix` does not cover.

@@ -9,10 +9,8 @@
 //! |---|---|---|
 //! | fetches | a chunk if fewer *usable* adults are ahead of it than there are keepers. An adult is not usable if it is unreachable, is leaving, fails challenges, or lacks the chunk and is full or has long failed to get its chunks. Another copy is always safe, so this needs no quorum. | `neighbours`, `repair` |
 //! | keeps | every copy for as long as there is room. The *extra* ones serve readers, and the next storm. | `room` |
-//! | deletes | only to make room, and only once five adults ahead of it have proved their copies. Or at once, what the root has [purged](crate::notice::Takedowns). | `evict`, `storage` |
-//! | hands over | an extra copy that the holders lack. | `handoff`, `vouchers` |
+//! | gives up | a copy, to make room or to leave, only once enough others have proved theirs. It hands over those that the holders lack. What the root has [purged](crate::notice::Takedowns) goes at once. | `release`, `vouchers`, `storage` |
 //! | resizes | its radius, so that its share fits its disk. | `repair::resize` |
-//! | leaves | once four of the next holders have proved each chunk that it has, and while they stay. | `leave` |
 //!
 //! Repair is level-triggered: a node compares what it wants with what its neighbours have, and pulls
 //! the difference. Events only make it look sooner.
@@ -20,22 +18,17 @@
 //! The other parts: `serve` and `inventory` answer requests, with bytes or "not here". `refusers` is
 //! how an elder finds that an adult will not store, and `outage` says if a disk may be full only for
 //! now. `bringers` notes who brings chunks under a revoked grant. `catalog` knows which chunks the node has or has heard of, and `storage` owns it and the work
-//! on the disk. `peers` and `proofs` ask other adults on behalf of the rules above. This file hands
+//! on the disk. This file hands
 //! each event to its part, and the messages are in [`wire::custody`].
 
 mod bringers;
 mod catalog;
-mod evict;
 mod flags;
-mod handoff;
-mod inquiry;
 mod inventory;
-mod leave;
 mod neighbours;
 mod outage;
-mod peers;
-mod proofs;
 mod refusers;
+mod release;
 mod repair;
 mod room;
 mod serve;
@@ -46,14 +39,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use evict::Evictor;
-use handoff::Handoff;
 use inventory::HaveQueries;
-pub use leave::HeldUp;
-use leave::Leave;
-use peers::Provers;
 pub use refusers::ForwardedWrite;
 use refusers::Refusers;
+pub use release::HeldUp;
+use release::Release;
 use repair::{Refused, Repair};
 use serve::Server;
 use storage::{Purpose, Question, RequestKind, Shown, Storage, Work};
@@ -94,36 +84,25 @@ pub struct Custody {
     /// While the node is a member.
     repair: Option<Box<Repair>>,
     refusers: Refusers,
-    peers: Provers,
-    evictor: Evictor,
-    handoff: Handoff,
+    release: Release,
     vouchers: Vouchers,
-    /// Once its owner wants it to leave. This outlasts its membership.
-    leave: Option<Box<Leave>>,
-    /// Whether it has caught up since its start. Until then it deletes nothing and hands nothing
-    /// over.
-    has_section: bool,
     totals: Stats,
     wake: Option<Time>,
 }
 
 impl Custody {
     /// Takes over the `chunks` on disk, each with its length.
-    pub fn new(limits: Limits, chunks: Vec<(Address, u32)>, nonces: Nonces) -> Self {
+    pub fn new(limits: Limits, chunks: Vec<(Address, u32)>, mut nonces: Nonces) -> Self {
         Self {
             limits,
+            release: Release::new(Nonces::new(nonces.draw().0)),
             nonces,
             storage: Storage::new(limits.capacity, chunks),
             server: Server::new(limits.upload),
             inventory: HaveQueries::default(),
             repair: None,
             refusers: Refusers::default(),
-            peers: Provers::default(),
-            evictor: Evictor::default(),
-            handoff: Handoff::default(),
             vouchers: Vouchers::default(),
-            leave: None,
-            has_section: false,
             totals: Stats::default(),
             wake: None,
         }
@@ -150,7 +129,7 @@ impl Custody {
 
     /// Has the node show `join`, its own, with each chunk that it hands over or vouches for.
     pub fn with_join(mut self, join: Join) -> Self {
-        self.handoff.join = Some(join.into());
+        self.release.courier.join = Some(join.into());
         self
     }
 
@@ -159,7 +138,7 @@ impl Custody {
         self.storage.follow_section(cx);
         // A leaver that has been let go with its chunks safe has nothing more to do with them.
         if cx.member().is_none() {
-            if let Some((leave, repair)) = self.leave.as_mut().zip(self.repair.take()) {
+            if let Some((leave, repair)) = self.release.leave.as_mut().zip(self.repair.take()) {
                 leave.recount(cx, &repair.neighbours);
             }
         } else {
@@ -168,17 +147,14 @@ impl Custody {
                 let rate = limits.upload.into_iter().chain(limits.download).min();
                 Repair::new(cx, storage, rate, Nonces::new(nonces.draw().0)).into()
             });
-            if self.leave.is_some() {
+            if self.release.leave.is_some() {
                 repair.neighbours.leave();
             }
             repair.handle_section(cx, storage);
-            self.leave.iter_mut().for_each(|leave| leave.recount(cx, &repair.neighbours));
         }
         self.refusers.handle_section(cx);
-        self.handoff.handle_section(cx, &mut self.storage);
+        self.release.handle_section(cx, &mut self.storage);
         self.vouchers.handle_section(cx.now);
-        self.evictor.restart(cx, &mut self.peers);
-        self.has_section = true;
         self.drive(cx);
     }
 
@@ -208,22 +184,14 @@ impl Custody {
             {
                 return cx.out.reply(id, wire::Response::Refused(Refusal::Busy));
             }
-            wire::Request::Custody(Request::Prove { .. }) if self.leave.is_some() => {
-                return cx.out.reply(id, wire::Response::Refused(Refusal::NotResponsible));
-            }
-            // We are about to delete this copy, perhaps on a proof that the asker gave before it
-            // began to leave. If we proved ours now, the asker could leave on that, and both copies
-            // would be gone.
-            wire::Request::Custody(Request::Prove { address, .. })
-                if self.evictor.is_deleting(&address) =>
-            {
-                return cx.out.reply(id, Response::Missing.into());
-            }
             wire::Request::Read { address, range } => (address, RequestKind::Read(range)),
             wire::Request::Write { address, nonce, chunk } => {
                 (address, RequestKind::Receipt { nonce, chunk: chunk.map(Box::new) })
             }
             wire::Request::Custody(Request::Prove { address, range }) => {
+                if let Some(response) = self.release.withholds(&address) {
+                    return cx.out.reply(id, response);
+                }
                 (address, RequestKind::Proof(range))
             }
             wire::Request::Custody(Request::Store { address, chunk, join }) => {
@@ -289,7 +257,11 @@ impl Custody {
                 }
                 let digest = |part| catalog.digest(&salt, part, |a, k| k.held && share.covers(a));
                 let parts = catalog::parts(prefix).into_iter().map(digest).collect();
-                return Ok(Response::Digests { parts, full, leaving: self.leave.is_some() });
+                return Ok(Response::Digests {
+                    parts,
+                    full,
+                    leaving: self.release.leave.is_some(),
+                });
             }
             Request::Offer { chunks } => {
                 let repair = self.repair.as_mut().ok_or(Refusal::NotResponsible)?;
@@ -306,7 +278,7 @@ impl Custody {
             }
             Request::Vouch { .. } if !cx.section.knows(&from) => return Err(Refusal::Stranger),
             Request::Vouch { chunks } if chunks.len() <= MAX_VOUCHED => {
-                let join = self.handoff.join.as_ref().ok_or(Refusal::NotResponsible)?;
+                let join = self.release.courier.join.as_ref().ok_or(Refusal::NotResponsible)?;
                 return Ok(vouchers::vouch(cx, &self.storage, join, chunks));
             }
             Request::Stock => return Ok(Response::Stock(self.stats())),
@@ -318,27 +290,20 @@ impl Custody {
     /// Whether this call is custody's.
     pub fn awaits(&self, id: CallId) -> bool {
         self.refusers.awaits(id)
-            || self.evictor.awaits(id)
-            || self.handoff.awaits(id)
+            || self.release.awaits(id)
             || self.vouchers.awaits(id)
-            || self.leave.as_ref().is_some_and(|leave| leave.awaits(id))
             || self.repair.as_ref().is_some_and(|repair| repair.awaits(id))
     }
 
     /// A call has ended.
     pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
-        let Self { storage, peers, nonces, .. } = self;
+        let storage = &mut self.storage;
         if self.refusers.awaits(id) {
             self.refusers.handle_reply(cx, id, result);
-        } else if self.evictor.awaits(id) {
-            self.evictor.handle_reply(cx, storage, (peers, nonces), (id, result));
-        } else if self.handoff.awaits(id) {
-            self.handoff.handle_reply(cx, &self.vouchers, (peers, nonces), (id, result));
+        } else if self.release.awaits(id) {
+            self.release.handle_reply(cx, &self.vouchers, id, &result);
         } else if self.vouchers.awaits(id) {
             self.vouchers.handle_reply(cx, storage, id, result);
-        } else if let Some(leave) = self.leave.as_mut().filter(|leave| leave.awaits(id)) {
-            let place = self.repair.as_ref().map(|repair| &repair.neighbours);
-            leave.handle_reply(cx, (storage, place), (peers, nonces), (id, result));
         } else if let Some(repair) = &mut self.repair
             && let Some(Refused { holder, chunk }) = repair.handle_reply(cx, storage, id, result)
         {
@@ -407,7 +372,9 @@ impl Custody {
         }
         if let Some(repair) = &mut self.repair {
             repair.handle_disk(cx, &job, &result);
-            if let (Some(leave), Work::Store(_), Ok(_)) = (&mut self.leave, &job.work, &result) {
+            if let (Some(leave), Work::Store(_), Ok(_)) =
+                (&mut self.release.leave, &job.work, &result)
+            {
                 leave.handle_stored(&job.address);
             }
             if self.storage.damaged > damaged {
@@ -430,23 +397,18 @@ impl Custody {
                 if matches!(job.work, Work::Store(_))
                     && !self.repair.as_deref().is_some_and(is_keeper)
                 {
-                    self.handoff.hurry(cx.now);
+                    self.release.handoff.hurry(cx.now);
                 }
                 serve::answer(cx, &self.storage, question, result)
             }
             (Purpose::HandOver, result) => {
                 let chunk = if let Ok(Done::Chunk(chunk)) = result { Some(chunk) } else { None };
-                if let Some(leave) = &mut self.leave {
-                    let loaded = (job.address, chunk.clone());
-                    leave.loaded(cx, (&self.peers, &self.handoff.join), loaded);
-                }
-                let peers = (&self.peers, &mut self.nonces);
-                self.handoff.loaded(cx, &self.vouchers, peers, (job.address, chunk));
+                self.release.courier.loaded(job.address, chunk);
             }
             // This chunk came from `keep`. No reader will find it here, so it goes to its holders
             // at once.
             (Purpose::Nobody, Ok(_)) if matches!(job.work, Work::Store(_)) => {
-                self.handoff.hurry(cx.now);
+                self.release.handoff.hurry(cx.now);
             }
             _ => {}
         }
@@ -484,25 +446,21 @@ impl Custody {
         // A fifth more is a reason to grow at once. Free space that comes and goes is none.
         let may_grow = after > before.saturating_add(before / 5);
         self.repair.iter_mut().for_each(|repair| repair.handle_capacity(cx.now, may_grow));
-        self.evictor.resume();
+        self.release.evictor.resume();
         self.drive(cx);
     }
 
     /// An address whose section custody needs, as it has chunks that belong there. With it comes the
     /// least generation that will do. Answer with [`Self::handle_located`].
     pub fn poll_lookup(&mut self) -> Option<(Address, Generation)> {
-        self.peers.poll_lookup()
+        self.release.peers.poll_lookup()
     }
 
     /// A lookup has ended, with the verified section of `address` if it succeeded. `cx.book`
     /// must know that section's members.
     pub fn handle_located(&mut self, cx: &mut Context, address: Address, found: Option<&Section>) {
-        if self.peers.handle_located(cx, address, found) {
-            self.evictor.resume();
-            self.handoff.hurry(cx.now);
-            self.leave.iter_mut().for_each(|leave| leave.handle_located(cx.now));
-            self.drive(cx);
-        }
+        self.release.handle_located(cx, address, found);
+        self.drive(cx);
     }
 
     /// The radius that the node should ask for: to be promoted with, or in place of its own.
@@ -512,34 +470,39 @@ impl Custody {
 
     /// The node's owner wants it to leave.
     pub fn leave(&mut self, cx: &mut Context) {
-        if self.leave.is_none() {
-            self.leave = Some(Box::default());
-            self.handoff.leave(cx.now, &mut self.storage);
-        }
+        self.release.leave.get_or_insert_default();
         self.repair.iter_mut().for_each(|repair| repair.neighbours.leave());
         self.drive(cx);
     }
 
     /// Whether a leaving node's chunks are safe with others, and its section can spare it.
     pub fn may_leave(&self) -> bool {
-        self.leave.as_ref().is_some_and(|leave| leave.is_done())
+        self.release.leave.as_ref().is_some_and(|leave| leave.is_done())
             || self.repair.is_none() && self.files() == 0
     }
 
     /// How many chunks a leaving node is waiting for others to prove.
     pub fn owed(&self) -> u64 {
-        self.leave.as_ref().and_then(|leave| leave.left_to_prove()).unwrap_or(self.files())
+        self.release.leave.as_ref().and_then(|leave| leave.left_to_prove()).unwrap_or(self.files())
     }
 
     /// What holds a leaving node up, if anything does.
     pub fn held_up(&self) -> Option<HeldUp> {
-        let leave = self.leave.as_ref().filter(|_| self.has_section && !self.may_leave())?;
+        let leave = self
+            .release
+            .leave
+            .as_ref()
+            .filter(|_| self.release.section.is_some() && !self.may_leave())?;
         if self.repair.is_some() { leave.held_up() } else { Some(HeldUp::Admission) }
     }
 
     /// The copies that a leaving node cannot read, once nothing else keeps it.
     pub fn unreadable(&self) -> impl Iterator<Item = &Address> {
-        self.leave.iter().filter(|_| self.repair.is_some()).flat_map(|leave| leave.unreadable())
+        self.release
+            .leave
+            .iter()
+            .filter(|_| self.repair.is_some())
+            .flat_map(|leave| leave.unreadable())
     }
 
     fn files(&self) -> u64 {
@@ -548,7 +511,7 @@ impl Custody {
 
     /// Whether the node is about to leave, and takes no more chunks.
     fn is_closed(&self) -> bool {
-        self.leave.as_ref().is_some_and(|leave| leave.is_closed())
+        self.release.leave.as_ref().is_some_and(|leave| leave.is_closed())
     }
 
     /// The adults that this elder has itself found to answer but not store.
@@ -562,7 +525,7 @@ impl Custody {
         let set_aside = self.storage.set_aside().len() as u64;
         let lack = self.repair.as_ref().map(|repair| repair.shortfall()).unwrap_or_default();
         let (wanted, short, damaged) = (lack.wanted, lack.short, self.storage.damaged);
-        let (room, deleted) = (self.storage.room(), self.evictor.deleted);
+        let (room, deleted) = (self.storage.room(), self.release.evictor.deleted);
         let (capacity, needed) = (room.capacity, room.load.needed);
         let stock =
             Stats { release: crate::Release::OWN, chunks, bytes, capacity, needed, ..self.totals };
@@ -574,38 +537,21 @@ impl Custody {
         self.refusers.send_due(cx, &self.storage.catalog.takedowns, &mut self.nonces);
         self.storage.salvage_due(cx);
         let is_open = !self.is_closed();
-        let Self { storage, peers, nonces, .. } = self;
-        let (mut repair_at, mut leave_at, mut evict_at, mut handoff_at) = Default::default();
+        let storage = &mut self.storage;
+        let mut repair_at = None;
         if let Some(repair) = &mut self.repair {
-            if self.leave.as_mut().is_some_and(|leave| leave.take_due(cx.now)) {
+            if self.release.leave.as_mut().is_some_and(|leave| leave.take_due(cx.now)) {
                 repair.ask_those_who_stay(cx.now);
-                self.handoff.hurry(cx.now);
             }
             // Leaving can take long. Meanwhile the node is still a holder, so it goes on fetching
             // until it stops taking writes.
-            let fetches = self.leave.is_none() || repair.neighbours.is_adult() && is_open;
+            let fetches = self.release.leave.is_none() || repair.neighbours.is_adult() && is_open;
             repair_at = repair.drive(cx, storage, fetches);
         }
         let place = self.repair.as_ref().map(|repair| &repair.neighbours);
-        if let Some((leave, place)) = self.leave.as_mut().zip(place) {
-            leave_at = leave.drive(cx, storage, place, (peers, nonces));
-        }
-        if self.has_section {
-            evict_at = self.evictor.drive(cx, storage, place, (peers, nonces));
-            let assigned_share =
-                place.filter(|place| place.is_adult()).map(|place| place.assigned_share());
-            handoff_at = self.handoff.drive(cx, storage, assigned_share, (peers, nonces));
-        }
+        let release_at = self.release.drive(cx, storage, place, &self.vouchers);
         let vouchers_at = place.and_then(|place| self.vouchers.drive(cx, storage, place));
         let (refusers_at, salvage_at) = (self.refusers.poll_timeout(), storage.poll_timeout());
-        self.wake = earliest([
-            repair_at,
-            leave_at,
-            evict_at,
-            handoff_at,
-            vouchers_at,
-            refusers_at,
-            salvage_at,
-        ]);
+        self.wake = earliest([repair_at, release_at, vouchers_at, refusers_at, salvage_at]);
     }
 }

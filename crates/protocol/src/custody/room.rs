@@ -35,6 +35,8 @@ pub enum Watermark {
     /// Spares leave the last of the disk to a holder's copies. If those alone take more, the radius
     /// shrinks even if too few other adults cover what it gives up.
     HoldersOnly = 98,
+    /// Copies abroad are deleted only down to this, or for a holder's copy that has not fitted.
+    All = 100,
 }
 
 /// What a node's share takes on disk.

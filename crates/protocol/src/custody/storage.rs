@@ -26,7 +26,7 @@ use crate::io::{Context, DiskId, Origin, RequestId, back_off};
 use crate::notice::Takedown;
 use crate::voucher::Voucher;
 use crate::wire::custody::Need;
-use crate::{Address, Hash, Prefix, Time};
+use crate::{Address, Hash, Time};
 
 /// The rest before each pass over the copies that are set aside. It starts short, as many errors
 /// pass at once, and doubles, as a failing read is hard on a disk.
@@ -198,6 +198,8 @@ pub struct Storage {
     pub bringers: Bringers,
     /// Whether the last store failed, and no room has been made since.
     stuck: bool,
+    /// Whether the disk is full of copies that too few adults ahead of the node prove.
+    pub lacks_proofs: bool,
     /// Bytes in files that could not be deleted.
     leaked: u64,
     aside: SetAside,
@@ -246,7 +248,20 @@ impl Storage {
 
     /// Whether storing the chunk would replace a file, and so needs no room.
     pub fn has_file(&self, address: &Address) -> bool {
-        self.catalog.holds(address) || self.aside.lens.contains_key(address)
+        self.len_of(address).is_some()
+    }
+
+    /// The length of the chunk in that file.
+    pub fn len_of(&self, address: &Address) -> Option<u32> {
+        self.catalog
+            .copy(address)
+            .map(|it| it.len)
+            .or_else(|| self.aside.lens.get(address).copied())
+    }
+
+    /// The chunks of which the node has a file, sound or not.
+    pub fn files(&self) -> impl Iterator<Item = &Address> {
+        self.catalog.held(None).map(|(chunk, _)| chunk).chain(self.aside.lens.keys())
     }
 
     /// The bytes that all files take up.
@@ -298,8 +313,8 @@ impl Storage {
     }
 
     /// How many bytes to delete then. If the disk itself has run out, no watermark says.
-    pub fn excess(&self) -> u64 {
-        let above = self.used().saturating_sub(self.room().at(Watermark::EvictTo));
+    pub fn excess(&self, over: Watermark) -> u64 {
+        let above = self.used().saturating_sub(self.room().at(over));
         above.max(self.stuck.into())
     }
 
@@ -487,8 +502,7 @@ impl Storage {
             Err(DiskError::Missing) => drop(self.aside.remove(&address)),
             Err(DiskError::Corrupt) => self.aside.judge(address, true),
             _ => {
-                let from = |after| self.catalog.under(Prefix::ROOT, after);
-                let next = from(Some(address)).chain(from(None)).find(|(_, known)| known.held);
+                let next = self.catalog.held(Some(address)).chain(self.catalog.held(None)).next();
                 if let Some(sound) = next.map(|(chunk, _)| *chunk) {
                     self.submit(cx, sound, Work::Probe(address), Purpose::Nobody);
                 }

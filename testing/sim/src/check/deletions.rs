@@ -1,6 +1,6 @@
-//! A node deletes a sound copy only after five adults that are ahead of it in the chunk's order
-//! have each proved theirs to it, all in one generation that the node had not left behind
-//! when they came.
+//! A node deletes a sound copy only after five adults have each proved theirs to it. There must be one
+//! generation that neither the node nor any of them had left behind when its proof came. Each must have
+//! been ahead of the node in the chunk's order from the generation of its proof up to that one.
 //!
 //! No proof is believed. One counts only if the prover's disk really had a sound copy.
 //! [`Copies`](super::Copies) notices a careless deletion only if it takes the very last copy.
@@ -18,8 +18,9 @@ use crate::HostId;
 /// A call: its caller, which of the caller's lives, and its id there.
 pub type Call = (HostId, u32, CallId);
 
-/// In which generation of which section a chunk was proved, and by whom.
-type Proof = (Prefix, Generation, PublicKey);
+/// In which generation of which section a chunk was proved, and by whom. Last comes the later of
+/// that generation and the one at which the node was when the proof came.
+type Proof = (Prefix, Generation, PublicKey, Generation);
 
 #[derive(Default)]
 pub struct Deletions {
@@ -38,27 +39,31 @@ impl Deletions {
 
     /// An answer to `call`, which was made `at` some generation, has reached `node`, which is at `own`.
     pub fn arrived(&mut self, call: Call, at: Tip, node: Address, own: Tip) {
-        if let Some((chunk, prover)) = self.sent.remove(&(call, at.prefix, at.generation))
-            && !(own.prefix.covers(&chunk) && own.is_ahead_of(at))
-        {
-            self.proofs.entry((node, chunk)).or_default().insert((
-                at.prefix,
-                at.generation,
-                prover,
-            ));
+        if let Some((chunk, prover)) = self.sent.remove(&(call, at.prefix, at.generation)) {
+            let latest = if own.prefix.covers(&chunk) && own.is_ahead_of(at) { own } else { at };
+            let proof = (at.prefix, at.generation, prover, latest.generation);
+            self.proofs.entry((node, chunk)).or_default().insert(proof);
         }
     }
 
     pub fn deleted(&mut self, history: &History, node: Address, chunk: Address) -> Verdict {
         let proofs = self.proofs.remove(&(node, chunk)).unwrap_or_default();
-        let count_beside = |&(prefix, generation, _): &Proof| {
-            let section = history.section_at(Tip { prefix, generation })?;
-            // One that is no adult there is behind them all.
-            let ahead = order(section, &chunk).into_iter().take_while(|(adult, _)| *adult != node);
-            let provers = ahead.filter(|(_, key)| proofs.contains(&(prefix, generation, *key)));
-            prefix.covers(&chunk).then(|| provers.count())
+        let is_ahead = |prefix: Prefix, generation, prover: &PublicKey| {
+            history.section_at(Tip { prefix, generation }).is_some_and(|section| {
+                // One that is no adult there is behind them all.
+                let mut ahead = order(section, &chunk).into_iter().take_while(|it| it.0 != node);
+                prefix.covers(&chunk) && ahead.any(|(_, key)| key == *prover)
+            })
         };
-        let most = proofs.iter().filter_map(count_beside).max().unwrap_or(0);
+        let count_beside = |&(prefix, _, _, last): &Proof| {
+            let counts = |(its_prefix, first, prover, latest): &&Proof| {
+                *its_prefix == prefix
+                    && *latest <= last
+                    && (*first..=last).all(|generation| is_ahead(prefix, generation, prover))
+            };
+            BTreeSet::from_iter(proofs.iter().filter(counts).map(|proof| proof.2)).len()
+        };
+        let most = proofs.iter().map(count_beside).max().unwrap_or(0);
         ensure(most >= HOLDERS, Violation::UnprovedDeletion(chunk, most))
     }
 }

@@ -152,16 +152,14 @@ fn a_prover_that_seldom_answers_does_not_keep_a_full_node_from_deleting_while_en
     (0..6).for_each(|seed| assert_deletes_amid_entries(seed, 1, 1));
 }
 
-/// Open: journal/bug-stale-attempts-to-delete.md. Each entry begins the pass anew, with the copies that cannot go.
+/// Each entry begins the pass anew, with the copies that cannot go.
 #[test]
-#[should_panic(expected = "it is still above its capacity")]
 fn three_silent_provers_do_not_keep_a_full_node_from_deleting_while_entries_come_quickly() {
     (5..32).for_each(|seed| assert_deletes_amid_entries(seed, 3, 0));
 }
 
-/// Open: journal/bug-stale-attempts-to-delete.md. Its calls never time out, so it is still asked first.
+/// Its calls never time out.
 #[test]
-#[should_panic(expected = "it is still above its capacity")]
 fn a_prover_that_answers_just_in_time_does_not_keep_a_full_node_from_deleting() {
     for seed in 0..8 {
         let mut setup = Setup::new(seed).one_section(4);

@@ -31,6 +31,7 @@ mod outages;
 mod refounding;
 mod refusals;
 mod registers;
+mod releasing;
 mod repair;
 mod replays;
 mod revocation;

@@ -183,6 +183,10 @@ fn with_a_stray_copy(silent: Range<usize>) -> (World, Address, HostId) {
     let leaver = world.keepers(&chunk)[0];
     let keepers = world.history().section(&chunk).closest(&chunk, 7);
     let silent = Vec::from_iter(keepers[silent].iter().map(|(adult, _)| world.node_at(adult)));
+    // Five others may be left, on whose proofs it would rightly delete the copy.
+    if silent.len() < 3 {
+        world.drop_messages(move |e| is_proof(e) && e.to == leaver);
+    }
     world.drop_messages(move |e| {
         e.kind == Kind::Custody && e.to == leaver && silent.contains(&e.from)
     });

@@ -16,7 +16,7 @@ use std::time::Duration;
 use crate::crypto::Nonces;
 use crate::custody::catalog::Catalog;
 use crate::custody::neighbours::{Neighbour, Neighbours};
-use crate::custody::proofs::sample;
+use crate::custody::release::sample;
 use crate::io::{CallId, CallResult, Context, said};
 use crate::share::Share;
 use crate::wire::custody::{Request, Response};

@@ -91,7 +91,7 @@ impl Resizer {
         let grows_below = || {
             if section.is_tight(params) { Watermark::TightGrowBelow } else { Watermark::GrowBelow }
         };
-        if is_pressed || aim > signed {
+        if is_pressed || aim > signed || storage.lacks_proofs {
             let mut trimmed = trim(cx, (storage, counts), neighbours, aim);
             self.is_relieving = neighbours.is_adult() && trimmed > signed && is_bare(cx);
             if self.is_relieving {
@@ -289,7 +289,9 @@ fn trim(
 ) -> Radius {
     let (own, prefix, room) = (cx.address, cx.section.prefix(), storage.room());
     let count = cx.section.planned_copies(cx.network.params());
-    let mut chunks = share_with(cx, (storage, real), radius, count);
+    // Spares that it cannot delete must fit too. Beyond its radius, more adults are ahead of it.
+    let kept = if storage.lacks_proofs { cx.network.params().copies() } else { count };
+    let mut chunks = share_with(cx, (storage, real), radius, kept);
     chunks.retain(|(chunk, _)| radius.covers(&own, chunk));
     let mut bytes = size(&chunks);
     if bytes <= room.at(Watermark::ShrinkAbove) {

@@ -3,14 +3,22 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::crypto::Nonces;
 use crate::history::{Generation, Section, Tip};
 use crate::io::{CallId, CallResult, Context, Part};
+use crate::network::HOLDERS;
 use crate::wire::{Reply, Request, Response};
 use crate::{Address, Peer, PublicKey, Time};
 
 /// How long one that has failed a call is passed over, so that it costs one timeout and not one for
 /// each chunk. Another section is looked up again after the same time.
 const MEMORY: Duration = Duration::from_secs(20);
+
+/// The most adults that are asked about one chunk at once.
+pub const MOST_ASKED: usize = 3 * HOLDERS;
+
+/// An adult, and the generation in which it is one.
+pub type Callee = (PublicKey, Tip);
 
 /// Another section, and how to reach its adults.
 #[derive(Clone, Debug)]
@@ -20,8 +28,9 @@ struct Foreign {
     until: Time,
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct Provers {
+#[derive(Clone)]
+pub struct Peers {
+    pub nonces: Nonces,
     foreign: Vec<Foreign>,
     wanted: Option<Address>,
     asked: Option<Address>,
@@ -32,40 +41,33 @@ pub struct Provers {
     avoided: BTreeMap<PublicKey, Time>,
 }
 
-impl Provers {
-    /// The generation of the section of `chunk`, and its first `count` adults in the chunk's order.
-    /// None if that section must be looked up first, which this sets going.
-    pub fn order(
-        &mut self,
-        cx: &Context,
-        chunk: &Address,
-        count: usize,
-    ) -> Option<(Tip, Vec<(Address, PublicKey)>)> {
-        self.foreign.retain(|foreign| foreign.until > cx.now);
-        let mut sections = [cx.section].into_iter().chain(self.foreign.iter().map(|f| &f.section));
-        let Some(section) = sections.find(|section| section.prefix().covers(chunk)) else {
-            self.wanted = Some(*chunk);
-            return None;
-        };
-        Some((section.tip(), section.closest(chunk, count)))
+impl Peers {
+    pub fn new(nonces: Nonces) -> Self {
+        let (foreign, ended, avoided) = Default::default();
+        Self { nonces, foreign, wanted: None, asked: None, ended, avoided }
     }
 
-    /// The same for those who are ahead of this node, which is all if it is no adult there.
+    /// The section of `chunk`. None if it must be looked up first, which this sets going.
+    pub fn section<'a>(&'a mut self, cx: &Context<'a>, chunk: &Address) -> Option<&'a Section> {
+        self.foreign.retain(|foreign| foreign.until > cx.now);
+        let mut sections = [cx.section].into_iter().chain(self.foreign.iter().map(|f| &f.section));
+        let section = sections.find(|section| section.prefix().covers(chunk));
+        if section.is_none() {
+            self.wanted = Some(*chunk);
+        }
+        section
+    }
+
+    /// Its generation, and up to `count` of the adults ahead of this node, which is all if it is no adult there.
     pub fn ahead(
         &mut self,
         cx: &Context,
         chunk: &Address,
         count: usize,
-    ) -> Option<(Tip, Vec<PublicKey>)> {
-        let (tip, order) = self.order(cx, chunk, count)?;
-        let ahead = order.into_iter().take_while(|(address, _)| *address != cx.address);
-        Some((tip, ahead.map(|(_, key)| key).collect()))
-    }
-
-    /// Passes over an adult that has failed a call, for a while.
-    pub fn avoid(&mut self, now: Time, key: PublicKey) {
-        self.avoided.retain(|_, until| *until > now);
-        self.avoided.insert(key, now + MEMORY);
+    ) -> Option<(Tip, Vec<(Address, PublicKey)>)> {
+        let section = self.section(cx, chunk)?;
+        let ahead = section.closest(chunk, count).into_iter().take_while(|it| it.0 != cx.address);
+        Some((section.tip(), ahead.collect()))
     }
 
     pub fn is_avoided(&self, now: Time, key: &PublicKey) -> bool {
@@ -75,7 +77,7 @@ impl Provers {
     pub fn call(
         &self,
         cx: &mut Context,
-        (key, tip): (PublicKey, Tip),
+        (key, tip): Callee,
         request: impl Into<Request>,
         timeout: Duration,
     ) -> CallId {
@@ -84,22 +86,29 @@ impl Provers {
         cx.out.call(Part::Custody, peer, tip, request.into(), timeout)
     }
 
-    /// Learns from the end of such a call.
-    pub fn note(&mut self, cx: &Context, (key, tip): (PublicKey, Tip), result: &CallResult) {
+    /// Learns from the end of such a call, and passes the adult over for a while if it has failed.
+    pub fn note(&mut self, cx: &Context, (key, tip): Callee, result: &CallResult) {
         if matches!(result, Err(_) | Ok(Reply { response: Response::Refused(_), .. })) {
-            self.avoid(cx.now, key);
+            self.avoided.retain(|_, until| *until > cx.now);
+            self.avoided.insert(key, cx.now + MEMORY);
         }
+        self.follow(cx, tip, result);
+    }
+
+    /// Has the section at `tip` looked up again, if the reply shows that it has moved on.
+    pub fn follow(&mut self, cx: &Context, tip: Tip, result: &CallResult) {
         // A member follows its own section by other means.
         let is_followed = cx.member().is_some() && tip.prefix.overlaps(cx.section.prefix());
         if let Ok(Reply { tip: later, .. }) = result
             && later.is_ahead_of(tip)
             && !is_followed
         {
-            self.foreign.retain(|foreign| foreign.section.tip() != tip);
             self.ended.retain(|ended| !ended.prefix.overlaps(tip.prefix));
             self.ended.push(tip);
             if later.is_ahead_of(cx.section.tip()) {
                 self.wanted = Some(cx.address);
+            } else if self.foreign.iter().any(|foreign| foreign.section.tip() == tip) {
+                self.wanted.get_or_insert(tip.prefix.first());
             }
         }
     }
@@ -120,6 +129,7 @@ impl Provers {
         let peers = section.adults().map(|(_, adult)| (adult.key, cx.book.peer(adult.key)));
         let (section, until) = (section.clone(), cx.now + MEMORY);
         self.wanted.take_if(|wanted| section.prefix().covers(wanted));
+        self.foreign.retain(|old| !old.section.prefix().overlaps(section.prefix()));
         self.foreign.push(Foreign { peers: peers.collect(), section, until });
         true
     }
@@ -142,7 +152,7 @@ mod tests {
         let [here, elsewhere] = [address, address.flip(0)].map(|it| Prefix::of(&it, 1));
         let tip = |prefix, generation| Tip { prefix, generation };
         for lie in [tip(here, 1000), tip(Prefix::of(&address.flip(1), 2), 8)] {
-            let mut peers = Provers::default();
+            let mut peers = Peers::new(Nonces::new([0; 32]));
             let replies = [(here, tip(here, 8)), (here, lie), (elsewhere, tip(elsewhere, 1000))];
             for (asked, shown) in replies {
                 let reply = Reply { tip: shown, response: Response::Noted };
