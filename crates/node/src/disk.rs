@@ -8,7 +8,6 @@ use std::sync::{Arc, mpsc as blocking};
 use std::thread;
 use std::time::Duration;
 
-use sectionstore_protocol::Hash;
 use sectionstore_protocol::disk::{DiskError, DiskOp, DiskResult, Done, Record};
 use sectionstore_protocol::io::DiskId;
 use sectionstore_store::{Chunks, JournalFile, StoreError};
@@ -37,8 +36,10 @@ type Finished = Result<(DiskId, DiskResult), StoreError>;
 
 enum JournalOp {
     Append(Vec<Record>),
-    Read { last: Hash, max_bytes: usize },
+    Read(Box<JournalRead>),
 }
+
+type JournalRead = dyn FnOnce(&mut JournalFile) -> Result<Done, StoreError> + Send;
 
 /// The node's folder, at work.
 pub struct Disk {
@@ -78,7 +79,12 @@ impl Disk {
         match op {
             DiskOp::Append(records) => self.on_journal(id, JournalOp::Append(records)),
             DiskOp::ReadEntries { last, max_bytes } => {
-                self.on_journal(id, JournalOp::Read { last, max_bytes });
+                let read = move |j: &mut JournalFile| j.entries(last, max_bytes).map(Done::Entries);
+                self.on_journal(id, JournalOp::Read(Box::new(read)));
+            }
+            DiskOp::ReadVoucher(voucher) => {
+                let read = move |j: &mut JournalFile| j.voucher(voucher).map(Done::Voucher);
+                self.on_journal(id, JournalOp::Read(Box::new(read)));
             }
             DiskOp::Get(address) => {
                 self.on_chunks(id, &self.readers, move |c| c.get(address).map(Done::Chunk));
@@ -220,7 +226,7 @@ impl JournalWriter {
                         records.extend(more);
                         appends.push(id);
                     }
-                    JournalOp::Read { last, max_bytes } => reads.push((id, last, max_bytes)),
+                    JournalOp::Read(read) => reads.push((id, read)),
                 }
             }
             match if records.is_empty() { Ok(()) } else { self.file.append(&records) } {
@@ -236,12 +242,12 @@ impl JournalWriter {
             for id in appends.drain(..) {
                 report(&self.finish, Ok((id, Ok(Done::Durable))));
             }
-            for (id, last, max_bytes) in reads.drain(..) {
-                let entries = self.file.entries(last, max_bytes).map_err(|error| {
-                    warn!("cannot read old entries: {error}");
+            for (id, read) in reads.drain(..) {
+                let result = read(&mut self.file).map_err(|error| {
+                    warn!("cannot read the journal: {error}");
                     DiskError::Failed
                 });
-                report(&self.finish, Ok((id, entries.map(Done::Entries))));
+                report(&self.finish, Ok((id, result)));
             }
         }
     }

@@ -120,6 +120,8 @@ pub enum DiskOp {
     /// Gives [`Done::Entries`]: the entry `last`, its parent and so on, until one is missing or
     /// they pass `max_bytes`. It sees every earlier append.
     ReadEntries { last: Hash, max_bytes: usize },
+    /// Gives [`Done::Voucher`]. It too sees every earlier append.
+    ReadVoucher(VoucherId),
     /// Stores a verified chunk, in place of any other copy, even one that has been set aside. If
     /// that one's bytes read well, it needs no room. Gives [`Done::Durable`].
     Put { address: Address, chunk: Chunk },
@@ -154,6 +156,7 @@ pub enum Done {
     Chunk(Chunk),
     Slice(Slice),
     Stamp(Stamp),
+    Voucher(Box<Voucher>),
     /// For each chunk in turn, its length as its file's size gives it. None if there is no file.
     Lengths(Vec<Option<u32>>),
     /// The bytes of chunks that the disk could still take, whatever the node's capacity.

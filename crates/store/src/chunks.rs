@@ -295,7 +295,7 @@ impl Chunks {
     }
 }
 
-/// The files in `dir` that are named with an address and `suffix`, and their lengths: 0 for one
+/// The files in `dir` that are named with an address and `suffix`, in order, and their lengths: 0 for one
 /// that the disk cannot tell.
 fn files_in(dir: &Path, suffix: &str) -> Result<Vec<(Address, u64)>, StoreError> {
     let mut files = Vec::new();
@@ -306,6 +306,7 @@ fn files_in(dir: &Path, suffix: &str) -> Result<Vec<(Address, u64)>, StoreError>
             files.push((address, entry.metadata().map_or(0, |file| file.len())));
         }
     }
+    files.sort_unstable();
     Ok(files)
 }
 

@@ -10,12 +10,14 @@
 //! It is a log of records of one size, each with a checksum. No chunk depends on it: a failure is only
 //! logged, a damaged record is skipped, and each start adds the files that it does not list.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use bytes::Bytes;
+use sectionstore_os::FileExt;
 use sectionstore_protocol::{Address, Hash, Stamp, codec};
 use tracing::warn;
 
@@ -37,27 +39,27 @@ pub struct Index {
     log: Mutex<Log>,
 }
 
-/// What the file says, but for the stamps. It is empty until [`Index::compare`].
+/// What it takes to find a record, in four bytes for each. It is empty until [`Index::compare`].
 #[derive(Debug, Default)]
 struct Log {
-    chunks: BTreeMap<Address, Listed>,
-    /// How many records it had when a rewrite last failed, as on a full disk.
-    failed_at: u64,
+    /// The [`tag`] of each record. To look through a million takes less time than one sync.
+    tags: Vec<u32>,
+    /// The tags of those that list a chunk without its stamp.
+    stampless: BTreeSet<u32>,
+    /// About how many records a rewrite would drop.
+    spent: u64,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Listed {
-    /// The number of its last record.
-    at: u64,
-    len: u32,
-    has_stamp: bool,
-}
+/// A chunk's address, the number of its last record, and its length.
+type Listed = (Address, u32, u32);
 
 struct Record {
     address: Address,
     len: u32,
-    stamp: Option<Stamp>,
+    stamp: [u8; STAMP_BYTES],
 }
+
+const NO_STAMP: [u8; STAMP_BYTES] = [0; STAMP_BYTES];
 
 impl Index {
     pub fn new(path: PathBuf, temporary: PathBuf) -> Self {
@@ -66,7 +68,9 @@ impl Index {
 
     /// Adds a chunk. That needs no sync, as the next start would find its file.
     pub fn add(&self, address: Address, len: u32, stamp: Stamp) {
-        self.or_warn(self.append(&mut self.lock(), [Record { address, len, stamp: Some(stamp) }]));
+        let mut log = self.lock();
+        log.spent += u64::from(log.tags.contains(&tag(&address)));
+        self.or_warn(self.append(&mut log, [Record::new(address, len, stamp)]));
     }
 
     /// Adds the stamp of a chunk that is listed without one. A start lists files so, as to open them all
@@ -74,52 +78,75 @@ impl Index {
     ///
     /// It writes in place, as the disk may be full. If a crash tears the record, the next start lists the file anew.
     pub fn complete(&self, address: Address, stamp: Stamp) {
-        let fill_in = |&Listed { at, len, .. }: &Listed| {
-            let mut file = File::options().read(true).write(true).open(&self.path)?;
-            if Record::read(&mut file, at, address)?.is_some_and(|it| it.len == len) {
+        let fill_in = |log: &Log| {
+            if let Some((at, Record { len, .. })) = self.find(log, address)? {
+                let mut file = File::options().write(true).open(&self.path)?;
                 file.seek(SeekFrom::Start(at * RECORD as u64))?;
-                file.write_all(&Record { address, len, stamp: Some(stamp) }.bytes())?;
+                file.write_all(&Record::new(address, len, stamp).bytes())?;
             }
             Ok(())
         };
         if let Ok(mut log) = self.log.try_lock()
-            && let Some(listed) = log.chunks.get_mut(&address).filter(|it| !it.has_stamp)
+            && log.stampless.contains(&tag(&address))
+            && self.or_warn(fill_in(&log)).is_some()
         {
-            listed.has_stamp = self.or_warn(fill_in(listed)).is_some();
+            log.stampless.remove(&tag(&address));
         }
     }
 
     /// Takes a chunk off durably, and says whether it could. That comes before its file is deleted, or a
     /// power cut could make it look lost.
     pub fn remove(&self, address: Address) -> bool {
-        let appended =
-            self.append(&mut self.lock(), [Record { address, len: DELETED, stamp: None }]);
+        let appended = {
+            let mut log = self.lock();
+            log.spent += 2;
+            self.append(&mut log, [Record { address, len: DELETED, stamp: NO_STAMP }])
+        };
         self.or_warn(appended.and_then(|file| file.sync_data())).is_some()
     }
 
     /// The stamp with which a chunk is listed.
     pub fn stamp(&self, address: Address) -> io::Result<Option<Stamp>> {
-        let log = self.lock();
-        let Some(listed) = log.chunks.get(&address) else { return Ok(None) };
-        Ok(Record::read(&mut File::open(&self.path)?, listed.at, address)?.and_then(|it| it.stamp))
+        let record = self.find(&self.lock(), address)?.filter(|(_, it)| it.stamp != NO_STAMP);
+        Ok(record.and_then(|(_, record)| codec::decode(&record.stamp).ok()))
+    }
+
+    /// The record that lists a chunk, and its number.
+    fn find(&self, log: &Log, address: Address) -> io::Result<Option<(u64, Record)>> {
+        let (wanted, mut bytes) = (tag(&address), [0; RECORD]);
+        for (at, _) in log.tags.iter().enumerate().rev().filter(|(_, tag)| **tag == wanted) {
+            File::open(&self.path)?.read_exact_at(&mut bytes, at as u64 * RECORD as u64)?;
+            // Another chunk may have the same tag, or the file may have been made anew.
+            if let Some(record) = Record::parse(&bytes).filter(|it| it.address == address) {
+                return Ok((record.len != DELETED).then_some((at as u64, record)));
+            }
+        }
+        Ok(None)
     }
 
     /// Gives the listed chunks that are not among those `found`, and lists all that are.
     pub fn compare(&self, found: impl Iterator<Item = (Address, u32)>) -> Vec<(Address, u32)> {
         let mut log = self.lock();
-        *log = self.or_warn(self.read()).unwrap_or_else(|| {
+        let listed;
+        (*log, listed) = self.or_warn(self.read()).unwrap_or_else(|| {
             // It could never be rewritten either, and would grow with every start.
             self.or_warn(files::replace(&self.temporary, &self.path, &[]));
-            Log::default()
+            Default::default()
         });
-        let mut lost =
-            BTreeMap::from_iter(log.chunks.iter().map(|(address, it)| (*address, it.len)));
-        let new = Vec::from_iter(found.filter(|(address, _)| lost.remove(address).is_none()));
+        let (mut is_lost, mut new) = (vec![true; listed.len()], Vec::new());
+        for (address, len) in found {
+            match listed.binary_search_by(|it| it.0.cmp(&address)) {
+                Ok(at) => is_lost[at] = false,
+                Err(_) => new.push((address, len)),
+            }
+        }
         if !new.is_empty() {
-            let new = new.into_iter().map(|(address, len)| Record { address, len, stamp: None });
+            let new =
+                new.into_iter().map(|(address, len)| Record { address, len, stamp: NO_STAMP });
             self.or_warn(self.append(&mut log, new));
         }
-        lost.into_iter().collect()
+        let lost = listed.iter().zip(is_lost).filter(|(_, is_lost)| *is_lost);
+        lost.map(|(&(address, _, len), _)| (address, len)).collect()
     }
 
     fn lock(&self) -> MutexGuard<'_, Log> {
@@ -138,7 +165,7 @@ impl Index {
     fn scan(&self, mut show: impl FnMut(u64, Record) -> io::Result<()>) -> io::Result<()> {
         let mut file = match File::open(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            file => BufReader::new(file?),
+            file => BufReader::with_capacity(1 << 16, file?),
         };
         let mut bytes = [0; RECORD];
         (0..file.get_ref().metadata()?.len() / RECORD as u64).try_for_each(|at| {
@@ -147,21 +174,26 @@ impl Index {
         })
     }
 
-    fn read(&self) -> io::Result<Log> {
-        let mut log = Log::default();
+    /// Also gives the listed chunks, in order.
+    fn read(&self) -> io::Result<(Log, Vec<Listed>)> {
+        let (mut log, mut listed) = (Log::default(), Vec::new());
         self.scan(|at, record| {
             log.note(at, &record);
+            listed.push((record.address, at as u32, record.len));
             Ok(())
         })?;
-        Ok(log)
+        listed.sort_unstable_by(|one, other| one.0.cmp(&other.0).then(other.1.cmp(&one.1)));
+        listed.dedup_by_key(|it| it.0);
+        listed.retain(|it| it.2 != DELETED);
+        log.spent = self.count().saturating_sub(listed.len() as u64);
+        Ok((log, listed))
     }
 
     fn append(&self, log: &mut Log, records: impl IntoIterator<Item = Record>) -> io::Result<File> {
-        let count = self.count();
-        if count > log.failed_at.max(log.chunks.len() as u64) * 2 + SLACK
-            && self.or_warn(self.rewrite(log)).is_none()
-        {
-            log.failed_at = count;
+        if 2 * log.spent > self.count() + SLACK {
+            // One that fails, as on a full disk, is tried again only after as many more.
+            self.or_warn(self.rewrite(log));
+            log.spent = 0;
         }
         let mut file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
         // A record that a crash or a full disk has cut short is written over.
@@ -176,15 +208,15 @@ impl Index {
 
     /// Leaves one record for each listed chunk.
     fn rewrite(&self, log: &mut Log) -> io::Result<()> {
-        let (old, mut new) = (self.read()?, Log::default());
+        let (listed, mut new) = (self.read()?.1, Log::default());
         let file = files::stage(&self.temporary, &[])?;
         let mut copy = || {
             let mut writer = BufWriter::new(&file);
             self.scan(|at, record| {
-                if old.chunks.get(&record.address).is_none_or(|listed| listed.at != at) {
+                if listed.binary_search(&(record.address, at as u32, record.len)).is_err() {
                     return Ok(());
                 }
-                new.note(new.chunks.len() as u64, &record);
+                new.note(new.tags.len() as u64, &record);
                 writer.write_all(&record.bytes())
             })?;
             writer.flush()
@@ -202,41 +234,46 @@ impl Index {
 }
 
 impl Log {
-    fn note(&mut self, at: u64, &Record { address, len, ref stamp }: &Record) {
-        match len {
-            DELETED => self.chunks.remove(&address),
-            _ => self.chunks.insert(address, Listed { at, len, has_stamp: stamp.is_some() }),
-        };
+    fn note(&mut self, at: u64, record: &Record) {
+        self.tags.resize(at as usize, 0);
+        self.tags.push(tag(&record.address));
+        if record.len != DELETED && record.stamp == NO_STAMP {
+            self.stampless.insert(tag(&record.address));
+        }
     }
 }
 
+/// A node's chunks share their first bits.
+fn tag(address: &Address) -> u32 {
+    u32::from_le_bytes(address.0.as_chunks().0[7])
+}
+
 impl Record {
-    fn bytes(&self) -> Vec<u8> {
-        let stamp = self.stamp.as_ref().map_or(vec![0; STAMP_BYTES], codec::encode);
-        let mut bytes = [&self.address.0[..], &self.len.to_le_bytes(), &stamp].concat();
-        bytes.extend(checksum(&bytes));
-        bytes
+    fn new(address: Address, len: u32, stamp: Stamp) -> Self {
+        Self { address, len, stamp: codec::encode(&stamp).try_into().expect("all are as long") }
     }
 
-    /// The one with the number `at`, if it is sound and for `address`. The file may have been made anew.
-    fn read(file: &mut File, at: u64, address: Address) -> io::Result<Option<Self>> {
-        let mut bytes = [0; RECORD];
-        file.seek(SeekFrom::Start(at * RECORD as u64))?;
-        file.read_exact(&mut bytes)?;
-        Ok(Self::parse(&bytes).filter(|it| it.address == address))
+    fn bytes(&self) -> Vec<u8> {
+        let mut bytes = [&self.address.0[..], &self.len.to_le_bytes(), &self.stamp].concat();
+        bytes.extend(checksum(&bytes));
+        bytes
     }
 
     fn parse(bytes: &[u8; RECORD]) -> Option<Self> {
         let (checked, _) = bytes.split_last_chunk().filter(|(it, sum)| checksum(it) == **sum)?;
         let (address, rest) = checked.split_first_chunk()?;
         let (len, stamp) = rest.split_first_chunk()?;
-        let stamp = (*stamp != [0; STAMP_BYTES]).then(|| codec::decode(stamp).ok()).flatten();
-        Some(Self { address: Address(*address), len: u32::from_le_bytes(*len), stamp })
+        Some(Self {
+            address: Address(*address),
+            len: u32::from_le_bytes(*len),
+            stamp: stamp.try_into().ok()?,
+        })
     }
 }
 
 fn checksum(bytes: &[u8]) -> [u8; 4] {
-    Hash::of("index", &bytes).0.as_chunks().0[0]
+    // A slice has the same encoding, but gets it byte by byte.
+    Hash::of("index", &Bytes::copy_from_slice(bytes)).0.as_chunks().0[0]
 }
 
 #[cfg(test)]
@@ -268,6 +305,22 @@ mod tests {
         fs::write(&index.path, bytes).unwrap();
         index.add(chunk(4).0, 4, stamp(chunk(4).0));
         assert_eq!(index.compare([].into_iter()), [1, 3, 4].map(chunk));
+    }
+
+    #[test]
+    fn chunks_with_the_same_tag_keep_their_own_records() {
+        let dir = tempfile::tempdir().unwrap();
+        let (index, chunks) = (index(&dir), [0, 1, 2].map(|bit| Address([7; 32]).flip(bit)));
+        chunks.iter().for_each(|chunk| index.add(*chunk, 1, stamp(*chunk)));
+        index.remove(chunks[1]);
+        let listed = chunks.map(|address| index.stamp(address).unwrap());
+        assert_eq!(listed, [Some(stamp(chunks[0])), None, Some(stamp(chunks[2]))]);
+    }
+
+    #[test]
+    fn the_checksum_is_that_of_earlier_releases() {
+        let bytes = &[200u8; RECORD - 4][..];
+        assert_eq!(checksum(bytes), Hash::of("index", &bytes).0[..4]);
     }
 
     #[test]

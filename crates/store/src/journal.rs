@@ -223,6 +223,15 @@ impl JournalFile {
         })
     }
 
+    /// One of those that [`Self::load`] gives.
+    pub fn voucher(&mut self, id: VoucherId) -> Result<Box<Voucher>, StoreError> {
+        let get = |read: &ReadTransaction| {
+            read.open_table(VOUCHERS)?.get(id)?.map(|stored| decode(stored.value())).transpose()
+        };
+        self.read(get)?
+            .ok_or_else(|| StoreError::at(&self.path)(std::io::ErrorKind::NotFound.into()))
+    }
+
     fn read<T>(
         &mut self,
         read: impl Fn(&ReadTransaction) -> Result<T, redb::Error>,

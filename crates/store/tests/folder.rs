@@ -313,6 +313,7 @@ fn a_voucher_outlasts_a_restart_and_a_new_head_until_it_is_dropped() {
     });
     store.journal.append(&[Record::Voucher(0, dropped), Record::Voucher(1, kept.clone())]).unwrap();
     store.journal.append(&[Record::DropVoucher(0), Record::Head(section)]).unwrap();
+    assert!(store.journal.voucher(0).is_err() && *store.journal.voucher(1).unwrap() == *kept);
     drop(store);
     let journal = Store::open(dir.path(), None).unwrap().journal.load().unwrap();
     assert_eq!(journal.vouchers, [(1, kept)].into());

@@ -186,6 +186,10 @@ impl Disk {
             DiskOp::ReadEntries { last, max_bytes } => {
                 return Ok(Done::Entries(self.read_entries(last, max_bytes)));
             }
+            DiskOp::ReadVoucher(id) => {
+                let voucher = self.journal.vouchers.get(&id).ok_or(DiskError::Missing)?;
+                return Ok(Done::Voucher(Box::new((**voucher).clone())));
+            }
             DiskOp::Put { address, chunk } => self.put(address, chunk)?,
             DiskOp::Get(address) | DiskOp::Scrub(address) => {
                 return self.get(&address).cloned().map(Done::Chunk);

@@ -52,6 +52,14 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// Built in one go, the map has no gaps in its nodes, and takes half the memory.
+    pub fn new(held: Vec<(Address, u32)>) -> Self {
+        let known = |len| Known { len, held: true, was_held: true, ..Known::default() };
+        let chunks = BTreeMap::from_iter(held.into_iter().map(|(chunk, len)| (chunk, known(len))));
+        let bytes = chunks.values().map(|known| footprint(known.len)).sum();
+        Self { chunks, bytes, ..Self::default() }
+    }
+
     pub fn get(&self, address: &Address) -> Option<&Known> {
         self.chunks.get(address)
     }

@@ -1,61 +1,59 @@
 //! Sets of neighbours, one bit each.
 //!
-//! There is one for every chunk that a node knows. Nearly all nodes have under 128 neighbours, and
+//! There is one for every chunk that a node knows. Nearly all nodes have under 64 neighbours, and
 //! then no set needs memory of its own. But any adult of a section can be a neighbour.
 
 /// The number of one neighbour, for as long as it is in view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Flag(pub u16);
 
-impl Flag {
-    /// Its word in a set, and its bit in that.
-    fn place(self) -> (usize, u128) {
-        (usize::from(self.0 / 128), 1 << (self.0 % 128))
-    }
-}
-
+/// It takes 16 bytes, as a node with a million chunks has a million.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Flags {
-    first: u128,
-    /// It never ends in zero, so that equal sets compare as equal.
-    rest: Box<[u128]>,
+    first: u64,
+    /// The flags from 64 on. It is never empty, so that equal sets compare as equal.
+    rest: Option<Box<Flags>>,
 }
 
+static NONE: Flags = Flags { first: 0, rest: None };
+
 impl Flags {
-    fn word(&self, at: usize) -> u128 {
-        at.checked_sub(1).map_or(self.first, |at| self.rest.get(at).copied().unwrap_or(0))
+    fn only(Flag(flag): Flag) -> Self {
+        let rest = flag.checked_sub(64).map(|flag| Self::only(Flag(flag)).into());
+        Self { first: 1u64.unbounded_shl(flag.into()), rest }
     }
 
-    fn from_words(count: usize, word: impl Fn(usize) -> u128) -> Self {
-        let last = (1..count).rfind(|at| word(*at) != 0).unwrap_or(0);
-        Self { first: word(0), rest: (1..=last).map(word).collect() }
+    fn rest(&self) -> &Self {
+        self.rest.as_deref().unwrap_or(&NONE)
     }
 
-    fn combine(&self, other: &Self, how: fn(u128, u128) -> u128) -> Self {
-        let count = 1 + self.rest.len().max(other.rest.len());
-        Self::from_words(count, |at| how(self.word(at), other.word(at)))
+    fn combine(&self, other: &Self, how: fn(u64, u64) -> u64) -> Self {
+        let is_long = self.rest.is_some() || other.rest.is_some();
+        let rest = is_long.then(|| self.rest().combine(other.rest(), how));
+        let rest = rest.filter(|rest| !rest.is_empty()).map(Box::new);
+        Self { first: how(self.first, other.first), rest }
     }
 
-    pub fn has(&self, flag: Flag) -> bool {
-        let (at, bit) = flag.place();
-        self.word(at) & bit != 0
+    pub fn has(&self, Flag(flag): Flag) -> bool {
+        match flag.checked_sub(64) {
+            None => self.first >> flag & 1 == 1,
+            Some(flag) => self.rest.as_ref().is_some_and(|rest| rest.has(Flag(flag))),
+        }
     }
 
     /// Adds `flag`, or removes it.
     pub fn set(&mut self, flag: Flag, is_in: bool) {
         if self.has(flag) != is_in {
-            let ((place, bit), words) = (flag.place(), 1 + self.rest.len());
-            let word = |at| self.word(at) ^ if at == place { bit } else { 0 };
-            *self = Self::from_words(words.max(place + 1), word);
+            *self = self.combine(&Self::only(flag), |own, other| own ^ other);
         }
     }
 
     pub fn count(&self) -> usize {
-        self.rest.iter().chain([&self.first]).map(|word| word.count_ones() as usize).sum()
+        self.first.count_ones() as usize + self.rest.as_ref().map_or(0, |rest| rest.count())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.first == 0 && self.rest.is_empty()
+        self.first == 0 && self.rest.is_none()
     }
 
     pub fn among(&self, other: &Self) -> Self {

@@ -160,7 +160,7 @@ impl Custody {
 
     /// The node has started, or has other notices.
     pub fn handle_notices(&mut self, cx: &mut Context) {
-        let lacks_vouchers = self.vouchers.handle_notices(cx);
+        let lacks_vouchers = self.vouchers.handle_notices(cx, &self.storage);
         if self.storage.follow_notices(cx) {
             self.repair.iter_mut().for_each(|repair| repair.set_dirty(cx.now));
             self.drive(cx);
@@ -349,13 +349,15 @@ impl Custody {
 
     /// Whether this work on the disk is custody's.
     pub fn awaits_disk(&self, id: DiskId) -> bool {
-        self.storage.awaits(id) || self.inventory.awaits(id)
+        self.storage.awaits(id) || self.inventory.awaits(id) || self.release.courier.awaits_disk(id)
     }
 
     /// Work on the disk has ended.
     pub fn handle_disk(&mut self, cx: &mut Context, id: DiskId, result: DiskResult) {
         if self.inventory.awaits(id) {
             return self.inventory.finish(cx, &mut self.storage, id, result);
+        } else if self.release.courier.awaits_disk(id) {
+            return self.release.courier.handle_disk(cx, &self.release.peers, id, result);
         }
         let damaged = self.storage.damaged;
         let Some((job, result)) = self.storage.finish(cx, id, result) else { return };

@@ -210,9 +210,8 @@ pub struct Storage {
 
 impl Storage {
     pub fn new(capacity: Option<u64>, chunks: Vec<(Address, u32)>) -> Self {
-        let mut storage = Self { capacity, ..Self::default() };
         let longest = chunks.iter().map(|(_, len)| *len).max().unwrap_or(1);
-        chunks.into_iter().for_each(|(address, len)| storage.catalog.hold(address, len));
+        let mut storage = Self { capacity, catalog: Catalog::new(chunks), ..Self::default() };
         // It must not wait to be reminded. Meanwhile no reader would look beyond it, and nobody stand in.
         storage.stuck = storage.room().free() < footprint(longest);
         storage

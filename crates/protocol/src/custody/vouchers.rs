@@ -3,8 +3,11 @@
 //! It needs one only if its copy turns out to be the last, after its own invite and the chunk's grant
 //! have been revoked. Nobody who could vouch is left by then, so it asks soon after it has stored the
 //! chunk, and again if a signer's invite is revoked. No write, repair or deletion waits for that.
+//!
+//! The vouchers stay in the journal. In memory is only which of them name a chunk, and who has signed each.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +18,7 @@ use crate::history::Join;
 use crate::io::{CallId, CallResult, Context, Part, back_off, earliest, said};
 use crate::voucher::{MAX_VOUCHED, Voucher};
 use crate::wire::custody::{Request, Response, TIME_TO_LIST};
-use crate::{Address, Hash, Prefix, PublicKey, Time, wire};
+use crate::{Address, Hash, PublicKey, Time, wire};
 
 /// So that one who is revoked along with this node is not enough. Each costs memory for every copy.
 const SIGNERS: usize = 2;
@@ -31,18 +34,20 @@ const BETWEEN_PAGES: Duration = Duration::from_millis(10);
 /// For any call, besides the time for its addresses.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Debug)]
-struct Kept {
-    voucher: Arc<Voucher>,
-    /// It is kept even so, as the root can undo what a thief of the steward's key has revoked.
-    is_revoked: bool,
-}
+/// Stands for an address in a quarter of the memory. A node's chunks share their first bits.
+type Tag = (u32, u32);
+/// A [`VoucherId`] in half of it.
+type Id = u32;
 
 #[derive(Clone, Debug, Default)]
 pub struct Vouchers {
-    kept: BTreeMap<VoucherId, Kept>,
-    /// The vouchers that may name a chunk, by its [`tag`].
-    index: BTreeSet<(u64, VoucherId)>,
+    /// Each with whether it is revoked. Its vouchers are kept even so, as the root can undo what a
+    /// thief of the steward's key has revoked.
+    signers: Vec<(Join, bool)>,
+    /// Each voucher's signer, and how many of the node's chunks it names.
+    kept: BTreeMap<Id, (u32, u32)>,
+    /// The vouchers that name a chunk.
+    index: BTreeSet<(Tag, Id)>,
     /// The chunks for the next pass, and when that begins.
     due: (BTreeSet<Address>, Option<Time>),
     /// The same for those that a pass has failed for.
@@ -61,27 +66,38 @@ pub struct Vouchers {
 impl Vouchers {
     /// Takes over those of the journal. The copies that lack some are asked about at once.
     pub fn new(stored: BTreeMap<VoucherId, Arc<Voucher>>, storage: &Storage) -> Self {
-        let mut vouchers = Self::default();
-        stored.into_iter().for_each(|(id, voucher)| vouchers.insert(id, voucher));
-        let known = storage.catalog.under(Prefix::ROOT, None).map(|(chunk, _)| *chunk);
-        vouchers.pass = known.filter(|chunk| vouchers.live(chunk).count() < SIGNERS).collect();
+        let (mut vouchers, mut index) = (Self::default(), Vec::new());
+        for (id, voucher) in stored {
+            index.extend(vouchers.keep(storage, id.try_into().expect("it was an `Id`"), &voucher));
+        }
+        vouchers.index = index.into_iter().collect();
+        vouchers.pass = vouchers.lacking(storage);
         vouchers
     }
 
-    fn insert(&mut self, id: VoucherId, voucher: Arc<Voucher>) {
-        self.index.extend(voucher.chunks.iter().map(|chunk| (tag(chunk), id)));
-        self.kept.insert(id, Kept { voucher, is_revoked: false });
+    /// Gives what must be added to the index.
+    fn keep(&mut self, storage: &Storage, id: Id, voucher: &Voucher) -> BTreeSet<(Tag, Id)> {
+        let signer =
+            self.signers.iter().rposition(|it| it.0 == voucher.join).unwrap_or_else(|| {
+                self.signers.push((voucher.join.clone(), false));
+                self.signers.len() - 1
+            });
+        let needed = voucher.chunks.iter().filter(|chunk| is_needed(storage, chunk));
+        let named = BTreeSet::from_iter(needed.map(|chunk| (tag(chunk), id)));
+        self.kept.insert(id, (signer as u32, named.len() as u32));
+        named
     }
 
-    fn naming(&self, chunk: &Address) -> impl Iterator<Item = (VoucherId, &Kept)> {
-        let ids = self.index.range((tag(chunk), 0)..=(tag(chunk), VoucherId::MAX));
-        let kept = ids.map(|(_, id)| (*id, &self.kept[id]));
-        kept.filter(move |(_, kept)| kept.voucher.chunks.contains(chunk))
+    fn lacking(&self, storage: &Storage) -> BTreeSet<Address> {
+        storage.files().filter(|chunk| self.live(chunk).count() < SIGNERS).copied().collect()
     }
 
-    /// The vouchers for `chunk` that count, as far as this node knows.
-    pub fn live(&self, chunk: &Address) -> impl Iterator<Item = &Voucher> {
-        self.naming(chunk).filter(|(_, kept)| !kept.is_revoked).map(|(_, kept)| &*kept.voucher)
+    /// The vouchers for `chunk` that count, as far as this node knows, and their signers.
+    pub fn live(&self, chunk: &Address) -> impl Iterator<Item = (VoucherId, PublicKey)> {
+        self.index.range(naming(chunk)).filter_map(|(_, id)| {
+            let (join, is_revoked) = &self.signers[self.kept[id].0 as usize];
+            (!is_revoked).then_some(((*id).into(), join.key))
+        })
     }
 
     /// The node has stored a copy.
@@ -92,28 +108,25 @@ impl Vouchers {
 
     /// The node has deleted a copy. A voucher goes with the last of its chunks.
     pub fn handle_deleted(&mut self, cx: &mut Context, storage: &Storage, chunk: &Address) {
-        // A file that has vanished may be back after a restart.
-        let is_needed = |chunk| storage.has_file(chunk) || storage.catalog.has_lost(chunk);
-        let spent = self.naming(chunk).filter(|(_, it)| !it.voucher.chunks.iter().any(is_needed));
-        let spent = Vec::from_iter(spent.map(|(id, kept)| (id, kept.voucher.clone())));
-        for (id, voucher) in spent {
-            self.kept.remove(&id);
-            voucher.chunks.iter().for_each(|chunk| _ = self.index.remove(&(tag(chunk), id)));
-            cx.out.disk(DiskOp::Append(vec![Record::DropVoucher(id)]));
+        for (_, id) in self.index.extract_if(naming(chunk), |_| !is_needed(storage, chunk)) {
+            let (_, named) = self.kept.get_mut(&id).expect("the index names only those");
+            *named -= 1;
+            if *named == 0 {
+                self.kept.remove(&id);
+                cx.out.disk(DiskOp::Append(vec![Record::DropVoucher(id.into())]));
+            }
         }
     }
 
     /// Has the vouchers replaced whose signers have been revoked, and says whether there are new ones.
-    pub fn handle_notices(&mut self, cx: &Context) -> bool {
+    pub fn handle_notices(&mut self, cx: &Context, storage: &Storage) -> bool {
         let mut has_news = false;
-        for kept in self.kept.values_mut() {
-            let is_revoked = cx.notices.has_revoked(kept.voucher.credential(cx.network));
-            if is_revoked && !kept.is_revoked {
-                self.due.0.extend(&kept.voucher.chunks);
-                self.due.1.get_or_insert(cx.now + GATHER);
-                has_news = true;
-            }
-            kept.is_revoked = is_revoked;
+        for (join, was_revoked) in &mut self.signers {
+            let is_revoked = cx.notices.has_revoked(join.invitation.credential(cx.network));
+            has_news |= !std::mem::replace(was_revoked, is_revoked) && is_revoked;
+        }
+        if has_news {
+            self.due = (self.lacking(storage), self.due.1.or(Some(cx.now + GATHER)));
         }
         has_news
     }
@@ -181,7 +194,7 @@ impl Vouchers {
     fn ask(&mut self, cx: &mut Context) {
         let mut questions = BTreeMap::<PublicKey, Vec<Address>>::new();
         for (chunk, mut holders) in std::mem::take(&mut self.page) {
-            let signers = Vec::from_iter(self.live(&chunk).map(|voucher| voucher.join.key));
+            let signers = Vec::from_iter(self.live(&chunk).map(|(_, signer)| signer));
             if signers.len() >= SIGNERS {
                 continue;
             }
@@ -231,9 +244,9 @@ impl Vouchers {
                     && counts(cx, &voucher) =>
             {
                 let id = self.kept.last_key_value().map_or(0, |(last, _)| last + 1);
-                let voucher = Arc::<Voucher>::from(voucher);
-                cx.out.disk(DiskOp::Append(vec![Record::Voucher(id, voucher.clone())]));
-                self.insert(id, voucher);
+                let named = self.keep(storage, id, &voucher);
+                self.index.extend(named);
+                cx.out.disk(DiskOp::Append(vec![Record::Voucher(id.into(), voucher.into())]));
             }
             Ok(wire::Response::Custody(Response::Missing)) => {}
             _ => _ = self.silent.insert(key),
@@ -265,7 +278,15 @@ pub fn counts(cx: &Context, voucher: &Voucher) -> bool {
         && voucher.verify(cx.network)
 }
 
-/// Stands for an address in a quarter of the memory. A node's chunks share their first bits.
-fn tag(chunk: &Address) -> u64 {
-    u64::from_le_bytes(chunk.0.as_chunks().0[3])
+/// A file that has vanished may be back after a restart.
+fn is_needed(storage: &Storage, chunk: &Address) -> bool {
+    storage.has_file(chunk) || storage.catalog.has_lost(chunk)
+}
+
+fn tag(chunk: &Address) -> Tag {
+    [6, 7].map(|at| u32::from_le_bytes(chunk.0.as_chunks().0[at])).into()
+}
+
+fn naming(chunk: &Address) -> RangeInclusive<(Tag, Id)> {
+    (tag(chunk), 0)..=(tag(chunk), Id::MAX)
 }

@@ -10,8 +10,9 @@ use super::peers::{Callee, Peers};
 use crate::chunk::{BadChunk, Chunk};
 use crate::custody::storage::{Purpose, Storage, Work};
 use crate::custody::vouchers::Vouchers;
+use crate::disk::{DiskOp, DiskResult, Done};
 use crate::history::Join;
-use crate::io::{CallId, CallResult, Context};
+use crate::io::{CallId, CallResult, Context, DiskId};
 use crate::wire::custody::{Request, Response};
 use crate::wire::{self, Refusal};
 use crate::{Address, PublicKey};
@@ -28,6 +29,7 @@ enum Stage {
     Waits,
     Loads,
     Loaded(Box<Chunk>),
+    LoadsVoucher(Box<Chunk>, DiskId),
     Sent(CallId),
 }
 
@@ -37,6 +39,18 @@ struct Parcel {
     to: Callee,
     needs_voucher: bool,
     stage: Stage,
+}
+
+impl Parcel {
+    fn chunk_for(&self, read: DiskId) -> Option<Box<Chunk>> {
+        let Stage::LoadsVoucher(chunk, id) = &self.stage else { return None };
+        (*id == read).then(|| chunk.clone())
+    }
+
+    fn post(&mut self, cx: &mut Context, peers: &Peers, len: usize, store: Request) {
+        let timeout = TIMEOUTS.1.mul_f64(len as f64 / cx.network.params().chunk_bytes() as f64);
+        self.stage = Stage::Sent(peers.call(cx, self.to, store, TIMEOUTS.0 + timeout));
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -83,7 +97,8 @@ impl Courier {
     ) {
         let under_way = self.parcels.iter().filter(|parcel| parcel.stage != Stage::Waits);
         let mut busy = Vec::from_iter(under_way.map(|parcel| parcel.to.0));
-        for Parcel { address, to, needs_voucher, stage } in &mut self.parcels {
+        for parcel in &mut self.parcels {
+            let Parcel { address, to, needs_voucher, stage } = parcel;
             let address = *address;
             if *stage == Stage::Waits && busy.len() < AT_ONCE && !busy.contains(&to.0) {
                 busy.push(to.0);
@@ -94,19 +109,37 @@ impl Courier {
                 let invite = self.join.as_ref().map(|join| join.invitation.credential(cx.network));
                 *needs_voucher |= invite.is_some_and(|invite| cx.notices.has_revoked(invite))
                     && cx.notices.has_revoked(chunk.stamp.credential());
-                let part = chunk.bytes.len() as f64 / cx.network.params().chunk_bytes() as f64;
-                let (chunk, timeout) = (chunk.clone(), TIMEOUTS.0 + TIMEOUTS.1.mul_f64(part));
                 // Any of them, as this node may not have heard that a signer is revoked.
                 let live = Vec::from_iter(vouchers.live(&address).filter(|_| *needs_voucher));
-                let store = match peers.nonces.rng().choice(live) {
-                    Some(it) => {
-                        Request::StoreVouched { address, chunk, voucher: it.clone().into() }
-                    }
-                    None => Request::Store { address, chunk, join: self.join.clone() },
-                };
-                *stage = Stage::Sent(peers.call(cx, *to, store, timeout));
+                let (chunk, join) = (chunk.clone(), self.join.clone());
+                if let Some((id, _)) = peers.nonces.rng().choice(live) {
+                    *stage = Stage::LoadsVoucher(chunk, cx.out.disk(DiskOp::ReadVoucher(id)));
+                } else {
+                    parcel.post(
+                        cx,
+                        peers,
+                        chunk.bytes.len(),
+                        Request::Store { address, chunk, join },
+                    );
+                }
             }
         }
+    }
+
+    pub fn awaits_disk(&self, id: DiskId) -> bool {
+        self.parcels.iter().any(|parcel| parcel.chunk_for(id).is_some())
+    }
+
+    /// The disk has read, or failed to read, a voucher.
+    pub fn handle_disk(&mut self, cx: &mut Context, peers: &Peers, id: DiskId, result: DiskResult) {
+        let found = self.parcels.iter_mut().find_map(|it| Some((it.chunk_for(id)?, it)));
+        let Some((chunk, parcel)) = found else { return };
+        let (address, len) = (parcel.address, chunk.bytes.len());
+        let store = match result {
+            Ok(Done::Voucher(voucher)) => Request::StoreVouched { address, chunk, voucher },
+            _ => Request::Store { address, chunk, join: self.join.clone() },
+        };
+        parcel.post(cx, peers, len, store);
     }
 
     /// Gives the chunk and the adult, if that says that it has stored it.
