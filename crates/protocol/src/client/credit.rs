@@ -53,9 +53,14 @@ impl Credits {
     }
 
     pub fn is_in_reach(&self, now: Time, holder: &PublicKey) -> bool {
+        self.was_heard(now, LATELY, holder)
+    }
+
+    /// Whether the holder has answered within this time, and missed no question since.
+    pub fn was_heard(&self, now: Time, within: Duration, holder: &PublicKey) -> bool {
         self.holders
             .get(holder)
-            .is_some_and(|credit| !credit.is_silent && now - credit.heard < LATELY)
+            .is_some_and(|credit| !credit.is_silent && now - credit.heard < within)
     }
 
     /// The holder has said that it has this much room. After a failure, it is taken to have none.

@@ -480,7 +480,9 @@ impl Write {
         if self.holders[to].has_forwarder_served {
             return self.holders[to].forwarder;
         } else if self.holders[to].was_forwarder_silent {
-            let answers = |key: &PublicKey| in_reach(key) && !is_suspected(key);
+            // One that has answered only before this write may have been cut off with the holder.
+            let is_fresh = |key: &_| cx.shared.credits.was_heard(cx.shared.now, cx.age(), key);
+            let answers = |key: &PublicKey| is_fresh(key) && in_reach(key) && !is_suspected(key);
             let mut plain = Vec::from_iter(section.adults().map(|(_, adult)| adult.key));
             plain.retain(|key| !shut_out.contains(key) && !section.authority.has(key));
             // A few that answer might all be liars.
