@@ -15,8 +15,10 @@ All figures here are calculated, for an entry of 5 KB, as with 43 elders. Every 
 
 A node that has skipped entries does not know what they held. It takes the generations that have passed, less the versions that its section's names have gained. That errs towards keeping more.
 
-**The cost.** A newcomer to a section with a busy register fetches about 160 MB of entries in the background, beside some 100 GB of chunks.
+**With 43 elders** a section has about 100 adults, and makes 190 entries a day in the simulator. So the window became 6,144 entries, with 64 KiB as one: 32 days when calm, 13 with a busy register, and the same most disk.
 
-**Test.** `a_busy_register_does_not_push_the_rest_of_the_history_out` lists 3,840 versions while one node sleeps through most, and then adds a newcomer. Every node must have every entry.
+**The cost.** A newcomer to a section with a busy register fetches about 200 MB of entries in the background, beside some 100 GB of chunks.
+
+**Test.** `a_busy_register_does_not_push_the_rest_of_the_history_out` lists 7,840 versions while one node sleeps through most, and then adds a newcomer. Every node must have every entry.
 
 **Other windows still count entries or terms:** the steps of a proof, how long a fork alarms, a rank penalty, and the votes kept as evidence. An audit still insists only on the last 1,536 entries, and reports older ones that nobody gives.

@@ -28,7 +28,7 @@ pub struct LimitFlags {
     /// the elders answer [default: 3600]
     #[arg(long, value_name = "SECONDS", help_heading = "Lost quorum")]
     pub refound_after: Option<u64>,
-    /// Keep so many entries of the section's history, and not 3072. For tests: others rely on them
+    /// Keep so many entries of the section's history, and not 6144. For tests: others rely on them
     #[arg(long, value_name = "N", hide = true)]
     pub keep_entries: Option<u32>,
 }

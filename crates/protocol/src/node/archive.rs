@@ -21,10 +21,10 @@ use crate::wire::{MAX_CONTROL_BYTES, Refusal, Reply, Request, Response, fitting}
 use crate::{Hash, Peer, PublicKey, Time, codec};
 
 /// How many of its section's latest entries a node keeps. With 4% of the nodes leaving or joining
-/// each hour, that is about four weeks.
-pub const KEEP_ENTRIES: u32 = 3072;
+/// each hour, that is about a month in a section of 100.
+pub const KEEP_ENTRIES: u32 = 6144;
 /// So many bytes of entries that only publish count as one entry. A full window of them takes 432 MiB.
-const VERSION_BYTES_PER_ENTRY: u64 = 128 * 1024;
+const VERSION_BYTES_PER_ENTRY: u64 = 64 * 1024;
 
 /// Most gaps are an entry or two, so pages start small and grow.
 const FIRST_PAGE_BYTES: u32 = 2 * 1024;

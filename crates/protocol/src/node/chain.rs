@@ -18,7 +18,8 @@ use crate::{Address, Contact, Network, Notices, Peer, PublicKey, Release, Time, 
 
 /// Members of its other half that a node asks first, if it expects news and knows nobody outside.
 const OTHER_HALF: usize = 2;
-/// With 19 elders, one entry in seven is a step. So this keeps a proof for a little longer than its entries.
+/// One entry in seven is a step with 19 elders, and one in four with 43. Steps stay in memory, so there
+/// a proof lasts for three weeks and 5 MB, and not for the entries' month.
 pub const ENTRIES_PER_STEP: u32 = 6;
 
 /// Who the node is and what it has verified: all that goes into a [`Context`].

@@ -81,13 +81,13 @@ fn a_throttled_writer_is_told_so_at_once_and_gets_its_turn_later() {
     assert_eq!(list(&mut world, client, &next), Ok(next.version.head()));
 }
 
-/// A gateway that takes uploads all day lists them every 30 s. Eight registers make a day and a third of that
+/// A gateway that takes uploads all day lists them every 30 s. Sixteen registers make nearly three days of that
 /// without meeting the throttle.
 #[test]
 fn a_busy_register_does_not_push_the_rest_of_the_history_out() {
     let mut world = one_section(6, 4, 6);
     let (client, sleeper) = (world.add_client(), adults(&world)[0]);
-    for grant in 0..8 {
+    for grant in 0..16 {
         world.kill(sleeper);
         let mut next = world.cast().listing(grant, None, "");
         while next.version.number <= 490 {
