@@ -79,3 +79,8 @@ The doubts, the count of elders, their pings and the applicant's rule are delete
 
 **H12 and H26 are limits.** A party that knows no live address at all cannot be helped by any rule. H26 needs a network without a contact too, or liars among most of the nodes that the contact names:
 `a_stable_contact_lets_a_client_with_a_month_old_map_past_a_liar_in_its_ticket`.
+
+## Lookups in a section that is stuck
+
+The 3,430 requests an hour above were no small cost. Each answer is a whole state with its contacts, 17 KB among 60 members. In a simulated drop on uplinks of 10 KB/s they took 12 to 15% of each source's link, ahead of repair.
+The pause between them now doubles from 3 s to a minute, until the next entry. A member that answers again still shows its tip at once, so only a node whose neighbours have all gone for good waits for that minute.

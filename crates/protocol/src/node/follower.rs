@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::io::{CallId, Context, Part};
+use crate::io::{CallId, Context, Part, back_off};
 use crate::wire::Request;
 use crate::{Address, Prefix, PublicKey, Time};
 
@@ -17,6 +17,9 @@ const WAIT_FOR_PUSH: Duration = Duration::from_millis(120);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
 /// Between lookups that nothing but silence calls for.
 const POLL_EVERY: Duration = Duration::from_secs(3);
+/// That pause doubles up to this while the section decides nothing. Each lookup brings three whole states,
+/// over the links that repair needs, and a blackout lasts for hours.
+const POLL_AT_LEAST_EVERY: Duration = Duration::from_secs(60);
 /// After a failed lookup, a node that is probably just cut off waits this many times as long as the
 /// lookup took. Such a lookup dials dozens of nodes. If they are silent for lack of processor time,
 /// more dials would keep them so.
@@ -39,6 +42,8 @@ pub struct Follower {
     /// For what, and since when.
     looking: Option<(Address, Time)>,
     last_took: Duration,
+    /// How many times it has polled sparingly since the last entry.
+    polls: u32,
     not_before: Time,
     /// The members who are being asked for a split, and for what of it.
     asks: BTreeMap<CallId, (PublicKey, Asked)>,
@@ -85,8 +90,10 @@ impl Follower {
 
     /// The same, for a node that is more likely cut off or starved than behind.
     pub fn poll_sparingly(&mut self, now: Time) {
-        if self.looking.is_none() {
-            self.due.get_or_insert((now + POLL_EVERY.max(self.last_took * REST), None));
+        if self.looking.is_none() && self.due.is_none() {
+            let pause = back_off((POLL_EVERY, POLL_AT_LEAST_EVERY), self.polls);
+            self.due = Some((now + pause.max(self.last_took * REST), None));
+            self.polls = self.polls.saturating_add(1);
         }
     }
 
@@ -97,7 +104,7 @@ impl Follower {
 
     /// The node's section has moved on. If that was not far enough, the next tip will show it.
     pub fn advanced(&mut self) {
-        (self.due, self.not_before) = (None, Time::default());
+        (self.due, self.not_before, self.polls) = (None, Time::default(), 0);
     }
 
     /// Whether the node is as far as it can get. Claims that came to nothing do not hold it up.

@@ -306,8 +306,9 @@ fn a_node_that_restarts_without_a_quorum_asks_at_most_once_a_minute_until_that_i
         world.run_for(secs(3600));
         asks.take().len()
     };
-    // Any node that finds its section stuck looks for news every few seconds.
+    // Any node that finds its section stuck looks for news every minute.
     let anyway = next_hour(&mut world);
+    assert!((60..=60 * 6).contains(&anyway), "it has asked {anyway} nodes before its restart");
     world.restart(node);
     let without = [next_hour(&mut world), next_hour(&mut world)];
     dead.iter().for_each(|elder| world.restart(*elder));
