@@ -84,18 +84,24 @@ fn a_throttled_writer_is_told_so_at_once_and_gets_its_turn_later() {
 /// A gateway that takes uploads all day lists them every 30 s. Sixteen registers make nearly three days of that
 /// without meeting the throttle.
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn a_busy_register_does_not_push_the_rest_of_the_history_out() {
     let mut world = one_section(6, 4, 6);
     let (client, sleeper) = (world.add_client(), adults(&world)[0]);
     for grant in 0..16 {
-        world.kill(sleeper);
+        if grant % 4 == 0 {
+            world.kill(sleeper);
+        }
         let mut next = world.cast().listing(grant, None, "");
         while next.version.number <= 490 {
             assert_eq!(list(&mut world, client, &next), Ok(next.version.head()));
             next = world.cast().listing(grant, Some(&next.version), "");
         }
-        world.restart(sleeper);
-        world.run_for(secs(30));
+        // More admissions than these would have to wait for the throttle.
+        if grant % 4 == 3 {
+            world.restart(sleeper);
+            world.run_for(secs(60));
+        }
     }
     world.grow(1);
     world.run_for(secs(300));
