@@ -7,28 +7,40 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::history::Observation;
+use crate::history::{Observation, Report};
+use crate::io::earliest;
 use crate::{PublicKey, Time};
 
-/// An elder repeats its report every second. One that has not for so long has restarted or gone, or
-/// has taken the report back in a note that was lost.
-const STANDS_FOR: Duration = Duration::from_secs(5);
+/// An elder repeats its report every second, or on slow links up to so many apart. One may get lost.
+pub const SLOWEST_REPEAT_TICKS: usize = 4;
+/// An accusation that has not been repeated for so long has lapsed:
+/// its signer has taken it back, restarted or gone. That is about as long as a verdict takes. After an outage
+/// verdicts are taken back one by one, and would each cost an entry if they lapsed at once.
+const STANDS_FOR: Duration = Duration::from_secs(10);
 
 /// What the elders have said against members in this slot.
 #[derive(Debug, Default)]
 pub struct Accusations {
     /// Each accuser's latest, and when they were last heard.
     standing: BTreeMap<PublicKey, (BTreeSet<Observation>, Time)>,
-    is_any_withdrawn: bool,
+    /// What has been taken back, and when the first of that was last heard.
+    withdrawn: (BTreeSet<Observation>, Option<Time>),
+    /// Whether any of that has been said anew, or it is more than is worth keeping.
+    adds_up: bool,
 }
 
 impl Accusations {
     /// Takes the observations in an elder's genuine report.
     pub fn hear(&mut self, now: Time, elder: PublicKey, observations: &BTreeSet<Observation>) {
-        if let Some((earlier, _)) = self.standing.remove(&elder) {
-            self.is_any_withdrawn |= !earlier.is_subset(observations);
-        }
         let accusations = BTreeSet::from_iter(observations.iter().copied().filter(accuses));
+        let (earlier, at) = self.standing.remove(&elder).unwrap_or_default();
+        let (withdrawn, since) = &mut self.withdrawn;
+        self.adds_up |= withdrawn.len() > Report::MAX_OBSERVATIONS
+            || accusations.difference(&earlier).any(|new| withdrawn.contains(new));
+        if !self.adds_up && !earlier.is_subset(&accusations) {
+            withdrawn.extend(earlier.difference(&accusations));
+            *since = earliest([*since, Some(at)]);
+        }
         if !accusations.is_empty() {
             self.standing.insert(elder, (accusations, now));
         }
@@ -36,7 +48,14 @@ impl Accusations {
 
     /// Whether a liar may hold a report that its signer no longer stands by.
     pub fn has_lapsed(&self, now: Time) -> bool {
-        self.is_any_withdrawn || self.standing.values().any(|(_, at)| now - *at >= STANDS_FOR)
+        let heard = self.standing.values().map(|(_, at)| *at);
+        self.adds_up || heard.chain(self.withdrawn.1).any(|at| now - at >= STANDS_FOR)
+    }
+
+    /// How many elders stand by `accusation`.
+    pub fn accusers(&self, now: Time, accusation: &Observation) -> usize {
+        let fresh = self.standing.values().filter(|(_, at)| now - *at < STANDS_FOR);
+        fresh.filter(|(said, _)| said.contains(accusation)).count()
     }
 }
 

@@ -39,6 +39,8 @@ pub struct RollCall {
     rounds: u32,
     /// None while nobody waits for the node's signature.
     next_round: Option<Time>,
+    /// How much longer than usual answers are waited for.
+    pub slack: Duration,
 }
 
 impl RollCall {
@@ -80,7 +82,7 @@ impl RollCall {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.next_round
+        self.next_round.map(|at| if self.rounds > 0 { at + self.slack } else { at })
     }
 
     /// Asks those who are missing. It begins with the elders and the closest, whom the node dials anyway,

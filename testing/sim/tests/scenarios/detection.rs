@@ -151,6 +151,62 @@ fn a_node_that_hears_nobody_does_not_probe_its_whole_section() {
 }
 
 #[test]
+fn an_elder_that_hears_nobody_asks_fewer_than_ten_questions_a_second() {
+    let mut world = one_section(35, 19, 30);
+    let deaf = elders(&world)[0];
+    world.partition(&[deaf], Direction::Both);
+    world.restart(deaf);
+    world.run_for(secs(60));
+    let asked = |world: &World| {
+        let kinds = [Kind::Ping, Kind::Suspect, Kind::OwnVotes];
+        kinds.map(|kind| world.sent_by(deaf).of(kind).messages).iter().sum::<u64>()
+    };
+    let before = asked(&world);
+    world.run_for(secs(100));
+    let sent = asked(&world) - before;
+    assert!(sent < 1000, "it has sent {sent} probes and questions in 100 s");
+}
+
+/// One elder gets through to the members one after another, as after an outage.
+#[test]
+fn verdicts_that_are_taken_back_one_by_one_do_not_cost_an_entry_each() {
+    let mut world = one_section(1, 7, 40);
+    let (sitting, plain) = (elders(&world), adults(&world));
+    let (elder, apart) = (sitting[0], Vec::from_iter(plain.into_iter().step_by(2)));
+    let cut = |member: &HostId| {
+        let ends = (*member, elder);
+        world.drop_messages(move |e| (e.from, e.to) == ends)
+    };
+    let cuts = Vec::from_iter(apart.iter().map(cut));
+    let body = NoteBody::Suspect(apart.iter().map(|member| world.address(*member)).collect());
+    world.inject(sitting[1], elder, Message::Note(Note { tip: root(&world).tip(), body }));
+    world.run_for(secs(20));
+    let start = world.now();
+    for cut in cuts {
+        world.unfilter(cut);
+        world.run_for(secs(2));
+    }
+    world.run_for(secs(30));
+    let count = world.history().since(start).len();
+    assert!((1..=4).contains(&count), "{count} entries");
+}
+
+/// The only one that watches the second has heard nobody, until it has turned to the next.
+#[test]
+fn the_second_of_two_dead_neighbours_is_reported_as_soon_as_its_watcher_hears_another() {
+    let mut world = one_section(37, 7, 30);
+    world.run_for(secs(30));
+    let (ring, plain) = (world.members(&root(&world)), adults(&world));
+    let is_plain = |nodes: &&[HostId]| nodes.iter().all(|node| plain.contains(node));
+    let &[watcher, first, second] = ring.windows(3).find(is_plain).unwrap() else { unreachable!() };
+    let probes = world.record(move |e| (e.from, e.to, e.kind) == (watcher, second, Kind::Ping));
+    let told = world.record(move |e| (e.from, e.kind) == (watcher, Kind::Suspect));
+    world.drop_messages(move |e| [first, second].contains(&e.from));
+    world.step_until("it is probed", secs(5), |_| probes.count() > 0);
+    world.step_until("the elders are told", millis(3500), |_| told.count() > 0);
+}
+
+#[test]
 fn a_dead_adult_is_removed_although_those_who_watch_it_say_nothing() {
     let mut world = one_section(37, 7, 30);
     let (ring, plain) = (world.members(&root(&world)), adults(&world));

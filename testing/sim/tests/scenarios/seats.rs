@@ -163,9 +163,7 @@ fn a_dead_successor_does_not_hold_up_the_handover_once_a_lost_quorum_is_back() {
     assert!(sat <= secs(20), "it sat for {sat:?}");
 }
 
-/// Open: journal/bug-dead-elder-outlasts-a-storm.md.
 #[test]
-#[should_panic(expected = "it still sits")]
 fn a_dead_elder_is_unseated_although_the_others_keep_restarting() {
     let mut world = one_section(0, 7, 17);
     let sitting = elders(&world);

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sectionstore_protocol::Time;
-use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Setup, World, millis, secs};
+use sectionstore_sim::{
+    Bandwidth, Direction, Envelope, Fate, HostId, Kind, Setup, World, millis, secs,
+};
 
 use crate::words::*;
 
@@ -20,13 +22,13 @@ fn pair(envelope: &Envelope) -> (HostId, HostId) {
 /// handshake takes 10 ms of a core and a message 0.1 ms, and all wait in one queue. Gives the time
 /// after which that queue stayed short.
 fn starve(world: &mut World, permille: u32) -> Duration {
-    let start = world.now();
+    let (start, nodes) = (world.now(), world.nodes().len() as u32);
     let (clock, backlog) = (Rc::new(Cell::new(start)), Rc::new(Cell::new(start)));
     let (now, idle_at, mut connections) = (clock.clone(), backlog.clone(), BTreeMap::new());
     world.filter(move |envelope| {
         let now = now.get();
         let work = |micros| {
-            let time = Duration::from_micros(micros) * 1000 / (NODES as u32 * permille);
+            let time = Duration::from_micros(micros) * 1000 / (nodes * permille);
             idle_at.set(idle_at.get().max(now) + time);
             idle_at.get() - now
         };
@@ -73,6 +75,20 @@ fn a_section_that_restarts_on_little_processor_time_makes_no_mesh() {
 fn suspicions_do_not_spread_through_a_section_that_is_starved_for_minutes() {
     let (busy, _, custody) = restart_starved(5);
     assert!(busy < secs(170) && custody < NODES / 3);
+}
+
+/// The elders' probes and repeated questions alone once took all of the machine, for good.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_section_with_43_elders_settles_after_a_restart_on_a_two_hundredth_of_a_core_for_each_node() {
+    let mut world = one_section(0, 43, 128);
+    world.stock(1000, 64);
+    let start = world.now();
+    world.nodes().into_iter().for_each(|node| world.restart(node));
+    let busy = starve(&mut world, 5);
+    assert!(busy < secs(170), "it is still busy after {busy:?}");
+    assert!(entries(&world, start, is_removal).is_empty());
+    assert_eq!(elders(&world).len(), 43);
 }
 
 /// Gives each zone one machine, with `permille` of a core for each of its nodes. A handshake takes
@@ -245,6 +261,20 @@ fn a_section_whose_proposals_are_always_late_still_admits_nodes() {
         let node = world.add_node();
         world.run_until("it is admitted", secs(600), |w| w.is_member(node));
     }
+}
+
+/// A proposal with all the joins takes its sender 10 s, and longer if it is sent again meanwhile.
+#[test]
+fn elders_on_slow_uplinks_admit_a_crowd() {
+    let mut world = one_section(0, 13, 30);
+    let crowd = Vec::from_iter((0..50).map(|_| world.add_node()));
+    let held = world.drop_messages(|e| e.kind == Kind::Join);
+    world.run_for(secs(2));
+    for elder in elders(&world) {
+        world.set_bandwidth(elder, Bandwidth { up: 30_000, ..Bandwidth::HOME });
+    }
+    world.unfilter(held);
+    world.run_until("all are admitted", secs(180), |w| crowd.iter().all(|node| w.is_member(*node)));
 }
 
 /// Open: journal/bug-stalls-and-stranded-nodes.md. An idle node needs about this share of a core.

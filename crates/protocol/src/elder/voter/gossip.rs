@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::ballots::voters;
+use super::engine::MAX_TIMEOUT;
 use super::inbox::Inbox;
 use super::log::Log;
 use crate::consensus::Message;
@@ -30,11 +31,49 @@ const TICKS_PER_PACE: u32 = 10;
 const SLOWEST_PACE: u32 = 5;
 /// After so many ticks, which take 100 s, a height that hardly anyone wants falls quiet.
 const LONELY_TICKS: u32 = 40;
-/// The bytes a second that an elder is taken to send: 10 Mbit/s.
-const UPLINK: usize = 1_250_000;
-/// How much of that it spends on sending one message again. If copies of a large draft came faster
-/// than the link carries them, they would share it and none would ever arrive.
-const RESENT_BYTES_PER_TICK: usize = UPLINK / 10;
+
+/// The bytes a second that the elders' links are taken to carry. Probes are too small to show that, but failed
+/// rounds do: each halves it, and each entry doubles it again.
+#[derive(Clone, Copy, Debug)]
+pub struct Uplink(usize);
+
+impl Uplink {
+    /// 10 Mbit/s.
+    pub const MOST: Self = Self(1_250_000);
+    /// No node on a slower link keeps up with its section.
+    const LEAST: usize = 10_000;
+
+    /// After so many more failed `rounds`.
+    pub fn after(self, rounds: u32) -> Self {
+        Self(self.0.unbounded_shr(rounds).max(Self::LEAST))
+    }
+
+    /// For the slot after one that was decided in `round`.
+    pub fn next(self, round: u32) -> Self {
+        Self((2 * self.after(round).0).min(Self::MOST.0))
+    }
+
+    /// How long a proposer needs for so many `bytes`.
+    pub fn time_for(self, bytes: usize) -> Duration {
+        Duration::from_millis((bytes / (self.0 / 1000)) as u64).min(MAX_TIMEOUT)
+    }
+
+    /// The ticks from one sending of so many `bytes` to the next. If copies of a large draft came faster
+    /// than the link carries them, they would share it and none would ever arrive.
+    pub fn ticks_for(self, bytes: usize) -> usize {
+        1 + bytes / self.spare()
+    }
+
+    /// To how many an elder may send `draft` at once, when all the others may be doing the same.
+    pub fn fanout_for(self, draft: &Draft) -> usize {
+        (self.spare() / codec::encoded_len(draft)).max(FANOUT)
+    }
+
+    /// What a tick may spend on copies of one message.
+    fn spare(self) -> usize {
+        (self.0 / 4).min(Self::MOST.0 / 10)
+    }
+}
 
 /// The other elders, beginning with the one whose seat follows this one's.
 pub fn ring(cx: &Context) -> Vec<PublicKey> {
@@ -43,17 +82,6 @@ pub fn ring(cx: &Context) -> Vec<PublicKey> {
     keys.rotate_left(seats.iter().position(|seat| seat.key == own).unwrap_or(0));
     keys.retain(|key| *key != own);
     keys
-}
-
-/// How long a proposer needs to send a draft of this size to all.
-pub fn time_to_send(cx: &Context, draft: &Draft) -> Duration {
-    let bytes = codec::encoded_len(draft) * cx.section.authority.seats.len();
-    Duration::from_millis((bytes / (UPLINK / 1000)) as u64)
-}
-
-/// To how many an elder may send `draft` at once, when all the others may be doing the same.
-pub fn affordable(draft: &Draft) -> usize {
-    (RESENT_BYTES_PER_TICK / codec::encoded_len(draft)).max(FANOUT)
 }
 
 /// The resending of one running height.
@@ -65,16 +93,19 @@ pub struct Gossip {
     next_tick: Time,
     /// The ticks of all rounds, so that the turn gets round the [`ring`] however short those are.
     turn: usize,
+    /// In this round.
+    uplink: Uplink,
 }
 
 impl Gossip {
     /// Nothing is sent again before `from` and a tick.
-    pub fn new(from: Time) -> Self {
-        Self { published: Vec::new(), ticks: 0, next_tick: from + TICK, turn: 0 }
+    pub fn new(from: Time, uplink: Uplink) -> Self {
+        Self { published: Vec::new(), ticks: 0, next_tick: from + TICK, turn: 0, uplink }
     }
 
     /// The same for a later round.
-    pub fn start_round(&mut self, from: Time) {
+    pub fn start_round(&mut self, from: Time, uplink: Uplink) {
+        self.uplink = uplink;
         self.published.clear();
         self.hurry(from);
     }
@@ -96,8 +127,8 @@ impl Gossip {
     }
 
     /// When the next tick is due.
-    pub fn poll_timeout(&self, inbox: &Inbox) -> Option<Time> {
-        (!self.is_quiet(inbox)).then_some(self.next_tick)
+    pub fn poll_timeout(&self, inbox: &Inbox, lag: Duration) -> Option<Time> {
+        (!self.is_quiet(inbox)).then_some(self.next_tick + lag)
     }
 
     /// Sends others' votes to the few whose turn it is, and gives those.
@@ -117,11 +148,11 @@ impl Gossip {
         round: u32,
         lag: Duration,
     ) {
-        if !cx.now.reached(self.poll_timeout(inbox)) {
+        if !cx.now.reached(self.poll_timeout(inbox, lag)) {
             return;
         }
         self.ticks = self.ticks.saturating_add(1);
-        self.next_tick = cx.now + TICK * (1 + self.ticks / TICKS_PER_PACE).min(SLOWEST_PACE) + lag;
+        self.next_tick = cx.now + TICK * (1 + self.ticks / TICKS_PER_PACE).min(SLOWEST_PACE);
         if log.is_syncing() {
             return;
         }
@@ -161,8 +192,10 @@ impl Gossip {
     ) -> BTreeSet<PublicKey> {
         let mut others = ring(cx);
         let fanout = fanout.min(others.len());
-        let every = 1 + codec::encoded_len(message) * fanout / RESENT_BYTES_PER_TICK;
-        if fanout == 0 || !self.turn.is_multiple_of(every) {
+        let every = self.uplink.ticks_for(codec::encoded_len(message) * fanout);
+        let is_on_its_way =
+            matches!(message, Message::Proposal(_)) && (self.ticks as usize) < every;
+        if fanout == 0 || is_on_its_way || !self.turn.is_multiple_of(every) {
             return BTreeSet::new();
         }
         let first = self.turn / every * fanout % others.len();

@@ -123,7 +123,8 @@ impl Voter {
         }
         self.log.close_slot();
         let mut next = Height::new(cx, &mut self.log, Vec::new());
-        next.lag = self.height.lag;
+        let failed = cx.section.certified.as_ref().map_or(0, |last| last.certificate.round);
+        (next.lag, next.uplink) = (self.height.lag, self.height.uplink.next(failed));
         let ended = std::mem::replace(&mut self.height, next);
         let attended = ended.was_attended();
         let mut missing = self.recent_votes.close(cx, &mut self.log, ended.into_ballots());
@@ -253,9 +254,14 @@ impl Voter {
         self.absent = absent;
     }
 
-    /// Says how long probes have lately taken.
+    /// Says how much longer than usual the others must be waited for.
     pub fn set_lag(&mut self, lag: Duration) {
         self.height.lag = lag;
+    }
+
+    /// The ticks of a second that should pass before so many `bytes` are sent again.
+    pub fn ticks_for(&self, bytes: usize) -> usize {
+        self.height.uplink_now().ticks_for(bytes)
     }
 
     /// The seats that can be reached, but have cast no vote in several heights.
@@ -350,7 +356,7 @@ impl Voter {
     pub fn poll_timeout(&self) -> Option<Time> {
         earliest([
             self.height.poll_timeout().filter(|_| self.may_sign()),
-            self.vote_recovery.as_ref().and_then(VoteRecovery::poll_timeout),
+            self.vote_recovery.as_ref().and_then(|it| it.poll_timeout(self.height.lag)),
             self.confirmations.poll_timeout(),
             Some(self.missed_votes.poll_timeout()),
         ])
@@ -399,7 +405,7 @@ impl Voter {
 
     fn advance(&mut self, cx: &mut Context) {
         if let Some(vote_recovery) = &mut self.vote_recovery {
-            vote_recovery.advance(cx, &self.absent);
+            vote_recovery.advance(cx, &self.absent, self.height.lag);
         }
         if self.may_sign() {
             // Confirmations are signed before the height moves on. Otherwise those that have waited

@@ -126,9 +126,9 @@ impl VoteRecovery {
         self.ahead.insert(elder);
     }
 
-    /// Does all that is due. It does not wait for the `absent`.
-    pub fn advance(&mut self, cx: &mut Context, absent: &BTreeSet<PublicKey>) {
-        if self.retry_at.take_if(|at| *at <= cx.now).is_some() {
+    /// Does all that is due. It does not wait for the `absent`, and asks again only after the `lag`.
+    pub fn advance(&mut self, cx: &mut Context, absent: &BTreeSet<PublicKey>, lag: Duration) {
+        if self.retry_at.take_if(|at| *at + lag <= cx.now).is_some() {
             self.retry_gap = (self.retry_gap * 2).min(SLOWEST_RETRY);
             self.ask(cx);
         }
@@ -142,8 +142,8 @@ impl VoteRecovery {
     }
 
     /// When [`Self::advance`] next has something to do.
-    pub fn poll_timeout(&self) -> Option<Time> {
-        earliest([self.retry_at, self.wait_for_all_until])
+    pub fn poll_timeout(&self, lag: Duration) -> Option<Time> {
+        earliest([self.retry_at.map(|at| at + lag), self.wait_for_all_until])
     }
 
     fn ask(&mut self, cx: &mut Context) {
