@@ -2,8 +2,8 @@
 
 **H27. Partly fixed.** An elder's count of unanswered probes began anew whenever it lost sight of a quorum. Where that happened every few seconds, a dead elder was never replaced, and deaths that were far apart added up to a lost quorum.
 
-Still open: a count still begins anew at a restart, so a dead elder sits for as long as the elders that a quorum needs keep restarting seconds apart. And more than f deaths before the first is replaced cost the quorum for good.
-Expected to fail: `a_dead_elder_is_unseated_although_the_others_keep_restarting` and `a_section_outlives_three_of_its_seven_elders_that_die_two_seconds_apart`.
+Still open: more than f deaths before the first is replaced cost the quorum for good, and a dead elder sits for as long as half of the others keep restarting seconds apart.
+Expected to fail: `a_section_outlives_three_of_its_seven_elders_that_die_two_seconds_apart`.
 
 **How it showed.** In the outside check's `clocks` at seed 303, on ff4875c, three of a section's seven elders were wiped at 34, 74 and 86 s, and the section lost its quorum for good.
 139 of 872 chunks lacked a holder at 182 s, and writes, joiners and a leaver were stuck. It is the seed of [H20](bug-dead-elder-after-a-restart.md).
@@ -96,3 +96,8 @@ On real processes the mended build passed the checker's run under faults, `s10`,
 
 **That mend** was attacked by reading alone, and nothing was found. A member counts as a successor until it answers, also if the handover no longer wants it, and so can bear the cost above a little longer.
 While a split is due, so can each of its new elders that is not ready. No verdict comes without two misses beside a quorum.
+
+## Restarts
+
+An elder that sees over half of the seats accuse a member now needs only two misses of its own. So the last few that a quorum needs may keep restarting (`a_dead_elder_is_unseated_although_the_others_keep_restarting`).
+More than f accusers would have covered more restarts. But then f liars and one honest elder with a bad link could have a member removed for a pause of two seconds. Among 43, they now need eight honest verdicts for that.

@@ -20,3 +20,8 @@ It cannot be wholly closed in this way: a vote that no running node remembers pr
 ## The attack
 
 `…after_an_hour` and `…catches_up_before_it_is_heard` fail if a witness hands nothing in. By reading, late votes are bounded for each slot, and need two genuine signatures to ban anyone. Nothing was found.
+
+## With 43 elders
+
+Nothing changes in kind. [Gossip](gossip.md) takes a vote against the decision round all seats, and a witness that has missed the decision still hands its votes to all. The 1,024 slots now take about 8 MB, by arithmetic.
+Votes on disk would close only the case of restarts, and a liar can still choose a witness that is about to lose its seat. So that was not built.

@@ -1,14 +1,13 @@
 # An elder that is alone in a height repeats itself
 
-**P36. Open.** A section with nothing to decide is to be quiet, but one elder can go on sending its vote to the others every 5 s.
+**P36. Fixed.** A section with nothing to decide is to be quiet, but one elder could go on sending its vote to the others every 5 s.
 
-Still open: an elder whom others have asked for an empty entry, and who then forget that in a power cut, repeats its vote every 5 s for some minutes, which costs only those messages. Expected to fail: `an_elder_that_is_alone_in_an_empty_height_falls_quiet`.
-
-**How it showed.** In the sweep, at [seed 2007505](bugs.md). In the test, the elder still sends 36 messages to three others in the fourth minute.
+**How it showed.** In the sweep, at [seed 2007505](bugs.md). In the test, the elder still sent 36 messages to three others in the fourth minute.
 
 **Cause.** More than f elders' wish starts a height, and an elder repeats its messages until that is decided. The others ignore one elder's wish, or one liar could keep them busy.
 
-**Not fixed.** [Two fixes](#two-fixes-that-failed) were undone. The repeats also wake elders that return after a lost quorum. By reading they end within about ten minutes, when the others ask for an empty entry themselves.
+**Fix.** An elder falls quiet after 100 s in a height that has no work, and no round with more than f voters. It has precommitted nothing, so it still confirms, and it reports no stall. Work that comes later is now taken into the running height, and
+[passed to three elders in turn](gossip.md), whether or not they have voted. Each that gets it wakes. An elder's next heartbeat wakes it too. The test is `an_elder_that_is_alone_in_an_empty_height_falls_quiet`.
 
 ## Two fixes that failed
 
@@ -24,6 +23,3 @@ With 7 and with 19 seats the work waited 421 s after the cut had ended, until th
 
 **Tests.** These pass now, and a later fix must keep them so. `work_that_only_one_elder_has_is_decided_after_a_long_cut_in_an_empty_height` and `no_silence_outlasts_a_cut_once_one_elder_has_work` failed with the first fix.
 `liars_do_not_keep_work_waiting_after_a_long_cut_in_an_empty_height` failed with the second.
-
-**Left to try.** Counting only the voters of the elder's own round may close that hole, and was not run. Any such silence still leaves an empty height undecided after a cut, with every elder saying that it has no quorum.
-The attack ended at the first stall, so successors and needless entries were not tried.

@@ -20,7 +20,7 @@ use crate::history::{Equivocation, SignedVote, Slot, Vote, VoteKind};
 use crate::io::Context;
 use crate::wire::NoteBody;
 
-/// Ten days of a real section's history, and minutes of the busiest, for 4 MB with 19 elders.
+/// Days of a real section's history, and minutes of the busiest, for 8 MB with 43 elders.
 const SLOTS_KEPT: usize = 1024;
 /// Only so many faulty elders in a row can stop a vote on its way round. That is over f up to 25 elders,
 /// and 14 liars among 43 sit so in one section of 7,000.

@@ -1,0 +1,44 @@
+# Passing votes on
+
+While a height lasts, an elder sends its own votes to all, and others' votes and its draft to three elders in turn. Before, all of that went to all, which grows with
+the cube of the elders. The wait for a proposal, and the pace of copies, follow an assumed uplink that each failed round halves.
+
+## The problem
+
+With 100 elders one entry took 91 MB in the simulator. A calm entry was never the trouble: it costs two votes for each pair, which is 179 kB among 19, 938 kB among 43 and 1.9 MB among 61.
+But a proposal that takes over 0.4 s to reach everybody set off four cubic costs, which then kept it from arriving.
+
+| what went from all to all | now |
+|---|---|
+| Each elder's own draft, which has a report or a "ready" of every elder | To as many of the first proposers as 125 kB allow, and three at least |
+| All votes of the round, each second | To three, in turn |
+| The votes that have begun a round | To three |
+| Each vote against the decision, as evidence | To the next nine seats, who pass it on if it is news |
+
+Two rare ones are still cubic, once each: the polka that Malachite has every locked elder publish from round 10 on, which bounds the time of gossip when liars hide locks, and the votes that an elder hands in after it has missed a decision.
+
+One seed on home links, all traffic from the loss of a fifth of the section until all are replaced. The first version sent a draft to only three:
+
+| elders, adults | before | after |
+|---|---|---|
+| 19, 62 | 4 MB | 4 MB |
+| 43, 128 | 19 MB | 19 MB |
+| 61, 200 | 471 MB, 400 of them agreement | 91 MB, 34 of them agreement |
+
+## Options
+
+- **Longer timers** (5 s for a proposal) gave 76 MB at 61 in an earlier trial. Each dead proposer would cost 5 s, and a lost quorum would still be cubic.
+- **Bitmaps of the votes that an elder has,** answered with the missing ones, send the least. That needs a new message, and a second way for older peers. Not built.
+- **Random peers** bound nothing. The turn reaches every seat in a third as many ticks as there are seats, so one honest link in and one out are enough.
+- **Evidence to three** would let a liar with three accomplices in a row escape. Nine in a row are more than f up to 25 elders.
+
+## Slow uplinks
+
+With 13 elders on 30 kB/s, a draft of 49 joins takes its proposer 10 s. It was sent again every third second, so no copy arrived, and nothing was decided in 600 s, for 108 MB. Probes are too small to show that.
+Now each failed round halves the assumed uplink, from 10 Mbit/s down to 10 kB/s, and each entry doubles it. The entry came after 46 s, in round 7, for 9 MB. The owner's limit would have been quicker, but most slow links have none set.
+**Not solved:** 50 who join 19 elders at 10 kB/s got no entry in 600 s. Their lookups took 65 MB of the same links, and agreement 37 MB.
+The price is that silent proposers in late rounds are waited for longer, by up to 30 s each.
+
+## Wrong guesses
+
+That the votes were the cost. By arithmetic most of it was the drafts. And that three proposers would do for any draft: that changed the traffic of small, healthy sections for no gain.
