@@ -6,7 +6,8 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
+use std::thread;
 
 use sectionstore_os::{FileExt, Space, Unmapped};
 use sectionstore_protocol::chunk::{Chunk, Slice};
@@ -21,6 +22,8 @@ use crate::{StoreError, chunk_file, files};
 /// Chunks leave this much of the disk free, or a sixteenth of a small one, so that the journal
 /// can grow for weeks and the node keeps its seat.
 const HEADROOM_BYTES: u64 = 64 << 20;
+/// Threads that look up the lengths of files at a start. For one, that is two fifths of the start.
+const LOOKERS: usize = 4;
 /// Ends the name of a file that has been set aside.
 pub(crate) const BAD: &str = ".bad";
 
@@ -298,15 +301,29 @@ impl Chunks {
 /// The files in `dir` that are named with an address and `suffix`, in order, and their lengths: 0 for one
 /// that the disk cannot tell.
 fn files_in(dir: &Path, suffix: &str) -> Result<Vec<(Address, u64)>, StoreError> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(dir).map_err(StoreError::at(dir))? {
-        let entry = entry.map_err(StoreError::at(dir))?;
-        let name = entry.file_name();
-        if let Some(address) = name.to_str().and_then(|n| n.strip_suffix(suffix)?.parse().ok()) {
-            files.push((address, entry.metadata().map_or(0, |file| file.len())));
+    let entries = Mutex::new(fs::read_dir(dir).map_err(StoreError::at(dir))?.fuse());
+    let batch = || Vec::from_iter(entries.lock().expect("nothing panics here").by_ref().take(1024));
+    let look = || {
+        let mut files = Vec::new();
+        for entry in std::iter::repeat_with(batch).take_while(|it| !it.is_empty()).flatten() {
+            let entry = entry?;
+            let name = entry.file_name();
+            let address = name.to_str().and_then(|name| name.strip_suffix(suffix)?.parse().ok());
+            files.extend(
+                address.map(|it: Address| (it, entry.metadata().map_or(0, |file| file.len()))),
+            );
         }
+        files.sort_unstable();
+        io::Result::Ok(files)
+    };
+    let parts = thread::scope(|scope| {
+        [(); LOOKERS].map(|()| scope.spawn(look)).map(|it| it.join().expect("nothing panics here"))
+    });
+    let mut files = Vec::new();
+    for part in parts {
+        files.extend(part.map_err(StoreError::at(dir))?);
     }
-    files.sort_unstable();
+    files.sort();
     Ok(files)
 }
 
