@@ -2,7 +2,7 @@
 
 **S15. Partly fixed.** A publisher whose client does not ask first could fill the tenth of each disk that a full section keeps for repair.
 
-Still open: a dishonest publisher who sends single copies faster than a section can repair them can still overfill it, and saved chunks are then short of copies after the next failures. Expected to fail: `a_publisher_that_outruns_repair_cannot_take_the_room_for_it`, `a_publisher_that_sends_any_chunks_to_single_holders_cannot_take_the_room_for_repair`.
+Still open: a dishonest publisher who sends single copies through elders faster than a section can repair them can still overfill it, and saved chunks are then short of copies after the next failures. Expected to fail: `a_publisher_that_runs_an_elder_cannot_take_the_room_for_repair`, `a_publisher_that_sends_any_chunks_to_single_holders_cannot_take_the_room_for_repair`.
 
 **How it showed.** An outside review sent 600 chunks to each of their holders in a full section of 12, and stopped two nodes. Over 120 of 181 saved chunks stayed short of five copies, and none did after an honest publisher.
 
@@ -39,3 +39,17 @@ The tests' first workload, any 600 chunks, was run again on 36 seeds. A holder h
 Saved chunks were short afterwards on three seeds, one of them the test's own, and after an honest publisher on one. So the narrower workload hid a small part of what is left, and the first is back as an expected failure.
 
 By reading, no hand-over is refused by the new rule: every node shows its join with a `Store`, and then is no stranger, even if its invite is revoked.
+
+## A quota for each grant
+
+A holder now limits what a grant has on it that under three neighbours claim (`custody/quota.rs`). Each such chunk counts as all its copies, and a grant may commit half of the
+room for publishers in that way. Beyond that it hears "busy". `a_publisher_that_outruns_repair_cannot_take_the_room_for_it` passes with that.
+
+What an elder writes or passes on is never refused for the quota. Otherwise a publisher could use its own quota up, and have an honest holder demoted. So a publisher that runs an elder,
+or has elders pass its chunks on, is not held back. Nor does the quota end the second in which a holder has not heard that its neighbours are full.
+
+Not built:
+
+- **A total for each grant, signed by the steward.** No default suits every network, so it would fix nothing under the defaults. A node knows only its own part of the total, and elders could not tell a true refusal from a liar's.
+- **No writes beyond half of a disk.** It gives up four ninths of the room, and the flood above never met the present limit. Spares already give way to holders' copies.
+- **No repair of a chunk that only one claims.** Three liars can make a saved chunk look like that.

@@ -27,6 +27,7 @@ mod flags;
 mod inventory;
 mod neighbours;
 mod outage;
+mod quota;
 mod refusers;
 mod release;
 mod repair;

@@ -171,7 +171,7 @@ impl Server {
                 if storage.catalog.holds(address) {
                     return Ok(Some(Work::Check));
                 }
-                admit_new(cx, storage, place, (address, chunk))?;
+                admit_new(cx, storage, place, from, (address, chunk))?;
                 Work::Store(Chunk::clone(chunk))
             }
             RequestKind::Stamp => Work::Check,
@@ -187,7 +187,7 @@ impl Server {
                     Sender::RevokedNode => cx.check_grant(&chunk.stamp)?,
                     Sender::Stranger => {
                         cx.check_grant(&chunk.stamp)?;
-                        admit_new(cx, storage, place, (address, chunk))?;
+                        admit_new(cx, storage, place, from, (address, chunk))?;
                     }
                 }
                 if !storage.fits(address, chunk) {
@@ -330,6 +330,7 @@ fn admit_new(
     cx: &Context,
     storage: &mut Storage,
     place: Option<&Neighbours>,
+    from: &Origin,
     (address, chunk): (&Address, &Chunk),
 ) -> Result<(), Refusal> {
     if storage.has_file(address) {
@@ -345,7 +346,10 @@ fn admit_new(
         ensure(can_make_room(cx, storage), Refusal::Full)?;
         storage.turned_away();
     }
-    admitted
+    admitted?;
+    // Elders demote a holder that refuses them, and a publisher could bring that about with its own quota.
+    let is_elder = cx.section.authority.has(&from.key);
+    ensure(storage.take_quota(cx, (address, chunk)) || is_elder, Refusal::Busy)
 }
 
 fn absent(cx: &Context, storage: &Storage, Question { address, asks, .. }: &Question) -> Response {

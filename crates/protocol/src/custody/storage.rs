@@ -18,6 +18,7 @@ use std::time::Duration;
 use super::bringers::Bringers;
 use super::catalog::Catalog;
 use super::outage::Outage;
+use super::quota::Quotas;
 use super::room::{DiskBudget, Load, Watermark};
 use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskOp, DiskResult, Done};
@@ -196,6 +197,7 @@ pub struct Storage {
     pub load: Load,
     pub outage: Outage,
     pub bringers: Bringers,
+    quotas: Quotas,
     /// Whether the last store failed, and no room has been made since.
     stuck: bool,
     /// Whether the disk is full of copies that too few adults ahead of the node prove.
@@ -304,6 +306,15 @@ impl Storage {
     /// Whether storing this chunk keeps to the capacity.
     pub fn fits(&self, address: &Address, chunk: &Chunk) -> bool {
         self.has_file(address) || footprint(chunk.bytes.len() as u32) <= self.room().free()
+    }
+
+    /// Whether a publisher's chunk is within its grant's quota, which it then counts against.
+    pub fn take_quota(&mut self, cx: &Context, chunk: (&Address, &Chunk)) -> bool {
+        let part = self.room().below_refusal() / cx.network.params().copies() as u64;
+        let mut quotas = std::mem::take(&mut self.quotas);
+        let is_within = quotas.admit((&self.catalog, |it: &_| self.expects(it)), chunk, part);
+        self.quotas = quotas;
+        is_within
     }
 
     /// Whether it is time to delete.

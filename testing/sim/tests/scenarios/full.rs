@@ -548,15 +548,25 @@ fn a_publisher_that_sends_any_chunks_to_single_holders_cannot_take_the_room_for_
     (41..49).for_each(|seed| assert_eq!(short_after(seed, send), 0, "saved chunks are short"));
 }
 
-/// Each holder goes by the room that the others have now, and not by what they have yet to fetch.
+/// The others have room now, but not for all that they have yet to fetch.
+#[test]
+fn a_publisher_that_outruns_repair_cannot_take_the_room_for_it() {
+    assert_cannot_outrun_repair(World::add_client);
+}
+
+/// Open: journal/bug-room-for-repair.md. No quota holds for what an elder writes.
 #[test]
 #[should_panic(expected = "saved chunks are short")]
-fn a_publisher_that_outruns_repair_cannot_take_the_room_for_it() {
+fn a_publisher_that_runs_an_elder_cannot_take_the_room_for_repair() {
+    assert_cannot_outrun_repair(|world| elders(world)[0]);
+}
+
+fn assert_cannot_outrun_repair(publisher: fn(&mut World) -> HostId) {
     for seed in 41..49 {
         let mut world = one_section(seed, 4, 12);
         let saved = world.stock(40, LEN);
         world.nodes().into_iter().for_each(|n| world.set_capacity(n, 100 * footprint(LEN as u32)));
-        let publisher = world.add_client();
+        let publisher = publisher(&mut world);
         for turn in 0..900 {
             let (address, chunk) = world.new_chunk(LEN);
             let write = Request::Write { address, nonce: Hash([0; 32]), chunk: Some(chunk) };
