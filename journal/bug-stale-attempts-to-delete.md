@@ -1,8 +1,8 @@
 # Proofs that could no longer count kept a full node from deleting
 
-**P32. Partly fixed.** While entries came every few seconds and messages were lost, a full node spent its few attempts to delete on generations that had passed, and lacked chunks after three minutes.
+**P32. Fixed.** While entries came every few seconds and messages were lost, a full node spent its few attempts to delete on generations that had passed, and lacked chunks after three minutes.
 
-Still open: one neighbour that sends each proof just before the timeout can keep a node above its capacity for minutes, and so can several that withhold theirs while entries keep coming seconds apart. Expected to fail: `a_prover_that_answers_just_in_time_does_not_keep_a_full_node_from_deleting`, `three_silent_provers_do_not_keep_a_full_node_from_deleting_while_entries_come_quickly`.
+The fixes below left two cases open. [One rule for giving up a copy](giving-up-a-copy.md) has replaced them, and closed both.
 
 **How it showed.** `sim cramped --seed 993008` at 8f69daeb, with 5% of all messages lost. Five large disks were leaving, and radii changed in entry after entry. After 180 s a holder lacked a chunk, although a fifth of its disk was not needed.
 It had deleted one file in the 30 s before its last ten. At generation 136 it was still asking for proofs of generations 129 and 130.
