@@ -1,0 +1,79 @@
+# Up to 43 elders
+
+A section seats up to 43 elders, within two thirds of its adults, and splits when each half has 64. A sudden loss of a tenth of 25,000 nodes then stops some section once in 400 times, and not every second time.
+The root's notice sets both numbers, in a new network too, and the genesis is as it was.
+
+## The problem
+
+A stopped section waits for a person with the root key, and no automatic recovery is safe. So it must be rare. These are by formula, over 20 draws of the sections' sizes among 25,000 nodes.
+A section stops if more than f of its seats are lost. For captures, each seat is drawn anew 0.04 times an hour, and zones are left out.
+
+| most elders, split at | sections | some stop after 5%; 10%; 15% | captures a year by 5% of liars; by 10% |
+|---|---|---|---|
+| 19, 45 | 391 | 0.9%; 49%; 99.8% | 19; 1,200 |
+| 31, 64 | 256 | 0.004%; 3.2%; 64% | 0.14; 91 |
+| **43, 64** | 256 | 0.00003%; **0.25%**; 23% | **0.0014**; 9.6 |
+| 61, 91 | 201 | 0; 0.005%; 2.7% | 0.000001; 0.25 |
+| 61, 128 | 128 | 0; 0.003%; 1.7% | 0.0000007; 0.15 |
+| 43, in sections that have split at 45 | 391 | 0.004%; **2.8%**; 64% | 0.13; 82 |
+
+With 18,000 nodes the default's 0.25% is 0.21%, and with 36,000 it is 0.42%.
+
+## What each size costs
+
+`examples/elders.rs` runs one section on home links, in three seeds. Signatures take no time there. A month has 2% of the nodes replaced each hour.
+
+| elders of adults | 19 of 62 | 31 of 98 | **43 of 98** | 61 of 124 | 61 of 195 | aim |
+|---|---|---|---|---|---|---|
+| a write of 16 KiB, ms | 179 | 185 | **187** | 190 | 196 | 197 |
+| of 1 MiB | 2,297 | 2,300 | 2,296 | 2,302 | 2,309 | |
+| a fifth dies: s until all are replaced, mean and worst | 12.5, 13.4 | 14.5, 15.9 | **13.9, 15.2** | 15.8, 16.6 | 16.8, 17.1 | 14.5 |
+| all that is sent meanwhile, MB | 3 | 9 | 13 | 53 | 75 | |
+| votes for an entry, MB | 0.18 | 0.48 | 0.93 | 1.9 | 1.9 | |
+| a step of proof, KB | 2.4 | 3.6 | 4.9 | 6.8 | 6.9 | |
+| a day's steps for all sections, which a new gateway fetches, MB | 15 | 35 | **62** | 77 | 50 | |
+| a month of history on a node, MB | 10 | 26 | 39 | 66 | 92 | |
+| a day's entries for an audit, MB | 130 | 220 | 330 | 440 | 390 | |
+| a checkpoint, KB | 27 | 18 | 18 | 14 | 9 | |
+
+The last four rows are scaled up from 36 replacements, or calculated.
+
+**Upkeep on real processes,** in one run each on loopback, with the default build on a busy machine. Each section idled for 100 s, took one node, and lost one elder. The month is scaled up from that.
+
+| | 19 of 62 | **43 of 98** | 61 of 124 | aim |
+|---|---|---|---|---|
+| idle, bytes sent a second: an elder; a plain adult | 1,050; 880 | 1,110; 1,040 | 980; 830 | |
+| what an elder sends for a join and a death, MB | 0.39 | 1.08 | 2.56 | |
+| GB a month beyond an idle adult's | 0.8 | **1.7** | 5.0 | 2 |
+| GB a month in all | 3.1 | 4.4 | 7.1 | |
+| % of a core | 0.31 | **0.36** | 0.40 | 1 |
+
+**So 43.** 31 misses the 1%. 61 would nearly bear 15%, but misses the aims for upkeep and for replacing a fifth. `--elders 61` is there for an archive that wants it. The worst of 43's three seeds misses the 14.5 s too.
+There the dead were found in three batches, after 8.7, 13.4 and 14.8 s, so the time goes on finding them.
+
+## Where the numbers live
+
+| option | why not |
+|---|---|
+| In the genesis of new networks, and in a notice for old ones | Two ways to one end. 0.3.0 refuses a genesis with over 31 elders, so its readers could not open a new archive. And "never fewer than 19" would need a constant of its own. |
+| **Always in the root's notice** | Chosen. The genesis has the floor, and still ties the size for a merge to that. Every scenario with the old defaults keeps its case. The price is that a root's notice which 0.3.0 signs drops the sizes. |
+
+## The attack on the design
+
+- **Seats for nodes that cannot vote. It hit.** After `require-protocol`, most adults may be too old to vote. Two thirds of the adults would then include so many of them that no set gets ready, and no dead elder is ever replaced.
+  So further seats go only to adults that are not ranked last. Without that, `a_section_in_which_most_adults_lack_the_rules…` fails.
+- **Entries that do not fit. It hit.** 29 of the longest reports and the largest state are 498 KiB, where a change may have 480. An elder now makes and takes reports of at most 128 × 31 / seats observations, which is 92.
+  A merge's commit had carried every report, which did not fit at 31 either. It now has a quorum's.
+- **An old network does not get the whole gain. It hit,** and stays: the last row of the first table. Merging its sections would need a higher size for merges, at which sections merge every night.
+- **One very large zone. It hit,** and stays: see [the zones](bug-zone-and-one-more.md#with-up-to-43-elders).
+- A client with an older notice never works out seats, as it follows signed terms. A plain adult of 0.3.0 follows by proofs, which `an_upgraded_network_seats_more_elders…` shows.
+- A merged section may fall back to protocol 4. It then keeps the target's elders, who are as few as that protocol wants.
+- A re-founding still needs only 19 candidates, and seats as many as they allow.
+- Seats flap as a section crosses 64 and 65 adults. Two in three such changes bring a handover anyway, so there is no rule against it.
+- Not changed: a gateway that follows names in 64 sections asks each elder, so it makes about 1,400 calls a second, and not 600.
+
+## Wrong guesses
+
+- We expected the simulator to give the upkeep. It has 0.25 GB a month for an elder of 43, and real processes send six times that for the same churn. The simulator has no handshakes or keep-alives.
+- `lab idle` gave 6.8 KB/s both ways for such an elder, three times the figure above. It begins 30 s after the growth, and ours waited for 150 s.
+- Passing votes on more cheaply changed nothing at 43: both builds gave the same figures, as no height lasted long enough.
