@@ -25,6 +25,20 @@ One seed on home links, all traffic from the loss of a fifth of the section unti
 | 43, 128 | 19 MB | 19 MB |
 | 61, 200 | 471 MB, 400 of them agreement | 91 MB, 34 of them agreement |
 
+## An elder's upkeep
+
+66 real processes with 43 elders, idle for a minute from 130 s after their start, in a development build on loopback with an MTU of 1,500. These are medians of one run, with all IP bytes, scaled to a month:
+
+| | GB sent | GB both ways | of a core |
+|---|---|---|---|
+| an elder | 3.2 | 6.4 (3.9 to 8.3) | 0.32% (0.40% at most) |
+| another adult | | 5.6 | |
+
+So a seat adds about 0.8 GB, and by arithmetic 0.25 GB of votes at eight entries an hour. **The aim of 2 GB for all of an elder's traffic is missed.** Over half of the bytes were in packets of 900 bytes or more, which are
+no probes, and probably handshakes. Who dials was not traced, and a network so young may not be wholly calm.
+
+In the simulator a write's median was 193 ms with 43 elders, and its slowest 200 ms. With 19 they were 133 and 198 ms in the same trial, and 181 and 200 ms on 0.3.0. Each is 21 writes of one seed, which is too few to settle a difference of 10%.
+
 ## Options
 
 - **Longer timers** (5 s for a proposal) gave 76 MB at 61 in an earlier trial. Each dead proposer would cost 5 s, and a lost quorum would still be cubic.
