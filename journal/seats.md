@@ -77,3 +77,9 @@ There the dead were found in three batches, after 8.7, 13.4 and 14.8 s, so the t
 - We expected the simulator to give the upkeep. It has 0.25 GB a month for an elder of 43, and real processes send six times that for the same churn. The simulator has no handshakes or keep-alives.
 - `lab idle` gave 6.8 KB/s both ways for such an elder, three times the figure above. It begins 30 s after the growth, and ours waited for 150 s.
 - Passing votes on more cheaply changed nothing at 43: both builds gave the same figures, as no height lasted long enough.
+- We expected 100 drops among 300 nodes to stand in for the full size. [Three stopped a section](../docs/scale.md#a-tenth-is-lost-at-once), where the drawn drops predict 0.6. A node each second is a fifth of that network each minute, so its sections
+  are far smaller than those of 25,000. That may explain the drawn figure, but not the gap between the two, which may be chance or a slow recovery. The stops were not traced.
+
+## What was run
+
+`sim resize` passed 166 seeds, and `sim defaults` 42. Real processes have run with up to 124 nodes. The run with 400 sections was not made again.
