@@ -80,6 +80,7 @@ pub struct Client {
     first_peers: Option<Arc<[Peer]>>,
     has_asked: Arc<OnceCell<()>>,
     had_roots_notice: bool,
+    map_file: Option<Arc<MapFile>>,
     pub(crate) scanning: Scanning,
     publishing: Publishing,
 }
@@ -120,8 +121,10 @@ impl Client {
             Network::with_scheme(ticket.genesis.clone(), &Remembering).map_err(Error::Ticket)?;
         let map_file = map_dir.map(|dir| MapFile::new(dir, &network));
         let loaded = map_file.clone();
-        let saved = blocking(move || Ok(loaded.and_then(|file| file.load()))).await?;
-        let machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
+        let load = |file: MapFile| (file.load(), file.load_speeds());
+        let (saved, speeds) = blocking(move || Ok(loaded.map(load).unwrap_or_default())).await?;
+        let mut machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
+        machine.restore_speeds(speeds.unwrap_or_default());
         let mut config =
             Config::client(network.clone(), key.unwrap_or(entropy()?.into()), &ticket.peers);
         (config.notices, config.spreads_notices) = (machine.notices().clone(), spreads_notices);
@@ -135,13 +138,14 @@ impl Client {
         let had_roots_notice = machine.notices().versions().root != Default::default();
         let (commands, queue) = mpsc::unbounded_channel();
         let (endpoints, proofs) = (Endpoints::new(transports), ProofLog::new(network.clone()));
-        tokio::spawn(Driver::new(machine, endpoints, proofs, map_file).run(queue));
+        tokio::spawn(Driver::new(machine, endpoints, proofs, map_file.clone()).run(queue));
         Ok(Self {
             network,
             commands,
             first_peers,
             has_asked: Arc::default(),
             had_roots_notice,
+            map_file: map_file.map(Arc::new),
             scanning,
             publishing,
         })
@@ -150,9 +154,34 @@ impl Client {
     /// Gives the last copies of saved chunks a moment to arrive, saves the map and ends the
     /// connections. Whatever clones still do ends in [`Error::Closed`].
     pub async fn close(self) {
-        if self.send(Driver::close).is_ok() {
+        if self.save_speeds().await.and_then(|()| self.send(Driver::close)).is_ok() {
             self.commands.closed().await;
         }
+    }
+
+    /// Keeps what this client has learnt of the nodes' links beside its map, for the next run. Closing does so too.
+    pub async fn save_speeds(&self) -> Result<(), Error> {
+        let Some(file) = self.map_file.clone() else { return Ok(()) };
+        let speeds = self.look(|driver| driver.machine.saved_speeds()).await?;
+        if speeds == Default::default() {
+            return Ok(());
+        }
+        blocking(move || {
+            file.save_speeds(&speeds);
+            Ok(())
+        })
+        .await
+    }
+
+    /// In a network of up to 1,024 members, begins to connect to all that are on the map. Reads then wait for no
+    /// handshake, and for no node that was already dead. Calling this once a minute keeps the connections open.
+    pub async fn greet(&self) -> Result<(), Error> {
+        self.look(|driver| driver.machine.greet(driver.now())).await
+    }
+
+    /// Whether some who are being greeted have yet to answer or fail.
+    pub async fn is_greeting(&self) -> Result<bool, Error> {
+        self.look(|driver| driver.machine.is_greeting()).await
     }
 
     /// The network.

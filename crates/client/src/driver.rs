@@ -292,7 +292,7 @@ impl Driver {
         }
     }
 
-    fn now(&self) -> Time {
+    pub fn now(&self) -> Time {
         Time(self.epoch.elapsed())
     }
 }

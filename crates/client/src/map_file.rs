@@ -3,14 +3,19 @@
 //! Clients may share it. It is replaced atomically, and only by a map that has been merged with it, so
 //! none undoes another's alarm, or goes back behind it. One that cannot be used is ignored, and the
 //! client starts from its ticket instead.
+//!
+//! Beside it, in the same form, is what the last client knew of the nodes' speeds.
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use sectionstore_protocol::client::Saved;
+use sectionstore_protocol::client::{Saved, SavedSpeeds};
 use sectionstore_protocol::{Address, Network, codec};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
 use tracing::warn;
 
 const VERSION: u8 = 5;
@@ -55,6 +60,30 @@ impl MapFile {
         saved
     }
 
+    /// Speeds that cannot be read are measured again.
+    pub fn load_speeds(&self) -> Option<SavedSpeeds> {
+        decode(&std::fs::read(self.path.with_extension("speeds")).ok()?)
+    }
+
+    pub fn save_speeds(&self, speeds: &SavedSpeeds) {
+        let path = self.path.with_extension("speeds");
+        let replace = || {
+            std::fs::create_dir_all(&self.dir)?;
+            Ok::<_, io::Error>(self.draft(speeds)?.persist(&path)?)
+        };
+        if let Err(error) = replace() {
+            warn!("cannot save the nodes' speeds as {path:?}: {error}");
+        }
+    }
+
+    fn draft(&self, content: &impl Serialize) -> io::Result<NamedTempFile> {
+        let body = codec::encode(&(VERSION, content));
+        let mut file = NamedTempFile::new_in(&self.dir)?;
+        file.write_all(&Address::of_chunk(&body).0)?;
+        file.write_all(&body)?;
+        Ok(file)
+    }
+
     fn merge_and_replace(&self, saved: &mut Saved) -> io::Result<()> {
         std::fs::create_dir_all(&self.dir)?;
         let _lock = self.lock();
@@ -63,10 +92,7 @@ impl MapFile {
             if let Some(other) = found.as_deref().and_then(decode) {
                 saved.merge(&self.network, other);
             }
-            let body = codec::encode(&(VERSION, &*saved));
-            let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
-            file.write_all(&Address::of_chunk(&body).0)?;
-            file.write_all(&body)?;
+            let file = self.draft(saved)?;
             file.as_file().sync_data()?;
             // Another may have gone on without the lock.
             if std::fs::read(&self.path).ok() == found {
@@ -91,7 +117,7 @@ impl MapFile {
     }
 }
 
-fn decode(bytes: &[u8]) -> Option<Saved> {
+fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     match bytes.split_first_chunk()? {
         (sum, body @ [VERSION, saved @ ..]) if *sum == Address::of_chunk(body).0 => {
             codec::decode(saved).ok()
@@ -110,6 +136,10 @@ mod tests {
     use sectionstore_protocol::{Notices, Params, Time};
 
     use super::*;
+
+    fn decode(bytes: &[u8]) -> Option<Saved> {
+        super::decode(bytes)
+    }
 
     #[test]
     fn fork_alarm_overwritten() {

@@ -44,6 +44,7 @@ use std::time::Duration;
 
 use sectionstore_client::{Client, Error};
 use tokio::net::TcpListener;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
@@ -79,27 +80,35 @@ pub async fn serve(
     // Before the first request, as the cache on disk may have what has been withdrawn since the last run.
     let notices = shared.deny.follow_notices(&client);
     let proxies = config.trusted_proxies.into();
+    let greeted = Notify::new();
     tokio::select! {
         never = connections::accept(listener, router, shared.budget.clone(), proxies) => Ok(never),
         never = shared.deny.keep_current(client.reader(), &shared.names, &shared.metrics) => Ok(never),
-        never = reach::keep_checking(&client, &shared.deny, &shared.is_ready) => Ok(never),
+        never = reach::keep_checking(&client, &shared.deny, &shared.is_ready, &greeted) => Ok(never),
         never = shared.tend_cache() => Ok(never),
         never = notes::keep_sending(&client, config.uploads.as_ref()) => Ok(never),
-        closed = keep_map_warm(&client, &shared) => closed,
+        closed = keep_map_warm(&client, &shared, &greeted) => closed,
+        closed = reach::keep_saving_speeds(&client) => closed,
         closed = notices => closed,
         closed = shared.names.follow() => closed,
         closed = shared.monitor.run() => closed,
     }
 }
 
-/// Fetches every section, at once and then from time to time, so that readers need not wait for it.
-async fn keep_map_warm(client: &Client, shared: &Shared) -> Result<Infallible, Error> {
+/// Fetches every section and greets its members, at once and then from time to time, so that readers need not wait for it.
+async fn keep_map_warm(
+    client: &Client,
+    shared: &Shared,
+    greeted: &Notify,
+) -> Result<Infallible, Error> {
     loop {
         match client.sections().await {
             Ok(_) => {}
             Err(Error::Closed) => return Err(Error::Closed),
             Err(problem) => warn!("cannot refresh the whole map: {problem}"),
         }
+        client.greet().await?;
+        greeted.notify_one();
         let map = client.map().await?;
         let sections = map.anchors().values().filter_map(|anchor| anchor.last_seen.as_ref());
         shared.budget.set_nodes(sections.map(|section| section.members.len()).sum());

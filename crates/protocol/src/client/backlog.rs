@@ -13,9 +13,9 @@ use crate::io::{CallId, Progress};
 /// A read counts as at least this much, so that short reads also go round a node that has many of them.
 pub(super) const LEAST_KIB: u32 = 32;
 /// A node that is overdue is expected to stay silent for this many times as long again.
-const OVERDUE: u32 = 2;
-/// A rate is taken from no less than three packets.
-const SAMPLE_BYTES: u32 = 4096;
+const OVERDUE: u32 = 3;
+/// A driver that reports has done so by this long after a connection was made, or a reply was due to begin.
+const REPORTED_WITHIN: Duration = Duration::from_millis(30);
 
 #[derive(Debug)]
 struct Owed {
@@ -26,8 +26,8 @@ struct Owed {
     /// The last report, and when it was made.
     progress: Progress,
     seen: Option<Time>,
-    /// How far it had got at the last sample of the rate.
-    sampled: Progress,
+    /// When the first report should have come, if one is expected.
+    report_due: Option<Time>,
     /// The replies to later calls that have come first. A node with an upload limit sends the shortest first.
     overtaken_kib: u32,
 }
@@ -67,19 +67,33 @@ impl Backlog {
         self.owed.iter().map(Owed::kib_left).sum()
     }
 
-    /// Adds a call, which will first wait for a connection for as long as `dialling`.
-    pub fn begin(&mut self, now: Time, id: CallId, kib: u32, dialling: Duration) {
+    /// Adds a call, which will first wait for a connection for as long as `dialling`. If the driver will
+    /// report on the call, it has something to report after `news_after`.
+    pub fn begin(
+        &mut self,
+        now: Time,
+        id: CallId,
+        kib: u32,
+        dialling: Duration,
+        news_after: Option<Duration>,
+    ) {
         if self.is_empty() {
             self.moved = now;
         }
-        let (sent, (progress, seen, sampled, overtaken_kib)) = (now + dialling, Default::default());
-        self.owed.push(Owed { id, sent, kib, progress, seen, sampled, overtaken_kib });
+        let report_due = news_after.map(|time| now + time + REPORTED_WITHIN);
+        let (sent, (progress, seen, overtaken_kib)) = (now + dialling, Default::default());
+        self.owed.push(Owed { id, sent, kib, progress, seen, report_due, overtaken_kib });
     }
 
-    /// Removes a call. Says how long it waited for a connection, and how many KiB have overtaken it.
-    pub fn end(&mut self, id: CallId) -> (Duration, u32) {
+    /// Removes a call. Gives its last report, and how many KiB have overtaken it.
+    pub fn end(&mut self, id: CallId) -> (Progress, u32) {
         let ended = self.owed.extract_if(.., |owed| owed.id == id).next();
-        ended.map(|owed| (owed.progress.dialling, owed.overtaken_kib)).unwrap_or_default()
+        ended.map(|owed| (owed.progress, owed.overtaken_kib)).unwrap_or_default()
+    }
+
+    /// The last report of the reply that is arriving now.
+    pub fn arriving(&self) -> Option<Progress> {
+        self.owed.iter().map(|owed| owed.progress).max_by_key(|progress| progress.bytes)
     }
 
     /// The reply to call `id` has brought `kib`.
@@ -92,20 +106,14 @@ impl Backlog {
         self.moved = now;
     }
 
-    /// Takes a report. Gives the bytes that have come since the last sample and their time, if they are
-    /// enough to tell a rate.
-    pub fn report(&mut self, now: Time, id: CallId, progress: Progress) -> Option<(u32, Duration)> {
-        let owed = self.owed.iter_mut().find(|owed| owed.id == id)?;
+    pub fn report(&mut self, now: Time, id: CallId, progress: Progress) {
+        let Some(owed) = self.owed.iter_mut().find(|owed| owed.id == id) else { return };
         let ago = |time| Time(now.0.saturating_sub(time));
-        (owed.progress, owed.sent, owed.seen) = (progress, ago(progress.age), Some(now));
+        (owed.progress, owed.sent) = (progress, ago(progress.age));
+        (owed.seen, owed.report_due) = (Some(now), None);
         if progress.bytes > 0 {
             self.moved = self.moved.max(ago(progress.idle));
         }
-        let bytes = progress.bytes.saturating_sub(owed.sampled.bytes);
-        (bytes >= SAMPLE_BYTES).then(|| {
-            let before = std::mem::replace(&mut owed.sampled, progress);
-            (bytes, progress.spread.saturating_sub(before.spread))
-        })
     }
 
     /// How long it will take until the reply to `last` has come, or else all of them.
@@ -115,7 +123,8 @@ impl Backlog {
         };
         // Since the oldest report, bytes may have come that we have yet to hear of.
         let seen = self.owed.iter().filter_map(|owed| owed.seen).min().unwrap_or_default();
-        let silent = seen - first.max(self.moved);
+        let unreported = self.owed[0].report_due.map(|due| now - due.max(self.moved));
+        let silent = unreported.unwrap_or(seen - first.max(self.moved));
         let mut end = self.moved;
         for owed in self.owed.iter().filter(|owed| last.is_none_or(|last| owed.id <= last)) {
             end = end.max(owed.starts(link)) + link.per_kib() * owed.kib_left();

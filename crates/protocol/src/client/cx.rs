@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::confirm::Rounds;
 use super::credit::Credits;
 use super::outcome::{OpId, Stats};
+use super::probes::Probes;
 use super::proof::Confirmed;
 use super::round::RoundContext;
 use super::speeds::{CallCost, Speeds};
@@ -18,7 +19,7 @@ use crate::io::{CallId, CallResult, Outbox, Part, back_off};
 use crate::lookup::{LookupError, Resolver, StableContacts};
 use crate::map::Map;
 use crate::wire::Request;
-use crate::{Address, Hash, Network, Prefix, PublicKey, Time};
+use crate::{Address, Hash, Network, Notices, Prefix, PublicKey, Time};
 
 /// The usual least time between two refreshes of one section that no operation waits for. It
 /// bounds what a busy section, or a node that lies about its generation, can cost.
@@ -44,11 +45,13 @@ pub(super) enum OpInput {
 pub(super) struct Shared {
     pub now: Time,
     pub network: Network,
+    pub notices: Notices,
     pub out: Outbox,
     pub resolver: Resolver,
     pub contacts: StableContacts,
     pub rounds: Rounds,
     pub speeds: Speeds,
+    pub probes: Probes,
     pub stragglers: Stragglers,
     pub credits: Credits,
     pub nonces: Nonces,
@@ -65,15 +68,23 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub fn new(now: Time, network: Network, resolver: Resolver, mut nonces: Nonces) -> Self {
+    pub fn new(
+        now: Time,
+        network: Network,
+        resolver: Resolver,
+        mut nonces: Nonces,
+        notices: Notices,
+    ) -> Self {
         Self {
             now,
             network,
+            notices,
             out: Outbox::default(),
             resolver,
             contacts: StableContacts::default(),
             rounds: Rounds::default(),
             speeds: Speeds::default(),
+            probes: Probes::default(),
             stragglers: Stragglers::default(),
             credits: Credits::default(),
             rng: nonces.rng(),
@@ -91,6 +102,8 @@ impl Shared {
     pub fn handle_reply(&mut self, id: CallId, result: CallResult) {
         if self.resolver.awaits(id) {
             self.resolver.handle_reply(self.now, &mut self.out, id, result);
+        } else if self.probes.awaits(id) {
+            self.end_probe(id, result.is_ok());
         } else if !self.stragglers.finish(id) {
             let (rounds, mut rcx) = self.rounds();
             rounds.handle_reply(&mut rcx, id, result);
@@ -132,7 +145,7 @@ impl Shared {
     /// An operation no longer waits for this call.
     fn end_call(&mut self, id: CallId, sent: Sent) -> Sent {
         self.callers.remove(&id);
-        Sent { load: self.speeds.end(sent.to, sent.load), ..sent }
+        Sent { load: self.speeds.end(self.now, sent.to, sent.load), ..sent }
     }
 
     fn rounds(&mut self) -> (&mut Rounds, RoundContext<'_>) {
@@ -177,6 +190,17 @@ impl Cx<'_> {
     pub fn copies(&self, section: &Section) -> Vec<PublicKey> {
         let copies = section.closest(&self.op.address, self.shared.network.params().copies());
         copies.into_iter().map(|(_, key)| key).collect()
+    }
+
+    /// Those who keep the chunk only because they are abroad. They may be far down its order.
+    pub fn far_keepers(&self, section: &Section) -> Vec<PublicKey> {
+        if !section.has_home_region() {
+            return Vec::new();
+        }
+        let params = self.shared.network.params();
+        let keepers =
+            section.keepers(&self.op.address, params, &section.abroad(&self.shared.notices));
+        keepers.into_iter().skip(params.copies()).map(|(_, key)| key).collect()
     }
 
     /// How many holders and spares the chunk has, and all members: those first, and then the others as

@@ -1,7 +1,8 @@
 //! What a reader has learnt of one node's link: a round trip, and a time for each KiB.
 //!
 //! A call's time shows only their sum, so a Kalman filter tells them apart: short reads mostly teach the
-//! round trip, and long ones the rate. How far apart a reply's bytes arrive shows the rate alone.
+//! round trip, and long ones the rate. Where the driver reports how a reply arrived, its first byte shows the
+//! round trip alone, and the others the rate.
 //! Both vary by factors and not by amounts, so it works on their logarithms.
 
 use std::time::Duration;
@@ -11,9 +12,11 @@ const FIRST_VARIANCES: [f64; 2] = [0.25, 1.0];
 /// The variance of one delivery's time around the truth: about a quarter either way.
 const NOISE: f64 = 0.05;
 /// When bytes arrived is known to about this, as packets are taken in batches.
-const BLUR: Duration = Duration::from_millis(2);
+const BLUR: Duration = Duration::from_millis(4);
 /// The standard deviations that a cautious estimate adds.
-const CAUTION: f64 = 2.0;
+const CAUTION: f64 = 0.5;
+/// A sample counts as no further off than this many standard deviations. A hiccup then does little harm.
+const OUTLIER: f64 = 3.0;
 /// No run of wild samples takes an estimate beyond these.
 const BOUNDS: (Duration, Duration) = (Duration::from_nanos(100), Duration::from_secs(10));
 
@@ -24,11 +27,37 @@ pub(super) struct LinkEstimate {
     /// The variances of their logarithms.
     variances: [f64; 2],
     covariance: f64,
+    knows_rate: bool,
 }
 
 impl LinkEstimate {
     pub fn guess(trip: Duration, per_kib: Duration) -> Self {
-        Self { times: [trip, per_kib], variances: FIRST_VARIANCES, covariance: 0.0 }
+        Self {
+            times: [trip, per_kib],
+            variances: FIRST_VARIANCES,
+            covariance: 0.0,
+            knows_rate: false,
+        }
+    }
+
+    /// An estimate that has been measured, and has lost a `part` of its certainty.
+    pub fn recalled(trip: Duration, per_kib: Duration, part: f64) -> Self {
+        let times = [trip, per_kib].map(|time| time.clamp(BOUNDS.0, BOUNDS.1));
+        Self { times, variances: [0.0; 2], covariance: 0.0, knows_rate: true }.faded(part)
+    }
+
+    /// Whether the rate is more than a guess.
+    pub fn knows_rate(&self) -> bool {
+        self.knows_rate
+    }
+
+    /// The same link, with the rate of `other` if its own is only a guess.
+    #[must_use]
+    pub fn or_rate_of(mut self, other: &Self) -> Self {
+        if !self.knows_rate {
+            self.times[1] = other.per_kib();
+        }
+        self
     }
 
     pub fn trip(&self) -> Duration {
@@ -68,6 +97,11 @@ impl LinkEstimate {
         self.correct([trip_share, 1.0 - trip_share], took.div_duration_f64(expected), NOISE);
     }
 
+    /// A reply has begun so long after its call.
+    pub fn learn_trip(&mut self, took: Duration) {
+        self.correct([1.0, 0.0], took.div_duration_f64(self.trip()), NOISE / 4.0);
+    }
+
     /// So many `bytes` of a reply have arrived within `spread`.
     pub fn learn_rate(&mut self, bytes: u32, spread: Duration) {
         let spread = spread.max(BLUR / 4);
@@ -76,31 +110,41 @@ impl LinkEstimate {
         self.correct([0.0, 1.0], spread.div_duration_f64(expected), NOISE + blur * blur);
     }
 
+    /// Grows less sure of the rate if that sample is still far off. If the next agrees, the link has changed.
+    pub fn doubt_rate(&mut self, bytes: u32, spread: Duration) {
+        let expected = self.per_kib().mul_f64(f64::from(bytes) / 1024.0);
+        let error = log((spread + BLUR).div_duration_f64(expected + BLUR));
+        self.variances[1] = self.variances[1].max((error * error / 8.0).min(FIRST_VARIANCES[1]));
+    }
+
     /// Something took `ratio` times what was expected, in which the two times had these `shares`.
     fn correct(&mut self, shares: [f64; 2], ratio: f64, noise: f64) {
         let gains =
             [0, 1].map(|at| self.variances[at] * shares[at] + self.covariance * shares[1 - at]);
         let spread = gains[0] * shares[0] + gains[1] * shares[1] + noise;
-        let error = log(ratio);
+        let most = OUTLIER * spread.max(noise).sqrt();
+        let error = log(ratio).clamp(-most, most);
         for (at, gain) in gains.into_iter().enumerate() {
             let time = self.times[at].mul_f64(exp(error * gain / spread));
             self.times[at] = time.clamp(BOUNDS.0, BOUNDS.1);
             self.variances[at] -= gain * gain / spread;
         }
+        self.knows_rate |= shares[1] > 0.0;
         self.covariance -= gains[0] * gains[1] / spread;
     }
 }
 
-/// Near the natural logarithm around 1, but never beyond 2 either way, so that no outlier counts much.
-/// Unlike the library's, it gives the same on every machine, as the simulator needs.
+/// Near the natural logarithm. Unlike the library's, it gives the same on every machine, as the simulator needs.
 fn log(ratio: f64) -> f64 {
-    2.0 * (ratio - 1.0) / (ratio + 1.0)
+    let root = ratio.sqrt().sqrt();
+    8.0 * (root - 1.0) / (root + 1.0)
 }
 
-/// Its inverse, up to a factor of 7.
+/// Its inverse, up to a factor of 81.
 fn exp(log: f64) -> f64 {
-    let log = log.clamp(-1.5, 1.5);
-    (2.0 + log) / (2.0 - log)
+    let log = log.clamp(-4.0, 4.0);
+    let root = (8.0 + log) / (8.0 - log);
+    root * root * root * root
 }
 
 #[cfg(test)]

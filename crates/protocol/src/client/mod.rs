@@ -13,10 +13,12 @@ mod holder;
 mod link;
 mod op;
 mod outcome;
+mod probes;
 mod proof;
 mod publish;
 mod read;
 mod round;
+mod sources;
 mod speeds;
 mod stragglers;
 mod stripes;
@@ -35,6 +37,7 @@ pub use outcome::{OpId, OpOutcome, PublishError, ReadError, Stats, WriteError};
 pub use proof::{BadProof, Confirmed, WriteProof};
 use publish::Publish;
 use read::Read;
+pub use speeds::SavedSpeeds;
 use write::Write;
 pub use write::WriteOptions;
 
@@ -87,7 +90,6 @@ impl Saved {
 #[derive(Debug)]
 pub struct Client {
     shared: Shared,
-    notices: Notices,
     ops: BTreeMap<OpId, Op>,
     timers: BTreeSet<(Time, OpId)>,
     done: VecDeque<(OpId, OpOutcome)>,
@@ -114,8 +116,7 @@ impl Client {
         let peers = ticket.peers.clone();
         let resolver = Resolver::new(network.clone(), map, book, peers, nonces.rng());
         Self {
-            shared: Shared::new(now, network, resolver, nonces),
-            notices,
+            shared: Shared::new(now, network, resolver, nonces, notices),
             ops: BTreeMap::new(),
             timers: BTreeSet::new(),
             done: VecDeque::new(),
@@ -202,9 +203,13 @@ impl Client {
     /// Takes notices that the driver has come by. Only what is later and authentic counts.
     pub fn handle_notices(&mut self, now: Time, notices: &Notices) {
         self.shared.now = now;
-        let before = self.notices.brief();
-        if self.notices.merge(&self.shared.network, notices) {
-            self.shared.resolver.map_mut().follow(&self.shared.network, &before, &self.notices);
+        let before = self.shared.notices.brief();
+        if self.shared.notices.merge(&self.shared.network, notices) {
+            self.shared.resolver.map_mut().follow(
+                &self.shared.network,
+                &before,
+                &self.shared.notices,
+            );
         }
     }
 
@@ -230,27 +235,47 @@ impl Client {
     pub fn directions(&mut self) -> Directions {
         let Shared { resolver, nonces, .. } = &mut self.shared;
         let near = resolver.starting_points(&Address(nonces.draw().0));
-        Directions::new(&self.notices, near)
+        Directions::new(&self.shared.notices, near)
     }
 
     fn ask_contacts(&mut self) {
-        let asked = self.shared.contacts.ask(self.shared.now, &self.notices);
+        let asked = self.shared.contacts.ask(self.shared.now, &self.shared.notices);
         self.shared.resolver.expect_bootstrap(asked);
     }
 
     /// The newest notices that the client has seen.
     pub fn notices(&self) -> &Notices {
-        &self.notices
+        &self.shared.notices
     }
 
     /// Takes a report of how far the reply to a call has got.
     pub fn handle_progress(&mut self, now: Time, id: CallId, progress: Progress) {
         self.shared.now = now;
-        let Some(&op) = self.shared.callers.get(&id) else { return };
-        if self.ops.get(&op).is_some_and(|op| op.report(&mut self.shared, id, progress)) {
-            self.step(op, OpInput::Wake);
-            self.settle();
+        if let Some(op) = self.shared.callers.get(&id).and_then(|op| self.ops.get(op)) {
+            op.report(&mut self.shared, id, progress);
         }
+    }
+
+    /// In a network of up to about a thousand members, connects to each that is on the map, so that no read waits for a
+    /// handshake or for a dead node. Calling this once a minute keeps those connections open.
+    pub fn greet(&mut self, now: Time) {
+        self.shared.now = now;
+        self.shared.greet();
+    }
+
+    /// Whether some who are being greeted have yet to answer or fail.
+    pub fn is_greeting(&self) -> bool {
+        self.shared.probes.is_greeting()
+    }
+
+    /// What to give the next run's [`Self::restore_speeds`].
+    pub fn saved_speeds(&self) -> SavedSpeeds {
+        self.shared.speeds.saved()
+    }
+
+    /// Starts from what an earlier run has learnt of the nodes' links. Only the speed depends on it.
+    pub fn restore_speeds(&mut self, saved: SavedSpeeds) {
+        self.shared.speeds.restore(self.shared.now, saved);
     }
 
     /// Does what is due.
@@ -270,7 +295,7 @@ impl Client {
             self.timers.first().map(|(due, _)| *due),
             self.shared.resolver.poll_timeout(),
             self.shared.rounds.poll_timeout(),
-            self.shared.contacts.poll_timeout(&self.notices),
+            self.shared.contacts.poll_timeout(&self.shared.notices),
         ])
     }
 
@@ -308,7 +333,7 @@ impl Client {
             network: self.shared.network.id(),
             map: self.map().clone(),
             book: self.book().clone(),
-            notices: self.notices.clone(),
+            notices: self.shared.notices.clone(),
         }
     }
 

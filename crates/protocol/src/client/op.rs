@@ -39,12 +39,11 @@ impl Op {
         self.common.due
     }
 
-    /// Notes how far one of its calls has got. Says whether it should be woken for that.
-    pub fn report(&self, shared: &mut Shared, id: CallId, progress: Progress) -> bool {
-        let Some(sent) = self.common.calls.get(&id) else { return false };
-        shared.speeds.report(shared.now, sent.to, id, progress);
-        let end = || shared.now - sent.at + shared.speeds.remaining(shared.now, &sent.to, id);
-        matches!(&self.kind, Kind::Read(read) if read.is_behind(id, end()))
+    /// Notes how far one of its calls has got. That wakes nothing, so that reports cannot swamp a busy client.
+    pub fn report(&self, shared: &mut Shared, id: CallId, progress: Progress) {
+        if let Some(sent) = self.common.calls.get(&id) {
+            shared.speeds.report(shared.now, sent.to, id, progress);
+        }
     }
 
     /// See [`Client::held_up_by`](super::Client::held_up_by).

@@ -20,8 +20,9 @@ use bytes::Bytes;
 
 use super::cx::{Cx, OpInput};
 use super::outcome::ReadError;
+use super::sources::near_members;
 use super::speeds::UNPAID_DELAY;
-use super::stripes::{Stripes, near_members};
+use super::stripes::{Stripes, UNSTRIPED_BYTES};
 use crate::PublicKey;
 use crate::history::{Generation, Section};
 use crate::io::{CallId, CallResult};
@@ -92,12 +93,16 @@ pub(super) struct Read {
     pass: ReadPass,
     passes: u32,
     waiting: Timer,
+    /// How many calls were out when the last of them became late, until more have been made.
+    late: usize,
     /// Those who have said that they have no copy.
     lacking: BTreeSet<PublicKey>,
     /// How many of them take no copies, so that one farther out stands in.
     stood_in_for: usize,
     /// Whether one of them knows that the chunk was saved. Then the link is not made up.
     is_saved: bool,
+    /// The copies that it has found silent, and has probed once it has the bytes.
+    silent: Vec<PublicKey>,
 }
 
 impl Read {
@@ -120,11 +125,6 @@ impl Read {
         let deadline = cx.op.began + MAX_TIME;
         cx.op.due = Some(cx.op.due.map_or(deadline, |due| due.min(deadline)));
         outcome.or((cx.age() >= MAX_TIME).then_some(Err(ReadError::Unavailable)))
-    }
-
-    /// Whether call `id` is for a stripe that will be late if it takes so long in all.
-    pub fn is_behind(&self, id: CallId, takes: Duration) -> bool {
-        self.stripes.as_ref().is_some_and(|stripes| stripes.is_behind(id, takes))
     }
 
     /// Goes on without stripes. Those who have said "not here" are not asked again in this pass.
@@ -188,7 +188,7 @@ impl Read {
             }
             Timer::Nothing => return false,
             _ if cx.op.calls.is_empty() => {}
-            Timer::Answer if !cx.shared.speeds.take_hedge() => {
+            Timer::Answer if !cx.shared.speeds.take_hedge(self.len) => {
                 self.waiting = Timer::LateAnswer;
                 cx.wake_after(cx.shared.speeds.hedge_after() * UNPAID_DELAY);
                 return false;
@@ -196,6 +196,7 @@ impl Read {
             Timer::Answer | Timer::LateAnswer => {
                 cx.shared.stats.hedges += 1;
                 self.pass.misses += 1;
+                self.late = cx.op.calls.len();
                 self.pass.failed.extend(cx.op.calls.values().map(|sent| sent.to));
             }
         }
@@ -234,6 +235,7 @@ impl Read {
                     for loser in cx.op.calls.values().filter(|other| other.at < sent.at) {
                         speeds.overtaken(now, loser.to, loser.load, now - loser.at);
                     }
+                    self.silent.iter().for_each(|key| cx.shared.probe(*key));
                     return Some(bytes);
                 }
             },
@@ -259,10 +261,18 @@ impl Read {
         } else if !current {
             cx.nudge();
         }
-        let copies = cx.copies(&section);
+        let mut copies = cx.copies(&section);
+        if !self.pass.failed.is_empty() || copies.iter().any(|key| cx.shared.speeds.is_silent(key))
+        {
+            copies.extend(cx.far_keepers(&section));
+        }
+        self.silent =
+            copies.iter().copied().filter(|key| cx.shared.speeds.is_silent(key)).collect();
         let mut next = self.fastest(cx, &copies);
         if self.lacking.len() < SUSPICIOUS {
-            next.truncate(1);
+            // Many may be dark. A short read costs little, so each late answer doubles those who are asked.
+            let is_short = self.len <= UNSTRIPED_BYTES;
+            next.truncate(if is_short { std::mem::take(&mut self.late).max(1) } else { 1 });
         }
         let is_fresh = !self.pass.was_busy && self.pass.refresh == Refresh::Done;
         if next.is_empty() && (is_fresh || !self.pass.failed.is_empty()) {
@@ -292,13 +302,8 @@ impl Read {
         cx.shared.rng.shuffle(&mut ranked);
         ranked.sort_by_cached_key(|(handicap, key)| {
             let (now, speeds) = (cx.shared.now, &cx.shared.speeds);
-            let expected = speeds.expect_at_worst(now, key, self.len) * *handicap;
-            (
-                speeds.is_banned(now, key),
-                speeds.is_suspected(now, key),
-                cx.is_relayed(key),
-                expected,
-            )
+            let expected = speeds.outlook(now, key).at_worst().time(self.len) * *handicap;
+            (speeds.is_banned(now, key), speeds.is_silent(key), cx.is_relayed(key), expected)
         });
         ranked.into_iter().map(|(_, key)| key).collect()
     }

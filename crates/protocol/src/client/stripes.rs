@@ -1,18 +1,16 @@
 //! Reading one chunk, or a range of it, from many of its copies at once.
 //!
-//! Each source is asked for one *stripe*, which is verified alone. The stripes are cut so that all are
-//! expected to arrive together, behind what each source owes other reads. So a fast source gets a long
-//! stripe, and a slow or far one gets none. The sources are the holders, and those spares and further
-//! members that have lately had what they were asked for.
+//! Each [source](super::sources) is asked for a *stripe*, which is verified alone. The stripes are cut so that all
+//! are expected to arrive together, behind what each source owes other reads. So a fast source gets a long
+//! stripe, and a slow or far one gets none.
 //!
-//! A stripe that is refused is shared out among the others. So is a late one, as a *hedged request*,
-//! and the loser is cancelled; but only among sources that owe this read nothing. So when all are slow
-//! together, or the reader's own link is full, nothing is fetched twice. Where the driver reports how
-//! replies are arriving, a stripe is hedged as soon as others would deliver it much sooner.
+//! The plan is then corrected by one rule, every few milliseconds: **the stripe that is expected last is asked of
+//! others, if they would deliver it sooner.** That is a *hedged request*, and the loser is cancelled. A source that is
+//! sending is judged by the rate of that very reply, and one that is silent seems slower the longer it is. When all
+//! are slow together, or the reader's own link or processor is full, nobody would be sooner, and nothing is fetched twice.
 //!
-//! A read gives no stripe to a source that is suspected or often lacks the chunk. To notice when
-//! such a source has recovered, it sometimes probes one, by asking for a few bytes that another
-//! source is asked for too. Nothing waits for that answer.
+//! A source that is too slow for a stripe, or often lacks the chunk, is sometimes given a *trial*: a leaf
+//! that another source is asked for too. Nothing waits for that answer.
 //!
 //! Striping gives bytes or gives up. Looking further is left to the plain
 //! [`Read`](super::read::Read) that then takes over.
@@ -23,76 +21,78 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::cx::{Cx, OpInput, Shared};
-use super::speeds::{MIN_HEDGE, Rank, UNPAID_DELAY};
+use super::cx::{Cx, OpInput};
+use super::sources::{self, Source, cut};
+use super::speeds::{MIN_HEDGE, Outlook, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
+use crate::history::Tip;
 use crate::io::{CallId, CallResult};
-use crate::network::HOLDERS;
 use crate::wire::Refusal::{LookFurther, TakesNoCopies};
 use crate::wire::Response;
 use crate::{PublicKey, Time};
 
 /// Stripes are cut at leaves, as a cut inside one would cost both stripes more bytes and hashes. A read
-/// of no more than this many goes to one source.
-const UNSTRIPED_LEAVES: u32 = 2;
-/// The members beyond the spares that may be sources. They often have extra copies.
-const BEYOND: usize = 3;
-/// They are fewer where they and the keepers would be more than this. A made-up link asks each of them.
-const NEAR: usize = 12;
-/// A further source must save more time than this many leaves take, as it costs a call and may be late.
-const LEAVES_FOR_A_CALL: u32 = 2;
-/// A stripe of no more than this many leaves is hedged early, at this many times what was expected. Those
-/// come from the slowest homes, which are late the most, and cost little to fetch again.
-const SHORT: (usize, f64) = (5, 1.125);
-/// A read of fewer leaves sends no probe, which would be a large part of its bytes.
-const PROBING_LEAVES: usize = 16;
-/// Until some source has sent bytes, the chunk may not exist. So many calls may repeat a source's
-/// refused stripe before that, which keeps a made-up link cheap.
+/// of no more than two leaves goes to one source.
+pub(super) const UNSTRIPED_BYTES: u32 = 2 * LEAF_BYTES;
+/// A read of fewer leaves gives no trial, which would be a large part of its bytes.
+const LEAVES_FOR_A_TRIAL: usize = 16;
+/// With fewer stripes than this, any further source may halve a read's time.
+const FEW_STRIPES: usize = 4;
+/// Until some source has sent bytes, the chunk may not exist. So many calls may go to sources that
+/// have had one before that, which keeps a made-up link cheap.
 const BLIND_CALLS: usize = 3;
 /// If no source sends anything for this long beyond what was expected, they are taken to be gone.
 const GIVE_UP: Duration = Duration::from_secs(4);
-
-/// How many members, from the start of a chunk's order, a read may ask without a reason to look further.
-pub(super) fn near_members(keepers: usize) -> usize {
-    (keepers + BEYOND).min(NEAR).max(keepers + 1)
-}
-
-/// A member that may have the chunk, and where it stands in its order.
-type StripeSource = (PublicKey, Rank);
+/// Sources that are sending, if only for other reads, keep a read from giving up until it is this old.
+const BEAR_WITH: Duration = Duration::from_secs(10);
+/// A second try must not fail too. So a source that has shown no sign of life is taken to be this much further.
+const UNHEARD: f64 = 1.25;
+/// A source that has been found silent is taken to need this many times as long as it would if it began now.
+const SILENT: u32 = 4;
+/// The plan is looked at this often, or after this part of the read's time so far. A hedge must save as much.
+const LOOK_EVERY: (Duration, u32) = (Duration::from_millis(10), 16);
 
 /// A call for a stripe.
 #[derive(Debug)]
 struct StripeCall {
     leaves: Range<usize>,
-    place: Rank,
+    source: Source,
     expected: Duration,
-    /// Whether the read counts on it: it is no probe, and has not been hedged.
-    is_relied_on: bool,
-    is_probe: bool,
+    role: Role,
+    /// After how long without a word the source counts as silent. None once that has been judged.
+    silent_after: Option<Duration>,
 }
 
-impl StripeCall {
-    fn is_short(&self) -> bool {
-        self.leaves.len() <= SHORT.0
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Role {
+    ReliedOn,
+    /// Others have been asked for its leaves since, for the credit of so many bytes.
+    Hedged(Option<u32>),
+    Trial,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Stripes {
     range: Range<u32>,
     /// The bytes of each leaf that have come. The last runs on to the end of the range or the chunk,
     /// so a wrong guess at the length changes nothing but the speed.
     leaves: Vec<Option<Bytes>>,
     asks: BTreeMap<CallId, StripeCall>,
-    /// Those that have let this read down.
+    sources: Vec<Source>,
+    /// The section in which those were found. None if they must be found anew.
+    found_in: Option<Tip>,
+    /// Those that have sent this read right bytes.
+    proved: BTreeSet<PublicKey>,
+    /// Those that have let it down.
     dropped: BTreeSet<PublicKey>,
     /// Those of them that have said that they have no copy, each with whether it takes no copies.
     pub lacking: BTreeMap<PublicKey, bool>,
     /// Whether one of those knows that the chunk was saved.
     pub is_saved: bool,
-    /// What this read's deliveries have taken, and what they were expected to take.
-    delivered: (Duration, Duration),
-    blind_calls: Option<usize>,
+    /// How many times its expected time the most punctual stripe has taken. If even that one was late, the
+    /// cause is ours, and a hedge would be as late.
+    pace: Option<f64>,
+    blind_calls: usize,
     gives_up_at: Time,
 }
 
@@ -105,123 +105,138 @@ impl Stripes {
         let range = range.unwrap_or(0..u32::MAX);
         let most = cx.shared.network.params().chunk_bytes() as u32;
         let len = len.min(range.end.min(most).saturating_sub(range.start));
-        if len <= UNSTRIPED_LEAVES * LEAF_BYTES || cx.shared.speeds.are_fast() {
+        if len <= UNSTRIPED_BYTES || cx.shared.speeds.are_fast() {
             return None;
         } else if cx.map().anchor(&cx.op.address).1.section().is_none() {
             cx.nudge();
         }
-        Some(Self {
-            leaves: vec![None; (range.start % LEAF_BYTES + len).div_ceil(LEAF_BYTES) as usize],
-            range,
-            asks: BTreeMap::new(),
-            dropped: BTreeSet::new(),
-            lacking: BTreeMap::new(),
-            is_saved: false,
-            delivered: Default::default(),
-            blind_calls: None,
-            gives_up_at: cx.shared.now,
-        })
+        let leaves = vec![None; (range.start % LEAF_BYTES + len).div_ceil(LEAF_BYTES) as usize];
+        Some(Self { leaves, range, ..Self::default() })
     }
 
     pub fn handle(&mut self, cx: &mut Cx, input: OpInput) -> StripesFlow {
+        let is_start = matches!(input, OpInput::Start);
         if let OpInput::Reply(id, result) = input {
             self.handle_reply(cx, id, result);
         }
         if let Some(all) = self.leaves.iter().map(Option::as_deref).collect::<Option<Vec<_>>>() {
             return ControlFlow::Break(Some(all.concat().into()));
         }
-        let (trusted, unreliable) = self.sources(cx);
-        // With nobody else left, it relies on whoever may have the chunk.
-        let is_idle = self.asks.values().all(|ask| ask.is_probe);
-        let sources = if trusted.is_empty() && is_idle { &unreliable } else { &trusted };
+        self.notice_silence(cx);
+        let section = cx.map().anchor(&cx.op.address).1.last_seen.as_ref().map(|it| it.tip());
+        let has_news = std::mem::replace(&mut self.found_in, section) != section;
+        if has_news {
+            self.sources = sources::find(cx);
+        }
         for leaves in self.unasked() {
-            let calls = self.blind_calls.filter(|_| self.delivered.0.is_zero());
-            let asked = self.share_out(cx, leaves, sources, calls.map_or(usize::MAX, |n| n.min(2)));
-            self.blind_calls = self.blind_calls.map(|left| left.saturating_sub(asked));
+            self.share_out(cx, leaves, None);
         }
-        if self.blind_calls.is_none() {
-            self.blind_calls = Some(BLIND_CALLS);
-            self.probe(cx, &unreliable);
+        if has_news {
+            self.give_trials(cx, usize::from(is_start));
         }
-        if self.asks.values().all(|ask| ask.is_probe) || self.gives_up_at <= cx.shared.now {
+        if self.is_idle() || self.gives_up_at <= cx.shared.now {
             return ControlFlow::Break(None);
         }
-        self.hedge_early(cx, &trusted);
-        cx.op.due = self.hedge(cx, &trusted).into_iter().chain([self.gives_up_at]).min();
+        let mut pause = LOOK_EVERY.0.max(cx.age() / LOOK_EVERY.1);
+        if is_start {
+            // Nothing can be learnt before the first answer.
+            let trips = self.usable(cx, None).into_iter().map(|(_, it)| it.link.trip());
+            pause += trips.min().unwrap_or_default();
+        } else {
+            (0..self.asks.len()).all(|_| self.hedge_the_last(cx, pause).is_some());
+        }
+        cx.wake_after(pause);
         ControlFlow::Continue(())
     }
 
-    /// Whether the read counts on call `id`, and it will be late if it `takes` so long in all.
-    pub fn is_behind(&self, id: CallId, takes: Duration) -> bool {
-        let is_behind =
-            |ask: &StripeCall| ask.is_relied_on && takes > ask.expected.mul_f64(SHORT.1);
-        self.asks.get(&id).is_some_and(is_behind)
+    fn is_idle(&self) -> bool {
+        self.asks.values().all(|ask| ask.role == Role::Trial)
     }
 
-    /// Those that may have the chunk, by the map as it is now: first those to rely on, and then the
-    /// others. Each list is shuffled, or all new clients would give the same sources the most.
-    fn sources(&self, cx: &mut Cx) -> (Vec<StripeSource>, Vec<StripeSource>) {
-        let Some(section) = &cx.map().anchor(&cx.op.address).1.last_seen else {
-            return Default::default();
-        };
-        let (keepers, members) = cx.members_in_order(section);
-        let place = |rank| match rank {
-            _ if rank >= keepers => Rank::Beyond,
-            0..HOLDERS => Rank::Holder,
-            _ => Rank::Spare,
-        };
-        let near = members.iter().take(near_members(keepers)).enumerate();
-        let mut sources = Vec::from_iter(near.map(|(rank, member)| (member.key, place(rank))));
-        let (now, speeds) = (cx.shared.now, &cx.shared.speeds);
-        sources.retain(|(key, _)| {
-            let is_known = cx.shared.resolver.book().get(key).is_some();
-            is_known && !self.dropped.contains(key) && !speeds.is_banned(now, key)
-        });
-        cx.shared.rng.shuffle(&mut sources);
-        sources.into_iter().partition(|(key, place)| {
-            !speeds.is_suspected(now, key)
-                && speeds.is_likely_to_have(key, *place)
+    /// How many of the stripes that it relies on are not with silent sources.
+    fn hopeful_stripes(&self, cx: &Cx) -> usize {
+        let relied_on = self.asks.values().filter(|ask| ask.role == Role::ReliedOn);
+        relied_on.filter(|ask| !cx.shared.speeds.is_silent(&ask.source.0)).count()
+    }
+
+    /// Whether nothing shows yet that the chunk exists.
+    fn is_blind(&self, cx: &Cx) -> bool {
+        let is_sending = |ask: &StripeCall| cx.shared.speeds.is_sending(&ask.source.0);
+        self.proved.is_empty() && !self.asks.values().any(is_sending)
+    }
+
+    /// The sources that have let neither this read down, nor lied to another.
+    fn left(&self, cx: &Cx) -> Vec<Source> {
+        let is_out =
+            |key| self.dropped.contains(key) || cx.shared.speeds.is_banned(cx.shared.now, key);
+        self.sources.iter().filter(|(key, _)| !is_out(key)).copied().collect()
+    }
+
+    /// The sources to give a stripe, `except` one. With nobody to rely on, those are all who may have the chunk.
+    fn usable(&self, cx: &Cx, except: Option<PublicKey>) -> Vec<(Source, Outlook)> {
+        let (mut sources, speeds) = (self.left(cx), &cx.shared.speeds);
+        let is_reliable = |(key, rank): &Source| {
+            (self.proved.contains(key) || speeds.is_likely_to_have(key, *rank))
+                && !speeds.is_silent(key)
                 && !cx.is_relayed(key)
-        })
+        };
+        let answers = |(key, _): &Source| !speeds.is_silent(key);
+        if sources.iter().any(is_reliable) || self.hopeful_stripes(cx) > 0 {
+            sources.retain(is_reliable);
+        } else if sources.iter().any(answers) || !self.is_idle() {
+            sources.retain(answers);
+        }
+        sources.retain(|(key, _)| Some(*key) != except);
+        sources.into_iter().map(|it| (it, speeds.outlook(cx.shared.now, &it.0))).collect()
     }
 
     /// The runs of leaves that have not come, and that nobody is counted on for.
     fn unasked(&self) -> Vec<Range<usize>> {
-        let is_asked =
-            |leaf| self.asks.values().any(|a| a.is_relied_on && a.leaves.contains(&leaf));
-        runs((0..self.leaves.len()).filter(|leaf| self.leaves[*leaf].is_none() && !is_asked(*leaf)))
+        let mut is_open = Vec::from_iter(self.leaves.iter().map(Option::is_none));
+        let relied_on = self.asks.values().filter(|ask| ask.role == Role::ReliedOn);
+        relied_on.for_each(|ask| is_open[ask.leaves.clone()].fill(false));
+        runs((0..self.leaves.len()).filter(|leaf| is_open[*leaf]))
     }
 
-    /// Asks at most `calls` of `sources` for the `leaves`, so that they come as soon as can be. Says how many.
-    fn share_out(
-        &mut self,
-        cx: &mut Cx,
-        leaves: Range<usize>,
-        sources: &[StripeSource],
-        calls: usize,
-    ) -> usize {
-        let shares = cut(cx, leaves.len(), sources, calls);
+    /// The soonest way to get so many more `leaves`.
+    fn best_cut(&self, cx: &Cx, leaves: usize, except: Option<PublicKey>) -> Option<sources::Cut> {
+        let mut sources = self.usable(cx, except);
+        if self.is_blind(cx) {
+            sources.sort_by_key(|(_, outlook)| outlook.time(leaves as u32 * LEAF_BYTES));
+            let mut calls = self.blind_calls..BLIND_CALLS;
+            sources.retain(|((key, _), _)| !owes(cx, key) || calls.next().is_some());
+        }
+        if !cx.age().is_zero() {
+            // A second try must not fail too, so those that have shown no sign of life come last.
+            let unheard = sources
+                .iter_mut()
+                .filter(|((key, _), _)| cx.shared.speeds.heard(key) <= cx.op.began);
+            unheard.for_each(|(_, it)| it.start = it.start.mul_f64(UNHEARD));
+        }
+        cut(leaves, &sources)
+    }
+
+    /// Asks for the `leaves`, so that they come as soon as can be.
+    fn share_out(&mut self, cx: &mut Cx, leaves: Range<usize>, except: Option<PublicKey>) {
         let mut next = leaves.start;
-        for (source, count) in &shares {
-            self.ask(cx, *source, next..next + count, false);
+        for (source, count) in
+            self.best_cut(cx, leaves.len(), except).into_iter().flat_map(|it| it.shares)
+        {
+            self.blind_calls += usize::from(owes(cx, &source.0));
+            self.ask(cx, source, next..next + count, Role::ReliedOn);
             next += count;
         }
-        shares.len()
     }
 
-    fn ask(
-        &mut self,
-        cx: &mut Cx,
-        (key, place): StripeSource,
-        leaves: Range<usize>,
-        is_probe: bool,
-    ) {
+    fn ask(&mut self, cx: &mut Cx, source: Source, leaves: Range<usize>, role: Role) {
         let bytes = leaves.len() as u32 * LEAF_BYTES;
-        let expected = cx.shared.speeds.expect(cx.shared.now, &key, bytes);
-        let id = cx.read(key, Some(self.bytes_of(&leaves)), bytes);
-        self.asks
-            .insert(id, StripeCall { leaves, place, expected, is_relied_on: !is_probe, is_probe });
-        if !is_probe {
+        let outlook = cx.shared.speeds.outlook(cx.shared.now, &source.0);
+        let expected = outlook.time(bytes);
+        let first_word = if cx.shared.speeds.has_reports() { outlook.start } else { expected };
+        let silent_after = Some(2 * first_word + MIN_HEDGE);
+        let id = cx.read(source.0, Some(self.bytes_of(&leaves)), bytes);
+        self.asks.insert(id, StripeCall { leaves, source, expected, role, silent_after });
+        if role == Role::ReliedOn {
             self.gives_up_at = self.gives_up_at.max(cx.shared.now + 2 * expected + GIVE_UP);
         }
     }
@@ -233,17 +248,38 @@ impl Stripes {
         self.range.start.max(edge(leaves.start))..end
     }
 
-    /// Probes one of the `unreliable`, or else one that has been too slow to be given a stripe.
-    fn probe(&mut self, cx: &mut Cx, unreliable: &[StripeSource]) {
-        if self.leaves.len() < PROBING_LEAVES {
-            return;
+    /// Tries so many of the sources that have no stripe, or all of them if few that answer have one.
+    fn give_trials(&mut self, cx: &mut Cx, usual: usize) {
+        if self.leaves.len() >= LEAVES_FOR_A_TRIAL {
+            let (mut due, speeds) = (self.left(cx), &cx.shared.speeds);
+            due.retain(|(key, _)| {
+                speeds.is_due_a_trial(cx.shared.now, key) && !speeds.is_silent(key)
+            });
+            due.sort_by_key(|(key, rank)| speeds.is_likely_to_have(key, *rank));
+            if self.hopeful_stripes(cx) >= FEW_STRIPES {
+                due.truncate(usual);
+            }
+            due.into_iter().for_each(|source| self.ask(cx, source, 0..1, Role::Trial));
         }
-        let (trusted, _) = self.sources(cx);
-        let mut unused = unreliable.iter().chain(&trusted).filter(|(key, _)| !owes(cx, key));
-        if let Some(&source) =
-            unused.find(|(key, _)| cx.shared.speeds.is_due_a_probe(cx.shared.now, key))
-        {
-            self.ask(cx, source, 0..1, true);
+    }
+
+    /// Marks the sources that have said nothing for twice as long as they should, so that others take their places.
+    fn notice_silence(&mut self, cx: &mut Cx) {
+        let now = cx.shared.now;
+        for (id, ask) in &mut self.asks {
+            let (sent, speeds) = (cx.op.calls[id], &mut cx.shared.speeds);
+            let heard = speeds.heard(&sent.to);
+            if ask.role == Role::ReliedOn && speeds.is_sending(&sent.to) {
+                self.gives_up_at =
+                    self.gives_up_at.max((heard + GIVE_UP).min(cx.op.began + BEAR_WITH));
+            }
+            let is_due = ask.silent_after.take_if(|after| now - sent.at >= *after).is_some();
+            if is_due && heard <= sent.at && !speeds.is_silent(&sent.to) {
+                speeds.failed(now, sent.to);
+            }
+            if is_due && speeds.is_silent(&sent.to) {
+                self.found_in = None;
+            }
         }
     }
 
@@ -252,9 +288,12 @@ impl Stripes {
         let ask = self.asks.remove(&id).expect("every call is for a stripe");
         let (range, speeds) = (self.bytes_of(&ask.leaves), &mut cx.shared.speeds);
         match result.map(|reply| reply.response) {
-            Err(_) => speeds.failed(now, sent.to),
+            Err(_) => {
+                speeds.failed(now, sent.to);
+                self.found_in = None;
+            }
             Ok(absent @ (Response::Absent | Response::Refused(TakesNoCopies | LookFurther))) => {
-                speeds.note_copy(sent.to, ask.place, false);
+                speeds.note_copy(sent.to, ask.source.1, false);
                 self.lacking.insert(sent.to, absent == Response::Refused(TakesNoCopies));
                 self.is_saved |= absent == Response::Refused(LookFurther);
             }
@@ -262,15 +301,14 @@ impl Stripes {
             Ok(response) => match response.verified(cx.op.address, Some(&range)) {
                 None => speeds.lied(now, sent.to),
                 Some(bytes) => {
-                    speeds.note_copy(sent.to, ask.place, true);
+                    speeds.note_copy(sent.to, ask.source.1, true);
                     speeds.delivered(now, sent.to, sent.load, bytes.len(), now - sent.at);
-                    if !ask.is_short() {
-                        speeds.note_hedge_lost(!ask.is_relied_on);
+                    if ask.role != Role::Trial {
+                        speeds.note_hedge_lost(ask.role != Role::ReliedOn);
+                        let pace = (now - sent.at).div_duration_f64(ask.expected).max(1.0);
+                        self.pace = Some(self.pace.map_or(pace, |best| best.min(pace)));
                     }
-                    if !ask.is_probe {
-                        self.delivered.0 += now - sent.at;
-                        self.delivered.1 += ask.expected;
-                    }
+                    self.proved.insert(sent.to);
                     self.gives_up_at = self.gives_up_at.max(now + GIVE_UP);
                     return self.take(cx, ask.leaves, bytes, sent.at);
                 }
@@ -285,121 +323,63 @@ impl Stripes {
             let len = self.bytes_of(&(leaf..leaf + 1)).len();
             self.leaves[leaf] = Some(bytes.split_to(len.min(bytes.len())));
         }
-        let is_done =
-            |ask: &StripeCall| self.leaves[ask.leaves.clone()].iter().all(Option::is_some);
-        let is_over = self.leaves.iter().all(Option::is_some);
-        for (id, ask) in self.asks.extract_if(.., |_, ask| is_over || !ask.is_probe && is_done(ask))
-        {
-            let (loser, now) = (cx.cancel(id), cx.shared.now);
-            if loser.at < at && !ask.is_probe && !ask.is_relied_on {
-                cx.shared.speeds.overtaken(now, loser.to, loser.load, now - loser.at);
-            }
-        }
-    }
-
-    /// Asks others for the stripes that they would deliver well before their own sources will.
-    fn hedge_early(&mut self, cx: &mut Cx, sources: &[StripeSource]) {
-        let now = cx.shared.now;
-        for id in Vec::from_iter(self.asks.keys().copied()) {
-            let (sent, speeds) = (cx.op.calls[&id], &cx.shared.speeds);
-            let remaining = speeds.remaining(now, &sent.to, id);
-            if !self.is_behind(id, now - sent.at + remaining) {
-                continue;
-            }
-            let others = Vec::from_iter(sources.iter().copied().filter(|(key, _)| *key != sent.to));
-            let sooner = time_for(cx, self.asks[&id].leaves.len(), &others);
-            if sooner.is_some_and(|time| time.mul_f64(speeds.lateness()) + MIN_HEDGE < remaining)
-                && cx.shared.speeds.take_hedge()
-            {
-                self.ask_others(cx, id, &others);
-            }
-        }
-    }
-
-    /// Hedges call `id`.
-    fn ask_others(&mut self, cx: &mut Cx, id: CallId, others: &[StripeSource]) {
-        cx.shared.stats.hedges += 1;
-        let ask = self.asks.get_mut(&id).expect("it is under way");
-        ask.is_relied_on = false;
-        for run in runs(ask.leaves.clone().filter(|leaf| self.leaves[*leaf].is_none())) {
-            self.share_out(cx, run, others, usize::MAX);
-        }
-    }
-
-    /// Asks idle sources for the stripes that are late, if that may help. Says when to look again.
-    fn hedge(&mut self, cx: &mut Cx, sources: &[StripeSource]) -> Option<Time> {
-        let (now, mut again) = (cx.shared.now, Vec::new());
-        // This read's own deliveries may show that all is slower than expected. They cannot show that all
-        // is faster, as the first to come are those that were early.
-        let (took, expected) = self.delivered;
-        let pace = if expected.is_zero() { 1.0 } else { took.div_duration_f64(expected).max(1.0) };
-        let mut idle = Vec::from_iter(sources.iter().copied().filter(|(key, _)| !owes(cx, key)));
-        let relied_on = self.asks.iter().filter(|(_, ask)| ask.is_relied_on);
-        for id in Vec::from_iter(relied_on.map(|(id, _)| *id)) {
-            let (ask, sent) = (&self.asks[&id], cx.op.calls[&id]);
-            let lateness = if ask.is_short() { SHORT.1 } else { cx.shared.speeds.lateness() };
-            let patience = ask.expected.mul_f64(pace * lateness).max(MIN_HEDGE);
-            let waited = now - sent.at;
-            if waited < patience {
-                again.push(sent.at + patience);
-                continue;
-            } else if took.is_zero() {
-                // The map may be so old that all its sources have gone.
-                cx.nudge();
-            }
-            idle.retain(|(key, _)| *key != sent.to);
-            let speeds = &cx.shared.speeds;
-            // It may be nearly done. But a source that only trickles must not put the hedge off for long.
-            let is_moving = speeds.silence(now, &sent.to) < MIN_HEDGE && waited < 2 * patience;
-            let helps = |time: Duration| {
-                time.mul_f64(pace) <= waited
-                    && !(is_moving && speeds.remaining(now, &sent.to, id) < time)
-            };
-            if time_for(cx, ask.leaves.len(), &idle).is_some_and(helps)
-                && (cx.shared.speeds.take_hedge() || waited >= patience * UNPAID_DELAY)
-            {
-                self.ask_others(cx, id, &idle);
-            }
-            again.push(now + patience / 8);
-        }
-        again.into_iter().min()
-    }
-}
-
-/// How many of `leaves` to ask of each of at most `calls` sources. Each leaf in turn goes to the one
-/// that would deliver it first.
-fn cut(
-    cx: &Cx,
-    leaves: usize,
-    sources: &[StripeSource],
-    calls: usize,
-) -> Vec<(StripeSource, usize)> {
-    let expect =
-        |key, leaves| cx.shared.speeds.expect_at_worst(cx.shared.now, key, leaves * LEAF_BYTES);
-    let mut shares = Vec::from_iter(sources.iter().map(|source| {
-        let (start, one) = (expect(&source.0, 0), expect(&source.0, 1));
-        (*source, 0, start, one - start)
-    }));
-    if shares.len() > calls {
-        let even = leaves.div_ceil(calls.max(1)) as u32;
-        shares.sort_by_key(|(_, _, start, each)| *start + *each * even);
-        shares.truncate(calls);
-    }
-    for _ in 0..leaves {
-        let end = |&&mut (_, count, start, each): &&mut (_, u32, Duration, Duration)| {
-            start + each * (count + 1 + if count == 0 { LEAVES_FOR_A_CALL } else { 0 })
+        let is_done = |ask: &StripeCall| {
+            ask.role != Role::Trial && self.leaves[ask.leaves.clone()].iter().all(Option::is_some)
         };
-        shares.iter_mut().min_by_key(end).into_iter().for_each(|share| share.1 += 1);
+        for (id, ask) in self.asks.extract_if(.., |_, ask| is_done(ask)) {
+            let (loser, now) = (cx.cancel(id), cx.shared.now);
+            if let Role::Hedged(paid) = ask.role
+                && loser.at < at
+                && cx.shared.speeds.overtaken(now, loser.to, loser.load, now - loser.at)
+            {
+                cx.shared.probe(loser.to);
+                // If we are late ourselves, its bytes may be in our own queues.
+                let is_punctual = self.pace.is_some_and(|pace| pace < cx.shared.speeds.lateness());
+                paid.filter(|_| is_punctual).inspect(|bytes| cx.shared.speeds.refund_hedge(*bytes));
+            }
+        }
     }
-    let used = shares.into_iter().filter(|(_, count, ..)| *count > 0);
-    used.map(|(source, count, ..)| (source, count as usize)).collect()
-}
 
-/// How long `sources` would take over so many `leaves`, if there are any.
-fn time_for(cx: &Cx, leaves: usize, sources: &[StripeSource]) -> Option<Duration> {
-    let shares = cut(cx, leaves, sources, usize::MAX).into_iter();
-    let Shared { now, speeds, .. } = &cx.shared;
-    shares.map(|((key, _), count)| speeds.expect(*now, &key, count as u32 * LEAF_BYTES)).max()
+    /// Asks others for the stripe that is expected last, if that saves at least `worth`.
+    fn hedge_the_last(&mut self, cx: &mut Cx, worth: Duration) -> Option<()> {
+        let (now, speeds) = (cx.shared.now, &cx.shared.speeds);
+        let relied_on = self.asks.iter().filter(|(_, ask)| ask.role == Role::ReliedOn);
+        let remaining = |(id, ask): (&CallId, &StripeCall)| {
+            let sent = cx.op.calls[id];
+            let factor =
+                if speeds.has_reports() && speeds.is_silent(&sent.to) { SILENT } else { 1 };
+            // A source that only trickles always seems nearly done.
+            let overdue = now - (sent.at + ask.expected);
+            ((speeds.remaining(now, &sent.to, *id) * factor).max(overdue / 2), *id)
+        };
+        let (remaining, id) = relied_on.map(remaining).max()?;
+        let (ask, sent) = (&self.asks[&id], cx.op.calls[&id]);
+        let missing = Vec::from_iter(ask.leaves.clone().filter(|it| self.leaves[*it].is_none()));
+        let (margin, waited) = (speeds.lateness() * self.pace.unwrap_or(1.0), now - sent.at);
+        let patience = ask.expected.mul_f64(margin);
+        if self.proved.is_empty() && waited > patience {
+            // The map may be so old that all its sources have gone.
+            cx.nudge();
+        }
+        if remaining < MIN_HEDGE {
+            return None;
+        }
+        let sooner = self.best_cut(cx, missing.len(), Some(sent.to))?;
+        if remaining < sooner.takes.mul_f64(margin) + worth {
+            return None;
+        }
+        let bytes = missing.len() as u32 * LEAF_BYTES;
+        let paid = cx.shared.speeds.take_hedge(bytes).then_some(bytes);
+        if paid.is_none() && waited < patience * UNPAID_DELAY {
+            return None;
+        }
+        cx.shared.stats.hedges += 1;
+        self.asks.get_mut(&id)?.role = Role::Hedged(paid);
+        runs(missing.into_iter())
+            .into_iter()
+            .for_each(|run| self.share_out(cx, run, Some(sent.to)));
+        Some(())
+    }
 }
 
 /// Joins rising numbers into runs without gaps.

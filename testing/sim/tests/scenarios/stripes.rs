@@ -203,3 +203,22 @@ fn extra_copies_become_sources_and_each_source_gets_one_call() {
     let helped = (0..12).map(|_| read()).last().expect("there are twelve");
     assert!(alone.1 <= 8 && helped.1 == 10 && helped.0 < alone.0, "{alone:?}, then {helped:?}");
 }
+
+#[test]
+fn stripes_reach_the_keepers_abroad_when_home_goes_dark() {
+    let setup = Setup { zones: 10, params: Default::default(), ..Setup::new(14) };
+    let mut world = World::grown(setup, 40);
+    world.name_home_region();
+    let (chunks, client) = (world.stock(4, MIB), world.add_client());
+    chunks.iter().cycle().take(8).for_each(|chunk| _ = cost(&mut world, client, *chunk));
+    // Repair would soon bring the chunks nearer.
+    world.drop_messages(|envelope| envelope.message.custody().is_some());
+    let home = Vec::from_iter(world.nodes().into_iter().filter(|node| !world.is_abroad(*node)));
+    home.into_iter().for_each(|node| world.cut_power(node));
+    let mut slowest = |pause| {
+        world.run_for(pause);
+        chunks.iter().map(|chunk| cost(&mut world, client, *chunk).0).max().expect("there are four")
+    };
+    let (first, later) = (slowest(secs(0)), slowest(secs(20)));
+    assert!(first < secs(2) && later < FROM_ONE / 2, "{first:?}, and later {later:?}");
+}

@@ -3,6 +3,8 @@
 mod confirmations;
 mod detours;
 mod progress;
+mod tails;
+mod town;
 mod world;
 
 use std::collections::BTreeMap;

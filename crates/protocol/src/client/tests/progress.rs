@@ -174,6 +174,6 @@ fn a_handshake_is_not_taken_for_a_far_source_and_is_expected_again_after_a_quiet
     // Only the first home has answered since.
     let (now, speeds) = (homes.world.now, &mut homes.world.client.shared.speeds);
     speeds.answered(now, homes.keys[0]);
-    let [open, closed] = [0, 1].map(|index| speeds.expect(now, &homes.keys[index], 0));
+    let [open, closed] = [0, 1].map(|index| speeds.outlook(now, &homes.keys[index]).start);
     assert!(open < millis(80) && closed > millis(240), "{open:?} and {closed:?}");
 }

@@ -36,7 +36,12 @@ impl World {
     }
 
     pub fn with_chunks_of(chunk_kib: u16, adults: u32) -> Self {
-        let params = Params { elders: 7, split_at: 7, merge_at: 7, spares: 2, chunk_kib };
+        Self::with(Params { spares: 2, chunk_kib, ..Params::default() }, adults)
+    }
+
+    pub fn with(params: Params, adults: u32) -> Self {
+        let least = params.copies().try_into().unwrap();
+        let params = Params { elders: 7, split_at: least, merge_at: least, ..params };
         let mut cast = Cast::new(params);
         let (_, section) = cast.grow(&Section::genesis(&cast.network), 1..adults);
         let peers = section.keys().into_iter().map(|key| Peer { key, reach: Arc::default() });
