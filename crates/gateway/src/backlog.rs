@@ -1,8 +1,11 @@
-//! Noticing that the nodes' links are what is overloaded.
+//! Noticing that the nodes' links are overloaded, or the gateway's own link or processor.
 //!
 //! A fetch that is late gives its turn up, so in such an overload nobody waits for one. It shows in what
 //! is under way instead. But a chunk that is missing is late too, and anyone can make up a link to one. So
 //! the low bound holds only on the evidence of chunks that have *arrived* late, which no reader can fake.
+//!
+//! Among many nodes, slow homes delay only some chunks. If every chunk is slow while many arrive, the queue is
+//! at the gateway. That queue must stay short: it overflows the socket, and then less arrives than before.
 
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
@@ -25,6 +28,13 @@ const WITNESSES: usize = 9;
 const REMEMBERED: (usize, Duration) = (64, Duration::from_secs(10));
 /// Fewer arrivals say nothing of the speed until this time has passed.
 const SHORTEST_MEASURE: Duration = Duration::from_secs(1);
+/// With fewer nodes, their links are full before a gateway is.
+const MANY_NODES: usize = 100;
+/// The gateway is full if each of so many latest arrivals has taken this long, which is three times as long as
+/// usual. It may then have as much under way as it takes in within that time.
+const QUEUED: (usize, Duration) = (16, Duration::from_millis(400));
+/// In bytes a second, as they count here: twenty chunks. A gateway that takes in less is not full, even on one core.
+const LEAST_CAPACITY: f64 = 1e7;
 
 /// The fetches under way, and the latest that have arrived.
 #[derive(Default)]
@@ -40,7 +50,7 @@ struct State {
 struct Arrival {
     at: Instant,
     bytes: usize,
-    was_late: bool,
+    took: Duration,
 }
 
 /// A fetch, which counts until this is dropped.
@@ -61,6 +71,7 @@ impl Backlog {
     pub fn is_too_long(&self, nodes: usize) -> bool {
         let state = self.state();
         state.bytes > nodes * MOST_BYTES_PER_NODE
+            || nodes >= MANY_NODES && state.is_gateway_full()
             || state.bytes > nodes * BUSY_BYTES_PER_NODE
                 && state
                     .slow_rate()
@@ -73,11 +84,21 @@ impl Backlog {
 }
 
 impl State {
+    fn is_gateway_full(&self) -> bool {
+        let queued = self.arrivals.iter().take_while(|it| it.took > QUEUED.1).count();
+        let Some(oldest) = self.arrivals.back().filter(|_| queued >= QUEUED.0) else {
+            return false;
+        };
+        let bytes: usize = self.arrivals.iter().map(|it| it.bytes).sum();
+        let rate = bytes as f64 / oldest.at.elapsed().as_secs_f64();
+        rate >= LEAST_CAPACITY && self.bytes as f64 > rate * QUEUED.1.as_secs_f64()
+    }
+
     /// The bytes that arrive each second, if they arrive late.
     fn slow_rate(&self) -> Option<f64> {
         let now = Instant::now();
         let recent = self.arrivals.iter().take_while(|it| now - it.at < REMEMBERED.1);
-        let late = recent.clone().take(WITNESSES).filter(|it| it.was_late).count();
+        let late = recent.clone().take(WITNESSES).filter(|it| it.took > LATE).count();
         let time = (now - recent.clone().last()?.at).as_secs_f64();
         let is_measured =
             time >= SHORTEST_MEASURE.as_secs_f64() || recent.clone().count() == REMEMBERED.0;
@@ -91,11 +112,7 @@ impl UnderWay<'_> {
     pub fn arrive(self) {
         let (at, mut state) = (Instant::now(), self.backlog.state());
         state.arrivals.truncate(REMEMBERED.0 - 1);
-        state.arrivals.push_front(Arrival {
-            at,
-            bytes: self.bytes,
-            was_late: at - self.began > LATE,
-        });
+        state.arrivals.push_front(Arrival { at, bytes: self.bytes, took: at - self.began });
     }
 }
 

@@ -82,7 +82,17 @@ async fn offer(
     seconds: u32,
     fetch: impl AsyncFn(u32) -> Result<(), ()>,
 ) -> (Vec<Duration>, usize) {
+    offer_among(0, per_second, seconds, fetch).await
+}
+
+async fn offer_among(
+    nodes: usize,
+    per_second: u32,
+    seconds: u32,
+    fetch: impl AsyncFn(u32) -> Result<(), ()>,
+) -> (Vec<Duration>, usize) {
     let budget = Budget::new(1024);
+    budget.set_nodes(nodes);
     let times = join_all((0..per_second * seconds).map(async |number| {
         tokio::time::sleep(Duration::from_secs(1) * number / per_second).await;
         let asked = tokio::time::Instant::now();
@@ -333,4 +343,24 @@ async fn a_block_does_not_wait_behind_a_flood_of_chunks() {
     let asked = tokio::time::Instant::now();
     budget.in_turn(CHUNK as u32, async {}).await;
     assert!(asked.elapsed() <= round, "{:?}", asked.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn among_many_nodes_a_gateway_that_is_itself_full_keeps_its_queue_short() {
+    let processor = tokio::sync::Mutex::new(());
+    let after = async |millis| {
+        tokio::time::sleep(Duration::from_millis(millis)).await;
+        Ok(())
+    };
+    let fetch = async |_| {
+        after(120).await?;
+        let _busy = processor.lock().await;
+        after(10).await
+    };
+    let (times, _) = offer_among(600, 250, 20, fetch).await;
+    assert!(times.len() >= 1950, "only {} were let in", times.len());
+    assert!(times.iter().all(|time| *time < Duration::from_millis(1500)));
+    // In a blackout half of the chunks are slow, and that is no overload.
+    let mixed = async |number| after(if number % 2 == 0 { 1500 } else { 200 }).await;
+    assert_eq!(offer_among(600, 100, 20, mixed).await.1, 0);
 }
