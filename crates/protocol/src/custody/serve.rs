@@ -148,7 +148,12 @@ impl Server {
             let is_replaced = (storage.is_full() || place.is_some_and(Neighbours::is_leaving))
                 && !storage.knows(address);
             ensure(!is_replaced || !matches!(asks, RequestKind::Read(_)), Refusal::TakesNoCopies)?;
-            return Ok(None);
+            // After a start, no failed store has shown yet that the disk is full.
+            let must_measure = matches!(asks, RequestKind::Read(_))
+                && !storage.disk_has_room
+                && !storage.knows(address)
+                && has_time(cx, storage, question, false);
+            return Ok(must_measure.then_some(Work::Measure));
         }
         // A writer that asks first hears "busy" before it has sent the bytes in vain.
         let brings = writes && !expected
@@ -312,6 +317,10 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
         }
         (RequestKind::Keep(..), Ok(_)) => noted(storage).into(),
         (RequestKind::Receipt { .. }, Ok(Done::Free(free))) => lacks(cx, storage, free),
+        (RequestKind::Read(_), Ok(Done::Free(_))) if storage.disk_has_room => {
+            absent(cx, storage, question)
+        }
+        (RequestKind::Read(_), Ok(Done::Free(_))) => Response::Refused(Refusal::TakesNoCopies),
         (_, Err(DiskError::Missing | DiskError::Corrupt)) => absent(cx, storage, question),
         (_, Err(DiskError::Full)) => Response::Refused(Refusal::Full),
         (_, Err(DiskError::Failed)) => Response::Refused(Refusal::DiskFailed),

@@ -202,6 +202,8 @@ pub struct Storage {
     stuck: bool,
     /// Whether the disk is full of copies that too few adults ahead of the node prove.
     pub lacks_proofs: bool,
+    /// Whether the disk was last measured to have room for a chunk. Other files may have filled it before this start.
+    pub disk_has_room: bool,
     /// Bytes in files that could not be deleted.
     leaked: u64,
     aside: SetAside,
@@ -476,6 +478,9 @@ impl Storage {
             }
             (Work::LoadAside, Ok(_)) if self.has_file(&address) => {}
             (Work::LoadAside, _) => result = Err(DiskError::Missing),
+            (Work::Measure, Ok(Done::Free(free))) => {
+                self.disk_has_room = *free >= footprint(cx.network.params().chunk_bytes() as u32);
+            }
             (Work::SetAside | Work::Measure | Work::Recall, _) | (_, Ok(_)) => {}
             (_, Err(error)) => {
                 self.give_up(cx.now, address, *error);

@@ -118,9 +118,8 @@ fn a_chunk_stays_readable_if_its_keepers_leave_while_the_next_are_full() {
     }
 }
 
-/// A node that has restarted no longer says that others stand in for it, so the reader stops short of those.
+/// A node that has restarted must still say that others stand in for it, or the reader stops short of those.
 #[test]
-#[should_panic(expected = "after the restart")]
 fn a_chunk_that_only_stand_ins_have_is_read_just_after_the_full_nodes_have_restarted() {
     let mut world = one_section(20, 13, 60);
     let chunk = world.stock(1, 1024)[0];
