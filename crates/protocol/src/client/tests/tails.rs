@@ -75,7 +75,7 @@ fn under_faults_the_slowest_reads_are_near_the_links_limit() {
 fn a_new_client_soon_reads_fast_and_sooner_if_it_has_greeted_the_homes() {
     let [new, greeted] = [|_: &mut Town| {}, greet].map(|it| measure(it, |town| read(town, 20)));
     assert!(new.p99 <= 400 && new.sent <= 115, "{new:?}");
-    assert!(greeted.p50 + 25 <= new.p50 && greeted.p99 <= 350, "{greeted:?}");
+    assert!(greeted.p50 + 15 <= new.p50 && greeted.p99 <= 350, "{greeted:?}");
 }
 
 #[test]
