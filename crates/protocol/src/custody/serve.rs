@@ -148,12 +148,7 @@ impl Server {
             let is_replaced = (storage.is_full() || place.is_some_and(Neighbours::is_leaving))
                 && !storage.knows(address);
             ensure(!is_replaced || !matches!(asks, RequestKind::Read(_)), Refusal::TakesNoCopies)?;
-            // After a start, no failed store has shown yet that the disk is full.
-            let must_measure = matches!(asks, RequestKind::Read(_))
-                && !storage.disk_has_room
-                && !storage.knows(address)
-                && has_time(cx, storage, question, false);
-            return Ok(must_measure.then_some(Work::Measure));
+            return Ok(may_be_full_unawares(cx, storage, question).then_some(Work::Measure));
         }
         // A writer that asks first hears "busy" before it has sent the bytes in vain.
         let brings = writes && !expected
@@ -504,6 +499,15 @@ fn is_as_small_as_a_version(copy: &Known) -> bool {
 /// The steward must read withdrawn manifests to tell what lies under them, and could undo it anyway.
 fn may_read_withdrawn(cx: &Context, from: &Origin) -> bool {
     cx.section.knows(&from.key) || from.key == cx.notices.steward_key(cx.network).key
+}
+
+/// Whether to measure the disk before telling a reader "not here". After a start, no failed store has shown
+/// yet that it is full.
+fn may_be_full_unawares(cx: &Context, storage: &Storage, question: &Question) -> bool {
+    matches!(question.asks, RequestKind::Read(_))
+        && !storage.disk_has_room
+        && !storage.knows(&question.address)
+        && has_time(cx, storage, question, false)
 }
 
 fn has_time(cx: &Context, storage: &Storage, question: &Question, brings_chunk: bool) -> bool {
