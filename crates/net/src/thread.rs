@@ -21,6 +21,8 @@ use crate::quic::buffer;
 
 /// What batching may add to a round trip, each way.
 const LONGEST_PAUSE: Duration = Duration::from_millis(4);
+/// For each awaited reply. A small read, or the last stripe of a large one, would wait for little gain.
+const PAUSE_EACH: Duration = Duration::from_millis(1);
 /// What one reply is taken to bring each second, by the kernel's count, which is about twice the packets' bytes.
 /// That is 50 Mbit/s, and few homes are faster.
 const REPLY_RATE: f64 = 12_500_000.0;
@@ -51,10 +53,10 @@ impl Batching {
     }
 }
 
-/// How long so many `calls` take to fill half of a socket's buffer, or else the longest pause.
+/// The pause for so many `calls`, in which they fill at most half of a socket's buffer.
 fn pause_for(calls: usize, buffer_bytes: usize) -> Duration {
-    LONGEST_PAUSE
-        .min(Duration::from_secs_f64(buffer_bytes as f64 / 2.0 / REPLY_RATE / calls as f64))
+    let filling = Duration::from_secs_f64(buffer_bytes as f64 / 2.0 / REPLY_RATE / calls as f64);
+    LONGEST_PAUSE.min(PAUSE_EACH * calls as u32).min(filling)
 }
 
 /// A runtime with one thread, which ends when this is dropped.
@@ -91,16 +93,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_batch_fits_the_sockets_buffer() {
+    fn a_batch_fits_the_sockets_buffer_and_a_lone_reply_hardly_waits() {
         assert_eq!(pause_for(60, 8 << 20), LONGEST_PAUSE);
-        assert_eq!(pause_for(2, 425_984), LONGEST_PAUSE);
+        assert_eq!(pause_for(4, 425_984), LONGEST_PAUSE);
+        assert_eq!(pause_for(1, 8 << 20), Duration::from_millis(1));
         assert_eq!(pause_for(60, 425_984).as_micros(), 283);
     }
 
     #[tokio::test]
     async fn a_pause_is_no_work() {
         let batching = Batching::default();
-        let (_call, thread) = (batching.begin(), Thread::start(batching.clone()).await.unwrap());
+        let _calls = [(); 4].map(|()| batching.begin());
+        let thread = Thread::start(batching.clone()).await.unwrap();
         let start = std::time::Instant::now();
         let ticks = async {
             for _ in 0..100 {
