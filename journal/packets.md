@@ -3,6 +3,8 @@
 Each of a client's transports has a thread of its own, which takes far packets in batches of a millisecond.
 That saves much of a gateway's processor time on home links. Asking peers for fewer acknowledgments saved more, but crashed nodes, and is gone again. A near path has a fixed window of 128 KiB, because iroh drops the acknowledgment of a larger burst.
 
+[Cheaper reads](cheaper-reads.md) has since made the batches longer, and the acknowledgments fewer in another way.
+
 ## Processor time
 
 **The problem.** Reading from homes took 40 processor seconds a GiB, and the same reads on loopback 6. `perf` showed why: half of the time was the
