@@ -108,7 +108,7 @@ the register's newest page, before its spares had copies. `audit` was right to f
 ### The read
 
 It came again in one seed of 30 with `World::stock`'s restart unvouched. Five stand-ins had the chunk, beyond fourteen full nodes. A node forgets at a restart that it is full, until its next store fails. So only three said "takes no copies",
-and the reader stopped short of the stand-ins. With every restart vouched, and so with no roll call, 6 seeds of 12 show it: `a_chunk_that_only_stand_ins_have_is_read_just_after…`, which is expected to fail.
+and the reader stopped short of the stand-ins. With every restart vouched, and so with no roll call, 6 seeds of 12 show it: `a_chunk_that_only_stand_ins_have_is_read_just_after…`, which was expected to fail. Since then, a node measures its disk before it first tells a reader "not here".
 So the harness hides no fault of the wait, but that scenario passes by its seed. The two scenarios of stripes and strays were again not looked into.
 
 ### What else was tried

@@ -45,8 +45,6 @@ struct State {
     bytes: usize,
     /// The newest first.
     arrivals: VecDeque<Arrival>,
-    /// When the gateway was last found full. The bound outlasts the queue, or the flood would return at once.
-    full_at: Option<Instant>,
 }
 
 struct Arrival {
@@ -87,14 +85,13 @@ impl Backlog {
 
 impl State {
     fn is_gateway_full(&self) -> bool {
-        self.full_at.is_some_and(|at| at.elapsed() < REMEMBERED.1)
-            && self.bytes as f64 > self.rate() * QUEUED.1.as_secs_f64()
-    }
-
-    /// The bytes that have lately arrived each second.
-    fn rate(&self) -> f64 {
+        let queued = self.arrivals.iter().take_while(|it| it.took > QUEUED.1).count();
+        let Some(oldest) = self.arrivals.back().filter(|_| queued >= QUEUED.0) else {
+            return false;
+        };
         let bytes: usize = self.arrivals.iter().map(|it| it.bytes).sum();
-        self.arrivals.back().map_or(0.0, |oldest| bytes as f64 / oldest.at.elapsed().as_secs_f64())
+        let rate = bytes as f64 / oldest.at.elapsed().as_secs_f64();
+        rate >= LEAST_CAPACITY && self.bytes as f64 > rate * QUEUED.1.as_secs_f64()
     }
 
     /// The bytes that arrive each second, if they arrive late.
@@ -116,10 +113,6 @@ impl UnderWay<'_> {
         let (at, mut state) = (Instant::now(), self.backlog.state());
         state.arrivals.truncate(REMEMBERED.0 - 1);
         state.arrivals.push_front(Arrival { at, bytes: self.bytes, took: at - self.began });
-        let queued = state.arrivals.iter().take_while(|it| it.took > QUEUED.1).count();
-        if queued >= QUEUED.0 && state.rate() >= LEAST_CAPACITY {
-            state.full_at = Some(at);
-        }
     }
 }
 
