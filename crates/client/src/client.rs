@@ -426,20 +426,32 @@ impl Client {
         self.look(|driver| driver.machine.stats()).await
     }
 
-    /// A ticket that names adults who have just answered, from all over the address space.
+    /// A ticket that names adults who have just answered, from all over the address space. Half of them are
+    /// abroad if so many are, so that it works while the home region is dark.
     pub async fn ticket(&self) -> Result<Ticket, Error> {
         // A section that has no quorum keeps its dead members.
-        let candidates = self.spread_of(&self.sections().await?, TICKET_CANDIDATES).await?;
+        let (sections, notices) = (self.sections().await?, self.notices().await?);
+        let mut keys_abroad = BTreeSet::new();
+        for section in &sections {
+            let abroad = section.abroad(&notices);
+            keys_abroad.extend(section.adults().filter(|it| abroad.has(it.0)).map(|it| it.1.key));
+        }
+        let (book, is_abroad) = (self.book().await?, |peer: &Peer| keys_abroad.contains(&peer.key));
+        let mut candidates = self.spread_of(&sections, TICKET_CANDIDATES).await?;
+        candidates.retain(|peer| !is_abroad(peer));
+        candidates.extend(keys_abroad.iter().take(TICKET_CANDIDATES).map(|key| book.peer(*key)));
         let answers = join_all(candidates.into_iter().map(|peer| async move {
             let call = Call { known: Tip::default(), request: custody::Request::Stock.into() };
             self.call_peer(peer.clone(), call, CANDIDATE_TIMEOUT).await.ok().map(|_| peer)
         }));
-        let peers = spread(&Vec::from_iter(answers.await.into_iter().flatten()), TICKET_PEERS);
+        let (abroad, home): (Vec<_>, Vec<_>) =
+            answers.await.into_iter().flatten().partition(is_abroad);
+        let mut peers = spread(&home, TICKET_PEERS - abroad.len().min(TICKET_PEERS / 2));
+        peers.extend(spread(&abroad, TICKET_PEERS - peers.len()));
         if peers.is_empty() {
             return Err(Error::Lookup(LookupError::NoAnswer));
         }
-        let notices = self.notices().await?.brief();
-        Ok(Ticket { genesis: self.network.genesis().clone(), peers, notices })
+        Ok(Ticket { genesis: self.network.genesis().clone(), peers, notices: notices.brief() })
     }
 
     /// At most so many adults of `sections`, evenly spread.

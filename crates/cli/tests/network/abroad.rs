@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use sectionstore_lab::{Network, Node, wait_for};
+use sectionstore_protocol::Ticket;
 use serde_json::{Value, json};
 
 use crate::shell::Shell;
@@ -47,7 +48,12 @@ fn blackout(returning_together: usize) -> Result<()> {
     }
 
     let read = |url: &str| shell.script(&format!("curl -sSfL {url}/c/sample/scan | cmp - scan"));
-    let (ticket, old) = (network.dev()?.ticket, network.dev()?.gateways.remove(0).url);
+    let (ticket, old) =
+        (shell.run("status --fresh-ticket")?, network.dev()?.gateways.remove(0).url);
+    let named = ticket.parse::<Ticket>()?.peers;
+    let is_named =
+        |node: &&Node| named.iter().any(|it| node.status().unwrap()["key"] == it.key.to_string());
+    assert_eq!((named.len(), home.iter().filter(is_named).count()), (8, 4));
     home.iter().try_for_each(|node| network.kill(node))?;
     read(&old)?;
     let late = shell
