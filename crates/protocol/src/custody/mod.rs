@@ -34,6 +34,8 @@ mod repair;
 mod room;
 mod serve;
 mod storage;
+mod uplink;
+mod verdict;
 mod vouchers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -227,6 +229,8 @@ impl Custody {
         }
         if self.storage.is_full() {
             self.drive(cx);
+        } else {
+            self.wake = earliest([self.wake, self.server.send_copies(cx, &mut self.storage)]);
         }
     }
 
@@ -517,6 +521,11 @@ impl Custody {
         self.release.leave.as_ref().is_some_and(|leave| leave.is_closed())
     }
 
+    /// Whether over a third of the section's adults are silent, and have been for under a day.
+    pub fn is_in_outage(&self, now: Time) -> bool {
+        self.repair.as_ref().is_some_and(|repair| repair.census.is_outage(now))
+    }
+
     /// The adults that this elder has itself found to answer but not store.
     pub fn refusers(&self) -> impl Iterator<Item = Address> {
         self.refusers.found_refusing()
@@ -555,6 +564,8 @@ impl Custody {
         let release_at = self.release.drive(cx, storage, place, &self.vouchers);
         let vouchers_at = place.and_then(|place| self.vouchers.drive(cx, storage, place));
         let (refusers_at, salvage_at) = (self.refusers.poll_timeout(), storage.poll_timeout());
-        self.wake = earliest([repair_at, release_at, vouchers_at, refusers_at, salvage_at]);
+        let copies_at = self.server.send_copies(cx, storage);
+        self.wake =
+            earliest([repair_at, release_at, vouchers_at, refusers_at, salvage_at, copies_at]);
     }
 }

@@ -6,17 +6,19 @@ use std::time::Duration;
 
 use super::catalog::{Catalog, Known};
 use super::flags::{Flag, Flags};
+pub use super::verdict::Neighbour;
 use crate::abroad::{Abroad, COPIES_ABROAD};
 use crate::history::{Generation, Role, State};
-use crate::io::{CallId, Context, Part};
+use crate::io::Context;
 use crate::network::HOLDERS;
-use crate::share::{Share, overlapping_adults};
-use crate::wire::Request;
+use crate::share::{Place, Share, overlapping_adults};
 use crate::wire::custody::Suspicion;
-use crate::{Address, Peer, Prefix, PublicKey, Radius, Time};
+use crate::{Address, Prefix, PublicKey, Radius, Time};
 
 /// How long an adult that is no neighbour is kept in view after someone has suspected it.
-pub const SUSPICION_LASTS: Duration = Duration::from_secs(90);
+const SUSPICION_LASTS: Duration = Duration::from_secs(90);
+/// A neighbour that has been silent for this long should have been removed.
+const OVERDUE: Duration = Duration::from_secs(60);
 /// The most suspicions in one message: one for each member of the largest section. With fewer,
 /// the dead of a section without a quorum would take them all, and nobody would hear who is full.
 pub const MAX_SUSPICIONS: usize = State::CROWDED_AT;
@@ -26,65 +28,6 @@ const LEAVER_STANDS_IN_AFTER: Duration = Duration::from_secs(40);
 /// The most leavers that another stands in for: as many as may lie. With no limit, each of many would
 /// fetch every new chunk before it had heard that the others have it.
 const FALSE_LEAVERS: usize = 3;
-
-/// An adult whose chunks and health this node tracks.
-#[derive(Clone, Debug)]
-pub struct Neighbour {
-    peer: Peer,
-    radius: Radius,
-    /// Its bit in the catalog.
-    pub flag: Flag,
-    /// Whether it may want some of the chunks that this node wants.
-    pub close: bool,
-    /// Whether it has told all that it has in the share, since that last grew.
-    pub heard: bool,
-    /// When it stopped answering.
-    pub silent_since: Option<Time>,
-    /// Whether it has been caught with a claim that it could not prove, and has proved none since.
-    pub fails_challenges: bool,
-    /// Until when it stays failing for having sent wrong bytes.
-    pub penalised_until: Time,
-    /// A claim that it has not proved when asked, while it keeps it up.
-    pub unproved: Option<Address>,
-    /// A chunk that it should hold and has long lacked, although it has room.
-    pub shirked: Option<Address>,
-    /// Whether several members say that it does not produce its chunks.
-    pub is_named: bool,
-    /// Whether it says that its disk is full. `leaving` is also only its own word.
-    pub full: bool,
-    pub leaving: bool,
-    /// The room for publishers that it has last told of, less what they have brought here since.
-    pub room: u64,
-    /// When it last passed a challenge, or came into view.
-    pub proved_at: Time,
-    suspected_at: Option<Time>,
-}
-
-impl Neighbour {
-    pub fn call(&self, cx: &mut Context, request: impl Into<Request>, timeout: Duration) -> CallId {
-        let known = cx.book.get(&self.peer.key).map(|contact| &contact.peer);
-        let peer = known.unwrap_or(&self.peer).clone();
-        cx.out.call(Part::Custody, peer, cx.section.tip(), request.into(), timeout)
-    }
-
-    pub fn answers(&self) -> bool {
-        self.silent_since.is_none()
-    }
-
-    /// Whether its copies count.
-    pub fn copies_count(&self) -> bool {
-        self.answers() && !self.fails_challenges && !self.leaving
-    }
-
-    pub fn takes_copies(&self) -> bool {
-        self.copies_count() && !self.full
-    }
-
-    /// Whether it seems usable, but may be a shirker. It then counts only for the chunks that it claims.
-    pub fn is_doubted(&self) -> bool {
-        self.takes_copies() && (self.shirked.is_some() || self.is_named)
-    }
-}
 
 #[derive(Clone, Debug)]
 pub struct Neighbours {
@@ -103,6 +46,12 @@ pub struct Neighbours {
     /// The addresses for which it is a keeper if only the usable adults are counted, within the
     /// larger of `radius` and `aim`. This is wider while it stands in for others.
     share: Share,
+    /// What is left of `share` once all newcomers are adults, if there are any.
+    settled_share: Option<Share>,
+    /// A newcomer's section and radius, and all that `share` has counted since the last hearing began.
+    heard_among: (Prefix, Radius, Vec<Place>),
+    /// How often all neighbours have had to be heard anew.
+    pub hearings: u64,
     leaving: bool,
     /// The first refresh at which it was leaving, and whether that is long ago.
     leaving_since: Option<Time>,
@@ -110,8 +59,9 @@ pub struct Neighbours {
     /// Whether it lingers where too few stay to be a chunk's holders. A liar can say that it is leaving,
     /// and only a leaver is left to stand in for it then.
     doubts_leavers: bool,
-    /// Whether a neighbour's state has changed since the last refresh.
+    /// Whether a verdict has changed since the last refresh, and whether one has changed for the worse.
     dirty: bool,
+    has_news: bool,
 }
 
 impl Neighbours {
@@ -130,11 +80,15 @@ impl Neighbours {
             aim: radius,
             assigned_share: nothing.clone(),
             share: nothing,
+            settled_share: None,
+            heard_among: (nowhere, radius, Vec::new()),
+            hearings: 0,
             leaving: false,
             leaving_since: None,
             lingers: false,
             doubts_leavers: false,
             dirty: true,
+            has_news: false,
         }
     }
 
@@ -151,6 +105,12 @@ impl Neighbours {
         self.iter().filter(|(_, neighbour)| neighbour.close && neighbour.answers())
     }
 
+    /// The silent neighbours that the elders should have removed by now.
+    pub fn overdue(&self, now: Time) -> Vec<Address> {
+        let is_overdue = |n: &Neighbour| n.silent_since.is_some_and(|since| now - since >= OVERDUE);
+        self.iter().filter(|(_, n)| is_overdue(n)).map(|(address, _)| *address).collect()
+    }
+
     /// An adult that is not in view is taken to be usable.
     pub fn is_usable(&self, adult: &Address) -> bool {
         self.get(adult).is_none_or(Neighbour::takes_copies)
@@ -164,7 +124,7 @@ impl Neighbours {
     /// Whether the neighbour's copies are ahead of this node's. Leavers count each other, or each of
     /// many would fetch the chunks of all.
     fn counts(&self, n: &Neighbour) -> bool {
-        n.copies_count() || self.leaving && n.answers() && !n.fails_challenges
+        n.copies_count() || self.leaving && n.serves()
     }
 
     /// Whether the share is worked out as if the neighbour had all its chunks.
@@ -212,19 +172,21 @@ impl Neighbours {
     /// Records something that has been found out about a neighbour.
     pub fn note(&mut self, address: &Address, change: impl FnOnce(&mut Neighbour)) {
         let Some(neighbour) = self.table.get_mut(address) else { return };
-        let state = |n: &Neighbour| (n.answers(), n.copies_count(), n.full, n.is_doubted());
-        let before = state(neighbour);
+        let before = (neighbour.verdict(), neighbour.full);
         change(neighbour);
-        self.dirty |= before != state(neighbour);
+        self.dirty |= before != (neighbour.verdict(), neighbour.full);
+        self.has_news |= neighbour.verdict() < before.0;
     }
 
     /// Takes a suspected adult into view, if it still is an adult.
     pub fn suspect(&mut self, cx: &Context, address: Address) -> bool {
-        self.admit(cx, address).map(|suspected| suspected.suspected_at = Some(cx.now)).is_some()
+        self.admit(cx, address).map(|n| n.watched_until = cx.now + SUSPICION_LASTS).is_some()
     }
 
     pub fn leave(&mut self) {
-        self.dirty |= !std::mem::replace(&mut self.leaving, true);
+        if !std::mem::replace(&mut self.leaving, true) {
+            (self.dirty, self.has_news) = (true, true);
+        }
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -275,6 +237,17 @@ impl Neighbours {
     /// All that the node may want.
     pub fn share(&self) -> &Share {
         &self.share
+    }
+
+    /// Whether the node, at this `rank`, wants `chunk` only until all newcomers are adults, and is no holder
+    /// of it while the leavers are still here.
+    pub fn is_passing(&self, chunk: &Address, known: &Known, rank: usize) -> bool {
+        let leavers = self.iter().filter(|it| {
+            let is_left_out = self.stands_in() && it.1.serves() && !self.counts(it.1);
+            is_left_out && known.claims.has(it.1.flag) && self.is_behind(chunk, *it)
+        });
+        self.settled_share.as_ref().is_some_and(|share| !share.covers(chunk))
+            && rank + leavers.count() >= HOLDERS
     }
 
     /// The node's share by the signed state alone.
@@ -371,7 +344,9 @@ impl Neighbours {
     /// Works the node's place out afresh, `with_newcomers` if they are expected to be adults soon.
     /// Says whether there is reason to ask all neighbours.
     pub fn refresh(&mut self, cx: &Context, catalog: &mut Catalog, with_newcomers: bool) -> bool {
-        let dirty = std::mem::take(&mut self.dirty);
+        self.dirty = false;
+        // The others may have to stand in for a neighbour, but need no newcomer to tell them.
+        let has_news = std::mem::take(&mut self.has_news) && self.is_adult();
         let replaced = |address: &Address, neighbour: &Neighbour| {
             !cx.section.is_adult(address) || !cx.section.is_member(address, &neighbour.peer.key)
         };
@@ -381,18 +356,20 @@ impl Neighbours {
         // of them may have fetched it meanwhile.
         let has_moved = catalog.orphans() > orphans;
         let has_forgotten = catalog.shed(&self.flags(Neighbour::copies_count));
-        let grown = self.measure(cx, with_newcomers) || has_moved || has_forgotten;
+        let (has_grown, is_unknown) = self.measure(cx, with_newcomers);
+        let is_unknown = is_unknown || has_moved || has_forgotten;
+        self.hearings += u64::from(is_unknown);
         for (address, neighbour) in &mut self.table {
             neighbour.radius = cx.section.members[address].radius;
-            neighbour.heard &= !grown;
+            neighbour.heard &= !is_unknown;
         }
         self.choose(cx, catalog);
         catalog.forget(|chunk, _| !self.share.covers(chunk));
-        grown || dirty
+        has_grown || is_unknown || has_news
     }
 
-    /// Finds the shares, and says whether the node may want more than before.
-    fn measure(&mut self, cx: &Context, with_newcomers: bool) -> bool {
+    /// Finds the shares, and says whether the node may want more than before, and whether it must hear of that.
+    fn measure(&mut self, cx: &Context, with_newcomers: bool) -> (bool, bool) {
         let own = cx.member().filter(|member| member.role == Role::Adult);
         let since = own.map(|member| member.since);
         let has_changed = std::mem::replace(&mut self.adult_since, since) != since;
@@ -408,19 +385,39 @@ impl Neighbours {
             self.doubts_leavers = self.lingers && self.is_adult() && stay.count() < HOLDERS;
         }
         self.abroad = cx.section.abroad(cx.notices);
-        let members =
-            cx.section.members.iter().filter(|(_, m)| with_newcomers || m.role == Role::Adult);
-        let others = members.map(|(address, member)| (*address, member.radius));
-        let has_all = |n| self.has_all(n);
-        let usable = others.filter(|(at, _)| !self.stands_in() || self.get(at).is_none_or(has_all));
+        let prefix = cx.section.prefix();
+        let newcomers = cx.section.members.iter().filter(|(_, it)| it.role != Role::Adult);
+        let newcomers = Vec::from_iter(newcomers.map(|(address, it)| (*address, it.radius)));
+        let mut usable = Vec::from_iter(cx.section.places());
+        usable.retain(|(at, _)| !self.stands_in() || self.get(at).is_none_or(|n| self.has_all(n)));
+        let all = [&usable[..], &newcomers].concat();
+        let mut usable = if with_newcomers { all.clone() } else { usable };
         let copies = self.copies.max(if self.doubts_leavers { HOLDERS + FALSE_LEAVERS } else { 0 });
-        let widest = (self.own, self.radius.max(self.aim));
-        let share = Share::with_abroad(widest, cx.section.prefix(), usable, copies, &self.abroad);
+        let widest = self.radius.max(self.aim);
+        let among =
+            |others| Share::with_abroad((self.own, widest), prefix, others, copies, &self.abroad);
+        let share = among(usable.clone());
+        self.settled_share = (!newcomers.is_empty()).then(|| among(all));
         self.assigned_share = Share::assigned(cx, (self.own, self.radius), self.copies);
         let before = std::mem::replace(&mut self.share, share);
         // After a promotion or a change of radius it asks everyone again. Chunks that were written
         // while it was fetching have not been offered to it, as it was not yet their keeper.
-        has_changed || self.share.may_exceed(&before)
+        let has_grown = has_changed || self.share.may_exceed(&before);
+        // A newcomer has heard of all that it would hold until more adults have gone than there are
+        // spares. If it began anew at each departure, churn could keep it waiting for ever.
+        let (section, radius, others) = &self.heard_among;
+        let is_gone = |was: &&Place| !usable.iter().any(|it| it.0 == was.0 && it.1 >= was.1);
+        let is_near = || others.iter().filter(is_gone).count() <= self.copies - HOLDERS;
+        let is_same = !has_changed && *section == prefix && widest <= *radius;
+        let is_unknown = has_grown && (self.is_adult() || !is_same || !is_near());
+        if is_unknown {
+            self.heard_among.2.clear();
+        }
+        // It forgets what has left its share, so the narrowest since then is what it knows.
+        usable.retain(|place| !self.heard_among.2.contains(place));
+        usable.append(&mut self.heard_among.2);
+        self.heard_among = (prefix, widest, if self.is_adult() { Vec::new() } else { usable });
+        (has_grown, is_unknown)
     }
 
     /// Decides who is kept in view. That can be every adult: one that is alone in its half of the
@@ -437,8 +434,7 @@ impl Neighbours {
 
         let owed = Flags::union(catalog.missing().map(|(_, known)| &known.claims));
         self.dismiss(catalog, |address, n| {
-            let suspected = n.suspected_at.is_some_and(|at| cx.now - at < SUSPICION_LASTS);
-            !(close.contains(address) || suspected || owed.has(n.flag))
+            !(close.contains(address) || cx.now < n.watched_until || owed.has(n.flag))
         });
         for address in &close {
             self.admit(cx, *address);
@@ -450,24 +446,8 @@ impl Neighbours {
         if address != self.own && !self.table.contains_key(&address) {
             let adult = cx.section.members.get(&address).filter(|m| m.role == Role::Adult)?;
             let taken = self.flags(|_| true);
-            let neighbour = Neighbour {
-                peer: cx.book.peer(adult.key),
-                flag: (0..=u16::MAX).map(Flag).find(|flag| !taken.has(*flag))?,
-                radius: adult.radius,
-                close: false,
-                heard: false,
-                silent_since: None,
-                fails_challenges: false,
-                penalised_until: cx.now,
-                unproved: None,
-                shirked: None,
-                is_named: false,
-                full: false,
-                leaving: false,
-                room: u64::MAX,
-                proved_at: cx.now,
-                suspected_at: None,
-            };
+            let flag = (0..=u16::MAX).map(Flag).find(|flag| !taken.has(*flag))?;
+            let neighbour = Neighbour::new(cx.now, cx.book.peer(adult.key), adult.radius, flag);
             self.table.insert(address, neighbour);
         }
         self.table.get_mut(&address)
@@ -476,8 +456,8 @@ impl Neighbours {
     fn dismiss(&mut self, catalog: &mut Catalog, goes: impl Fn(&Address, &Neighbour) -> bool) {
         let gone = self.table.extract_if(.., |address, neighbour| goes(address, neighbour));
         let flags = Flags::from_iter(gone.map(|(_, neighbour)| neighbour.flag));
-        if !flags.is_empty() {
-            self.dirty |= catalog.dismiss(&flags);
+        if !flags.is_empty() && catalog.dismiss(&flags) {
+            self.table.values_mut().for_each(|neighbour| neighbour.heard = false);
         }
     }
 }

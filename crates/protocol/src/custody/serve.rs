@@ -1,24 +1,23 @@
 //! Answers the requests that need the disk: reads, writes, proofs and fetches.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use super::catalog::Known;
 use super::neighbours::{Neighbour, Neighbours};
 use super::room::Watermark;
 use super::storage::{Job, Purpose, Question, RequestKind, Shown, Storage, Work};
+use super::uplink::{Uplink, Waiting};
 use super::vouchers;
 use crate::chunk::{self, Chunk, Slice, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
-use crate::history::Join;
-use crate::io::{Context, Origin};
+use crate::history::{Join, Role};
+use crate::io::{Context, Origin, Party, earliest};
 use crate::names::Version;
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::notice::Takedown;
-use crate::wire::custody::{self, MAX_PROOF_BYTES, Need};
+use crate::wire::custody::{self, MAX_PROOF_BYTES};
 use crate::wire::{Receipt, Refusal, Response};
-use crate::{Address, PublicKey, Time, codec};
+use crate::{Address, Time, codec};
 
 /// Requests that wait for the disk. More would only wait longer, and the asker has other copies.
 const MAX_JOBS: usize = 128;
@@ -28,53 +27,22 @@ const MAX_STORING_BYTES: usize = 16 << 20;
 /// answers, so a flood from strangers must not make a node look as if it refused. One is for the
 /// member itself, and one for a write that it passes on.
 const JOBS_FOR_A_MEMBER: usize = 2;
-/// Its reads of ranges count apart. A challenge needs two answers, and an extra sample may be waiting.
-const RANGES_FOR_A_MEMBER: usize = 3;
+/// Its reads of ranges count apart. One is its challenge, and one that it has given up on may still wait.
+const RANGES_FOR_A_MEMBER: usize = 2;
 /// What each source of strangers may, up to as many jobs again: a flood must leave readers some.
 const JOBS_FOR_A_SOURCE: usize = 4;
-/// How much of its upload limit a node promises to repair in advance, unless one chunk is more.
-/// Each promised chunk waits in memory, and the puller may have an idler source.
-const MAX_BACKLOG: Duration = Duration::from_secs(2);
-/// Urgency is only a member's word. So one part in so many of the limit goes to members in turn,
-/// whatever others say of their needs: to those that need a holder's copy, and to the rest.
-const IN_TURN: (u32, u32) = (4, 16);
-/// A member that has not asked for this long has no turn.
-const TURN_LASTS: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct Server {
-    members: Promises,
-    /// Strangers have their own backlog, as one can claim any urgency and need not take the copy
-    /// that it has asked for.
-    strangers: Promises,
-    /// The members that have lately asked for copies, if there is an upload limit.
-    turns: BTreeMap<PublicKey, Turn>,
+    /// For members, and for strangers, who can claim any need and need not take what they have asked for.
+    uplinks: [Uplink; 2],
     /// Whether readers would wait in vain for a list of takedowns.
     pub list_is_nowhere: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Promises {
-    upload: Option<u64>,
-    /// When the upload limit will have let through the copies promised so far.
-    backlog_ends: Time,
-    /// The most pressing need of late, and until when it goes before the others.
-    most_urgent: (Need, Time),
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Turn {
-    asked_at: Time,
-    is_spare: bool,
-    /// Since when it has waited for a copy that its need does not get it.
-    waits_since: Time,
-}
-
 impl Server {
     pub fn new(upload: Option<u64>) -> Self {
-        let never = Time::default();
-        let none = Promises { upload, backlog_ends: never, most_urgent: (Need::Spare, never) };
-        Self { members: none, strangers: none, turns: BTreeMap::new(), list_is_nowhere: false }
+        Self { uplinks: [upload; 2].map(Uplink::new), list_is_nowhere: false }
     }
 
     /// Answers at once, or gives the disk work. `place` is none while the node is no member.
@@ -85,16 +53,38 @@ impl Server {
         place: Option<&Neighbours>,
         question: Question,
     ) {
-        match self.work_for(cx, storage, place, &question) {
-            Ok(Some(work)) => storage.submit(cx, question.address, work, Purpose::Answer(question)),
-            Ok(None) => cx.out.reply(question.id, absent(cx, storage, &question)),
-            Err(refusal) => cx.out.reply(question.id, Response::Refused(refusal)),
+        let work = self.work_for(cx, storage, place, &question);
+        let (Ok(Some(_)), &RequestKind::Copy(need)) = (&work, &question.asks) else {
+            return begin(cx, storage, question, work);
+        };
+        let asker = cx.section.member_with(&question.from.key);
+        let newcomer = asker.filter(|(_, member)| member.role == Role::Newcomer);
+        let rank = (need, newcomer.map(|(address, member)| (member.since, *address)));
+        let len = storage.catalog.get(&question.address).map_or(0, |known| known.len);
+        let (id, party) = (question.id, Party::of(cx.section, question.from));
+        let uplink = &mut self.uplinks[usize::from(matches!(party, Party::Stranger(_)))];
+        if !uplink.push(Waiting { question, party, rank, len, since: cx.now }) {
+            cx.out.reply(id, Response::Refused(Refusal::Busy));
         }
+    }
+
+    /// Sends the copies that the link has room for, and says when to come back.
+    pub fn send_copies(&mut self, cx: &mut Context, storage: &mut Storage) -> Option<Time> {
+        let now = cx.now;
+        while let Some(question) = self.uplinks.iter_mut().find_map(|uplink| uplink.pop(now)) {
+            // The chunk may have been deleted or withdrawn meanwhile.
+            let work = self.work_for(cx, storage, None, &question);
+            begin(cx, storage, question, work);
+        }
+        for question in self.uplinks.iter_mut().flat_map(|uplink| uplink.take_overdue(now)) {
+            cx.out.reply(question.id, Response::Refused(Refusal::Busy));
+        }
+        earliest(self.uplinks.iter().map(|uplink| uplink.poll_timeout(now)))
     }
 
     /// None if the chunk is needed and not here.
     fn work_for(
-        &mut self,
+        &self,
         cx: &Context,
         storage: &mut Storage,
         place: Option<&Neighbours>,
@@ -174,7 +164,7 @@ impl Server {
                 admit_new(cx, storage, place, from, (address, chunk))?;
                 Work::Store(Chunk::clone(chunk))
             }
-            RequestKind::Stamp => Work::Check,
+            RequestKind::Stamp | RequestKind::Copy(_) => Work::Check,
             RequestKind::LostStamp => Work::Recall,
             RequestKind::Keep(..) if expected => Work::Check,
             RequestKind::Keep(chunk, shown) => {
@@ -199,79 +189,20 @@ impl Server {
                 }
                 Work::Store(Chunk::clone(chunk))
             }
-            RequestKind::Copy(need) => {
-                let len = storage.catalog.get(address).map_or(0, |known| known.len);
-                let is_promised = if cx.section.knows(&from.key) {
-                    let max_len = cx.network.params().chunk_bytes() as u32;
-                    self.promise_member(cx.now, from.key, (len, max_len), *need)
-                } else {
-                    self.strangers.promise(cx.now, len, *need)
-                };
-                ensure(is_promised, Refusal::Busy)?;
-                Work::Check
-            }
         }))
-    }
-
-    /// Whether to send a member a copy now, for its need or because it is its turn. Every copy
-    /// uses up waiting, so those that are served for their need take no turns.
-    ///
-    /// A member waits for a turn before it has it, and for as long as this copy and this need call
-    /// for. So it gains nothing by having asked for another.
-    fn promise_member(
-        &mut self,
-        now: Time,
-        member: PublicKey,
-        (len, max_len): (u32, u32),
-        need: Need,
-    ) -> bool {
-        let times = self.members.times(len).zip(self.members.times(max_len));
-        let Some(((sending, longest), (_, longest_of_all))) = times else { return true };
-        self.turns.retain(|_, turn| now - turn.asked_at < TURN_LASTS);
-        let is_spare = need == Need::Spare;
-        let others =
-            self.turns.iter().filter(|(key, it)| **key != member && it.is_spare == is_spare);
-        let parts = if is_spare { IN_TURN.1 } else { IN_TURN.0 };
-        let wait = sending * parts * (1 + others.count() as u32);
-        let since = self.turns.get(&member).map_or(now, |before| before.waits_since);
-        // A turn must get past the longest backlog that another's need can keep up.
-        let is_promised = self.members.promise(now, len, need)
-            || since + wait <= now && self.members.add(now, sending, 2 * longest_of_all);
-        // It may catch up on a little, as it asks for small chunks less often than they are due.
-        let next = (since + wait).clamp(Time(now.0.saturating_sub(longest)), now);
-        let waits_since = if is_promised { next } else { since };
-        self.turns.insert(member, Turn { asked_at: now, is_spare, waits_since });
-        is_promised
     }
 }
 
-impl Promises {
-    /// Whether to send a copy now. The nodes that fetch do not know of each other, so the sender
-    /// ranks them. While someone has lately asked for a chunk with fewer copies, this one is sent
-    /// only if the uplink would otherwise be idle.
-    fn promise(&mut self, now: Time, len: u32, need: Need) -> bool {
-        let Some((sending, longest)) = self.times(len) else { return true };
-        let outranked = need > self.most_urgent.0 && now < self.most_urgent.1;
-        if !outranked {
-            self.most_urgent = (need, now + 2 * longest);
-        }
-        self.add(now, sending, if outranked { Duration::ZERO } else { longest })
-    }
-
-    /// How long a chunk takes to send, and the longest backlog behind which it is promised. None
-    /// if there is no limit.
-    fn times(&self, len: u32) -> Option<(Duration, Duration)> {
-        let sending = Duration::from_micros(u64::from(len) * 1_000_000 / self.upload?.max(1));
-        Some((sending, MAX_BACKLOG.max(sending)))
-    }
-
-    /// Adds to the backlog, unless that is over `longest`.
-    fn add(&mut self, now: Time, sending: Duration, longest: Duration) -> bool {
-        let affordable = self.backlog_ends - now <= longest;
-        if affordable {
-            self.backlog_ends = self.backlog_ends.max(now) + sending;
-        }
-        affordable
+fn begin(
+    cx: &mut Context,
+    storage: &mut Storage,
+    question: Question,
+    work: Result<Option<Work>, Refusal>,
+) {
+    match work {
+        Ok(Some(work)) => storage.submit(cx, question.address, work, Purpose::Answer(question)),
+        Ok(None) => cx.out.reply(question.id, absent(cx, storage, &question)),
+        Err(refusal) => cx.out.reply(question.id, Response::Refused(refusal)),
     }
 }
 
@@ -558,40 +489,5 @@ mod tests {
             matches!(lacks(cx, &storage, u64::MAX), Response::Lacks { makes_room: true, .. })
         };
         assert!(makes_room(96) && !makes_room(100));
-    }
-
-    /// When the member that makes these requests first gets a copy. Another asks for the largest
-    /// chunk, which takes 20 s, as if it were the last copy.
-    fn first_turn(request: impl Fn(u64) -> (u32, Need)) -> Option<u64> {
-        let (mut server, max_len) = (Server::new(Some(1000)), 20_000);
-        let [liar, member] = [0, 1].map(|number| key("node", number).public());
-        (0..3600).find(|second| {
-            let (now, (len, need)) = (Time(Duration::from_secs(*second)), request(*second));
-            server.promise_member(now, liar, (max_len, max_len), Need::Urgent { copies: 0 });
-            server.promise_member(now, member, (len, max_len), need)
-        })
-    }
-
-    #[test]
-    fn a_turn_comes_by_what_a_member_asks_for_now() {
-        let (urgent, spare) = ((1000, Need::Urgent { copies: 4 }), (20_000, Need::Spare));
-        assert_eq!(first_turn(|_| urgent), Some(8));
-        assert_eq!(first_turn(|_| spare), Some(320));
-        assert_eq!(first_turn(|second| if second < 30 { spare } else { urgent }), Some(30));
-        assert_eq!(first_turn(|second| if second < 5 { urgent } else { spare }), Some(320));
-    }
-
-    #[test]
-    fn while_last_copies_are_asked_for_others_are_sent_only_over_an_idle_link() {
-        // Each chunk takes half a second.
-        let mut promises = Server::new(Some(2000)).members;
-        let mut ask = |millis, copies| {
-            let now = Time::default() + Duration::from_millis(millis);
-            promises.promise(now, 1000, Need::Urgent { copies })
-        };
-        assert!(ask(0, 4) && ask(0, 4) && ask(0, 1));
-        assert!(!ask(0, 4) && !ask(1400, 2) && ask(1400, 1));
-        assert!(ask(2000, 4) && !ask(2000, 4));
-        assert!(ask(6000, 4) && ask(6000, 4), "the last copies have long gone");
     }
 }

@@ -18,6 +18,8 @@ pub const MAX_BROUGHT: usize = PAGE / 2;
 /// The time to allow for each address in a list, which may get a kilobyte a second of a slow
 /// and busy link.
 pub(crate) const TIME_TO_LIST: Duration = Duration::from_millis(40);
+/// How long a [`Request::Fetch`] may wait for its source's link, before it is refused as busy.
+pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(3);
 /// The longest range that a node proves.
 pub const MAX_PROOF_BYTES: u32 = 16 * 1024;
 
@@ -88,6 +90,8 @@ pub enum Need {
     },
     /// For a spare or a newcomer.
     Spare,
+    /// For a spare that newcomers are about to displace. Protocol 4 lacks it.
+    Passing,
 }
 
 impl Request {
@@ -101,9 +105,7 @@ impl Request {
             Self::ListShare { .. } | Self::Offer { .. } | Self::Has { .. } => Priority::Urgent,
             Self::Misses { .. } | Self::StoreVouched { .. } => Priority::Urgent,
             Self::Fetch { need: Need::Urgent { .. }, .. } | Self::Store { .. } => Priority::Urgent,
-            Self::Fetch { need: Need::Spare, .. } | Self::List { .. } | Self::Lost { .. } => {
-                Priority::Spare
-            }
+            Self::Fetch { .. } | Self::List { .. } | Self::Lost { .. } => Priority::Spare,
             Self::Prove { .. } | Self::Stamp { .. } | Self::LostStamp { .. } => Priority::Scrub,
             Self::Vouch { .. } | Self::Bringers => Priority::Scrub,
         }

@@ -24,14 +24,17 @@ pub trait Versioned: Serialize + DeserializeOwned {
 
 impl Versioned for Call {
     fn encode_in(&self, protocol: u32) -> Vec<u8> {
-        use custody::Request::{Compare, ListShare};
+        use custody::Request::{Compare, Fetch, ListShare};
         if protocol >= 5 {
             return codec::encode(self);
         }
         let mut call = self.clone();
-        if let Request::Custody(Compare { share, .. } | ListShare { share, .. }) = &mut call.request
-        {
-            share.leave_out_abroad();
+        match &mut call.request {
+            Request::Custody(Compare { share, .. } | ListShare { share, .. }) => {
+                share.leave_out_abroad();
+            }
+            Request::Custody(Fetch { need, .. }) => *need = custody::Need::Spare.min(*need),
+            _ => {}
         }
         codec::encode(&call)
     }

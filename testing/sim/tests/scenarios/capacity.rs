@@ -508,7 +508,7 @@ enum Evasion {
     DeliverAndProve,
 }
 
-/// Denies having the chunks that it has offered, but never 32 times in a row, so it is still believed.
+/// Denies having the chunks that it has offered, but never 32 times in a row.
 struct Evader {
     evasion: Evasion,
     withheld: BTreeMap<Address, Chunk>,
@@ -562,9 +562,8 @@ fn four_neighbours_that_say_busy_once_in_32_answers_do_not_keep_a_newcomer_waiti
     }
 }
 
-/// P39. Liars that only deliver succeed on about one seed in 200, and far more often if they also prove.
+/// If a delivery wiped out their denials, they would succeed on one seed in 200, and often if they also prove.
 #[test]
-#[should_panic(expected = "still a newcomer after five minutes")]
 fn four_neighbours_that_deliver_once_in_32_answers_do_not_keep_a_newcomer_waiting() {
     let mut runs = vec![(207, Evasion::Deliver)];
     runs.extend((49..61).map(|seed| (seed, Evasion::DeliverAndProve)));

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::disk::DiskOp;
-use sectionstore_protocol::wire::custody::Request;
+use sectionstore_protocol::wire::Response;
+use sectionstore_protocol::wire::custody::{self, Request};
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::liar::{Corrupter, Pretender};
 use sectionstore_sim::{Envelope, Fate, HostId, Kind, Setup, World, secs};
@@ -174,6 +175,13 @@ fn assert_the_last_spare_deletes(dead: usize) {
         world.run_for(secs(90));
     }
     let keepers = &order[dead..dead + 7];
+    // So many dead are an outage, in which the spares fetch nothing.
+    let fetch = Request::Fetch { address: chunk, need: custody::Need::Spare };
+    let copy = world.ask(keepers[0], fetch.into()).unwrap().response;
+    let Response::Custody(custody::Response::Chunk(copy)) = copy else { panic!("{copy:?}") };
+    let store = Request::Store { address: chunk, chunk: copy, join: None };
+    keepers[5..].iter().for_each(|spare| _ = world.ask(*spare, store.clone().into()).unwrap());
+    world.run_for(secs(90));
     assert!(keepers.iter().all(|node| world.disk(*node).has(&chunk)), "the scenario needs this");
 
     world.set_capacity(keepers[6], footprint(1000) - 1);

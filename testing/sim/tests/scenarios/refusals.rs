@@ -569,9 +569,16 @@ enum Withholder {
     AnswersEveryThird(u32),
     /// It answers only for the chunks that it has been asked to list one by one.
     AnswersOnceAsked(BTreeSet<Prefix>),
+    ServesMembers,
 }
 
 impl Liar for Withholder {
+    fn hear(&mut self, cx: &mut Lies, from: PublicKey, message: &Message) -> Option<Reply> {
+        let is_read = matches!(message.request()?, Request::Read { .. });
+        (matches!(self, Self::ServesMembers) && is_read && !cx.section?.knows(&from))
+            .then(|| Reply { tip: cx.tip(), response: Response::Absent })
+    }
+
     fn reply(&mut self, _: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
         let answers = match (self, request) {
             (Self::AnswersEveryThird(reads), Request::Read { .. }) => {
@@ -614,7 +621,7 @@ fn is_withholder_stood_in_for(seed: u32, liar: Withholder, seconds: usize) -> bo
     })
 }
 
-/// The second read of a challenge is sent four times, and one answer must not be enough.
+/// One answer must not make up for a missed challenge.
 #[test]
 fn a_holder_that_ignores_two_reads_in_three_is_stood_in_for() {
     for seed in 0..8 {
@@ -622,9 +629,16 @@ fn a_holder_that_ignores_two_reads_in_three_is_stood_in_for() {
     }
 }
 
-/// The second read of a challenge follows a listing of that one chunk, which no reader asks for.
+/// Open: journal/bug-holder-answers-only-challenges.md. A challenge comes from a member's key.
 #[test]
 #[should_panic(expected = "nobody stands in for it")]
+fn a_holder_that_serves_only_members_is_stood_in_for() {
+    let liar = Withholder::ServesMembers;
+    assert!(is_withholder_stood_in_for(0, liar, 180), "nobody stands in for it");
+}
+
+/// No question that a reader would not ask may give a challenge away.
+#[test]
 fn a_holder_that_answers_only_challenges_is_stood_in_for() {
     for seed in 0..8 {
         let liar = Withholder::AnswersOnceAsked(BTreeSet::new());

@@ -1,7 +1,7 @@
 //! Making copies again, and deleting them.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use sectionstore_protocol::custody::Limits;
@@ -469,15 +469,23 @@ fn a_spare_that_is_late_causes_no_challenge() {
     world.stock(100, 1024);
     let is_spare = |e: &Envelope| e.is_fetch() && e.priority == Priority::Spare;
     let (spares, _) = (world.record(is_spare), world.drop_messages(is_spare));
-    let suspicions = world.record(|e| match e.message.custody() {
-        Some(custody::Request::ListShare { prefix, .. }) => prefix.depth() == Prefix::MAX_DEPTH,
-        _ => false,
-    });
+    let reads = world.record(|e| e.kind == Kind::Read);
     let lost = adults(&world)[0];
     remove(&mut world, &[lost]);
     world.run_for(secs(120));
-    assert!(spares.count() > 10);
-    assert_eq!(suspicions.count(), 0, "sources are challenged for spares");
+    let subject = |e: Envelope| match e.message.request()? {
+        Request::Read { address, .. }
+        | Request::Custody(custody::Request::Fetch { address, .. }) => {
+            Some((e.from, e.to, *address))
+        }
+        _ => None,
+    };
+    let [late, read] =
+        [spares, reads].map(|it| BTreeSet::from_iter(it.take().into_iter().filter_map(subject)));
+    assert!(late.len() > 10);
+    // A routine challenge picks any of the source's chunks, and so now and then a late one.
+    let challenged = late.intersection(&read).count();
+    assert!(challenged * 10 < late.len(), "{challenged} of {} spares draw a challenge", late.len());
 }
 
 /// A section with the default spares and chunks of 16 KiB, in which every uplink carries 10 KB/s.

@@ -22,9 +22,6 @@ const ROUND_EVERY: Duration = Duration::from_secs(20);
 /// Finding that it fails takes half a minute more. That leaves half of the promised three minutes
 /// for others to fetch its chunks.
 const PROOF_LASTS: Duration = Duration::from_secs(50);
-/// A neighbour that has been silent for this long should have been removed, so those who watch it
-/// on the ring may be keeping quiet. Each anti-entropy round then tells an elder, who passes it on.
-const OVERDUE: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub struct AntiEntropy {
@@ -50,7 +47,7 @@ impl AntiEntropy {
     }
 
     /// First the neighbour of this round, as the connection is open, or else any that claims a
-    /// chunk. Then those that have failed to prove a claim, and those for which this node is one of
+    /// chunk. Then those that have missed a challenge or are named, and those for which this node is one of
     /// the four nearest.
     pub fn whom_to_challenge(
         &self,
@@ -69,8 +66,7 @@ impl AntiEntropy {
         let this_turn = self.last.filter(|address| claimants.contains(address));
         let first = this_turn.or_else(|| nonces.rng().choice(claimants));
         let answering = neighbours.iter().filter(|(_, neighbour)| neighbour.answers());
-        let suspected =
-            answering.filter(|(_, n)| n.fails_challenges || n.unproved.is_some()).map(|(a, _)| *a);
+        let suspected = answering.filter(|(_, n)| n.misses > 0 || n.is_named).map(|(a, _)| *a);
         first.into_iter().chain(suspected).chain(due_for_challenge(cx, neighbours, &sets)).collect()
     }
 }
@@ -98,12 +94,10 @@ fn due_for_challenge(
     due.filter(is_challenger).map(|(address, _)| *address).collect()
 }
 
-/// Tells an elder of the neighbours that are [`OVERDUE`]. Not if several are: then the quorum is
-/// lost or this node is starved, and dialling the elders would only add to that.
+/// Tells an elder of the overdue neighbours, as those who watch them on the ring may be keeping quiet. Not
+/// if several are: then the quorum is lost or this node is starved, and dialling would only add to that.
 pub fn report_overdue(cx: &mut Context, neighbours: &Neighbours, nonces: &mut Nonces) {
-    let silent = neighbours.iter().filter_map(|(a, n)| Some((*a, n.silent_since?)));
-    let overdue = silent.filter(|(_, since)| cx.now - *since >= OVERDUE).map(|(a, _)| a);
-    let overdue = Vec::from_iter(overdue);
+    let overdue = neighbours.overdue(cx.now);
     if (1..RECEIPTS).contains(&overdue.len())
         && let Some(seat) = nonces.rng().choice(&cx.section.authority.seats)
         && seat.address != cx.address

@@ -22,7 +22,7 @@ use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::custody::storage::{Purpose, Storage, Work};
 use crate::io::{CallError, CallId, CallResult, Context, said};
 use crate::network::{HOLDERS, RECEIPTS};
-use crate::wire::custody::{Need, Request, Response};
+use crate::wire::custody::{LONGEST_HOLD, Need, Request, Response};
 use crate::wire::{self, Refusal};
 use crate::{Address, Params, Time};
 
@@ -41,12 +41,11 @@ const BRIEFEST: Duration = Duration::from_secs(5);
 const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(3));
 /// After a large drop, many nodes want spares from the few sources that are busy with holders' copies, and
 /// even refusing them takes a slow uplink. So the rest for spares doubles with each refusal, up to this.
-/// It is well within the time for which a source keeps a member's turn.
 const LONGEST_SPARE_REST: Duration = Duration::from_secs(16);
 /// A source that has been asked for this long, and has delivered nothing, is stalled.
 const STALLED_AFTER: Duration = Duration::from_secs(60);
-/// A source that has denied so many of its claims in a row is not believed until it answers otherwise.
-/// Challenges do not settle that, as it is cleared whenever it proves a true claim.
+/// A source is not believed while it has denied so many more of its claims than it has delivered.
+/// Challenges do not settle that, as it may serve those.
 const DENIALS: u32 = 32;
 /// The time for a hedged request, and between two. A link on which a transfer takes longer is slow,
 /// and gets none.
@@ -61,6 +60,8 @@ const LONGEST_DISK_REST: u32 = 10;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Group {
     spare: bool,
+    /// Whether newcomers are about to take them over.
+    passing: bool,
     /// Whether they are spares that wait for the copies abroad.
     gives_way: bool,
     /// How many neighbours whose copies count have these chunks. It is zero if the only sources
@@ -86,12 +87,16 @@ struct ChunkFetch {
     is_hedge: bool,
 }
 
-/// A source that has been too busy for spares since it last sent one.
+/// How a neighbour has done as a source.
 #[derive(Clone, Copy, Debug, Default)]
-struct SpareRest {
-    length: Duration,
-    /// None once it may be asked again, for one spare at a time.
-    until: Option<Time>,
+struct Source {
+    /// Until when it is asked for nothing, and for no spares.
+    rests_until: [Time; 2],
+    /// Its last rest for spares, if it has sent none since. It is then asked for one at a time.
+    spare_rest: Duration,
+    /// When it was first asked, since it last delivered.
+    owes_since: Option<Time>,
+    denials: u32,
 }
 
 /// What is left to fetch, as of the last plan.
@@ -119,16 +124,13 @@ pub struct Fetcher {
     transfers: BTreeMap<CallId, ChunkFetch>,
     storing: BTreeSet<Address>,
     max_transfers: usize,
+    /// As of the last plan. A spare whose transfer fails goes back into the queue regardless.
+    takes_spares: bool,
     /// How long a transfer takes, smoothed.
     usual: Duration,
-    resting: BTreeMap<Address, Time>,
-    spare_rests: BTreeMap<Address, SpareRest>,
-    /// When each source was first asked, since it last delivered.
-    owing: BTreeMap<Address, Time>,
+    sources: BTreeMap<Address, Source>,
     /// The sources that were stalled at the last [`Self::prune`].
     stalled: Flags,
-    /// How many fetches in a row each source has answered with "missing".
-    denials: BTreeMap<Address, u32>,
     chunk_bytes: u64,
     paused_until: Option<Time>,
     /// Pauses since the disk last stored a chunk.
@@ -149,11 +151,9 @@ impl Fetcher {
             storing: BTreeSet::new(),
             max_transfers: (IN_FLIGHT.0 / params.chunk_bytes()).clamp(IN_FLIGHT.1, IN_FLIGHT.2),
             usual: Duration::from_secs((params.chunk_bytes() * WINDOW) as u64 / rate.max(1)),
-            resting: BTreeMap::new(),
-            spare_rests: BTreeMap::new(),
-            owing: BTreeMap::new(),
+            takes_spares: false,
+            sources: BTreeMap::new(),
             stalled: Flags::default(),
-            denials: BTreeMap::new(),
             chunk_bytes: params.chunk_bytes() as u64,
             paused_until: None,
             pauses: 0,
@@ -186,20 +186,23 @@ impl Fetcher {
         let (sound, answering) =
             (neighbours.flags(Neighbour::copies_count), neighbours.flags(Neighbour::answers));
         // A leaver's copies do not count, but it is a good source, and may be the only one that sends.
-        let willing = neighbours.flags(|n| n.answers() && !n.fails_challenges);
+        let willing = neighbours.flags(Neighbour::serves);
         let (wants, room) = (neighbours.wants(), storage.room());
         let can_wait = neighbours.can_wait();
         let under_way: BTreeSet<_> = self.transfers.values().map(|t| t.chunk).collect();
         let denying = neighbours.iter().filter(|(source, _)| self.is_denying(source));
         let denying = Flags::from_iter(denying.map(|(_, source)| source.flag));
         self.queue.clear();
-        self.shortfall = Shortfall::default();
+        (self.shortfall, self.takes_spares) = (Shortfall::default(), spares);
         for (chunk, known) in storage.catalog.missing() {
             let Some(rank) = wants(chunk, known) else { continue };
             let (spare, copies) = (rank >= HOLDERS, copies_in(&known.claims.among(&sound)));
             let room = if spare { room.for_spares() } else { room.free() };
             let fits = footprint(self.len(known) as u32) <= room;
-            if spare && !(spares && fits) {
+            let passing = neighbours.is_passing(chunk, known, rank);
+            if passing && !neighbours.is_adult() {
+                continue;
+            } else if spare && !(spares && fits) {
                 self.shortfall.owed += u64::from(copies > 0 && fits);
                 continue;
             }
@@ -207,7 +210,8 @@ impl Fetcher {
             self.shortfall.short += u64::from(usize::from(copies) < HOLDERS);
             let sources = known.claims.among(if copies > 0 { &willing } else { &answering });
             let are_few = usize::from(copies) < RECEIPTS;
-            let is_unbacked = are_few && sources.without(&self.stalled).is_empty()
+            let is_unbacked = sources.count() < RECEIPTS
+                && sources.without(&self.stalled).is_empty()
                 || sources.without(&denying).is_empty();
             let copies = if is_unbacked { 0 } else { copies };
             self.shortfall.owed += u64::from(copies > 0 && fits);
@@ -220,9 +224,9 @@ impl Fetcher {
                 self.shortfall.lacks_room_to_grow |=
                     copies > 0 && neighbours.is_growing_into(chunk);
             } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
-                let (as_holder, spare) = (!spare, spare || can_wait(chunk, known));
+                let (as_holder, spare) = (!spare, spare || passing || can_wait(chunk, known));
                 let gives_way = !as_holder && neighbours.share().rank_abroad(chunk).is_none();
-                let group = Group { spare, gives_way, copies, sources, as_holder };
+                let group = Group { spare, passing, gives_way, copies, sources, as_holder };
                 self.queue.entry(group).or_default().push(*chunk);
             }
         }
@@ -234,7 +238,7 @@ impl Fetcher {
     }
 
     fn is_denying(&self, source: &Address) -> bool {
-        self.denials.get(source) >= Some(&DENIALS)
+        self.sources.get(source).is_some_and(|source| source.denials >= DENIALS)
     }
 
     /// The length of a missing chunk, whatever a liar says of it.
@@ -248,7 +252,8 @@ impl Fetcher {
         let (wants, can_wait) = (neighbours.wants(), neighbours.can_wait());
         let is_urgent = |chunk| {
             catalog.get(&chunk).is_some_and(|known| {
-                wants(&chunk, known).is_some_and(|rank| rank < HOLDERS) && !can_wait(&chunk, known)
+                let holds = |rank| rank < HOLDERS && !neighbours.is_passing(&chunk, known, rank);
+                wants(&chunk, known).is_some_and(holds) && !can_wait(&chunk, known)
             })
         };
         let lost =
@@ -258,28 +263,22 @@ impl Fetcher {
         };
         self.transfers.extract_if(.., |_, t| ends(t)).for_each(|(id, _)| cx.out.cancel(id));
         self.queue.clear();
-        self.spare_rests.retain(|source, _| neighbours.get(source).is_some());
-        self.owing.retain(|source, _| neighbours.get(source).is_some());
-        self.denials.retain(|source, _| neighbours.get(source).is_some());
-        let stalled = self.owing.iter().filter(|(_, since)| cx.now - **since >= STALLED_AFTER);
-        let stalled = stalled.filter_map(|(source, _)| neighbours.get(source));
-        self.stalled = stalled.map(|source| source.flag).collect();
+        self.sources.retain(|source, _| neighbours.get(source).is_some());
+        let is_stalled = |it: &Source| it.owes_since.is_some_and(|at| cx.now - at >= STALLED_AFTER);
+        let stalled = self.sources.iter().filter(|(_, source)| is_stalled(source));
+        self.stalled = stalled.filter_map(|(source, _)| neighbours.flag(source)).collect();
     }
 
-    pub fn poll_timeout(&self) -> Option<Time> {
-        let for_spares = self.spare_rests.values().filter_map(|rest| rest.until);
-        self.resting.values().copied().chain(for_spares).chain(self.paused_until).min()
+    pub fn poll_timeout(&self, now: Time) -> Option<Time> {
+        let rests = self.sources.values().flat_map(|source| source.rests_until);
+        rests.filter(|until| now < *until).chain(self.paused_until).min()
     }
 
     /// Starts as many transfers as the limits allow.
     pub fn pump(&mut self, cx: &mut Context, storage: &Storage, neighbours: &Neighbours) {
-        self.resting.retain(|_, until| *until > cx.now);
-        for rest in self.spare_rests.values_mut() {
-            rest.until.take_if(|until| *until <= cx.now);
-        }
         self.paused_until.take_if(|until| *until <= cx.now);
         while self.paused_until.is_none()
-            && let Some((group, source, neighbour)) = self.next(neighbours)
+            && let Some((group, source, neighbour)) = self.next(cx.now, neighbours)
         {
             let chunks = self.queue.get_mut(&group).expect("it was just found");
             let address = chunks.pop().expect("no group is empty");
@@ -311,8 +310,10 @@ impl Fetcher {
         // would then get ahead of those.
         let urgent = Need::Urgent { copies: copies_in(&group.sources) };
         let need = if group.spare || !all.is_adult() { Need::Spare } else { urgent };
-        self.owing.entry(source).or_insert(cx.now);
-        self.transfers.insert(to.call(cx, Request::Fetch { address, need }, timeout), transfer);
+        let need = if group.passing { Need::Passing } else { need };
+        self.sources.entry(source).or_default().owes_since.get_or_insert(cx.now);
+        let call = to.call(cx, Request::Fetch { address, need }, timeout + LONGEST_HOLD);
+        self.transfers.insert(call, transfer);
     }
 
     /// Asks once more for the holder's chunk that has been on its way longest, of each source in turn.
@@ -343,7 +344,11 @@ impl Fetcher {
     }
 
     /// The most pressing group that has a source with time to spare, and the least busy such source.
-    fn next<'a>(&self, neighbours: &'a Neighbours) -> Option<(Group, Address, &'a Neighbour)> {
+    fn next<'a>(
+        &self,
+        now: Time,
+        neighbours: &'a Neighbours,
+    ) -> Option<(Group, Address, &'a Neighbour)> {
         // Spares may wait long on a busy link, so they never take a place that a holder's copy needs.
         // But the sources of those may be lying, so no other source waits for them. Nor does a single
         // one, which has places enough.
@@ -353,6 +358,7 @@ impl Fetcher {
         let in_flight = self.transfers.len() + self.storing.len();
         let has_spare = self.transfers.values().any(|transfer| transfer.group.spare);
         let affordable = |group: &&Group| match (self.pauses, group.spare) {
+            _ if !group.as_holder && !self.takes_spares => false,
             (1.., _) => in_flight == 0,
             (0, true) => in_flight < self.max_transfers * 2 / 3 || !has_spare,
             (0, false) => in_flight < self.max_transfers,
@@ -363,9 +369,10 @@ impl Fetcher {
                 from.filter(|transfer| transfer.group.spare <= group.spare).count()
             };
             let rests = |source: &Address| {
-                let rest = self.spare_rests.get(source).filter(|_| group.spare);
-                self.resting.contains_key(source)
-                    || rest.is_some_and(|rest| rest.until.is_some() || load(source) > 0)
+                self.sources.get(source).is_some_and(|it| {
+                    let is_tried = !it.spare_rest.is_zero() && load(source) > 0;
+                    now < it.rests_until[0] || group.spare && (now < it.rests_until[1] || is_tried)
+                })
             };
             let sources = neighbours.iter().filter(|(address, neighbour)| {
                 group.sources.has(neighbour.flag)
@@ -396,15 +403,16 @@ impl Fetcher {
         };
         // A machine that has slept must not take that for the speed of its sources.
         let took = (cx.now - began).min(timeout);
-        let denials = self.denials.remove(&source).unwrap_or(0);
+        let busy_rest = REST.0.max(self.usual / 8);
+        let record = self.sources.entry(source).or_default();
         let (rest, outcome) = match said(result) {
             Ok(wire::Response::Custody(Response::Chunk(chunk)))
                 if chunk.verify(cx.network, address).is_ok() =>
             {
                 self.usual = (self.usual * 7 + took) / 8;
-                self.owing.remove(&source);
+                (record.owes_since, record.denials) = (None, record.denials.saturating_sub(1));
                 if group.spare {
-                    self.spare_rests.remove(&source);
+                    (record.spare_rest, record.rests_until[1]) = Default::default();
                 }
                 if is_hedge {
                     self.give_up_old_transfers(cx);
@@ -421,13 +429,13 @@ impl Fetcher {
             // The first request is still open, and its end says what to make of its source.
             _ if is_hedge => return Ok(()),
             Ok(wire::Response::Refused(Refusal::Busy)) if group.spare => {
-                self.rest_for_spares(cx.now, source);
+                record.rest_for_spares(cx.now, busy_rest);
                 self.queue.entry(group).or_default().push(address);
                 return Ok(());
             }
-            Ok(wire::Response::Refused(Refusal::Busy)) => (self.busy_rest(), Ok(())),
+            Ok(wire::Response::Refused(Refusal::Busy)) => (busy_rest, Ok(())),
             Ok(wire::Response::Custody(Response::Missing)) => {
-                self.denials.insert(source, denials.saturating_add(1));
+                record.denials = (record.denials + 1).min(2 * DENIALS);
                 if let Some(flag) = neighbours.flag(&source) {
                     storage.catalog.disclaim(flag, &address);
                 }
@@ -445,26 +453,9 @@ impl Fetcher {
                 (took.clamp(REST.1, STALLED_AFTER), may_be_late.then_some(()).ok_or(address))
             }
         };
-        self.resting.insert(source, cx.now + rest);
+        record.rests_until[0] = cx.now + rest;
         self.queue.entry(group).or_default().push(address);
         outcome
-    }
-
-    fn busy_rest(&self) -> Duration {
-        REST.0.max(self.usual / 8)
-    }
-
-    /// `source` is too busy for a spare. Holders' copies are asked of it as before.
-    fn rest_for_spares(&mut self, now: Time, source: Address) {
-        let least = self.busy_rest();
-        let rest = self.spare_rests.entry(source).or_default();
-        if rest.until.is_none() {
-            rest.length = (rest.length * 2).min(LONGEST_SPARE_REST).max(least);
-        }
-        // It must not come to look stalled only because it has not been asked.
-        let last_chance = self.owing.get(&source).map(|since| *since + (STALLED_AFTER - REST.1));
-        let until = now + rest.length;
-        rest.until = Some(last_chance.filter(|at| *at > now).map_or(until, |at| at.min(until)));
     }
 
     /// The disk has ended a store that [`Self::handle_reply`] gave it.
@@ -476,5 +467,18 @@ impl Fetcher {
             self.pauses = LONGEST_DISK_REST.min(self.pauses + 1);
             self.paused_until = Some(now + DISK_REST * if is_adult { 1 } else { self.pauses });
         }
+    }
+}
+
+impl Source {
+    /// It is too busy for a spare. Holders' copies are asked of it as before.
+    fn rest_for_spares(&mut self, now: Time, least: Duration) {
+        if self.rests_until[1] <= now {
+            self.spare_rest = (self.spare_rest * 2).min(LONGEST_SPARE_REST).max(least);
+        }
+        // It must not come to look stalled only because it has not been asked.
+        let last_chance = self.owes_since.map(|since| since + (STALLED_AFTER - REST.1));
+        let until = now + self.spare_rest;
+        self.rests_until[1] = last_chance.filter(|at| *at > now).map_or(until, |at| at.min(until));
     }
 }

@@ -8,42 +8,39 @@
 //! | to find out | | to act | |
 //! |---|---|---|---|
 //! | `reconciliation` | what a neighbour claims | `fetch` | pulls what is wanted |
-//! | `probe` | whether it answers | `offer` | tells others what has come |
-//! | `challenge` | whether its claims are true | `resize` | the rule for the radius |
-//! | `shirkers` | whether it gets what it lacks | | |
+//! | `examine` | whether it answers, and serves its claims | `offer` | tells others what has come |
+//! | `census` | whether much of the section is silent | `resize` | the rule for the radius |
 //! | `scrub` | whether the node's own copies are sound | | |
 //! | `search` | who else has what no neighbour can give | | |
 //!
 //! `anti_entropy` picks whom to look at as a routine, and `suspicions` whom to look at on others' word.
 
 mod anti_entropy;
-mod challenge;
+mod census;
+mod examine;
 mod fetch;
 mod offer;
-mod probe;
 mod reconciliation;
 mod resize;
 mod scrub;
 mod search;
-mod shirkers;
 mod suspicions;
 
 use std::time::Duration;
 
 use anti_entropy::AntiEntropy;
-use challenge::Challenges;
+use census::Census;
+use examine::Examiner;
 use fetch::{Fetcher, Shortfall};
 use offer::{Checked, Offers};
-use probe::Probes;
 use reconciliation::{Reconciliations, ReplyEffect};
 use resize::Resizer;
 use scrub::Scrubber;
 use search::Search;
-use shirkers::Shirkers;
 use suspicions::Suspicions;
 
 use super::catalog::Catalog;
-use super::neighbours::{MAX_SUSPICIONS, Neighbours};
+use super::neighbours::{MAX_SUSPICIONS, Neighbour, Neighbours};
 use super::storage::{Job, Purpose, Storage, Work};
 use crate::crypto::Nonces;
 use crate::disk::DiskResult;
@@ -73,6 +70,9 @@ const SPARE_DELAY: (Duration, Duration) = (Duration::from_secs(4), Duration::fro
 /// A purge's list says what to delete within seconds, and what not to fetch. So while that is missing it has
 /// the link to itself, but only for this long, as it may be nowhere.
 const WAY_FOR_PURGES: Duration = Duration::from_secs(20);
+/// Each adult that would stand in must catch a liar for itself, and gets only a few looks in the time to
+/// repair. With so many samples, one that lies in every other answer passes a look once in 64 times.
+const SAMPLES_AFTER_A_REPORT: u8 = 6;
 
 /// This holder will not store this chunk.
 pub struct Refused {
@@ -84,13 +84,12 @@ pub struct Refused {
 pub struct Repair {
     pub neighbours: Neighbours,
     reconciliations: Reconciliations,
-    probes: Probes,
-    challenges: Challenges,
+    examiner: Examiner,
+    pub census: Census,
     fetcher: Fetcher,
     offers: Offers,
     scrubber: Scrubber,
     search: Search,
-    shirkers: Shirkers,
     resizer: Resizer,
     nonces: Nonces,
     anti_entropy: AntiEntropy,
@@ -122,11 +121,10 @@ impl Repair {
             neighbours: Neighbours::new(cx),
             scrubber: Scrubber::new(Address(nonces.draw().0)),
             search: Search::default(),
-            shirkers: Shirkers::default(),
             resizer: Resizer::default(),
             reconciliations: Reconciliations::default(),
-            probes: Probes::default(),
-            challenges: Challenges::default(),
+            examiner: Examiner::default(),
+            census: Census::default(),
             fetcher: Fetcher::new(cx.network.params(), rate),
             offers: Offers::default(),
             anti_entropy: AntiEntropy::new(cx.now, &mut nonces),
@@ -204,8 +202,8 @@ impl Repair {
     fn refresh(&mut self, cx: &mut Context, storage: &mut Storage) {
         let ask_all =
             self.neighbours.refresh(cx, &mut storage.catalog, self.rejoin_grace.is_some());
-        self.unhurried_until = cx.now + REFRESH_REST * self.probes.false_alarms;
-        self.suspicions.set_dirty();
+        self.unhurried_until = cx.now + REFRESH_REST * self.examiner.false_alarms;
+        self.suspicions.dirty = true;
         self.request_reconciliations(cx.now, ask_all);
         self.reconciliations.prune(cx, &self.neighbours);
         self.fetcher.prune(cx, &storage.catalog, &self.neighbours);
@@ -239,8 +237,10 @@ impl Repair {
     fn plan(&mut self, cx: &Context, storage: &mut Storage) {
         self.stale_since = None;
         self.resizer.update(cx, storage, &mut self.neighbours);
-        let spares =
-            self.rejoin_grace.or(self.spare_delay).is_none() && !self.neighbours.is_leaving();
+        self.census.count(cx, &self.neighbours);
+        let spares = self.rejoin_grace.or(self.spare_delay).is_none()
+            && !self.neighbours.is_leaving()
+            && !self.census.is_outage(cx.now);
         self.fetcher.plan(storage, &self.neighbours, spares, &mut self.nonces.rng());
         self.search.update(cx.now, self.fetcher.shortfall.in_doubt);
     }
@@ -248,13 +248,9 @@ impl Repair {
     /// Takes every adult into view for a while, and asks what it has.
     fn search_section(&mut self, cx: &Context) {
         for (&adult, _) in cx.section.adults() {
-            if self.neighbours.suspect(cx, adult)
-                && self.neighbours.get(&adult).is_some_and(|neighbour| neighbour.answers())
-                && !self.reconciliations.is_pending(&adult)
-            {
-                self.reconciliations.request(cx.now, adult);
-            }
+            self.neighbours.suspect(cx, adult);
         }
+        self.reconcile_with(cx.now, |_, _| true);
     }
 
     fn plan_at(&self) -> Option<Time> {
@@ -265,14 +261,14 @@ impl Repair {
     /// A request has come from `key`.
     pub fn heard_from(&mut self, key: &PublicKey) {
         if let Some((&address, _)) = self.neighbours.with_key(key) {
-            self.probes.answered(&mut self.neighbours, address);
+            self.examiner.answered(&mut self.neighbours, address);
         }
     }
 
     /// The failure detector cannot reach this member.
     pub fn suspect(&mut self, now: Time, member: Address) {
         if self.neighbours.get(&member).is_some_and(|neighbour| neighbour.close) {
-            self.probes.request(now, member);
+            self.examiner.probe(now, member);
         }
     }
 
@@ -280,21 +276,17 @@ impl Repair {
     pub fn handle_suspicions(&mut self, cx: &Context, from: PublicKey, suspicions: Vec<Suspicion>) {
         for suspicion in suspicions.into_iter().take(MAX_SUSPICIONS) {
             self.suspicions.hear(cx, from, suspicion);
-            if suspicion.chunk.is_some() {
-                self.shirkers.hear(cx, from, suspicion.member);
-            }
         }
     }
 
-    fn look_into_suspicions(&mut self, cx: &mut Context, catalog: &Catalog) {
+    fn look_into_suspicions(&mut self, cx: &Context) {
         let suspicions =
-            self.suspicions.take_due(cx, &mut self.neighbours, self.probes.false_alarms);
+            self.suspicions.take_due(cx, &mut self.neighbours, self.examiner.false_alarms);
         for Suspicion { member, chunk } in suspicions {
-            self.probes.request(cx.now, member);
+            self.examiner.probe(cx.now, member);
             self.reconciliations.request(cx.now, member);
-            if let Some(chunk) = chunk {
-                let Self { challenges, neighbours, nonces, .. } = self;
-                challenges.follow_up(cx, catalog, neighbours, nonces, (member, chunk));
+            if chunk.is_some() {
+                self.examiner.challenge(cx.now, member, chunk, SAMPLES_AFTER_A_REPORT);
             }
         }
     }
@@ -306,8 +298,7 @@ impl Repair {
         from: &PublicKey,
         chunks: impl Iterator<Item = (Address, u32)>,
     ) {
-        let Some((_, neighbour)) =
-            self.neighbours.with_key(from).filter(|(_, n)| !n.fails_challenges)
+        let Some((_, neighbour)) = self.neighbours.with_key(from).filter(|(_, n)| n.serves())
         else {
             return;
         };
@@ -355,7 +346,7 @@ impl Repair {
     /// A copy is damaged or gone. While it was here, nothing made the node ask who else has one.
     pub fn found_damage(&mut self, now: Time, storage: &Storage) {
         self.scrubber.allow(storage, true);
-        self.ask_around(now, None);
+        self.reconcile_with(now, |_, n| n.close);
     }
 
     /// The disk has stored a fetched chunk, or failed to.
@@ -373,8 +364,7 @@ impl Repair {
         (self.fetcher.callee(id))
             .or_else(|| self.offers.callee(id))
             .or_else(|| self.reconciliations.callee(id))
-            .or_else(|| self.probes.callee(id))
-            .or_else(|| self.challenges.callee(id))
+            .or_else(|| self.examiner.callee(id))
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
@@ -389,29 +379,24 @@ impl Repair {
         result: CallResult,
     ) -> Option<Refused> {
         let callee = self.callee(id)?;
-        match result {
-            Ok(_) => self.probes.answered(&mut self.neighbours, callee),
-            Err(_) if self.probes.callee(id).is_some() => {
-                self.probes.missed(cx.now, &mut self.neighbours, callee);
-            }
-            Err(_) => self.probes.request(cx.now, callee),
+        if result.is_ok() {
+            self.examiner.answered(&mut self.neighbours, callee);
+            self.census.answered.insert(callee, cx.now);
+        } else {
+            self.examiner.probe(cx.now, callee);
         }
         let Self { neighbours, nonces, .. } = self;
         if self.fetcher.callee(id).is_some() {
             if let Err(chunk) = self.fetcher.handle_reply(cx, storage, neighbours, (id, result)) {
-                self.challenges.suspect(cx, neighbours, callee, chunk);
+                self.examiner.challenge(cx.now, callee, Some(chunk), 1);
                 self.set_dirty(cx.now);
             }
         } else if self.offers.callee(id).is_some() {
             match self.offers.handle_reply(cx, neighbours, (id, result))? {
                 Checked::Claims(chunk) => {
-                    self.challenges.start(
-                        cx,
-                        &storage.catalog,
-                        neighbours,
-                        nonces,
-                        (callee, chunk),
-                    );
+                    let len = storage.catalog.get(&chunk)?.len;
+                    storage.catalog.claim(neighbours.flag(&callee)?, (chunk, len));
+                    self.examiner.challenge(cx.now, callee, Some(chunk), 1);
                 }
                 Checked::Refuses(chunk) => return Some(Refused { holder: callee, chunk }),
             }
@@ -426,42 +411,33 @@ impl Repair {
             if matches!(progress, ReplyEffect::Ended { .. })
                 && !self.reconciliations.is_pending(&callee)
             {
-                self.shirkers.observe(cx, &storage.catalog, (neighbours, callee), nonces);
+                self.suspicions.observe(cx, &storage.catalog, (neighbours, callee), nonces);
             }
             // The routine round has found chunks that this node had never heard of. The other
             // neighbours may have them too, or more that it has missed.
             if progress == (ReplyEffect::Ended { news: true })
                 && self.anti_entropy.last == Some(callee)
             {
-                self.ask_around(cx.now, Some(callee));
+                self.reconcile_with(cx.now, |other, n| n.close && *other != callee);
             }
             self.set_dirty(cx.now);
-        } else {
-            let (catalog, reply) = (&mut storage.catalog, (id, result));
-            if self.challenges.handle_reply(cx, catalog, neighbours, nonces, reply) {
-                self.reconciliations.request(cx.now, callee);
-            }
+        } else if self.examiner.handle_reply(cx.now, &mut storage.catalog, neighbours, (id, result))
+        {
+            self.reconciliations.request(cx.now, callee);
         }
         None
     }
 
-    /// Reconciles with every neighbour within reach.
-    pub fn ask_around(&mut self, now: Time, except: Option<Address>) {
-        for (address, _) in self.neighbours.within_reach() {
-            if Some(*address) != except && !self.reconciliations.is_pending(address) {
-                self.reconciliations.request(now, *address);
-            }
+    /// Reconciles with the `chosen` among the neighbours that answer.
+    fn reconcile_with(&mut self, now: Time, chosen: impl Fn(&Address, &Neighbour) -> bool) {
+        for (address, _) in self.neighbours.iter().filter(|(it, n)| n.answers() && chosen(it, n)) {
+            self.reconciliations.ensure(now, *address);
         }
     }
 
-    /// The same without the leavers, who prove nothing. If each leaver kept asking all the others,
-    /// many of them would fill their uplinks with that.
+    /// Leavers prove nothing. If each kept asking all the others, many would fill their uplinks with that.
     pub fn ask_those_who_stay(&mut self, now: Time) {
-        for (address, neighbour) in self.neighbours.within_reach() {
-            if !neighbour.leaving && !self.reconciliations.is_pending(address) {
-                self.reconciliations.request(now, *address);
-            }
-        }
+        self.reconcile_with(now, |_, neighbour| neighbour.close && !neighbour.leaving);
     }
 
     /// Does all that is due, and says when to come back. A node that is about to leave `fetches` no more.
@@ -492,15 +468,14 @@ impl Repair {
         if self.search.take_due(now) {
             self.search_section(cx);
         }
-        self.look_into_suspicions(cx, &storage.catalog);
+        self.look_into_suspicions(cx);
         self.way_for_purges =
             cx.notices.lacks_purges().then(|| self.way_for_purges.unwrap_or(now + WAY_FOR_PURGES));
         let held_until = self.way_for_purges.filter(|until| now < *until);
         if held_until.is_none() {
             self.reconciliations.start_due(cx, &self.neighbours, &mut self.nonces);
         }
-        self.probes.send_due(cx, &self.neighbours);
-        self.challenges.send_due(cx, &storage.catalog, &mut self.neighbours, &mut self.nonces);
+        self.examiner.send_due(cx, &storage.catalog, &mut self.neighbours, &mut self.nonces);
         self.offers.send_due(cx, &storage.catalog, &self.neighbours);
         // A node that has just returned waits a moment before it fetches, as others that returned
         // with it may be admitted next.
@@ -520,35 +495,40 @@ impl Repair {
             self.suspicions.poll_timeout(),
             held_until.or(self.reconciliations.poll_timeout()),
             self.search.poll_timeout(),
-            self.probes.poll_timeout(),
-            self.challenges.poll_timeout(),
+            self.examiner.poll_timeout(),
             self.offers.poll_timeout(),
-            self.fetcher.poll_timeout().filter(|_| fetches),
+            self.fetcher.poll_timeout(now).filter(|_| fetches),
         ])
     }
 
     /// The routine that makes repair level-triggered: whatever has been missed, this finds.
     fn anti_entropy(&mut self, cx: &mut Context, storage: &mut Storage) {
-        self.shirkers.update(cx.now, &mut self.neighbours);
+        self.suspicions.count_votes(cx.now, &mut self.neighbours);
         self.refresh(cx, storage);
         let this_turn = self.anti_entropy.advance(cx, &self.neighbours);
-        self.probes.false_alarms = self.probes.false_alarms.saturating_sub(1);
-        for address in this_turn.into_iter().chain(self.shirkers.due(cx.now, &self.neighbours)) {
-            if !self.reconciliations.is_pending(&address) {
-                self.reconciliations.request(cx.now, address);
-            }
-        }
+        self.examiner.false_alarms = self.examiner.false_alarms.saturating_sub(1);
         // A radius that should shrink and does not may be waiting for the next holders' word.
         let waits_to_shrink = storage.room().is_shrinking() && self.intent().is_none();
         // Near a full disk, who must stand in and what may be deleted depend on who else is full,
         // and on what each of those has. One neighbour in a round would take many minutes to tell.
         let is_near_full = storage.is_full() || self.neighbours.within_reach().any(|(_, n)| n.full);
-        if waits_to_shrink || is_near_full {
-            self.ask_around(cx.now, None);
+        let Self { anti_entropy, examiner, neighbours, nonces, suspicions, .. } = self;
+        for (address, n) in neighbours.iter().filter(|(_, neighbour)| neighbour.answers()) {
+            // The claims of a doubted neighbour decide what this node fetches.
+            if this_turn == Some(*address)
+                || n.close && (waits_to_shrink || is_near_full)
+                || n.is_doubted()
+                || n.takes_copies() && suspicions.is_due(cx.now, address)
+            {
+                self.reconciliations.ensure(cx.now, *address);
+            }
         }
-        let Self { anti_entropy, challenges, neighbours, nonces, .. } = self;
         for address in anti_entropy.whom_to_challenge(cx, &storage.catalog, neighbours, nonces) {
-            challenges.routine(cx, &storage.catalog, neighbours, nonces, address);
+            examiner.challenge(cx.now, address, suspicions.named_chunk(&address, nonces), 1);
+        }
+        for adult in self.census.due(cx, neighbours) {
+            neighbours.suspect(cx, adult);
+            examiner.probe(cx.now, adult);
         }
         anti_entropy::report_overdue(cx, neighbours, nonces);
         self.scrubber.allow(storage, false);

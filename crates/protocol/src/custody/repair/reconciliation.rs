@@ -12,6 +12,7 @@ use crate::crypto::Nonces;
 use crate::custody::catalog::{Catalog, Known, parts};
 use crate::custody::flags::Flag;
 use crate::custody::neighbours::Neighbours;
+use crate::custody::verdict::MISSES;
 use crate::io::{CallId, CallResult, Context, back_off};
 use crate::share::Share;
 use crate::wire::custody::{Digest, PAGE, Request, Response, TIME_TO_LIST};
@@ -50,7 +51,11 @@ struct Pass {
     taken: u32,
     /// Passes that have failed since one succeeded.
     failures: u32,
-    /// Whether the share may have grown, or something else has happened, since the pass began.
+    /// When the open call was made.
+    asked_at: Time,
+    /// [`Neighbours::hearings`] when it began.
+    hearing: u64,
+    /// Whether another pass has been asked for since it began.
     outdated: bool,
     news: bool,
 }
@@ -82,6 +87,11 @@ impl Reconciliations {
             Reconciliation::Due { at, .. } => *at = now.min(*at),
             Reconciliation::Running { pass, .. } => pass.outdated = true,
         }
+    }
+
+    /// The same, unless one is due or under way.
+    pub fn ensure(&mut self, now: Time, neighbour: Address) {
+        self.0.entry(neighbour).or_insert(Reconciliation::Due { at: now, failures: 0 });
     }
 
     pub fn is_pending(&self, neighbour: &Address) -> bool {
@@ -136,6 +146,8 @@ impl Reconciliations {
                     salt: nonces.draw(),
                     taken: 0,
                     failures,
+                    asked_at: cx.now,
+                    hearing: neighbours.hearings,
                     outdated: false,
                     news: false,
                 });
@@ -166,9 +178,8 @@ impl Reconciliations {
             if let Some(flag) = neighbours.flag(&from) {
                 catalog.disclaim_all(flag, Prefix::ROOT);
             }
-            neighbours.note(&from, |n| {
-                (n.heard, n.fails_challenges, n.unproved) = (true, true, Some(from))
-            });
+            neighbours
+                .note(&from, |n| (n.heard, n.misses, n.unproved) = (true, MISSES, Some(from)));
             return ReplyEffect::Failed;
         }
         let taken = result.ok().and_then(|reply| pass.take(cx, catalog, neighbours, from, reply));
@@ -183,9 +194,9 @@ impl Reconciliations {
             return ReplyEffect::Going;
         } else if pass.outdated {
             self.request(cx.now, from);
-        } else {
-            neighbours.note(&from, |neighbour| neighbour.heard = true);
         }
+        let is_current = pass.hearing == neighbours.hearings;
+        neighbours.note(&from, |neighbour| neighbour.heard |= is_current);
         ReplyEffect::Ended { news: pass.news }
     }
 }
@@ -195,7 +206,7 @@ impl Pass {
         let neighbour =
             neighbours.get(whom).expect("reconciliations are pruned with the neighbours");
         let share = self.share.clone();
-        self.taken += 1;
+        (self.taken, self.asked_at) = (self.taken + 1, cx.now);
         let timeout = TIMEOUT * MAX_PATIENCE.min(self.failures.saturating_add(1));
         match *self.steps.last().expect("the pass has not ended") {
             Query::Compare(prefix) => {
@@ -224,6 +235,7 @@ impl Pass {
         match (self.steps.pop()?, response) {
             (Query::Compare(prefix), Response::Digests { parts: digests, full, leaving }) => {
                 neighbours.note(&from, |n| (n.full, n.leaving) = (full, leaving));
+                neighbours.note(&from, |n| n.time(cx.now - self.asked_at));
                 (digests.len() == parts(prefix).len()).then_some(())?;
                 self.compare(
                     catalog,

@@ -1,0 +1,81 @@
+//! Newcomers become adults as fast as the links allow, however many there are.
+
+use std::time::Duration;
+
+use sectionstore_protocol::{Address, Params, Prefix};
+use sectionstore_sim::{Bandwidth, Fate, HostId, Kind, Setup, World, secs};
+
+use crate::words::*;
+
+const LEN: usize = 16 << 10;
+const LINK: Bandwidth = Bandwidth { up: 30_000, ..Bandwidth::HOME };
+
+/// Thirty adults with 1,200 chunks, and fifty newcomers. Each has a slow [`LINK`].
+fn crowd(seed: u32) -> (World, Vec<Address>, Vec<HostId>) {
+    let mut setup = Setup::new(seed).one_section(13);
+    setup.limits.upload = Some(LINK.up);
+    (setup.params.spares, setup.params.chunk_kib) = (Params::default().spares, 16);
+    let mut world = World::grown(setup, 30);
+    let chunks = world.stock(1200, LEN);
+    world.run_for(secs(30));
+    let early = world.drop_messages(|e| e.kind == Kind::Custody);
+    let mut newcomers = vec![world.add_node()];
+    world.step_until("the oldest is admitted", secs(60), |world| world.is_member(newcomers[0]));
+    newcomers.extend((1..50).map(|_| world.add_node()));
+    world
+        .step_until("they are admitted", secs(60), |w| newcomers.iter().all(|it| w.is_member(*it)));
+    world.unfilter(early);
+    for node in world.nodes() {
+        world.set_bandwidth(node, LINK);
+    }
+    (world, chunks, newcomers)
+}
+
+/// How long each of the `newcomers` takes to become an adult, the quickest first. None may then lack
+/// a chunk of which it is a holder.
+fn promotions(world: &mut World, chunks: &[Address], mut newcomers: Vec<HostId>) -> Vec<Duration> {
+    let (start, mut times) = (world.now(), Vec::new());
+    while !newcomers.is_empty() {
+        assert!(world.now() - start < secs(900), "{} are still newcomers", newcomers.len());
+        world.run_for(secs(1));
+        for adult in newcomers.extract_if(.., |node| world.is_adult(*node)) {
+            let mut lacked = chunks.iter().filter(|chunk| !world.disk(adult).has(chunk));
+            assert!(!lacked.any(|chunk| world.holders(chunk).contains(&adult)));
+            times.push(world.now() - start);
+        }
+    }
+    println!("{} fetches, and promotions after {times:?}", world.fetched_chunks());
+    times
+}
+
+/// If all advanced in step, the first would be an adult no sooner than the last.
+#[test]
+fn the_oldest_newcomer_is_served_first() {
+    let (mut world, chunks, newcomers) = crowd(2);
+    let took = promotions(&mut world, &chunks, vec![newcomers[0]])[0];
+    assert!(took < secs(60), "{took:?}");
+}
+
+/// Each departure widens its share, and it is too slow to hear all its neighbours between two.
+#[test]
+fn churn_does_not_keep_a_slow_newcomer_waiting() {
+    let mut setup = Setup::new(3).one_section(7);
+    setup.params.spares = Params::default().spares;
+    let mut world = World::grown(setup, 12);
+    world.stock(100, 64);
+    let slow = add_ranked(&mut world, Prefix::ROOT, false);
+    world.filter(move |e| match e.from == slow && e.kind == Kind::Custody {
+        true => Fate::Delay(secs(4)),
+        false => Fate::Deliver,
+    });
+    let start = world.now();
+    while !world.is_adult(slow) {
+        assert!(world.now() - start < secs(90), "it is still a newcomer");
+        let passer = add_ranked(&mut world, Prefix::ROOT, false);
+        world.step_until("it is promoted", secs(60), |world| world.is_adult(passer));
+        world.leave(passer);
+        world.step_until("it has left", secs(60), |world| !world.is_member(passer));
+        world.kill(passer);
+    }
+    println!("{:?}, {} entries", world.now() - start, world.history().since(start).len());
+}
