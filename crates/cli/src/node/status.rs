@@ -22,6 +22,9 @@ const STALE: Duration = Duration::from_secs(60);
 const SETTLED_SECONDS: u64 = 30;
 /// With less free than this, the largest chunks and the history no longer fit.
 const FULL_BYTES: u64 = 16 << 20;
+/// The least upload and download that we support, in Mbit/s. Below the first, votes and lists crowd repair
+/// out. Below the second, a publisher can fill the link until the node is demoted.
+const LEAST_LINK: [(&str, u64); 2] = [("upload-limit", 2), ("download-limit", 4)];
 const MORE_TRAFFIC: &str = "It keeps what it has, and comes back by itself next month. To have it back \
                             sooner, allow it more on its page, or with `node limit monthly-traffic`.";
 
@@ -211,6 +214,18 @@ fn of_disk(status: &Status, free: u64) -> Option<NodeProblem> {
     }
 }
 
+/// What to tell an owner whose limits are too low. The node still works, so that is no problem of its health.
+pub fn slow_link(rates: [Option<u64>; 2]) -> impl Iterator<Item = String> {
+    let low = LEAST_LINK.into_iter().zip(rates);
+    let low = low.filter(|((_, least), rate)| rate.is_some_and(|rate| rate < least * 125_000));
+    low.map(|((limit, least), _)| {
+        format!(
+            "The {limit} is under {least} Mbit/s, so repair through this node may be late. \
+                 If you can, run `node limit {limit} {least}Mbit`."
+        )
+    })
+}
+
 impl StatusReport {
     pub fn new(dir: &Path, status: Status, running: bool) -> Result<Self> {
         let problems = problems(dir, &status, running)?;
@@ -245,6 +260,7 @@ impl StatusReport {
         let Traffic { limit, month, .. } = self.status.traffic;
         let most = limit.map_or("no limit".into(), |most| format!("{} allowed", size(most)));
         writeln!(text, "This month: {} of traffic, with {most}", size(month.used))?;
+        slow_link(self.status.rates).try_for_each(|note| writeln!(text, "Slow link:  {note}"))?;
         Ok(text)
     }
 
@@ -280,5 +296,16 @@ impl StatusReport {
         };
         let direct = net.connections - net.relayed;
         format!("yes, {how}; connections: {direct} direct, {} relayed", net.relayed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_limit_below_the_least_link_is_remarked_on() {
+        let notes = |rates| Vec::from_iter(super::slow_link(rates));
+        assert!(notes([None, None]).is_empty() && notes([Some(250_000), Some(500_000)]).is_empty());
+        let [note] = &notes([Some(250_000), Some(250_000)])[..] else { panic!("not one note") };
+        assert!(note.ends_with("`node limit download-limit 4Mbit`."), "{note}");
     }
 }

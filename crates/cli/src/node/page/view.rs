@@ -120,6 +120,7 @@ fn figures(report: &StatusReport) -> Markup {
                 small {
                     "Sent and received."
                     @if *level == Level::Low { " The rest is kept for repair, so readers go elsewhere." }
+                    @for note in crate::node::status::slow_link(report.status.rates) { " " (with_commands(&note)) }
                 }
             }
             div {
