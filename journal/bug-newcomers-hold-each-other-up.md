@@ -1,8 +1,8 @@
 # Many newcomers on slow links hold each other up, and the leavers too
 
-**P38. Open.** When most of a section leaves on slow uplinks while many nodes join, hardly a newcomer becomes an adult for minutes. The leavers need those adults, so none goes.
+**P38. Fixed, but for [a wait that is not traced](#a-wait-that-is-not-traced).** When most of a section leaves on slow uplinks while many nodes join, hardly a newcomer becomes an adult for minutes. The leavers need those adults, so none goes.
 
-Still open: on uplinks of about 30 KB/s, dozens of nodes that join a section which most adults are leaving can stay newcomers for over five minutes, and the leavers wait for them. Expected to fail: `many_newcomers_take_over_from_leavers_on_slow_links`.
+**Fix.** Sources serve the oldest newcomer first, and nobody hurries for what newcomers are about to take ([the measurements](one-verdict.md)). Test: `many_newcomers_take_over_from_leavers_on_slow_links`. The rest of this file is from before the fix.
 
 **How it showed.** In the outside check's `slow-wild` at seed 1002, on 683cf66, which broke D1 and D6. Uplinks were limited to 30 to 200 KB/s, and all sections had merged into one of 101 nodes.
 68 leavers waited, and none went for 410 s. 320 s after the last fault, 24 nodes that stay were no adults, five of them because they had been demoted.
@@ -32,7 +32,7 @@ so none finishes early, to become a source and to shrink the others' shares.
 The scenario sets no download limit, so P33's charge is never made. It withdraws nothing (L24), and publishes no name (P31).
 P32's mend does run on nodes that are short of room, where it can pass a slow prover over for 20 s. A small effect of that on the real run is not ruled out.
 
-**Why it is not fixed.** It was found too late to try a fix. Sources could serve a few newcomers at a time, or newcomers could count each other, as nodes that return together do for 20 s.
+**Why it was not fixed at once.** It was found too late to try a fix. Sources could serve a few newcomers at a time, or newcomers could count each other, as nodes that return together do for 20 s.
 The second risks promoting a node that lacks part of its share. Its kin are [P29](bug-repair-stalls-on-slow-uplinks.md), [P34](bug-leavers-overload-a-starved-elder.md) and [H21](bug-leavers-starve-their-proofs.md).
 
 ## A wait that is not traced

@@ -1,0 +1,63 @@
+# One verdict on each neighbour, and an order at each source
+
+Probes, challenges and doubts now feed one verdict, and a challenge is nothing but reads. A source queues fetches and sends a second of
+copies at a time, by rank. While over a third of a section is silent, nobody fetches spares.
+
+All figures are from the simulator, one seed each unless said otherwise. None is from real processes.
+
+## Why newcomers jammed
+
+Fifty nodes join 30 adults with 1,200 chunks of 16 KiB, on uplinks of 30 KB/s. At f194ada0 none was an adult after 900 s.
+We expected one cause, the order at the sources. Counting each role's bytes by message showed three:
+
+1. **They were never admitted.** A draft with 49 joins takes its proposer 10 s to send, and it was sent again every second, so no copy
+   arrived within its round. The fix is in the voter, which now lowers the uplink that it assumes.
+2. **Each fetched as if it alone joined:** 425 chunks, where it would keep 165.
+3. **Sources shared their links evenly,** so nobody finished early and became a source.
+
+By reading there is a fourth: each departure made a newcomer hear all its neighbours anew, so churn could outrun a slow one.
+
+These steps are on `many_newcomers_take_over_from_leavers_on_slow_links`, in which 24 join while 12 of 15 leave. Each row adds to the last.
+
+| | all are adults after | fetches |
+|---|---|---|
+| f194ada0 | none at 200 s; 340 s in an earlier run | 4,812 at 200 s |
+| a queue by rank, and newcomers skip what others will take | one at 225 s | 2,896 at 225 s |
+| stand-ins for leavers yield to newcomers too (with the voter's first change) | 195 to 210 s | 5,254 |
+| one second of copies on the way, not two | 180 to 195 s | 4,768 |
+
+The second row was the wrong guess. The three who stay took the links as holders, the leavers went, and five sources were left for 23
+newcomers. The test allows 200 s, so its margin is thin. With two seconds in flight, the oldest newcomer's two requests got half of a link.
+
+**Options.** Counting all newcomers as adults fetches least, but promotes holders that lack their chunks. Counting only older ones needs
+12,950 copies where 8,250 are kept (calculated). We count all for spares, and none for holders' copies. Newcomers that never finish can
+then only push some spares to the end of the queue.
+
+**The link's speed.** The protocol never hears when a reply has left. Pacing at the owner's limit promises more than a link has left after votes
+and lists, and without a limit there was no order at all. An asker's next request now stands for an acknowledgment. A link that is
+far slower than 20 Mbit/s, and has no limit, still gets no order.
+
+## The verdict
+
+A failed read used to be followed by a listing, a wider listing and four reads at once, with excuses and extra samples counted apart.
+The listing told a liar which read counted. Now a neighbour is read until it has served two in a row or missed three. Every scenario
+with a liar passed unchanged. A stand-in that does not know a reported chunk comes to know it through the doubt, and challenges it then.
+
+An elder's inquiry into a holder that refuses writes stays apart. It judges any adult, ends in a demotion, and must never be quick.
+
+## Outages
+
+The design says "over a third of the adults", but a node sees only its neighbours. Seven dead neighbours look like a blackout, and 55% of
+25 in view are no third of 98. So a node goes by those that it has heard or missed, and once the elders have left two silent for a minute,
+it probes eight more adults a round.
+
+With 33 of 60 adults dark, the survivors fetched the 173 copies that made five, and no more. That test withholds spares for the first two
+minutes. With one minute they fetched about 400 more, partly as a spare whose transfer had failed was asked for again regardless, which is
+mended. Until a node has found the dead, it does fetch spares. Probes of a dead neighbour fell from 25 in ten minutes to at most 6.
+
+## Repair on uplinks of 10 KB/s
+
+The order at the sources gained nothing here: after seven neighbours of 32 had gone, one seed took 280 s before and 290 after, where the links need 50.
+In five seeds of six the elders decided no entry, and their reports and votes took a third or more of the sources' bytes.
+In a twin of the outside check's `drops`, four seeds of six left nothing to repair, and the others took 150 and 180 s at f194ada0. So a pass
+with one seed and a miss with another is no sign of a regression. We ran no twin on 9196d54. Maps of 17 KB took an eighth of those sources' links.
