@@ -48,6 +48,32 @@ fn promotions(world: &mut World, chunks: &[Address], mut newcomers: Vec<HostId>)
     times
 }
 
+/// How long so many uplinks need for what the `newcomers` keep, once they are adults.
+fn link_time(world: &World, chunks: &[Address], newcomers: &[HostId], links: u64) -> Duration {
+    let keepers = chunks.iter().flat_map(|chunk| nearest(world, chunk, 11));
+    secs((keepers.filter(|node| newcomers.contains(node)).count() * LEN) as u64 / links)
+}
+
+#[test]
+fn fifty_newcomers_are_adults_within_twice_the_time_that_the_links_need() {
+    let (mut world, chunks, newcomers) = crowd(1);
+    let mut lost = chunks.iter().map(|chunk| nearest(&world, chunk, 7));
+    let lost = lost.find(|near| near.iter().filter(|node| world.is_elder(**node)).count() <= 3);
+    world.run_for(secs(25));
+    lost.unwrap().into_iter().for_each(|node| world.kill(node));
+    let repair = world.await_repair();
+    let waiting = Vec::from_iter(newcomers.iter().copied().filter(|node| !world.is_adult(*node)));
+    let last =
+        secs(25) + repair + promotions(&mut world, &chunks, waiting).pop().unwrap_or_default();
+    let needed = link_time(&world, &chunks, &newcomers, 30 * LINK.up);
+    println!("repair took {repair:?}, the last promotion {last:?}, and the links need {needed:?}");
+    assert!(last < 2 * needed);
+    world.run_until("every keeper has its copies", secs(180), |world| {
+        let has = |chunk| nearest(world, chunk, 11).iter().all(|node| world.disk(*node).has(chunk));
+        chunks.iter().all(has)
+    });
+}
+
 /// If all advanced in step, the first would be an adult no sooner than the last.
 #[test]
 fn the_oldest_newcomer_is_served_first() {
