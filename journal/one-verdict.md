@@ -25,9 +25,13 @@ These steps are on `many_newcomers_take_over_from_leavers_on_slow_links`, in whi
 | a queue by rank, and newcomers skip what others will take | one at 225 s | 2,896 at 225 s |
 | stand-ins for leavers yield to newcomers too (with the voter's first change) | 195 to 210 s | 5,254 |
 | one second of copies on the way, not two | 180 to 195 s | 4,768 |
+| with the new rule for giving up a copy, and the voter's measured waits | 13 of 24 at 200 s | 3,390 at 200 s |
 
 The second row was the wrong guess. The three who stay took the links as holders, the leavers went, and five sources were left for 23
-newcomers. The test allows 200 s, so its margin is thin. With two seconds in flight, the oldest newcomer's two requests got half of a link.
+newcomers. The test allows 200 s, so it passed with the fourth row and fails again with the fifth, for a cause that is not traced. With two seconds in flight, the oldest newcomer's two requests got half of a link.
+
+The fifty, admitted before the links are slowed, are all adults after 332 s although seven neighbours die meanwhile. The 30 uplinks need 167 s
+for what they keep. The oldest alone takes 38 s. Admission on the slow links was not run again after the voter's fix.
 
 **Options.** Counting all newcomers as adults fetches least, but promotes holders that lack their chunks. Counting only older ones needs
 12,950 copies where 8,250 are kept (calculated). We count all for spares, and none for holders' copies. Newcomers that never finish can
