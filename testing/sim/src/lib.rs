@@ -46,7 +46,7 @@ pub use host::{HostId, Input, Machine};
 pub use link::Bandwidth;
 pub use load::Load;
 pub use message::{Count, Envelope, Kind, Message, Traffic};
-pub use outage::{Fill, Outage};
+pub use outage::{Blackout, Fill, Outage, Upkeep};
 pub use scale::Scale;
 pub use setup::{Conditions, Setup, millis, secs};
 pub use storm::Storm;

@@ -24,13 +24,13 @@ pub struct Census {
 }
 
 impl Census {
-    /// `chunks` must be sorted.
+    /// `chunks` must be sorted. None if the section is so large that it would have split.
     pub fn take(
         section: &Section,
         living: Vec<(usize, Address, &Disk)>,
         chunks: &[Address],
-    ) -> Self {
-        assert!(living.len() <= Members::BITS as usize, "so large a section would have split");
+    ) -> Option<Self> {
+        (living.len() <= Members::BITS as usize).then_some(())?;
         let members = Vec::from_iter(living.iter().map(|(_, at, _)| (at, section.members[at])));
         let leading = |address: &Address| u64::from_be_bytes(address.0.as_chunks().0[0]);
         let places = Vec::from_iter(members.iter().map(|(a, m)| (leading(a), m.radius.reach())));
@@ -58,7 +58,7 @@ impl Census {
             let lacks = gaps.filter(|(_, holder)| *holder == newcomer).count();
             census.ready |= Members::from(lacks <= NEARLY_READY) << newcomer;
         }
-        census
+        Some(census)
     }
 
     /// Each copy that a holder among these `adults` lacks, as the chunk's number and that holder.

@@ -1,14 +1,15 @@
 //! From the counts of many sections to chances for the whole network.
 //!
-//! If a section misses with a small chance p, all 512 are in time with the chance exp(-512 p). The
+//! If a section misses with a small chance p, all N are in time with the chance exp(-N p). The
 //! looks at one section are not independent, so the intervals go by how much sections differ.
 
 use sectionstore_protocol::Params;
 
-use super::{DROPS, NODES, Outage, SECTIONS, Verdict, binomial};
+use super::{DROPS, NODES, Outage, Verdict, binomial};
 use crate::Tally;
 
 pub const LOOKS: &str = "looks";
+pub const SECTIONS: &str = "seeds: sections in their networks";
 pub const COPIES: &str = "looks: thousandths of copies of a chunk";
 pub const ONLINE: &str = "nodes: seconds online";
 pub const SENT: &str = "nodes: MB sent";
@@ -34,6 +35,7 @@ impl Outage {
     pub fn chances(tally: &Tally) -> String {
         let count = |name| tally.get(name) as f64;
         let looks = count(LOOKS);
+        let sections = count(SECTIONS) / count("seeds: run");
         let mut lines = vec![
             format!("{} sections, {looks} looks", tally.get("seeds: run")),
             format!("{:.1} copies of a chunk are online", count(COPIES) / 1e3 / looks),
@@ -44,13 +46,13 @@ impl Outage {
         ];
         for drop in DROPS {
             let [in_time, links, readable] =
-                Verdict::MISSES.map(|miss| chance(tally, &after(drop, miss), looks));
+                Verdict::MISSES.map(|miss| chance(tally, &after(drop, miss), looks / sections));
             lines.push(format!(
                 "after {drop:>4} drop: {} in time, links allow {:.2}%, readable {:.2}%, quorums {:.2}%",
                 with_interval(in_time),
                 links[1],
                 readable[1],
-                quorums_survive(drop),
+                quorums_survive(drop, sections),
             ));
         }
         for name in (0..24).map(at) {
@@ -58,7 +60,7 @@ impl Outage {
             if looks > 0.0 {
                 lines.push(format!(
                     "{name}: {} in time",
-                    with_interval(chance(tally, &name, looks))
+                    with_interval(chance(tally, &name, looks / sections))
                 ));
             }
         }
@@ -70,11 +72,12 @@ fn with_interval([low, likely, high]: [f64; 3]) -> String {
     format!("{likely:.2}% ({low:.2} to {high:.2})")
 }
 
-/// The percent chance that no section misses, between the ends of its interval.
+/// The percent chance that no section misses, between the ends of its interval. All looks together are
+/// as many as `looks` at each section of the network.
 fn chance(tally: &Tally, name: &str, looks: f64) -> [f64; 3] {
     let part = |what| tally.get(&format!("{name}: {what}")) as f64 / PARTS;
     let [fewest, most] = interval(part("sum"), part("squares"));
-    [most, part("sum"), fewest].map(|misses| 100.0 * (-SECTIONS * misses / looks).exp())
+    [most, part("sum"), fewest].map(|misses| 100.0 * (-misses / looks).exp())
 }
 
 /// Fay and Feuer's interval for a weighted sum of rare events. Its upper end allows for one more
@@ -95,10 +98,10 @@ fn interval(sum: f64, squares: f64) -> [f64; 2] {
 
 /// The percent chance that no section loses over a third of its elders. The bench takes that for
 /// granted. A section without a quorum still makes copies, but cannot replace its dead holders.
-fn quorums_survive(drop: u32) -> f64 {
+fn quorums_survive(drop: u32, sections: f64) -> f64 {
     let elders = usize::from(Params::default().elders);
     let tolerated = (0..=elders / 3).map(|dead| binomial(elders, f64::from(drop) / NODES, dead));
-    100.0 * tolerated.sum::<f64>().powf(SECTIONS)
+    100.0 * tolerated.sum::<f64>().powf(sections)
 }
 
 #[cfg(test)]
@@ -117,6 +120,9 @@ mod tests {
     fn one_late_look_in_512_leaves_the_network_a_chance_of_one_in_e() {
         let mut tally = Tally::default();
         (0..100).for_each(|_| record(&mut tally, "cell", 1.0));
-        assert_eq!(with_interval(chance(&tally, "cell", 51_200.0)), "36.79% (29.63 to 44.33)");
+        assert_eq!(
+            with_interval(chance(&tally, "cell", 51_200.0 / 512.0)),
+            "36.79% (29.63 to 44.33)"
+        );
     }
 }

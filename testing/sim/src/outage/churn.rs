@@ -8,6 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sectionstore_protocol::Time;
 
+use super::archive::Archive;
 use super::bench::Bench;
 use crate::secs;
 
@@ -55,20 +56,16 @@ enum Step {
 pub struct Churn {
     dice: Rng,
     habits: Vec<Habit>,
-    disk_bytes: f64,
+    archive: Archive,
     /// Each with the number of its habit.
     steps: BTreeSet<(Time, Step, usize)>,
 }
 
 impl Churn {
     /// Founds a section with as many machines on and off as the condition has in the long run.
-    pub fn found(
-        dice: Rng,
-        bench: &mut Bench,
-        (condition, nodes): (Condition, f64),
-        disk_bytes: f64,
-        chunks: usize,
-    ) -> Self {
+    pub fn found(dice: Rng, bench: &mut Bench, condition: Condition, archive: Archive) -> Self {
+        bench.name_home_region();
+        let nodes = archive.nodes();
         let usual = Habit { count: nodes, session: 50.0, life: LIFE, is_nightly: false };
         let habits = match condition {
             Condition::Gone => vec![Habit { life: usual.session, ..usual }],
@@ -78,22 +75,22 @@ impl Churn {
                 Habit { count: nodes / 3.0, session: NIGHT.0 - NIGHT.1, is_nightly: true, ..usual },
             ],
         };
-        let mut churn = Self { dice, habits: habits.clone(), disk_bytes, steps: BTreeSet::new() };
+        let mut churn = Self { dice, habits: habits.clone(), archive, steps: BTreeSet::new() };
         let mut adults = Vec::new();
         for (kind, habit) in habits.into_iter().enumerate() {
             for _ in 0..churn.poisson(habit.count) {
-                let node = bench.add(disk_bytes);
+                let node = bench.add_volunteer(&archive);
                 adults.push(node);
                 churn.plan(bench, Step::Off(node), kind);
             }
             let away = habit.count * ABSENCE * (1.0 / habit.session - 1.0 / habit.life);
             for _ in 0..churn.poisson(if habit.is_nightly { 0.0 } else { away }) {
-                let node = bench.add(disk_bytes);
+                let node = bench.add_volunteer(&archive);
                 churn.plan(bench, Step::On(node), kind);
             }
             churn.plan(bench, Step::Arrive, kind);
         }
-        bench.found(&adults, chunks);
+        bench.found(&adults, archive.chunks(bench.settings));
         churn
     }
 
@@ -104,7 +101,7 @@ impl Churn {
             bench.run_for(at - bench.now());
             match step {
                 Step::Arrive => {
-                    let node = bench.add(self.disk_bytes);
+                    let node = bench.add_volunteer(&self.archive);
                     self.steps.insert((at, Step::On(node), kind));
                     self.plan(bench, Step::Arrive, kind);
                 }

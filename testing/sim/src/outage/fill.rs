@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use sectionstore_protocol::network::{HOLDERS, RECEIPTS};
-use sectionstore_protocol::wire::{Refusal, Response};
+use sectionstore_protocol::network::HOLDERS;
 
 use super::bench::{Bench, Settings};
 use crate::{Tally, secs};
@@ -15,8 +14,6 @@ use crate::{Tally, secs};
 const ADULTS: usize = 49;
 /// Bytes written each second: a hundred times a section's part of 1 TB a day.
 const WRITE_RATE: f64 = 2.3e6;
-/// A chunk that is not saved in this time counts as refused.
-const PATIENCE: Duration = secs(600);
 
 /// The disks that volunteers offer.
 #[derive(Clone, Copy, Debug, clap::ValueEnum, strum::Display)]
@@ -61,7 +58,7 @@ impl Fill {
 
         let (mut saved, mut longest) = (0.0, secs(0));
         let end = loop {
-            match self.save(&mut bench) {
+            match bench.save() {
                 Ok(wait) => (saved, longest) = (saved + weight, longest.max(wait)),
                 Err(refusal) => break refusal,
             }
@@ -79,26 +76,6 @@ impl Fill {
             (longest > secs(60)).into(),
         );
         tally
-    }
-
-    /// Writes a chunk as a publisher would, and says how long it had to wait for room.
-    fn save(&self, bench: &mut Bench) -> Result<Duration, Refusal> {
-        let ((address, chunk), start) = (bench.new_chunk(), bench.now());
-        loop {
-            let answers = bench.write(address, &chunk);
-            let receipts = answers.iter().filter(|answer| matches!(answer, Response::Receipt(_)));
-            let full = answers.iter().filter(|a| matches!(a, Response::Refused(Refusal::Full)));
-            if receipts.count() >= RECEIPTS {
-                bench.set_doze(self.settings.doze);
-                return Ok(bench.now() - start);
-            } else if full.count() > HOLDERS - RECEIPTS {
-                return Err(Refusal::Full);
-            } else if bench.now() - start > PATIENCE {
-                return Err(Refusal::Busy);
-            }
-            bench.set_doze(1);
-            bench.run_for(secs(1));
-        }
     }
 }
 

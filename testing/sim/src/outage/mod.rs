@@ -1,4 +1,4 @@
-//! The chance that promise 5 holds at full size: 25,000 nodes with 60 TB, in 512 sections.
+//! The chance that promise 5 holds at full size: 25,000 nodes with 250 TB, in 256 sections.
 //!
 //! Days of so many whole nodes are too slow, so this runs only their custody. Sections share no
 //! chunks, so each seed is one section. It settles under ordinary churn, and is then looked at every
@@ -8,26 +8,29 @@
 //! What decides the answer is the rare section that loses many members. So trials are stratified:
 //! each number of deaths is tried often, and weighted by how likely a drop of each size makes it.
 
+mod archive;
 mod bench;
+mod blackout;
 mod census;
 mod chances;
 mod churn;
 mod fill;
+mod upkeep;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use archive::{Archive, NODES};
 use bench::{Bench, LINK, Settings};
+pub use blackout::Blackout;
 use census::{Census, Members};
 use churn::{Churn, Condition, START_HOUR};
 use fastrand::Rng;
 pub use fill::Fill;
+pub use upkeep::Upkeep;
 
 use crate::{Tally, secs};
 
-const NODES: f64 = 25_000.0;
-const SECTIONS: f64 = 512.0;
-const ARCHIVE_BYTES: f64 = 60e12;
 /// How many of all nodes drop at once. The last two are 2% and 5%.
 const DROPS: [u32; 5] = [0, 30, 250, 500, 1250];
 const LOOKS_AN_HOUR: u64 = 6;
@@ -48,12 +51,11 @@ pub struct Outage {
     /// Hours of looks.
     #[arg(long, default_value_t = 48, value_parser = clap::value_parser!(u64).range(1..))]
     hours: u64,
-    /// Each node's capacity, in GB.
-    #[arg(long, default_value_t = 100)]
-    disk_gb: u32,
     /// The seconds that repair may take.
     #[arg(long, default_value_t = 180)]
     within: u64,
+    #[command(flatten)]
+    archive: Archive,
     #[command(flatten)]
     settings: Settings,
 }
@@ -78,16 +80,19 @@ impl Outage {
     pub fn run(&self, seed: u32) -> Tally {
         let mut dice = Rng::with_seed(seed.into());
         let mut bench = Bench::new(dice.fork(), self.settings);
-        let (weight, disk) = (self.settings.weight(), f64::from(self.disk_gb) * 1e9);
-        let chunks = (ARCHIVE_BYTES / SECTIONS / weight as f64).round() as usize;
-        let volunteers = (self.condition, NODES / SECTIONS);
-        let mut churn = Churn::found(dice.fork(), &mut bench, volunteers, disk, chunks);
+        let (weight, chunks) = (self.settings.weight(), self.archive.chunks(self.settings));
+        let mut churn = Churn::found(dice.fork(), &mut bench, self.condition, self.archive);
         churn.run_for(&mut bench, secs(3600 * self.settle));
-        bench.sent = 0;
+        bench.forget_traffic();
 
         let (mut tally, mut misses) = (Tally::default(), BTreeMap::<String, f64>::new());
         for look in 0..self.hours * LOOKS_AN_HOUR {
             let (gap, census) = (secs(3600 / LOOKS_AN_HOUR), bench.census());
+            let Some(census) = census else {
+                tally.add("looks left out, as the section would have split", 1);
+                churn.run_for(&mut bench, gap);
+                continue;
+            };
             for (deaths, stands_for, verdict) in self.trials(&mut dice, &bench, &census) {
                 tally.add(format!("trials: {deaths:>2} die: {verdict:?}"), 1);
                 for miss in Verdict::MISSES.into_iter().filter(|miss| *miss <= verdict) {
@@ -109,6 +114,7 @@ impl Outage {
             tally.add(chances::ONLINE, census.nodes.len() as u64 * gap.as_secs());
             churn.run_for(&mut bench, gap);
         }
+        tally.add(chances::SECTIONS, self.archive.sections.into());
         tally.add(chances::SENT, bench.sent * weight / 1_000_000);
         misses.into_iter().for_each(|(name, looks)| chances::record(&mut tally, &name, looks));
         tally
@@ -148,7 +154,7 @@ impl Outage {
         let dying = census.nodes.iter().enumerate().filter(|(place, _)| dead >> place & 1 == 1);
         dying.for_each(|(_, node)| bench.kill(*node));
         bench.run_for(within);
-        if bench.census().is_whole() { Verdict::InTime } else { Verdict::Late }
+        if bench.census().is_some_and(|it| it.is_whole()) { Verdict::InTime } else { Verdict::Late }
     }
 
     fn links_need(&self, census: &Census, dead: Members) -> Duration {
@@ -165,9 +171,9 @@ fn binomial(count: usize, chance: f64, hits: usize) -> f64 {
 /// As options on the command line.
 impl std::fmt::Display for Outage {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { condition, settle, hours, disk_gb, within, settings } = self;
+        let Self { condition, settle, hours, within, archive, settings } = self;
         write!(f, "--condition {condition} --settle {settle} --hours {hours} ")?;
-        write!(f, "--disk-gb {disk_gb} --within {within} {settings}")
+        write!(f, "--within {within} {archive} {settings}")
     }
 }
 
@@ -178,7 +184,8 @@ mod tests {
     fn first_hour(spares: u8) -> Tally {
         let settings = Settings { spares, chunk_mib: 64, detection: 15, doze: 60 };
         let condition = Condition::Return;
-        Outage { condition, settle: 0, hours: 1, disk_gb: 100, within: 180, settings }.run(0)
+        let archive = Archive { tb: 60, sections: 512, disk_gb: 100, disk_gb_abroad: 0, abroad: 0 };
+        Outage { condition, settle: 0, hours: 1, within: 180, archive, settings }.run(0)
     }
 
     #[test]

@@ -2,13 +2,18 @@
 //!
 //! A chunk here is a few bytes, which *weigh* many MiB on a link and on a disk. Only chunks take
 //! time on a link. A node with nothing to do *dozes*: its clock runs slowly, so that it makes few
-//! anti-entropy rounds. It answers requests and hears of entries as promptly as ever.
+//! anti-entropy rounds. It answers requests and hears of entries as promptly as ever. Chunks too heavy
+//! for custody's timeouts *stretch* all of its time, which suits only figures that span hours.
+
+mod figures;
+mod region;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
+use sectionstore_protocol::abroad::{self, COPIES_ABROAD};
 use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::crypto::Nonces;
@@ -20,9 +25,10 @@ use sectionstore_protocol::history::{
 use sectionstore_protocol::io::{
     CallError, CallId, CallResult, Context, NetOp, Origin, Outbox, RequestId,
 };
+use sectionstore_protocol::network::{HOLDERS, RECEIPTS};
 use sectionstore_protocol::testing::{Cast, key};
-use sectionstore_protocol::wire::{Priority, Request, Response, custody};
-use sectionstore_protocol::{Address, Grant, Hash, Params, PublicKey, Time, Zone};
+use sectionstore_protocol::wire::{Priority, Refusal, Request, Response, custody};
+use sectionstore_protocol::{Address, Grant, Hash, Notices, Params, PublicKey, Time, Zone};
 
 use super::census::Census;
 use crate::link::{Link, TransferId};
@@ -30,6 +36,8 @@ use crate::queue::Queue;
 use crate::scheme::Transparent;
 use crate::{Bandwidth, Disk, millis, secs};
 
+/// The heaviest chunk, in MiB, that a shared link carries well within a fetch's timeout.
+const UNSTRETCHED_MIB: u64 = 64;
 const CHUNK_BYTES: usize = 16;
 /// What is left of a home link for chunks, after headers, acknowledgments and lost packets.
 pub const LINK: Bandwidth =
@@ -41,6 +49,8 @@ const AGREEMENT: Duration = secs(2);
 const SOON: Duration = secs(5);
 /// Nor for this long after its start or a change of its role, when it has slower timers running.
 const WAKEFUL: Duration = secs(30);
+/// A chunk that is not saved in this time counts as refused.
+const PATIENCE: Duration = secs(600);
 
 /// What all runs on the bench can choose.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -48,7 +58,8 @@ pub struct Settings {
     /// Spares for each chunk.
     #[arg(long, default_value_t = Params::default().spares)]
     pub spares: u8,
-    /// What one chunk weighs, in MiB. Lighter ones are truer, and slower to run.
+    /// What one chunk weighs, in MiB. Lighter ones are truer, and slower to run. Above 64, every node's
+    /// clock runs slower in proportion.
     #[arg(long, default_value_t = 64)]
     pub chunk_mib: u64,
     /// Seconds from a node's death to its removal. Whole nodes take about 12.
@@ -62,6 +73,11 @@ pub struct Settings {
 impl Settings {
     pub(super) fn weight(&self) -> u64 {
         self.chunk_mib << 20
+    }
+
+    /// How many times slower every node's clock runs.
+    fn stretch(&self) -> u32 {
+        self.chunk_mib.div_ceil(UNSTRETCHED_MIB) as u32
     }
 }
 
@@ -90,6 +106,7 @@ enum Event {
 #[derive(Clone)]
 struct Node {
     address: Address,
+    zone: Zone,
     /// In chunks.
     capacity: u64,
     disk: Disk,
@@ -97,6 +114,9 @@ struct Node {
     out: Outbox,
     /// Up, then down.
     links: [Link; 2],
+    /// The chunks that each has carried to the end.
+    transfers: [u64; 2],
+    started: Time,
     process: Option<Process>,
 }
 
@@ -130,6 +150,7 @@ pub struct Bench {
     cast: Cast,
     grant: Arc<Grant>,
     section: Section,
+    notices: Notices,
     chunks: Vec<Address>,
     nodes: Vec<Node>,
     by_key: BTreeMap<PublicKey, usize>,
@@ -158,6 +179,7 @@ impl Bench {
             grant: cast.grant().into(),
             cast,
             section,
+            notices: Notices::default(),
             chunks: Vec::new(),
             nodes: Vec::new(),
             by_key: BTreeMap::new(),
@@ -182,30 +204,35 @@ impl Bench {
         self.by_key.insert(key.public(), at);
         self.nodes.push(Node {
             address: Address(std::array::from_fn(|_| self.dice.u8(..))),
+            zone: Zone::Unknown,
             capacity: bytes as u64 / self.settings.weight(),
             disk: Disk::new(Identity { key, invite: self.cast.invite(0, None) }),
             out: Outbox::default(),
             links: [LINK.up, LINK.down].map(Link::new),
+            transfers: [0; 2],
+            started: self.now,
             process: None,
         });
         at
     }
 
-    /// Starts the section with these adults, and so many chunks on their holders and spares. A
-    /// machine that is off has those for which it would be ahead of the last spare.
+    /// Starts the section with these adults, and so many chunks on their keepers. A
+    /// machine that is off has those for which it would be a keeper.
     pub fn found(&mut self, adults: &[usize], chunks: usize) {
         let copies = self.cast.network.params().copies();
+        let has_region = self.section.has_home_region() && abroad::goes_with(copies);
         for _ in 0..chunks {
             let (address, chunk) = self.new_chunk();
             let mut order = Vec::from_iter(0..self.nodes.len());
             order.sort_by_cached_key(|at| self.nodes[*at].address.distance(&address));
-            let mut left = copies;
+            let (mut ahead, mut ahead_abroad) = (0, 0);
             for at in order {
-                let put = DiskOp::Put { address, chunk: chunk.clone() };
-                self.nodes[at].disk.execute(put).expect("the disk itself has no limit");
-                left -= usize::from(adults.contains(&at));
-                if left == 0 {
-                    break;
+                let is_abroad = has_region && self.nodes[at].zone != Zone::Unknown;
+                if ahead < copies || is_abroad && ahead_abroad < COPIES_ABROAD {
+                    let put = DiskOp::Put { address, chunk: chunk.clone() };
+                    self.nodes[at].disk.execute(put).expect("the disk itself has no limit");
+                    ahead += usize::from(adults.contains(&at));
+                    ahead_abroad += usize::from(is_abroad && adults.contains(&at));
                 }
             }
             self.chunks.push(address);
@@ -232,31 +259,37 @@ impl Bench {
         let node = &mut self.nodes[at];
         // Like most owners, this one sets no limit on uploads. The other limit only gives the
         // node its first guess of how long a chunk takes.
+        let stretch = self.settings.stretch();
         let real_chunk = self.cast.network.params().chunk_bytes() as u64;
         let limits = Limits {
             capacity: Some(node.capacity * footprint(CHUNK_BYTES as u32)),
             upload: None,
-            download: Some(LINK.up * real_chunk / self.settings.weight()),
+            download: Some(LINK.up * real_chunk * u64::from(stretch) / self.settings.weight()),
         };
         let nonces = Nonces::new(std::array::from_fn(|_| self.dice.u8(..)));
+        node.started = self.now;
         node.process = Some(Process {
             custody: Custody::new(limits, node.disk.files().collect(), nonces),
             clock: (self.now, self.now),
-            slowness: 1,
-            wakeful_until: self.now + WAKEFUL,
+            slowness: stretch,
+            wakeful_until: self.now + WAKEFUL * stretch,
             wake: None,
             is_requesting: false,
         });
         let (key, since) = (node.disk.identity.key.public(), self.section.generation);
         let members = &mut Arc::make_mut(&mut self.section.state).members;
-        let before = members.insert(node.address, Member::new(key, role, since, Zone::Unknown));
+        let before = members.insert(node.address, Member::new(key, role, since, node.zone));
         assert!(before.is_none(), "a node returns only after its removal");
     }
 
     /// Ends a node without warning.
     pub fn kill(&mut self, at: usize) {
-        self.nodes[at].process = None;
         self.queue.push(self.now + secs(self.settings.detection), Event::Remove(at));
+        self.stop(at);
+    }
+
+    fn stop(&mut self, at: usize) {
+        self.nodes[at].process = None;
         let cut = Vec::from_iter(self.nodes[at].links.iter().flat_map(Link::transfers));
         cut.into_iter().for_each(|transfer| self.abort(transfer));
         self.calls.retain(|(caller, _), _| *caller != at);
@@ -267,8 +300,33 @@ impl Bench {
         self.nodes[at].disk = Disk::new(self.nodes[at].disk.identity.clone());
     }
 
+    /// Writes a chunk as a publisher would, and says how long it had to wait for room.
+    pub fn save(&mut self) -> Result<Duration, Refusal> {
+        let ((address, chunk), start) = (self.new_chunk(), self.now());
+        let doze = self.settings.doze;
+        let outcome = loop {
+            let answers = self.write(address, &chunk);
+            let receipts = answers.iter().filter(|answer| matches!(answer, Response::Receipt(_)));
+            let full = answers.iter().filter(|a| matches!(a, Response::Refused(Refusal::Full)));
+            if receipts.count() >= RECEIPTS {
+                break Ok(self.now() - start);
+            } else if full.count() > HOLDERS - RECEIPTS {
+                break Err(Refusal::Full);
+            } else if self.now() - start > PATIENCE {
+                break Err(Refusal::Busy);
+            }
+            self.set_doze(1);
+            self.run_for(secs(1));
+        };
+        self.set_doze(doze);
+        if outcome.is_ok() {
+            self.chunks.insert(self.chunks.partition_point(|it| *it < address), address);
+        }
+        outcome
+    }
+
     /// Sends a publisher's chunk to each of its holders, and gives their answers.
-    pub fn write(&mut self, address: Address, chunk: &Chunk) -> Vec<Response> {
+    fn write(&mut self, address: Address, chunk: &Chunk) -> Vec<Response> {
         let from = Origin { key: self.cast.network.genesis().steward, ip: None };
         let holders = self.section.holders(&address);
         let ask = |(_, holder): (Address, PublicKey)| {
@@ -277,7 +335,8 @@ impl Bench {
             self.act(self.by_key[&holder], |custody, cx| {
                 custody.handle_request(cx, RequestId(0), from, write);
             });
-            self.answer.take().expect("the disk works at once")
+            // A holder that has just died says nothing.
+            self.answer.take().unwrap_or(Response::Refused(Refusal::Busy))
         };
         holders.into_iter().map(ask).collect()
     }
@@ -290,7 +349,7 @@ impl Bench {
     }
 
     /// What is on the disks of the living members.
-    pub fn census(&self) -> Census {
+    pub fn census(&self) -> Option<Census> {
         let living = self.nodes.iter().enumerate().filter(|(_, node)| node.process.is_some());
         let living = living.map(|(at, node)| (at, node.address, &node.disk));
         Census::take(&self.section, living.collect(), &self.chunks)
@@ -336,7 +395,7 @@ impl Bench {
         if member.since == since
             && State::clone(&self.section).trim(network.params(), &member_request).is_ok()
         {
-            process.wakeful_until = self.now + WAKEFUL;
+            process.wakeful_until = self.now + WAKEFUL * self.settings.stretch();
             self.decide(|state| {
                 let (role, since) = (Role::Adult, state.generation);
                 state.members.insert(address, Member { role, radius, since, ..member });
@@ -367,7 +426,7 @@ impl Bench {
 
     /// Lets a living node handle something, and carries out what it wants done.
     fn act(&mut self, at: usize, handle: impl FnOnce(&mut Custody, &mut Context)) {
-        let Self { now, cast, section, nodes, .. } = self;
+        let Self { now, cast, section, notices, nodes, .. } = self;
         let Node { address, process: Some(process), disk, out, .. } = &mut nodes[at] else {
             return;
         };
@@ -376,7 +435,6 @@ impl Bench {
         out.tip = section.tip();
         let (key, book) = (&disk.identity.key.clone(), &Book::default());
         let (network, address) = (&cast.network, *address);
-        let notices = &Default::default();
         let cx = &mut Context { now: clock.0, network, key, address, section, book, notices, out };
         handle(custody, cx);
         while let Some((id, op)) = cx.out.poll_disk() {
@@ -402,7 +460,7 @@ impl Bench {
             && process.wakeful_until <= self.now
             && self.calls.range((at, CallId(0))..(at + 1, CallId(0))).next().is_none()
             && process.custody.stats().wanted == 0;
-        process.slowness = if is_idle { self.settings.doze } else { 1 };
+        process.slowness = self.settings.stretch() * if is_idle { self.settings.doze } else { 1 };
         let due = self.now + wait * process.slowness;
         if process.wake.is_none_or(|queued| due < queued) {
             process.wake = Some(due);
@@ -416,7 +474,7 @@ impl Bench {
                 let (request, call, to) = (call.request, (from, id), self.by_key.get(&to.key));
                 self.calls.insert(call, None);
                 let timed_out = Event::End(call, Err(CallError::TimedOut).into());
-                self.queue.push(self.now + timeout, timed_out);
+                self.queue.push(self.now + timeout * self.settings.stretch(), timed_out);
                 // The elders are no nodes of the bench.
                 let Some(&to) = to else { return };
                 let is_copy = matches!(request, Request::Custody(custody::Request::Store { .. }));
@@ -487,8 +545,10 @@ impl Bench {
             let transfer = self.transfers.get_mut(&id).expect("a flow has its transfer");
             transfer.links_left -= 1;
             if transfer.links_left == 0
-                && let Some(Transfer { arrival, .. }) = self.transfers.remove(&id)
+                && let Some(Transfer { from, to, arrival, .. }) = self.transfers.remove(&id)
             {
+                self.nodes[from].transfers[0] += 1;
+                self.nodes[to].transfers[1] += 1;
                 self.queue.push(self.now + DELAY, arrival);
             }
         }
