@@ -10,6 +10,9 @@
 //! | 92% to 100% | The node [steps aside](Level::SteppingAside): it leaves, in the usual way. |
 //! | 100% | It is [spent](Level::Spent), and closes its socket. |
 //!
+//! In an [outage](Allowance::is_in_outage) the survivors have all the readers, while repair takes the hour's budget.
+//! So readers may then draw on the coming week: each hour gives them seven average hours' worth, up to 90%.
+//!
 //! What a stranger moves beyond its share of that budget is *rubbish*, be it sent unasked or an answer that
 //! the node gives all the same. It has a budget of its own, so it takes nothing from the hour's readers, and
 //! ends below the level of stepping aside. A source that has moved too much of it is [shut out](Allowance::shuts_out).
@@ -34,8 +37,11 @@ const IN_FLIGHT_BYTES: u64 = 64_000_000;
 const READERS_UP_TO: u64 = 75;
 /// In percent. The rest pays for handing over, which is mostly proofs.
 const STEP_ASIDE_AT: u64 = 92;
-/// In percent. Rubbish is spread over the hours so that it ends here.
-const RUBBISH_UP_TO: u64 = 90;
+/// In percent. Rubbish is spread over the hours so that it ends here, and so do the readers of an outage.
+const STRANGERS_UP_TO: u64 = 90;
+/// An hour of an outage may take this part of all that a month has for readers. An outage lasts a day at most,
+/// and so takes a week's part.
+const HOUR_OF_AN_OUTAGE: u64 = 31 * 24 / 7;
 /// A source may move this part of the allowance as rubbish in an hour, to ask the way or to hear
 /// "busy", if no other does. One that does so all month takes a sixteenth.
 const RUBBISH_OF_A_SOURCE: u64 = 16 * 31 * 24;
@@ -84,6 +90,8 @@ pub enum Level {
 pub struct Allowance {
     /// Bytes in the month. None is no limit.
     pub limit: Option<u64>,
+    /// Whether over a third of the section is silent, as custody finds.
+    pub is_in_outage: bool,
     used: u64,
     hour: Hour,
 }
@@ -100,6 +108,8 @@ struct Hour {
     blamed: u64,
     /// The sum of the accounts' `promised`.
     promised: u64,
+    /// All that has been promised to strangers, whether it has moved yet or not.
+    given: u64,
     /// Of [`TRUSTED_BYTES`]: for those who have shown no grant, and as much again for those who have.
     trusted: [u64; 2],
     /// Of [`DIALLED_BYTES`].
@@ -135,13 +145,14 @@ impl Account {
 impl Allowance {
     /// With so many bytes of the month `used`, and `hours_left` of it, counting this one.
     pub fn new(limit: Option<u64>, used: u64, hours_left: u32) -> Self {
-        Self { limit, used, hour: Hour { left: hours_left, used_before: used, ..Hour::default() } }
+        let hour = Hour { left: hours_left, used_before: used, ..Hour::default() };
+        Self { limit, is_in_outage: false, used, hour }
     }
 
     /// Begins another hour of the same month, unless it is this one.
     pub fn set_hours_left(&mut self, hours_left: u32) {
         if hours_left != self.hour.left {
-            *self = Self::new(self.limit, self.used, hours_left);
+            self.hour = Self::new(self.limit, self.used, hours_left).hour;
         }
     }
 
@@ -260,6 +271,7 @@ impl Allowance {
             account.promised += bytes;
             account.overhead += bytes / OVERHEAD;
             self.hour.promised += bytes;
+            self.hour.given += bytes;
         }
         is_fair
     }
@@ -285,7 +297,7 @@ impl Allowance {
         let Hour { left, used_before, rubbish, .. } = self.hour;
         let of_one = (self.usable() / RUBBISH_OF_A_SOURCE).max(LEAST_RUBBISH_BYTES);
         let from = (used_before - rubbish).max(self.percent(READERS_UP_TO));
-        let spread = self.percent(RUBBISH_UP_TO).saturating_sub(from) / u64::from(left.max(1));
+        let spread = self.percent(STRANGERS_UP_TO).saturating_sub(from) / u64::from(left.max(1));
         let of_all = spread.clamp(RUBBISH_SOURCES * LEAST_RUBBISH_BYTES, RUBBISH_SOURCES * of_one);
         (of_one.min(of_all), of_all)
     }
@@ -293,7 +305,14 @@ impl Allowance {
     /// Of this hour's budget.
     fn remains(&self) -> u64 {
         let taken = self.used.saturating_sub(self.hour.used_before) + self.hour.promised;
-        self.budget().saturating_sub(taken)
+        self.budget().saturating_sub(taken).max(self.advance())
+    }
+
+    /// What strangers may still draw on later hours, whatever repair has taken of this one.
+    fn advance(&self) -> u64 {
+        let hourly = u64::from(self.is_in_outage) * self.percent(READERS_UP_TO) / HOUR_OF_AN_OUTAGE;
+        let room = self.percent(STRANGERS_UP_TO).saturating_sub(self.used + self.hour.promised);
+        hourly.saturating_sub(self.hour.given).min(room)
     }
 
     fn budget(&self) -> u64 {
@@ -358,6 +377,42 @@ mod tests {
 
     fn source(number: u32) -> Source {
         Source::of(Some(number.to_be_bytes().into()))
+    }
+
+    /// What eight gateways get in this hour, if they ask without end.
+    fn read_all(allowance: &mut Allowance) -> u64 {
+        let mut turns = (0..8).map(source).cycle();
+        let before = allowance.used();
+        while let Some(from) = turns.next().filter(|from| allowance.give(*from, CHUNK)) {
+            allowance.count(Some(from), CHUNK);
+        }
+        allowance.used() - before
+    }
+
+    #[test]
+    fn a_day_of_an_outage_gives_readers_a_weeks_part_although_repair_has_taken_the_budget() {
+        for (is_in_outage, expected) in [(false, 0..=0), (true, 40..=50)] {
+            let mut allowance = Allowance::new(Some(300 * GB), 150 * GB, 360);
+            allowance.is_in_outage = is_in_outage;
+            let hours = (0..24).map(|hour| {
+                allowance.set_hours_left(360 - hour);
+                allowance.count(None, 2 * GB);
+                read_all(&mut allowance)
+            });
+            let read = hours.sum::<u64>() / GB;
+            assert!(expected.contains(&read), "{read} GB");
+        }
+    }
+
+    #[test]
+    fn the_readers_of_a_month_of_outages_make_no_node_step_aside() {
+        let mut allowance = Allowance::new(Some(10 * GB), 0, HOURS);
+        allowance.is_in_outage = true;
+        for left in (1..=HOURS).rev() {
+            allowance.set_hours_left(left);
+            read_all(&mut allowance);
+        }
+        assert!(allowance.used() > 8 * GB && allowance.level() == Level::Low);
     }
 
     #[test]
