@@ -1,5 +1,7 @@
 //! Which living member has which chunk, in a form that can be asked quickly what a drop would leave.
 
+use std::collections::BTreeSet;
+
 use sectionstore_protocol::Address;
 use sectionstore_protocol::history::{Role, Section};
 use sectionstore_protocol::network::HOLDERS;
@@ -99,6 +101,14 @@ impl Census {
             }
         }
         copies
+    }
+
+    /// Each set of members that are the first `count` for some chunk.
+    pub fn firsts(&self, count: usize) -> Vec<Members> {
+        let first = |order: &[u8]| order.iter().take(count).map(|member| 1 << member).sum();
+        BTreeSet::<Members>::from_iter(self.chunks.iter().map(|it| first(&it.1)))
+            .into_iter()
+            .collect()
     }
 
     /// The copies of all chunks.

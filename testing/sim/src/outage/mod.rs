@@ -15,6 +15,7 @@ mod census;
 mod chances;
 mod churn;
 mod fill;
+mod neighbourhoods;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use census::{Census, Members};
 use churn::{Churn, Condition, START_HOUR};
 use fastrand::Rng;
 pub use fill::Fill;
+use neighbourhoods::{Neighbourhoods, ways};
 pub use upkeep::Upkeep;
 
 use crate::{Tally, secs};
@@ -36,8 +38,10 @@ const DROPS: [u32; 5] = [0, 30, 250, 500, 1250];
 const LOOKS_AN_HOUR: u64 = 6;
 /// Each look draws this many orders in which members die.
 const DRAWS: u32 = 8;
-/// Each death beyond this many is tried half as often as the one before, and counts double.
+/// Each greater number of deaths is tried once a look, drawn from [`Neighbourhoods`].
 const COMMON_DEATHS: usize = 4;
+/// A drop of 5% takes more from one section in 100,000.
+const MOST_DEATHS: usize = 16;
 
 /// What to run.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -126,17 +130,16 @@ impl Outage {
         for _ in 0..DRAWS {
             let mut order = Vec::from_iter(0..census.nodes.len());
             dice.shuffle(&mut order);
-            let (mut dead, mut stands_for) = (0, 1.0 / f64::from(DRAWS));
-            for (deaths, member) in (1..).zip(order) {
-                if deaths > COMMON_DEATHS {
-                    if dice.bool() {
-                        break;
-                    }
-                    stands_for *= 2.0;
-                }
+            let mut dead = 0;
+            for (deaths, member) in (1..=COMMON_DEATHS).zip(order) {
                 dead |= 1 << member;
-                trials.push((deaths, stands_for, self.trial(bench, census, dead)));
+                trials.push((deaths, 1.0 / f64::from(DRAWS), self.trial(bench, census, dead)));
             }
+        }
+        let neighbourhoods = Neighbourhoods::of(census);
+        for deaths in COMMON_DEATHS + 1..=MOST_DEATHS.min(neighbourhoods.most_deaths()) {
+            let (dead, weight) = neighbourhoods.draw(dice, deaths);
+            trials.push((deaths, weight, self.trial(bench, census, dead)));
         }
         trials
     }
@@ -164,8 +167,7 @@ impl Outage {
 
 /// The chance that exactly `hits` of `count` things happen, each with this `chance`.
 fn binomial(count: usize, chance: f64, hits: usize) -> f64 {
-    let none_else = (1.0 - chance).powi((count - hits) as i32);
-    (0..hits).fold(none_else, |all, hit| all * chance * (count - hit) as f64 / (hit + 1) as f64)
+    ways(count, hits) * chance.powi(hits as i32) * (1.0 - chance).powi((count - hits) as i32)
 }
 
 /// As options on the command line.
