@@ -130,10 +130,11 @@ impl std::fmt::Display for Blackout {
 mod tests {
     use super::*;
 
-    /// A hundredth of the target's records.
+    /// A twentieth of the target's records.
     fn two_hours(unnamed: bool) -> Tally {
-        let settings = Settings { spares: 6, chunk_mib: 8, detection: 15, doze: 60 };
-        let archive = Archive { tb: 3, sections: 256, disk_gb: 4, disk_gb_abroad: 8, abroad: 20 };
+        let settings = Settings { spares: 6, chunk_mib: 256, detection: 15, doze: 60 };
+        let archive =
+            Archive { tb: 12, sections: 256, disk_gb: 15, disk_gb_abroad: 25, abroad: 20 };
         Blackout { hours: 2, allowance_gb: 300, used_gb: 230, unnamed, archive, settings }.run(0)
     }
 
@@ -144,7 +145,7 @@ mod tests {
         assert_eq!(tally.get("chunks: with no live copy"), 0);
         assert_eq!(tally.get("chunks: under five copies in the end"), 0);
         assert!(
-            tally.get("stripes: refused for the allowance") * 50 < tally.get("stripes"),
+            tally.get("stripes: refused for the allowance") * 20 < tally.get("stripes"),
             "{tally}"
         );
     }

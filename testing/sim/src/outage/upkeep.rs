@@ -50,7 +50,9 @@ impl Upkeep {
         let (mut tally, mut longest) = (Tally::default(), 0);
         for hour in 1..=self.hours {
             while (tally.get("writes") as f64) < hourly * hour as f64 {
-                tally.add("writes: failed", bench.save().is_err().into());
+                if let Err(refusal) = bench.save() {
+                    tally.add(format!("writes: refused as {refusal:?}"), 1);
+                }
                 tally.add("writes", 1);
             }
             churn.run_for(&mut bench, secs(3600));

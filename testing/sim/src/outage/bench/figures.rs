@@ -32,11 +32,12 @@ impl Bench {
         self.nodes[node].disk.used_bytes() / footprint(CHUNK_BYTES as u32)
     }
 
-    /// How many chunks fewer than so many living members have.
+    /// How many saved chunks fewer than so many living members have.
     pub fn chunks_with_fewer_than(&self, copies: usize) -> usize {
         let mut files = Vec::from_iter(self.living().flat_map(|node| node.disk.files()));
         files.sort_by_key(|(chunk, _)| *chunk);
-        self.chunks.len() - files.chunk_by(|a, b| a == b).filter(|it| it.len() >= copies).count()
+        let enough = files.chunk_by(|a, b| a == b).filter(|it| it.len() >= copies);
+        self.chunks.len() - enough.filter(|it| self.chunks.binary_search(&it[0].0).is_ok()).count()
     }
 
     /// For how long the oldest living newcomer has been one.

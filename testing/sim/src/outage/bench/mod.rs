@@ -312,7 +312,7 @@ impl Bench {
                 break Ok(self.now() - start);
             } else if full.count() > HOLDERS - RECEIPTS {
                 break Err(Refusal::Full);
-            } else if self.now() - start > PATIENCE {
+            } else if self.now() - start > PATIENCE * self.settings.stretch() {
                 break Err(Refusal::Busy);
             }
             self.set_doze(1);
