@@ -429,6 +429,8 @@ impl<T: Tap> Driver<T> {
     }
 
     fn follow_traffic(&mut self) {
+        let is_in_outage = self.node.is_in_outage(self.now());
+        self.meter.update(|books| books.allowance.is_in_outage = is_in_outage);
         self.transport.read_meter();
         let (Traffic { limit, level, month }, before) =
             (Traffic::of(&self.meter), self.status.borrow().traffic);

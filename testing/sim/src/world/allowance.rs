@@ -40,8 +40,12 @@ impl World {
     pub(super) fn follow_allowance(&mut self, node: HostId) {
         self.queue.push(self.now + LOOK_EVERY, Event::Meter(node));
         let (hours_left, standing) = (self.hours_left(), self.standing(node));
+        let process = self.host(node).process.as_ref().zip(self.node(node));
+        let is_in_outage =
+            process.is_some_and(|(it, node)| node.is_in_outage(self.now + it.clock_offset));
         let Some(allowance) = &mut self.host_mut(node).volunteer_mut().allowance else { return };
         allowance.set_hours_left(hours_left);
+        allowance.is_in_outage = is_in_outage;
         match (allowance.level(), standing) {
             (Level::Ample | Level::Low, _) | (_, None) => {}
             (Level::Spent, _) | (_, Some(Standing::Left)) => self.kill(node),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sectionstore_protocol::Address;
+use sectionstore_protocol::wire::{Refusal, Request, Response};
 use sectionstore_sim::{HostId, Setup, World, secs};
 
 use crate::words::*;
@@ -25,8 +26,17 @@ fn black_out(world: &mut World) -> (Vec<Address>, Vec<HostId>) {
     dark.retain(|node| !world.is_abroad(*node));
     world.dice.shuffle(&mut dark);
     dark.iter().for_each(|node| world.cut_power(*node));
-    read_at_once(world, reader, &chunks);
-    world.run_for(secs(600));
+    let refusals = world.record(move |it| {
+        it.to == reader && it.message.response() == Some(&Response::Refused(Refusal::Busy))
+    });
+    let mut reads = Vec::new();
+    for chunk in chunks.iter().cycle().take(480) {
+        reads.push(world.begin_read(reader, *chunk, None));
+        world.run_for(secs(1) / 4);
+    }
+    world.run_for(secs(480));
+    let failed = reads.iter().filter(|read| !world.succeeded(**read)).count();
+    assert_eq!((failed, refusals.count()), (0, 0), "reads that failed, and refusals");
     let survivor = world.nodes()[0];
     world.kill(survivor);
     world.restart_unattended(survivor);
@@ -93,4 +103,29 @@ fn many_sections_go_dark_and_return_bit_by_bit() {
     let world = World::grown(Setup { zones: 6, ..Setup::new(4).sections(7, 16, 9) }, 200);
     assert!(world.sections().len() >= 6);
     returns(world, secs(1));
+}
+
+#[test]
+fn survivors_whose_budget_is_spent_serve_readers_until_the_outage_ends() {
+    let mut world = World::grown(Setup { zones: 10, ..Setup::new(6).one_section(7) }, 30);
+    world.name_home_region();
+    let chunks = world.stock(20, 1024);
+    let (abroad, home): (Vec<_>, Vec<_>) =
+        world.nodes().iter().partition(|it| world.is_abroad(**it));
+    abroad.iter().for_each(|node| world.set_allowance(*node, 300_000_000_000, 240_000_000_000));
+    let keeper = world.keepers_abroad(&chunks[0])[0];
+    let refuses = |world: &mut World| {
+        let reply = world.ask(keeper, Request::Read { address: chunks[0], range: None });
+        reply.unwrap().response == Response::Refused(Refusal::Busy)
+    };
+    assert!(refuses(&mut world));
+    home.iter().for_each(|node| world.cut_power(*node));
+    // Survivors take about a minute to tell an outage from the loss of a few neighbours.
+    world.run_for(secs(120));
+    let reader = world.add_client();
+    read_at_once(&mut world, reader, &chunks);
+    home.iter().for_each(|node| world.restart_unattended(*node));
+    world.settle();
+    world.run_for(secs(120));
+    assert!(refuses(&mut world));
 }

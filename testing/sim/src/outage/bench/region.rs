@@ -55,6 +55,6 @@ impl Bench {
 
     /// Whether the node takes its section to be in an outage.
     pub fn is_in_outage(&self, node: usize) -> bool {
-        self.nodes[node].process.as_ref().is_some_and(|_| false)
+        self.nodes[node].process.as_ref().is_some_and(|it| it.custody.is_in_outage(it.clock.0))
     }
 }
