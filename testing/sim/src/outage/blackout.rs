@@ -71,6 +71,8 @@ impl Blackout {
         let mut tally = Tally::default();
         tally.add("chunks", self.archive.chunks(self.settings) as u64);
         tally.add("chunks: with no live copy", bench.chunks_with_fewer_than(1) as u64);
+        let lacking: usize = (1..=5).map(|copies| bench.chunks_with_fewer_than(copies)).sum();
+        tally.add("copies: missing from five", lacking as u64);
         for hour in 0..self.hours {
             survivors.iter_mut().for_each(|it| it.allowance.set_hours_left(HOURS_LEFT - hour));
             for _ in 0..3600 / STEP.as_secs() {
@@ -79,6 +81,7 @@ impl Blackout {
             }
         }
         tally.add("chunks: under five copies in the end", bench.chunks_with_fewer_than(5) as u64);
+        tally.add("copies: fetched", bench.all_traffic() / 2 / self.settings.weight());
         tally.add("survivors", survivors.len() as u64);
         let spent = survivors.iter().filter(|it| it.allowance.level() >= Level::SteppingAside);
         tally.add("survivors: out of allowance", spent.count() as u64);
