@@ -1,0 +1,46 @@
+# Copies abroad
+
+The steward's notice lists the zones outside a home region, and the first four adults there keep each chunk as well. Nothing in a state or an
+entry changes, so a running network takes it up after an upgrade. [docs/blackouts.md](../docs/blackouts.md) has the rules and today's figures.
+
+## The problem
+
+With 80% of one section dark, `sim blackout --unnamed --abroad 20` left 435 of 3,636 chunks with no live copy. With 55% dark, survivors sent 77 to 104 GB each
+to refill eleven copies, and 128 of 166 used up an allowance that was half spent.
+
+## What the attack on the design found
+
+| hole | mend |
+|---|---|
+| The order of a chunk also has the adults whose radii do not cover it. With four or fewer abroad in a section, each would owe all of its terabyte at any radius, and refuse publishers for good. | A copy abroad is owed only within the radius, and counts when the radius is sized. |
+| A share is sent in `Compare`, which a node of 0.3.0 must read. | Its last `bool` became an enum with a third variant. An old peer is sent the share without its part abroad. |
+| The state has a member's zone, and not its address. A /16 or a provider may span countries. | Mixed counts as home. |
+| "Draw on the coming week" as a larger hourly budget fails twice. Repair is charged to that budget first, and a week of what is left, granted each hour, is the whole month in a few hours. | A separate advance of seven average hours in each hour, which repair does not touch. It needs no memory, and ends at 90%, where rubbish does. |
+| A ticket names eight nodes, and all are dark one time in six at 80%. | Half of a fresh ticket's nodes are abroad. |
+
+## Where to say who is abroad
+
+| option | verdict |
+|---|---|
+| A bit that the admitting elder stamps on the zone | It changes seats, and old members would have to join again. |
+| The zones inside the notice | A bitmap of the /16s alone is 8 KiB, in every ticket and invite. |
+| **A list of ranges that the notice names** | Chosen. A made-up table of 504,000 rows gave 2,622 ranges, one piece of 84 KB, in 2.3 s of a debug build. But nodes of 0.3.0 do not carry the list. |
+
+The network's page could have had a new counter from each node. That counts copies and not chunks, and misses old nodes and sections with under four abroad, which are the very
+cases in which copies lack. So the gateway samples lists.
+
+## What only real processes showed
+
+Every simulated blackout passed at the first try, the roll call included: eight writes were done 1.6 s after the last node had returned. These failed outside the protocol:
+
+- A gateway that started in the blackout answered 503 for a name for its first 6 s. It gave the version's record two seconds, and then began again.
+- In a network of 0.3.0 that was half upgraded, `audit` said that all 277 chunks had no copy abroad. It had asked only old nodes for the list. Once all 24 were upgraded, none lacked any.
+- Found by reading: a gateway closes after 20 s without news of takedowns, and asked four nodes at a time. At 80% dark all four are silent in 41% of the tries.
+
+## Measuring 250 TB
+
+- A real section has a million chunks. With chunks of 64 MiB, one hour of a blackout took 54 s. Chunks of 1 GiB, with every clock 16 times slower, do 18 hours in 10 s.
+  That keeps the bytes and the links, but a node has only a hundred chunks, and transfers that break off must be left out.
+- `sim outage` first gave promise 5 a chance of 100.00%. Its even draws never killed seven of one chunk's keepers. Draws aimed at one neighbourhood, and weighted back, give 99.91%.
+- A month of nights cost 392 GB in seed 0. With endless disks and no new scans it cost 284. That rest is turnover: in the model a machine lasts 1,667 hours online, and
+  each one that is replaced moves two shares. No rule of custody can remove that.
