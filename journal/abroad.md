@@ -44,3 +44,5 @@ Every simulated blackout passed at the first try, the roll call included: eight 
 - `sim outage` first gave promise 5 a chance of 100.00%. Its even draws never killed seven of one chunk's keepers. Draws aimed at one neighbourhood, and weighted back, give 99.91%.
 - A month of nights cost 392 GB in seed 0. With endless disks and no new scans it cost 284. That rest is turnover: in the model a machine lasts 1,667 hours online, and
   each one that is replaced moves two shares. No rule of custody can remove that.
+- With copies abroad, one of two seeds gives promise 5 only 99.35%, as six deaths could be too many. Some spare must have lacked its copies then. Whether that is because copies
+  abroad are fetched first was not tested. Nor is it known why survivors at 55% fetch 2,318 copies where five of each need 1,877. At 80% they fetch 3,297 for 3,292.
