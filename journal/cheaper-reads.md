@@ -1,6 +1,6 @@
 # Cheaper reads
 
-Reads from homes stay on QUIC, with fewer wake-ups and a shorter way to the same parity. That saves a third of a gateway's processor time and nearly half of the nodes', and adds about 8 ms to a read.
+Reads from homes stay on QUIC, with fewer wake-ups and a shorter way to the same parity. That saves a third of a gateway's processor time and nearly half of the nodes', and adds up to 10 ms to a read, but [about 50 behind routers](#open-reads-behind-routers-are-slower).
 Bare datagrams saved a further fifth of the gateway's, but made the slowest reads slower, so they are [a patch](patches/bare-datagrams.patch).
 
 ## The problem
@@ -60,6 +60,24 @@ Only the erasure code was a hot spot. The rest follows the number of wake-ups, a
 | four readers on loopback with buffers of 208 KiB: reads, as a share of those with 4 MiB | 100% | 91%, and a warning |
 
 A batch is kept to half of the socket's buffer, by the number of replies that are awaited. Reads from homes with small buffers were not measured.
+
+**Added after those runs:** a pause is at most 1 ms for each awaited reply. On one layout of 30 homes, with the builds in turn and 61 reads each, p50 was 155, 157 and 151 ms before all changes, and 155, 146 and 149 after.
+p99 was 204, 301 and 203, against 229, 222 and 197. The gateway took 23.7, 22.5 and 21.6 s a GiB, against 17.2, 13.9 and 13.2.
+
+## Open: reads behind routers are slower
+
+We first took this for the luck of a layout, but it repeats. Each figure is another network, of `lab reads --mixed --routed-nodes 30 --records 40 calm,routers,rate=5,seconds=20`.
+
+| | p50 ms |
+|---|---|
+| before | 173; 157 |
+| after | 207; 217 to 238; 235 |
+| the old gateway, in turn with the new on the second of those networks | 213 to 228 |
+| after, but with every second packet acknowledged and batches of 1 ms | 154 |
+| after, but with BBR3's own quantum in place of 8 ms | 175; 195, on busier cores |
+
+So the cause stays in the nodes, and fewer acknowledgments or longer batches put it there. We suspect that `quic/speed.rs` learns a wrong speed from them. Without routers, restarted nodes showed no such difference.
+Left to try, each by itself: the old rate of acknowledgments, acknowledging a reply's first packet at once, and a quantum of 2 ms.
 
 ## The second design: bare datagrams
 
