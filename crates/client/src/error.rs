@@ -26,9 +26,16 @@ pub enum Error {
     #[error(
         "all is fetched and verified but for what has been taken down: {:?}{}",
         .0[0],
-        if .0.len() == 1 { String::new() } else { format!(" and {} more", .0.len() - 1) }
+        and_more(.0.len())
     )]
     PartlyTakenDown(Vec<PathBuf>),
+    /// With each path that is left out and its cause. At least one cause is no takedown.
+    #[error(
+        "all is fetched and verified but for {:?}{}: once the cause is gone, the same command fetches the rest",
+        first_path(.0),
+        and_more(.0.len())
+    )]
+    Incomplete(Vec<(PathBuf, Error)>),
     #[error(
         "no node says what has been taken down: try again later, and if a `steward withdraw` or `purge` was \
          interrupted, have it run again"
@@ -160,6 +167,14 @@ pub enum Flaw {
     Name(String),
     #[error("holds names twice or out of order: ask the publisher for another link")]
     Order,
+}
+
+fn first_path(left_out: &[(PathBuf, Error)]) -> &Path {
+    &left_out[0].0
+}
+
+fn and_more(paths: usize) -> String {
+    if paths == 1 { String::new() } else { format!(" and {} more", paths - 1) }
 }
 
 fn standing(cause: PublishError) -> &'static str {

@@ -10,10 +10,11 @@
 //! target may be any of the link's folders, or one above this run's.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::TryStreamExt;
@@ -37,6 +38,16 @@ const PAGES_AT_ONCE: usize = 4;
 /// What a hidden name has before and after its hex digits, of which there are at least 16.
 const PARTIAL: (&str, &str) = (".sectionstore-", ".part");
 
+/// The files that are not written, and the folders that are not whole, each with its cause.
+pub(crate) type LeftOut = BTreeMap<PathBuf, Error>;
+
+/// What becomes of half files if something is left out that a later run might fetch.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum HalfFiles {
+    Keep,
+    Remove,
+}
+
 impl Reader {
     /// Fetches `link`, so that `target` is that file or folder. Run it again to resume.
     ///
@@ -47,8 +58,9 @@ impl Reader {
     /// forbids are [escaped](sectionstore_os::names). What the target has under another [spelling] of a name
     /// is renamed, so that it gets no twin.
     ///
-    /// It goes on past what the reader's [filter](Self::with_filter) refuses as taken down, and then
-    /// fails with [`Error::PartlyTakenDown`].
+    /// In a folder it goes on past whatever it cannot fetch or write, and then fails with
+    /// [`Error::Incomplete`], or with [`Error::PartlyTakenDown`] if takedowns are the only cause. A
+    /// [patient reader](crate::Client::patient_reader) also outlasts an outage.
     ///
     /// A few chunks can stand for millions of files, so look at [`Link::entries`] before fetching a
     /// stranger's link. No more are written than that says.
@@ -58,6 +70,24 @@ impl Reader {
         target: &Path,
         progress: impl Fn(TransferProgress) + Send + Sync,
     ) -> Result<(), Error> {
+        let mut left_out = self.get_most(link, target, HalfFiles::Keep, progress).await?;
+        if left_out.is_empty() || matches!(link, Link::File(_)) {
+            left_out.pop_first().map_or(Ok(()), |(_, cause)| Err(cause))
+        } else if left_out.values().all(is_takedown) {
+            Err(Error::PartlyTakenDown(left_out.into_keys().collect()))
+        } else {
+            Err(Error::Incomplete(left_out.into_iter().collect()))
+        }
+    }
+
+    /// Fetches all that it can. It fails only if it cannot begin, or if the network is gone.
+    pub(crate) async fn get_most(
+        &self,
+        link: &Link,
+        target: &Path,
+        half_files: HalfFiles,
+        progress: impl Fn(TransferProgress) + Send + Sync,
+    ) -> Result<LeftOut, Error> {
         let target = &std::path::absolute(target).map_err(Error::at(target))?;
         let get = Get {
             reader: self,
@@ -66,7 +96,9 @@ impl Reader {
             window: self.window(),
             meter: ProgressCounter::new(link.bytes(), &progress),
             names: Mutex::new(RequiredPaths::new(target)),
+            half_files,
             left_out: Mutex::default(),
+            failed_jobs: AtomicU64::new(0),
             leftovers: Mutex::default(),
             has_sign: OnceCell::new(),
         };
@@ -79,7 +111,7 @@ impl Reader {
         match &job {
             GetJob::Run(path, run, _) => {
                 get.note_all_leftovers().await?;
-                get.respell(path, run.link).await?;
+                get.respell(path, run.link).await.or_else(|cause| get.leave_out(path, cause))?;
             }
             // What lies beside a single file may be another command's, and may not be listable.
             GetJob::Entry(path, Link::File(_), _) => {
@@ -93,15 +125,24 @@ impl Reader {
         // Those further up go last, as they are the sign that there may be others.
         let mut leftovers = Vec::from_iter(leftovers);
         leftovers.sort_by_key(|path| Reverse(path.components().count()));
-        blocking(move || leftovers.iter().try_for_each(|path| remove_leftover(path))).await?;
         let names = get.names.into_inner().expect("nothing panics under this lock");
-        let left_out = get.left_out.into_inner().expect("nothing panics under this lock");
-        let left_out = blocking(|| names.check(&left_out).map(|()| left_out)).await?;
-        match left_out.is_empty() {
-            true => Ok(()),
-            false => Err(Error::PartlyTakenDown(left_out.into_iter().collect())),
-        }
+        let mut left_out = get.left_out.into_inner().expect("nothing panics under this lock");
+        let target = get.target.to_owned();
+        blocking(move || {
+            let is_final = half_files == HalfFiles::Remove || left_out.values().all(is_takedown);
+            let mut leftovers = leftovers.iter().filter(|_| is_final);
+            let tidied = leftovers.try_for_each(|path| remove_leftover(path));
+            if let Err(cause) = names.check(&mut left_out).and(tidied) {
+                left_out.insert(target, cause);
+            }
+            Ok(left_out)
+        })
+        .await
     }
+}
+
+fn is_takedown(cause: &Error) -> bool {
+    matches!(cause, Error::TakenDown(_))
 }
 
 enum GetJob {
@@ -143,7 +184,9 @@ struct Get<'a> {
     window: Window,
     meter: ProgressCounter<'a>,
     names: Mutex<RequiredPaths>,
-    left_out: Mutex<BTreeSet<PathBuf>>,
+    half_files: HalfFiles,
+    left_out: Mutex<LeftOut>,
+    failed_jobs: AtomicU64,
     /// The half files that were there before, or are left out. Those that this run does not finish are removed.
     leftovers: Mutex<BTreeSet<PathBuf>>,
     has_sign: OnceCell<()>,
@@ -162,14 +205,10 @@ impl Get<'_> {
         let key = |name: &String| spelling::canonical(name).into_owned();
         let mut lacking: HashMap<_, _> = others.iter().map(|name| (key(name), None)).collect();
         let mut pages = self.reader.list_unordered(link, PAGES_AT_ONCE);
-        while !others.is_empty() {
-            let entries = match pages.try_next().await {
-                Ok(Some(entries)) => entries,
-                Ok(None) => break,
-                // That page may have the twin.
-                Err(Error::TakenDown(_)) => return Ok(()),
-                Err(cause) => return Err(cause),
-            };
+        // A page that cannot be read may have the twin, and then nothing is renamed.
+        while !others.is_empty()
+            && let Some(entries) = pages.try_next().await?
+        {
             for name in entries.into_iter().filter_map(|entry| names::to_disk(entry.name)) {
                 if !others.remove(&name) {
                     lacking.entry(key(&name)).and_modify(|wanted| *wanted = Some(name));
@@ -242,17 +281,30 @@ impl Get<'_> {
         self.leftovers.lock().expect("nothing panics under this lock")
     }
 
-    /// An old version can never be changed, so one record that is taken down must not cost all the others.
+    /// An old version can never be changed, so one record that is lost or taken down must not cost all the others.
     async fn work_or_leave_out(&self, job: GetJob) -> Result<Vec<GetJob>, Error> {
         let (GetJob::Entry(path, ..) | GetJob::Run(path, ..)) = &job;
         let path = path.clone();
-        match self.work(job).await {
-            Err(Error::TakenDown(_)) if matches!(self.root, Link::Folder(_)) => {
-                self.left_out.lock().expect("nothing panics under this lock").insert(path);
-                Ok(Vec::new())
+        self.work(job).await.or_else(|cause| {
+            // Each job of a sound link stands for an entry. Another link could repeat bad pages without end.
+            if self.failed_jobs.fetch_add(1, Relaxed) > self.root.entries() {
+                return Err(cause);
             }
-            result => result,
+            self.leave_out(&path, cause).map(|()| Vec::new())
+        })
+    }
+
+    /// Fails if `cause` would hit all other paths too.
+    fn leave_out(&self, path: &Path, cause: Error) -> Result<(), Error> {
+        if matches!(cause, Error::Closed | Error::Lookup(_)) {
+            return Err(cause);
         }
+        let mut left_out = self.left_out.lock().expect("nothing panics under this lock");
+        // A folder has many pages, and one that is taken down must not hide one that is lost.
+        if left_out.get(path).is_none_or(is_takedown) {
+            left_out.insert(path.to_owned(), cause);
+        }
+        Ok(())
     }
 
     async fn work(&self, job: GetJob) -> Result<Vec<GetJob>, Error> {
@@ -268,7 +320,8 @@ impl Get<'_> {
                 let (is_new, path) = blocking(|| Ok((make_folder(&path)?, path))).await?;
                 if !is_new {
                     self.note_leftovers_of_runs_into(&path).await?;
-                    self.respell(&path, folder).await?;
+                    let respelt = self.respell(&path, folder).await;
+                    respelt.or_else(|cause| self.leave_out(&path, cause))?;
                 }
                 Ok(vec![GetJob::Run(path, Run::whole(folder), nesting)])
             }
@@ -324,8 +377,9 @@ impl Get<'_> {
         let spans = self.reader.data_spans(&link, 0..link.bytes);
         let ahead = self.window.most_chunks();
         let filled = spans.try_for_each_concurrent(ahead, |span| self.fill(&partial, span)).await;
-        if let Err(Error::TakenDown(_)) = filled {
-            // No later run can finish it, and this one may go on and take the sign away.
+        if filled.as_ref().is_err_and(|it| is_takedown(it) || self.half_files == HalfFiles::Remove)
+        {
+            // No later run will finish it, and this one may go on and take the sign away.
             self.leftovers().insert(partial.hidden.clone());
         }
         blocking(move || match filled {

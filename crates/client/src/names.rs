@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use tempfile::SpooledTempFile;
 
+use crate::get::LeftOut;
 use crate::{Error, FolderEntry};
 
 /// Fewer names than this need no file.
@@ -41,19 +42,25 @@ impl RequiredPaths {
         self.paths.write_all(&paths).map_err(Error::at(&self.target))
     }
 
-    /// Fails unless each folder lists all of its names, but for those that were `left_out`.
-    pub fn check(mut self, left_out: &BTreeSet<PathBuf>) -> Result<(), Error> {
+    /// Adds to `left_out` each other name that its folder does not list.
+    pub fn check(mut self, left_out: &mut LeftOut) -> Result<(), Error> {
         self.paths.rewind().map_err(Error::at(&self.target))?;
         let paths = BufReader::new(self.paths).split(0);
         let paths = paths
             .map(|path| Ok(self.target.join(String::from_utf8(path?).map_err(io::Error::other)?)));
-        let mut paths = paths
-            .filter(|path| !path.as_ref().is_ok_and(|path| left_out.contains(path)))
-            .peekable();
+        let mut paths = paths.peekable();
         while paths.peek().is_some() {
             let batch = by_folder(paths.by_ref().take(CHECKED_AT_ONCE));
             let batch = batch.map_err(Error::at(&self.target))?;
-            batch.into_iter().try_for_each(|(folder, names)| ensure_listed(&folder, names))?;
+            for (folder, mut names) in batch {
+                if let Err(cause) = remove_listed(&folder, &mut names) {
+                    left_out.entry(folder).or_insert(cause);
+                    continue;
+                }
+                for path in names.iter().map(|name| folder.join(name)) {
+                    left_out.entry(path.clone()).or_insert(Error::NameNotKept(path));
+                }
+            }
         }
         Ok(())
     }
@@ -72,9 +79,9 @@ fn by_folder(
     Ok(folders)
 }
 
-fn ensure_listed(folder: &Path, mut names: BTreeSet<OsString>) -> Result<(), Error> {
+fn remove_listed(folder: &Path, names: &mut BTreeSet<OsString>) -> Result<(), Error> {
     for entry in fs::read_dir(folder).map_err(Error::at(folder))? {
         names.remove(&entry.map_err(Error::at(folder))?.file_name());
     }
-    names.first().map_or(Ok(()), |name| Err(Error::NameNotKept(folder.join(name))))
+    Ok(())
 }

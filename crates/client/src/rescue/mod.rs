@@ -21,6 +21,7 @@ use self::withdrawn::take_back;
 use crate::adopt::stock::{Mark, Stock, Stored};
 use crate::adopt::strays::Search;
 use crate::cover::lock;
+use crate::get::HalfFiles;
 use crate::link::Size;
 use crate::takedown::History;
 use crate::{
@@ -275,11 +276,7 @@ impl Writer<'_> {
             let Some(name) = sectionstore_os::names::to_disk(name) else { continue };
             let path = folder.join(name);
             match self.get(&link, &path, HashMap::new()).await {
-                Err(Error::Io { path, cause })
-                    if cause.kind() == std::io::ErrorKind::StorageFull =>
-                {
-                    return Err(Error::Io { path, cause });
-                }
+                Err(error) if is_disk_full(&error) => return Err(error),
                 Err(error) => (self.report)(Event::LeftOut(path, Cause::Failed(error))),
                 Ok(()) => {}
             }
@@ -295,21 +292,30 @@ impl Writer<'_> {
         pages: HashMap<Address, Bytes>,
     ) -> Result<(), Error> {
         let (source, is_withdrawn) = (self.rescue.source.clone(), self.rescue.is_withdrawn.clone());
-        let reader = Reader::new(Arc::new(Passing { source, is_withdrawn, pages }))
-            .with_window(WINDOW_BYTES);
+        let reader =
+            Reader::new(Arc::new(Public { source, is_withdrawn, pages })).with_window(WINDOW_BYTES);
         let (top, done) = (std::path::absolute(path).map_err(Error::at(path))?, Mutex::new(0));
         let advance = |progress: crate::TransferProgress| {
             let before = std::mem::replace(&mut *lock(&done), progress.done_bytes);
             (self.report)(Event::Advanced(progress.done_bytes.saturating_sub(before)));
         };
-        let left_out = match reader.get(link, path, advance).await {
-            Err(Error::PartlyTakenDown(paths)) => paths,
-            Err(Error::TakenDown(_)) => vec![top.clone()],
-            other => return other,
+        let left_out = match reader.get_most(link, path, HalfFiles::Remove, advance).await {
+            Err(error @ (Error::TakenDown(_) | Error::Unavailable(_))) => {
+                [(top.clone(), error)].into()
+            }
+            other => other?,
         };
-        for left_out in left_out {
+        if let Some(full) = left_out.values().find(|error| is_disk_full(error)) {
+            return Err(full.clone());
+        }
+        for (left_out, error) in left_out {
             let within = left_out.strip_prefix(&top).unwrap_or(&left_out);
-            let cause = self.cause(&reader, link, within).await;
+            let cause = match error {
+                Error::TakenDown(_) => Cause::Withdrawn,
+                _ if self.is_withdrawn_file(&reader, link, within).await => Cause::Withdrawn,
+                Error::Unavailable(_) => Cause::Missing,
+                error => Cause::Failed(error),
+            };
             if matches!(cause, Cause::Withdrawn) {
                 take_back(self.reader, &self.rescue.is_withdrawn, (link, &top), within).await?;
             }
@@ -318,40 +324,31 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// Why `path` under `link` has been passed over.
-    async fn cause(&self, reader: &Reader, link: &Link, path: &Path) -> Cause {
-        let path = slashed(path);
-        let is_withdrawn = &*self.rescue.is_withdrawn;
-        let found = match reader.resolve(link, &path).await {
-            Ok(Link::Folder(folder)) => {
-                let mut entries = reader.list(&folder);
-                loop {
-                    match entries.next().await {
-                        Some(Err(Error::TakenDown(page))) => break is_withdrawn(&page),
-                        Some(Ok(_)) => {}
-                        Some(Err(_)) | None => break false,
-                    }
-                }
-            }
-            Ok(file) => match reader.chunks(&file).await {
-                Ok(chunks) => chunks.iter().any(is_withdrawn),
-                Err(error) => matches!(error, Error::TakenDown(chunk) if is_withdrawn(&chunk)),
-            },
-            Err(_) => false,
+    /// A file may fail for another cause before its withdrawn chunk is reached.
+    async fn is_withdrawn_file(&self, reader: &Reader, link: &Link, path: &Path) -> bool {
+        let Ok(file @ Link::File(_)) = reader.resolve(link, &slashed(path)).await else {
+            return false;
         };
-        if found { Cause::Withdrawn } else { Cause::Missing }
+        match reader.chunks(&file).await {
+            Ok(chunks) => chunks.iter().any(&*self.rescue.is_withdrawn),
+            Err(error) => matches!(error, Error::TakenDown(_)),
+        }
     }
 }
 
-/// [`Reader::get`] goes on past what is taken down. So this source calls a missing chunk that too.
-struct Passing {
+fn is_disk_full(error: &Error) -> bool {
+    matches!(error, Error::Io { cause, .. } if cause.kind() == std::io::ErrorKind::StorageFull)
+}
+
+/// The chunks that are not withdrawn.
+struct Public {
     source: Arc<dyn ChunkSource>,
     is_withdrawn: IsWithdrawn,
     /// Those of a made-up folder.
     pages: HashMap<Address, Bytes>,
 }
 
-impl ChunkSource for Passing {
+impl ChunkSource for Public {
     fn chunk_bytes(&self) -> usize {
         self.source.chunk_bytes()
     }
@@ -364,7 +361,7 @@ impl ChunkSource for Passing {
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
             self.may_keep(address)?;
-            self.source.read(address, range, len).await.map_err(|_| Error::TakenDown(address))
+            self.source.read(address, range, len).await
         })
     }
 

@@ -52,7 +52,7 @@ async fn two_names_that_end_up_as_one_are_an_error() {
         }
     };
     let got = memory.reader().get(&link, dir.path(), merge).await;
-    assert!(matches!(&got, Err(Error::NameNotKept(path)) if *path == upper), "{got:?}");
+    assert!(matches!(only_cause(&got), Error::NameNotKept(path) if *path == upper), "{got:?}");
 }
 
 #[tokio::test]
@@ -212,7 +212,7 @@ async fn nothing_is_written_through_a_symbolic_link_in_the_target() {
         let before = contents(outside.path());
         symlink(outside.path().join(points_to), target.path().join(name)).unwrap();
         let got = memory.reader().get(&link, target.path(), |_| {}).await;
-        assert!(matches!(got, Err(Error::InTheWay(..))), "{got:?}");
+        assert!(matches!(only_cause(&got), Error::InTheWay(..)), "{got:?}");
         assert_eq!(contents(outside.path()), before);
     }
 }

@@ -41,7 +41,10 @@ async fn refusal(memory: &Arc<Memory>, link: Link) -> Error {
     } else {
         assert!(!dir.path().join("target").exists());
     }
-    error
+    match error {
+        Error::Incomplete(mut left_out) => left_out.remove(0).1,
+        error => error,
+    }
 }
 
 async fn flaw(memory: &Arc<Memory>, link: Link) -> Flaw {

@@ -6,6 +6,7 @@ mod files;
 mod folders;
 mod formats;
 mod hostile;
+mod outages;
 mod spellings;
 mod waits;
 
@@ -39,6 +40,14 @@ async fn save(memory: &Arc<Memory>, bytes: &[u8]) -> FileLink {
 
 async fn read(memory: &Arc<Memory>, file: &FileLink, range: Range<u64>) -> Result<Vec<u8>, Error> {
     Ok(memory.reader().read(file, range).try_collect::<Vec<_>>().await?.concat())
+}
+
+/// Why a `get` has left out one path, and no other.
+fn only_cause(got: &Result<(), Error>) -> &Error {
+    match got {
+        Err(Error::Incomplete(left_out)) if left_out.len() == 1 => &left_out[0].1,
+        other => panic!("{other:?}"),
+    }
 }
 
 /// Every path under `root`, with its bytes if it is a file.
