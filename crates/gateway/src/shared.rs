@@ -9,6 +9,7 @@ use sectionstore_client::{ChunkSource, Client, Reader};
 use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::config::Config;
+use crate::content::SortedFolders;
 use crate::deny::DenyList;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
@@ -20,6 +21,7 @@ pub(crate) struct Shared {
     pub cache: Arc<Cache>,
     /// None without a cache.
     pub read_ahead: Option<Arc<ReadAhead>>,
+    pub sorted_folders: Arc<SortedFolders>,
     pub deny: Arc<DenyList>,
     pub names: Arc<Names>,
     pub budget: Arc<Budget>,
@@ -43,10 +45,12 @@ impl Shared {
             ReadAhead::new(cache.clone(), deny.clone(), budget.clone(), names.watch()).into()
         });
         let monitor = Arc::new(Monitor::new(client));
+        let sorted_bytes = (config.cache_mib as u64).saturating_mul(1 << 20) / 4;
         Self {
             is_ready: Arc::default(),
             cache,
             read_ahead,
+            sorted_folders: Arc::new(SortedFolders::new(sorted_bytes)),
             deny,
             names,
             budget,

@@ -34,6 +34,7 @@ use tracing::warn;
 
 use self::body::{Paced, Pieces};
 use self::browse::PageQuery;
+pub(crate) use self::browse::SortedFolders;
 use self::download::{Download, WINDOW_BYTES};
 use self::fairness::Fairness;
 use self::listing::{Listing, ListingFormat};
@@ -137,9 +138,9 @@ impl Content {
         drop(lease);
         let link = admitted.link.clone();
         if let Some(query) = PageQuery::of(request, &link) {
-            return self
-                .page(request, (&asked.root, version.as_ref()), &place, &admitted, &query)
-                .await;
+            // On the heap, or each request for a file would carry a page's state around.
+            let root = (&asked.root, version.as_ref());
+            return Box::pin(self.page(request, root, &place, &admitted, &query)).await;
         }
         let headers = &request.headers;
         let numbered = newest.map(|version| Reference::new(version.root(), &asked.path));

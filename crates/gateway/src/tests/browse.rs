@@ -18,6 +18,13 @@ struct Archive {
 
 impl Archive {
     async fn new(paths: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
+        Self::with_cache(0, paths).await
+    }
+
+    async fn with_cache(
+        cache_mib: usize,
+        paths: impl IntoIterator<Item = impl AsRef<str>>,
+    ) -> Self {
         let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(1024));
         for path in paths {
             let file = dir.path().join("box").join(path.as_ref());
@@ -30,7 +37,7 @@ impl Archive {
         let deny = Arc::new(DenyList::open(list, Some(root.clone())).unwrap());
         let (collection, title) = (Some(Root::Link(root)), "Town & <Country>".to_owned());
         let config =
-            Config { deny: deny.clone(), collection, title, cache_mib: 0, ..Config::default() };
+            Config { deny: deny.clone(), collection, title, cache_mib, ..Config::default() };
         let site = Site::with(config, memory.clone()).await;
         let names = site.shared.names.clone();
         tokio::spawn(
@@ -113,6 +120,46 @@ async fn a_listing_has_each_entry_once_in_natural_order_whichever_way_it_is_leaf
     assert!(none.contains("No items") && !none.contains("<b>"), "{none}");
     let up = all(&archive.page("page%20%23290%2B.tif?view").await, "<li><a href=\"", "\"");
     assert_eq!(archive.names(&up[0]).await, files[289..]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_is_kept_sorted_gives_the_same_pages_as_a_scan_whatever_is_denied_later() {
+    let files = (0..150).flat_map(|n| ["jpg", "tif", "xml"].map(|end| format!("p{n}.{end}")));
+    let files = Vec::from_iter(files.chain(["About.txt", "README.txt", "z/1"].map(String::from)));
+    let (scanned, sorted) = (Archive::new(&files).await, Archive::with_cache(64, &files).await);
+    let listings = ["", "?q=P", "?q=p&from=p99.tif", "?q=none", "?from=z/", "?from=zz"];
+    let pages =
+        files.iter().step_by(7).flat_map(|it| [format!("{it}?view"), format!("?from={it}")]);
+    let pages = Vec::from_iter(pages.chain(listings.map(String::from)));
+    for denied in [&[][..], &["About.txt", "p1.jpg", "p1.tif", "p1.xml", "p2.jpg", "p3.tif"]] {
+        tokio::join!(scanned.deny(denied), sorted.deny(denied));
+        for page in &pages {
+            assert_eq!(sorted.page(page).await, scanned.page(page).await, "{page}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_shares_one_scan_which_does_not_outlast_the_withdrawal_of_a_manifest() {
+    use sectionstore_protocol::notice::{List, Notices, Takedowns};
+
+    let archive = Archive::with_cache(64, (0..3000).map(|n| format!("{n}.png"))).await;
+    let turns = (0..100).map(async |n| archive.turn(&format!("{n}.png?view"), "next").await);
+    assert!(join_all(turns).await.into_iter().eq((1..=100).map(|n| Some(format!("{n}.png?view")))));
+    let Metrics { hits, misses, merges, .. } = &*archive.site.shared.metrics;
+    let reads = hits.get() + misses.get() + merges.get();
+    assert!(reads < 1000, "{reads} chunks were read");
+
+    let chunks = archive.site.memory.state().chunks.clone();
+    let last = chunks.iter().filter(|(_, it)| it.windows(8).any(|name| name == b"\x07999.png"));
+    let (list, pieces) = List::new(last.map(|(address, _)| address.0));
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    notices.amend_steward(&cast.network, &cast.steward().secret, |n| n.withdrawn = list).unwrap();
+    notices.add_pieces(&pieces);
+    let mut takedowns = Takedowns::default();
+    takedowns.follow(&notices);
+    archive.site.shared.deny.set_takedowns(takedowns);
+    assert_eq!(archive.open("?q=999").await.status(), 451);
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! One page of a folder's listing, in natural order. The collection's is the archive's front page.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
@@ -15,6 +16,8 @@ use crate::problem::Problem;
 const INTRODUCTIONS: [&str; 2] = ["about.txt", "readme.txt"];
 /// A folder with so few entries has no filter.
 const FEW: usize = 10;
+/// So many names are searched in about 0.1 ms, and then others get the thread.
+const SEARCHED_AT_ONCE: usize = 2048;
 
 /// What is kept of the entries that match.
 #[derive(Default)]
@@ -29,6 +32,15 @@ struct KeptEntries {
 }
 
 impl KeptEntries {
+    fn of_sorted(entries: &[impl Borrow<FolderEntry>], from: Option<&SortKey>) -> Self {
+        let before = entries.partition_point(|it| Some(&SortKey::of(it.borrow())) < from);
+        let mut kept = Self::default();
+        for entry in &entries[before.saturating_sub(ROWS)..entries.len().min(before + ROWS + 1)] {
+            kept.offer(entry.borrow().clone(), from);
+        }
+        Self { before, total: entries.len(), ..kept }
+    }
+
     fn offer(&mut self, entry: FolderEntry, from: Option<&SortKey>) {
         let key = SortKey::of(&entry);
         self.total += 1;
@@ -47,6 +59,45 @@ impl KeptEntries {
     }
 }
 
+pub(super) fn is_introduction(entry: &FolderEntry) -> bool {
+    INTRODUCTIONS.iter().any(|name| entry.name.eq_ignore_ascii_case(name))
+}
+
+/// The entries around `from` whose names have all `words`, and the folder's introductions.
+async fn select(
+    visit: &PageRequest<'_>,
+    folder: FolderLink,
+    from: Option<&SortKey>,
+    words: &[&str],
+) -> Result<(KeptEntries, Vec<FolderEntry>), Problem> {
+    let is_match = |entry: &FolderEntry| {
+        let name = if words.is_empty() { String::new() } else { fold(&entry.name) };
+        words.iter().all(|word| name.contains(word))
+    };
+    let Some(sorted) = visit.sorted(visit.admitted, folder).await? else {
+        let (mut window, mut introductions) = (KeptEntries::default(), Vec::new());
+        let each = |entry: FolderEntry| {
+            introductions.extend(is_introduction(&entry).then(|| entry.clone()));
+            if is_match(&entry) {
+                window.offer(entry, from);
+            }
+        };
+        visit.scan(&visit.admitted.reader, folder).await?.for_each(each).await?;
+        return Ok((window, introductions));
+    };
+    if words.is_empty() {
+        return Ok((KeptEntries::of_sorted(&sorted.entries, from), sorted.introductions.clone()));
+    }
+    let bytes = sorted.entries.len() * size_of::<&FolderEntry>();
+    let (_lease, mut matches) =
+        (visit.content.shared.budget.lease(bytes as u64).await?, Vec::new());
+    for entries in sorted.entries.chunks(SEARCHED_AT_ONCE) {
+        matches.extend(entries.iter().filter(|entry| is_match(entry)));
+        tokio::task::yield_now().await;
+    }
+    Ok((KeptEntries::of_sorted(&matches, from), sorted.introductions.clone()))
+}
+
 pub(super) async fn page(
     visit: &PageRequest<'_>,
     folder: FolderLink,
@@ -57,19 +108,11 @@ pub(super) async fn page(
     // No name is longer, and each word costs a search of every name.
     let filter = fold(&String::from_iter(asked.q.chars().take(255)));
     let words = Vec::from_iter(filter.split_whitespace());
-    let (mut window, mut introductions) = (KeptEntries::default(), BTreeMap::new());
-    let each = |entry: FolderEntry| {
-        if INTRODUCTIONS.iter().any(|name| entry.name.eq_ignore_ascii_case(name)) {
-            introductions.insert(entry.name.clone(), entry.clone());
-        }
-        let name = if words.is_empty() { String::new() } else { fold(&entry.name) };
-        if words.iter().all(|word| name.contains(word)) {
-            window.offer(entry, from.as_ref());
-        }
-    };
-    visit.scan(&visit.admitted.reader, folder, each).await?;
+    let (window, introductions) = select(visit, folder, from.as_ref(), &words).await?;
+    let served = introductions.iter().filter(|entry| visit.admitted.serves(entry));
+    let introduction = served.min_by_key(|entry| &entry.name);
     let is_opening = words.is_empty() && window.before == 0;
-    let introduction = match introductions.values().find(|entry| visit.admitted.serves(entry)) {
+    let introduction = match introduction {
         Some(FolderEntry { link: Link::File(file), .. })
             if is_opening && file.bytes() <= TEXT_BYTES =>
         {

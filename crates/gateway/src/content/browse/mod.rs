@@ -1,12 +1,12 @@
 //! The pages for readers: a [`folder`]'s listing and a [`record`]'s page.
 //!
-//! Neither keeps anything between requests. Each reads its folder's manifests once, in any order, and
-//! holds on to the few entries that it shows. So a folder of any size takes the same memory, and
-//! the deny list is judged afresh each time. `journal/pages.md` has the times.
+//! Both find their few entries in the [`sorted`] folder. Where there is no room to keep a folder, they
+//! scan its manifests in any order, which takes the same memory for any size. `journal/pages.md` has the times.
 
 mod citation;
 mod folder;
 mod record;
+mod sorted;
 
 use std::time::Duration;
 
@@ -14,14 +14,18 @@ use axum::extract::Query;
 use axum::http::request::Parts;
 use axum::response::Response;
 use futures_util::TryStreamExt;
+use futures_util::stream::BoxStream;
 use maud::{Markup, html};
 use sectionstore_client::{
-    CollectionVersion, FileLink, FolderEntry, FolderLink, Link, Reader, Reference, Root, escape,
+    CollectionVersion, Error, FileLink, FolderEntry, FolderLink, Link, Reader, Reference, Root,
+    escape,
 };
 use serde::Deserialize;
 use tokio::time::timeout;
 
+pub(crate) use self::sorted::SortedFolders;
 use super::Content;
+use crate::budget::Lease;
 use crate::deny::Admitted;
 use crate::html;
 use crate::place::Location;
@@ -95,23 +99,32 @@ impl Content {
     }
 }
 
-impl PageRequest<'_> {
-    /// Gives `each` entry of a folder, in no order.
-    async fn scan(
-        &self,
-        reader: &Reader,
-        folder: FolderLink,
-        mut each: impl FnMut(FolderEntry),
-    ) -> Result<(), Problem> {
-        let bytes = Link::Folder(folder).entries().saturating_mul(BYTES_PER_ENTRY);
-        let _lease = self.content.shared.budget.lease(bytes.min(MOST_BYTES)).await?;
-        let mut pages = reader.list_unordered(folder, SCAN_WIDTH);
-        while let Some(entries) = pages.try_next().await? {
+/// The entries of a folder, in no order.
+struct Scan<'a> {
+    pages: BoxStream<'a, Result<Vec<FolderEntry>, Error>>,
+    _lease: Lease,
+}
+
+impl Scan<'_> {
+    async fn next(&mut self) -> Result<Option<Vec<FolderEntry>>, Error> {
+        // Manifests from the cache never make us wait, and others need this thread too.
+        tokio::task::yield_now().await;
+        self.pages.try_next().await
+    }
+
+    async fn for_each(mut self, mut each: impl FnMut(FolderEntry)) -> Result<(), Error> {
+        while let Some(entries) = self.next().await? {
             entries.into_iter().for_each(&mut each);
-            // Manifests from the cache never make us wait, and others need this thread too.
-            tokio::task::yield_now().await;
         }
         Ok(())
+    }
+}
+
+impl PageRequest<'_> {
+    async fn scan<'a>(&self, reader: &'a Reader, folder: FolderLink) -> Result<Scan<'a>, Problem> {
+        let bytes = Link::Folder(folder).entries().saturating_mul(BYTES_PER_ENTRY);
+        let _lease = self.content.shared.budget.lease(bytes.min(MOST_BYTES)).await?;
+        Ok(Scan { pages: reader.list_unordered(folder, SCAN_WIDTH), _lease })
     }
 
     fn names(&self) -> impl DoubleEndedIterator<Item = &str> {

@@ -54,17 +54,25 @@ impl Around {
             (Location { root: root.clone(), path: above.into() }, SortKey::new(name, true));
         let above = visit.content.shared.deny.admit(&above, &visit.content.reader).await?;
         let Link::Folder(folder) = above.link else { return Ok(around) };
-        let each = |entry: FolderEntry| {
+        // The path may be spelt otherwise than the entry.
+        let order = |key: &SortKey| (&key.stem, &key.extension).cmp(&(&own.stem, &own.extension));
+        let is_shown = |it: &&FolderEntry| matches!(it.link, Link::File(_)) && above.serves(it);
+        let mut each = |entry: FolderEntry| {
             let key = SortKey::of(&entry);
-            // The path may be spelt otherwise than the entry.
-            let order = (&key.stem, &key.extension).cmp(&(&own.stem, &own.extension));
-            around.before += usize::from(order.is_lt());
-            if matches!(entry.link, Link::File(_)) && order.is_ne() && above.serves(&entry) {
+            around.before += usize::from(order(&key).is_lt());
+            if order(&key).is_ne() && is_shown(&&entry) {
                 around.offer(key, entry, &own);
             }
         };
-        visit.scan(&above.reader, folder, each).await?;
-        Ok(around)
+        let Some(sorted) = visit.sorted(&above, folder).await? else {
+            visit.scan(&above.reader, folder).await?.for_each(each).await?;
+            return Ok(around);
+        };
+        let before = sorted.entries.partition_point(|entry| order(&SortKey::of(entry)).is_lt());
+        let (earlier, later) = sorted.entries.split_at(before);
+        through_next_record(earlier.iter().rev().filter(is_shown), &own, &mut each);
+        through_next_record(later.iter().filter(is_shown), &own, &mut each);
+        Ok(Self { before, ..around })
     }
 
     fn offer(&mut self, key: SortKey, entry: FolderEntry, own: &SortKey) {
@@ -96,6 +104,20 @@ impl Around {
         let find = |mime| self.forms.values().find(|form| media::by_name(&form.name) == Some(mime));
         PICTURES.into_iter().find_map(find)
     }
+}
+
+/// Gives `each` of the first `entries` that are forms of the record at `own`, or of one other.
+fn through_next_record<'a>(
+    entries: impl Iterator<Item = &'a FolderEntry>,
+    own: &SortKey,
+    each: impl FnMut(FolderEntry),
+) {
+    let mut neighbour = None;
+    let is_near = |entry: &&FolderEntry| {
+        let stem = SortKey::of(entry).stem;
+        stem == own.stem || *neighbour.get_or_insert_with(|| stem.clone()) == stem
+    };
+    entries.take_while(is_near).cloned().for_each(each);
 }
 
 pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Markup, Problem> {
