@@ -64,7 +64,21 @@ impl Access {
         &self,
         work: impl AsyncFnOnce(&Client) -> Result<T>,
     ) -> Result<Option<T>> {
+        self.run_until_interrupt(1, work).await
+    }
+
+    /// The same, but the work goes on until the interrupt with this `number`, counted from 1.
+    pub async fn run_until_interrupt<T>(
+        &self,
+        number: usize,
+        work: impl AsyncFnOnce(&Client) -> Result<T>,
+    ) -> Result<Option<T>> {
         let mut interrupts = Interrupts::catch()?;
+        let interrupted = async {
+            for _ in 0..number {
+                interrupts.next().await;
+            }
+        };
         let map_dir = if self.forgets { None } else { self.map_dir() };
         let (ticket, map_dir) = (self.ticket()?, map_dir.as_deref());
         let client = match self.is_quiet {
@@ -73,7 +87,7 @@ impl Access {
         };
         let result = tokio::select! {
             result = async { explain(&client, work(&client).await).await } => result.map(Some),
-            () = interrupts.next() => Ok(None),
+            () = interrupted => Ok(None),
         };
         let outdated = client.outdated(result.is_err()).await.ok().flatten();
         client.close().await;

@@ -11,6 +11,7 @@ use sectionstore_protocol::{Grant, Hash, Network};
 
 use crate::access::Access;
 use crate::console::{Console, note};
+use crate::signals::Interrupts;
 use crate::transfer::LISTING_LIMIT;
 use crate::words;
 
@@ -99,15 +100,20 @@ impl Args {
         let listener = self.bind()?;
         let url = format!("http://{}", listener.local_addr()?);
         let uploads = config.uploads.clone();
+        let mut interrupts = Interrupts::catch()?;
+        let stop = async {
+            interrupts.next().await;
+            note("Stopping once the transfers under way have ended. Another Ctrl-C cuts them off.");
+        };
         let serve = async |client: &Client| {
             console.word("url", &url)?;
             note(format_args!("Serving files at {url}/a/LINK and {url}/c/NAME. Ctrl-C stops it."));
             if config.uploads.is_none() {
                 note("It takes no uploads. For those, give it --grant and --token.");
             }
-            Ok(sectionstore_gateway::serve(listener, client.clone(), config).await?)
+            Ok(sectionstore_gateway::serve(listener, client.clone(), config, stop).await?)
         };
-        self.access.run_until_interrupted(serve).await?;
+        self.access.run_until_interrupt(2, serve).await?;
         if let Some(uploads) = uploads
             && let Err(cause) = self.list_last(&uploads).await
         {

@@ -1,9 +1,9 @@
 //! Accepting connections, and the limits that keep slow or silent ones from piling up.
 
 use std::collections::{BTreeMap, HashMap};
-use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -19,9 +19,11 @@ use sectionstore_protocol::io::Source;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tracing::{debug, warn};
 
 use crate::budget::Budget;
+use crate::processor::Processor;
 use crate::proxy::{self, TrustedProxy};
 use crate::socket::{ReaderSocket, STALL};
 
@@ -78,12 +80,24 @@ impl OpenConnections {
     }
 }
 
+/// What all connections have in common.
+struct Server {
+    router: Router,
+    budget: Arc<Budget>,
+    proxies: Arc<[TrustedProxy]>,
+    processor: Processor,
+}
+
+/// Serves until `stop` ends. Then it frees the port, and lets each connection finish the request that it has.
 pub(crate) async fn accept(
     listener: TcpListener,
     router: Router,
     budget: Arc<Budget>,
     proxies: Arc<[TrustedProxy]>,
-) -> Infallible {
+    stop: impl Future<Output = ()>,
+) {
+    let server = Arc::new(Server { router, budget, proxies, processor: Processor::new() });
+    let (mut stop, stopping) = (pin!(stop), CancellationToken::new());
     let (mut connections, mut open) =
         (JoinSet::<io::Result<()>>::new(), OpenConnections::default());
     loop {
@@ -96,13 +110,15 @@ pub(crate) async fn accept(
                 }
                 Err(error) => assert!(error.is_cancelled(), "a connection has panicked: {error}"),
             },
+            () = &mut stop => break,
             accepted = listener.accept() => match accepted {
                 Ok((stream, from)) => {
                     let peer = from.ip();
-                    let source = (!proxy::is_trusted(&proxies, peer)).then(|| Source::of(Some(peer)));
+                    let is_proxy = proxy::is_trusted(&server.proxies, peer);
+                    let source = (!is_proxy).then(|| Source::of(Some(peer)));
                     if open.make_way(source) {
                         let conversation =
-                            converse(stream, peer, proxies.clone(), router.clone(), budget.clone());
+                            converse(stream, peer, server.clone(), stopping.child_token());
                         open.insert(source, connections.spawn(conversation));
                     }
                 }
@@ -113,29 +129,44 @@ pub(crate) async fn accept(
             },
         }
     }
+    drop(listener);
+    stopping.cancel();
+    while connections.join_next().await.is_some() {}
 }
 
 async fn converse(
     stream: TcpStream,
     peer: IpAddr,
-    proxies: Arc<[TrustedProxy]>,
-    router: Router,
-    budget: Arc<Budget>,
+    server: Arc<Server>,
+    stopping: CancellationToken,
 ) -> io::Result<()> {
-    let mut socket = ReaderSocket::new(stream, budget)?;
-    let (routes, is_unframed) = (TowerToHyperService::new(router), socket.is_unframed.clone());
+    let mut socket = ReaderSocket::new(stream, server.budget.clone())?;
+    let routes = TowerToHyperService::new(server.router.clone());
+    let is_unframed = socket.is_unframed.clone();
+    let account = server.processor.account(Source::of(Some(peer)));
     let service = service_fn(|mut request: Request<Incoming>| {
-        let reader = proxy::reader(&proxies, peer, request.headers());
-        request.extensions_mut().insert(Source::of(Some(reader)));
+        let reader = Source::of(Some(proxy::reader(&server.proxies, peer, request.headers())));
+        request.extensions_mut().insert(reader);
+        account.charge_to(reader);
         is_unframed.fetch_or(request.version() < Version::HTTP_11, Relaxed);
         routes.call(request)
     });
-    let served = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(STALL)
-        .max_buf_size(CONNECTION_BYTES)
-        .serve_connection(TokioIo::new(&mut socket), service)
-        .await;
+    let serve = async {
+        let mut connection = pin!(
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(STALL)
+                .max_buf_size(CONNECTION_BYTES)
+                .serve_connection(TokioIo::new(&mut socket), service)
+        );
+        tokio::select! {
+            biased;
+            served = &mut connection => return served,
+            () = stopping.cancelled() => connection.as_mut().graceful_shutdown(),
+        }
+        connection.await
+    };
+    let served = account.run(serve).await;
     // Closing with unread input sends a reset, which could destroy the refusal of an upload
     // before the uploader has read it.
     socket.finish(served.is_ok()).await?;

@@ -26,6 +26,7 @@ mod notes;
 mod pages;
 mod place;
 mod problem;
+mod processor;
 mod proxy;
 mod reach;
 mod read_ahead;
@@ -62,12 +63,14 @@ const EACH_SECTION_TAKES: Duration = Duration::from_millis(40);
 /// An open page asks for itself this often.
 const LEAST_PAUSE: Duration = Duration::from_secs(2);
 
-/// Serves HTTP on `listener` until this future is dropped, which ends every connection.
+/// Serves HTTP on `listener` until `stop` ends, and then finishes the requests under way.
+/// Dropping this future ends every connection at once.
 pub async fn serve(
     listener: TcpListener,
     client: Client,
     config: Config,
-) -> Result<Infallible, Error> {
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
     let uploader = match &config.uploads {
         Some(Uploads { token, grant, notes }) => {
             let publisher = client.publisher(grant.clone())?;
@@ -81,8 +84,8 @@ pub async fn serve(
     let notices = shared.deny.follow_notices(&client);
     let proxies = config.trusted_proxies.into();
     let greeted = Notify::new();
-    tokio::select! {
-        never = connections::accept(listener, router, shared.budget.clone(), proxies) => Ok(never),
+    let closed = tokio::select! {
+        () = connections::accept(listener, router, shared.budget.clone(), proxies, stop) => return Ok(()),
         never = shared.deny.keep_current(client.reader(), &shared.names, &shared.metrics) => Ok(never),
         never = reach::keep_checking(&client, &shared.deny, &shared.is_ready, &greeted) => Ok(never),
         never = shared.tend_cache() => Ok(never),
@@ -92,7 +95,8 @@ pub async fn serve(
         closed = notices => closed,
         closed = shared.names.follow() => closed,
         closed = shared.monitor.run() => closed,
-    }
+    };
+    closed.map(|never| match never {})
 }
 
 /// Fetches every section and greets its members, at once and then from time to time, so that readers need not wait for it.

@@ -8,9 +8,11 @@ mod names;
 mod pages;
 mod read_ahead;
 mod slow;
+mod stop;
 mod upload;
 
 use std::fs;
+use std::future::pending;
 
 use axum::Router;
 use axum::body::Body;
@@ -124,7 +126,7 @@ impl Site {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (router, budget) = (self.router.clone(), self.budget.clone());
-        tokio::spawn(connections::accept(listener, router, budget, Arc::new([])));
+        tokio::spawn(connections::accept(listener, router, budget, Arc::new([]), pending()));
         socket.write_all(request).await.unwrap();
         socket
     }
@@ -496,7 +498,7 @@ async fn readers_behind_a_trusted_proxy_are_told_apart_and_it_loses_no_connectio
     let (router, budget) = (Router::new().fallback(echo), Arc::new(Budget::new(1)));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (gateway, proxies) = (listener.local_addr().unwrap(), ["127.0.0.2".parse().unwrap()]);
-    tokio::spawn(connections::accept(listener, router, budget, Arc::new(proxies)));
+    tokio::spawn(connections::accept(listener, router, budget, Arc::new(proxies), pending()));
     let connect = async |host| {
         let socket = tokio::net::TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, host], 0).into()).unwrap();
