@@ -45,7 +45,7 @@ pub(crate) fn is_safe_name(name: &str) -> bool {
 }
 
 /// A page that has not been fetched yet, with what its parent says of it.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 pub(crate) struct Run {
     pub link: FolderLink,
     /// Its first name, unless it is the top page.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
+use quick_cache::sync::Cache;
 use sectionstore_protocol::Address;
 
 use crate::file::{Shape, Span};
@@ -61,12 +62,20 @@ pub trait ChunkSource: Send + Sync {
 pub struct Reader {
     pub(crate) source: Arc<dyn ChunkSource>,
     window_bytes: usize,
+    decoded: Option<Arc<Cache<Run, Arc<Page>>>>,
 }
 
 impl Reader {
     /// A reader of the chunks in `source`.
     pub fn new(source: Arc<dyn ChunkSource>) -> Self {
-        Self { source, window_bytes: WINDOW_BYTES }
+        Self { source, window_bytes: WINDOW_BYTES, decoded: None }
+    }
+
+    /// Keeps so many `pages` of folders decoded, for a reader that resolves many paths. A full one takes about
+    /// 100 KiB. The source is still asked for each page, so a filter has its say each time.
+    #[must_use]
+    pub fn with_decoded_pages(self, pages: usize) -> Self {
+        Self { decoded: Some(Arc::new(Cache::new(pages))), ..self }
     }
 
     /// Sets the most that each transfer asks for ahead, which bounds its memory. The default is
@@ -316,6 +325,16 @@ impl Reader {
 
     pub(crate) async fn page(&self, run: &Run) -> Result<Page, Error> {
         self.manifest(run.link.page, |manifest| run.open(manifest)).await
+    }
+
+    /// The same, for a caller that wants only a few entries.
+    pub(crate) async fn shared_page(&self, run: &Run) -> Result<Arc<Page>, Error> {
+        if let Some(page) = self.decoded.as_ref().and_then(|decoded| decoded.get(run)) {
+            return self.source.read_manifest(run.link.page).await.map(|_| page);
+        }
+        let page = Arc::new(self.page(run).await?);
+        self.decoded.iter().for_each(|decoded| decoded.insert(run.clone(), page.clone()));
+        Ok(page)
     }
 
     async fn children(&self, span: &Span) -> Result<Vec<Span>, Error> {

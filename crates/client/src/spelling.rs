@@ -147,17 +147,17 @@ impl Reader {
             if opened > MOST_PLACES {
                 return Err(Error::TooVast);
             }
-            match self.page(&run).await? {
-                Page::Index(mut below) => {
-                    below.sort_by_key(|run| run.covers(name));
-                    runs.extend(below);
+            match &*self.shared_page(&run).await? {
+                Page::Index(below) => {
+                    runs.extend(below.iter().filter(|run| may_vary && !run.covers(name)).cloned());
+                    runs.extend(below.iter().find(|run| run.covers(name)).cloned());
                 }
-                Page::Entries(mut entries) => {
+                Page::Entries(entries) => {
                     let exact = entries.binary_search_by(|entry| (*entry.name).cmp(name));
                     if let (Ok(at), Wanted::Best) = (exact, &wanted) {
-                        return Ok(vec![entries.swap_remove(at)]);
+                        return Ok(vec![entries[at].clone()]);
                     }
-                    found.extend(entries.into_iter().filter(|entry| canonical(&entry.name) == key));
+                    found.extend(entries.iter().filter(|it| canonical(&it.name) == key).cloned());
                 }
             }
         }

@@ -12,10 +12,9 @@ use axum::routing::get;
 use sectionstore_client::Root;
 use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
-use crate::metrics::{self, Metrics};
 use crate::shared::Shared;
 use crate::upload::{self, Uploader};
-use crate::{content, html, pages, problem, reach};
+use crate::{content, html, metrics, pages, problem, reach};
 
 const NO_ROUTE: (StatusCode, &str) =
     (StatusCode::NOT_FOUND, "not found: records are at /a/LINK and /c/NAME\n");
@@ -32,8 +31,7 @@ pub(crate) fn router(
         .route("/healthz", get("ok\n"))
         .merge(reach::router(&shared.monitor.client, shared.is_ready.clone()))
         .fallback(NO_ROUTE)
-        .layer(middleware::from_fn_with_state(shared.title.clone(), explain))
-        .layer(middleware::from_fn_with_state(shared.metrics.clone(), finish))
+        .layer(middleware::from_fn_with_state(Arc::new(shared.clone()), finish))
         .layer(cors())
 }
 
@@ -54,20 +52,16 @@ async fn report(
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text)
 }
 
-/// Gives a browser a page in place of a refusal's line.
-async fn explain(State(title): State<Arc<str>>, request: Request, next: Next) -> Response {
-    let browser = html::is_wanted(request.headers()).then(|| request.headers().clone());
-    let response = next.run(request).await;
-    match browser.filter(|_| response.status() >= StatusCode::BAD_REQUEST) {
-        Some(headers) => problem::as_page(response, &headers, &title).await,
-        None => response,
-    }
-}
-
-/// Counts a response, and forbids browsers to take it for another type than it states.
-async fn finish(State(metrics): State<Arc<Metrics>>, request: Request, next: Next) -> Response {
+/// Gives a browser a page in place of a refusal's line, counts the response, and forbids browsers to take it for
+/// another type than it states. This is one layer, as each costs every request several allocations.
+async fn finish(State(shared): State<Arc<Shared>>, request: Request, next: Next) -> Response {
+    let Shared { metrics, title, .. } = &*shared;
     let (route, start) = (request.extensions().get::<MatchedPath>().cloned(), Instant::now());
+    let browser = html::is_wanted(request.headers()).then(|| request.headers().clone());
     let mut response = next.run(request).await;
+    if let Some(headers) = browser.filter(|_| response.status() >= StatusCode::BAD_REQUEST) {
+        response = problem::as_page(response, &headers, title).await;
+    }
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
     metrics.observe_response(route, response.status(), start.elapsed());
     let nosniff = HeaderValue::from_static("nosniff");

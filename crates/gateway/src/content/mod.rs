@@ -38,7 +38,7 @@ pub(crate) use self::browse::SortedFolders;
 use self::download::{Download, WINDOW_BYTES};
 use self::fairness::Fairness;
 use self::listing::{Listing, ListingFormat};
-use self::media::SNIFF_BYTES;
+use self::media::{Labels, SNIFF_BYTES};
 use self::misses::Misses;
 use self::popularity::Popularity;
 use crate::deny::Admitted;
@@ -54,6 +54,10 @@ use crate::shared::Shared;
 const HEADERS_WITHIN: Duration = Duration::from_secs(20);
 /// A range from the middle of a file does not wait longer than this for the file's type.
 const SNIFF_WITHIN: Duration = Duration::from_secs(1);
+/// Decoding a page of a folder costs several times as much as sending a small file.
+pub(crate) const DECODED_PAGES: usize = 256;
+/// Of a file. A table that grows to hold them is built three times.
+const MOST_HEADERS: usize = 12;
 const IMMUTABLE: &str = "public, max-age=31536000, immutable";
 /// For the newest version of a name, which a cache may keep, but must ask about each time.
 const REVALIDATE: &str = "public, no-cache";
@@ -64,12 +68,13 @@ struct Content {
     shared: Shared,
     reader: Reader,
     fairness: Fairness,
+    labels: Labels,
     misses: Arc<Misses>,
     popularity: Popularity,
 }
 
 pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
-    let reader = Reader::new(shared.cache.clone());
+    let reader = Reader::new(shared.cache.clone()).with_decoded_pages(DECODED_PAGES);
     let mut router =
         Router::new().route("/a/{*path}", get(respond)).route("/c/{*path}", get(respond));
     if let Some(top) = collection.as_ref().map(Root::to_string) {
@@ -79,6 +84,7 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
         shared: shared.clone(),
         reader,
         fairness: Fairness::default(),
+        labels: Labels::new(),
         misses: Arc::new(Misses::new()),
         popularity: Popularity::new(),
     }))
@@ -237,7 +243,9 @@ impl Content {
             mirrors::name_for_wget(path, &request.headers),
             mirrors::date_for_rclone(file, &request.headers),
         );
-        Ok((status, headers, self.body(pieces)).into_response())
+        let mut response = Response::new(self.body(pieces));
+        response.headers_mut().reserve(MOST_HEADERS);
+        Ok((status, headers, response).into_response())
     }
 
     /// Starts on `range`, and finds the file's type at the same time. Gives the first piece too.
@@ -257,17 +265,17 @@ impl Content {
         let has_start = range.start == 0 && range.end >= SNIFF_BYTES.min(file.bytes());
         if named.is_some() || has_start {
             let (first, rest) = begin(range).await?;
-            let mime = named.unwrap_or_else(|| media::sniff(&first));
-            let mime = if has_start { media::labelled(mime, &first) } else { mime.to_owned() };
+            let mime = match named {
+                Some(named) if !has_start => named.to_owned(),
+                _ => self.labels.of(file, named, &first),
+            };
             return Ok((Some(mime), first, rest));
         }
-        let start = timeout(SNIFF_WITHIN, begin(0..SNIFF_BYTES.min(file.bytes())));
+        let start = Box::pin(timeout(SNIFF_WITHIN, begin(0..SNIFF_BYTES.min(file.bytes()))));
         let ((first, rest), start) = tokio::try_join!(begin(range), start.map(Ok))?;
         // The range is right without a type, and a missing one contradicts no other response.
-        let mime = start
-            .ok()
-            .and_then(Result::ok)
-            .map(|(first, _)| media::labelled(media::sniff(&first), &first));
+        let mime =
+            start.ok().and_then(Result::ok).map(|(first, _)| self.labels.of(file, None, &first));
         Ok((mime, first, rest))
     }
 

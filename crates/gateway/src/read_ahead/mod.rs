@@ -23,9 +23,11 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout};
 
 pub(crate) use self::folders::Walks;
+use self::order::Orders;
 use crate::budget::Budget;
 use crate::cache::background::Files;
 use crate::cache::{Cache, latest};
+use crate::content::DECODED_PAGES;
 use crate::deny::DenyList;
 use crate::place::Location;
 
@@ -52,6 +54,8 @@ const CRAWLERS: [&str; 3] = ["bot", "crawler", "spider"];
 
 pub(crate) struct ReadAhead {
     files: Arc<Files>,
+    reader: Reader,
+    orders: Orders,
     deny: Arc<DenyList>,
     budget: Arc<Budget>,
     pub walks: Walks,
@@ -95,9 +99,12 @@ impl ReadAhead {
         budget: Arc<Budget>,
         collection: watch::Receiver<Option<Link>>,
     ) -> Self {
+        let files = Arc::new(Files(cache.clone()));
         Self {
-            walks: Walks::new(cache.clone(), deny.clone(), budget.clone(), collection),
-            files: Arc::new(Files(cache)),
+            walks: Walks::new(cache, deny.clone(), budget.clone(), collection),
+            reader: Reader::new(files.clone()).with_decoded_pages(DECODED_PAGES),
+            files,
+            orders: Orders::new(),
             deny,
             budget,
             page_runs: latest(REMEMBERED),
@@ -185,9 +192,9 @@ impl ReadAhead {
     async fn successor(&self, place: &Location) -> Option<Location> {
         let (folder, name) = place.path.rsplit_once('/').unwrap_or(("", &place.path));
         let at = |path: &str| Location { root: place.root.clone(), path: path.to_owned() };
-        let admitted = self.deny.admit(&at(folder), &self.reader()).await.ok()?;
+        let admitted = self.deny.admit(&at(folder), &self.reader).await.ok()?;
         let Link::Folder(link) = admitted.link else { return None };
-        let next = order::next_file(&admitted.reader, link, name).await.ok()??;
+        let next = self.orders.next_file(&admitted.reader, link, name).await.ok()??;
         Some(at(format!("{folder}/{next}").trim_start_matches('/')))
     }
 
@@ -199,7 +206,7 @@ impl ReadAhead {
         is_wanted: impl Fn() -> bool,
     ) -> Option<()> {
         let prepare = async {
-            let admitted = self.deny.admit(place, &self.reader()).await.ok()?;
+            let admitted = self.deny.admit(place, &self.reader).await.ok()?;
             let Link::File(file) = &admitted.link else { return None };
             let spans = admitted.reader.spans(file, range).await.ok()?;
             self.budget.until_quiet().await;
@@ -211,10 +218,6 @@ impl ReadAhead {
             join_all(spans.iter().map(|span| reader.data(span, &(0..u64::MAX)))).await;
         }
         Some(())
-    }
-
-    fn reader(&self) -> Reader {
-        Reader::new(self.files.clone())
     }
 
     fn key(&self, value: impl Hash) -> u64 {
