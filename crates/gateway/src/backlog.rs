@@ -6,12 +6,18 @@
 //!
 //! Among many nodes, slow homes delay only some chunks. If every chunk is slow while many arrive, the queue is
 //! at the gateway. That queue must stay short: it overflows the socket, and then less arrives than before.
+//!
+//! One address's downloads read ahead, and that alone can look like a backlog on slow links. Refusing others
+//! would not shorten it. So the low bound leaves out the address that has the most that cannot be shed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use sectionstore_protocol::io::Source;
 use tokio::time::Instant;
+
+use crate::content::LEAST_GREEDY;
 
 /// A fetch that takes longer is late. It gives up its turn, though not its try, so that missing chunks hold up no others.
 pub(crate) const LATE: Duration = Duration::from_secs(2);
@@ -36,6 +42,39 @@ const QUEUED: (usize, Duration) = (16, Duration::from_millis(400));
 /// In bytes a second, as they count here: twenty chunks. A gateway that takes in less is not full, even on one core.
 const LEAST_CAPACITY: f64 = 1e7;
 
+tokio::task_local! {
+    /// Whom the fetches that begin here are for, if they follow the first of a download.
+    pub(crate) static OWNER: Option<Owner>;
+}
+
+pub(crate) type Owner = (Source, Stage);
+
+/// Which part of its download a fetch is.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Stage {
+    FirstAheadOfHeaders,
+    FurtherAheadOfHeaders,
+    AfterHeaders,
+}
+
+pub(crate) fn owner() -> Option<Owner> {
+    OWNER.try_with(|owner| *owner).ok().flatten()
+}
+
+/// What one address's downloads have under way, beyond their first fetches.
+#[derive(Default)]
+struct Share {
+    bytes: usize,
+    bytes_after_headers: usize,
+    waiting_for_headers: usize,
+}
+
+impl Share {
+    fn unsheddable_bytes(&self) -> usize {
+        if self.waiting_for_headers < LEAST_GREEDY { self.bytes } else { self.bytes_after_headers }
+    }
+}
+
 /// The fetches under way, and the latest that have arrived.
 #[derive(Default)]
 pub(crate) struct Backlog(Mutex<State>);
@@ -43,6 +82,7 @@ pub(crate) struct Backlog(Mutex<State>);
 #[derive(Default)]
 struct State {
     bytes: usize,
+    shares: BTreeMap<Source, Share>,
     /// The newest first.
     arrivals: VecDeque<Arrival>,
 }
@@ -57,14 +97,16 @@ struct Arrival {
 pub(crate) struct UnderWay<'a> {
     backlog: &'a Backlog,
     began: Instant,
+    owner: Option<Owner>,
     bytes: usize,
 }
 
 impl Backlog {
     pub fn begin(&self, bytes: usize) -> UnderWay<'_> {
         let bytes = bytes.min(BUSY_BYTES_PER_NODE);
-        self.state().bytes += bytes;
-        UnderWay { backlog: self, began: Instant::now(), bytes }
+        let fetch = UnderWay { backlog: self, began: Instant::now(), owner: owner(), bytes };
+        self.state().count(&fetch, |sum, part| *sum += part);
+        fetch
     }
 
     /// Whether a network of so many `nodes` should be given no new work.
@@ -73,9 +115,11 @@ impl Backlog {
         state.bytes > nodes * MOST_BYTES_PER_NODE
             || nodes >= MANY_NODES && state.is_gateway_full()
             || state.bytes > nodes * BUSY_BYTES_PER_NODE
-                && state
-                    .slow_rate()
-                    .is_some_and(|rate| state.bytes as f64 > rate * LONGEST_QUEUE.as_secs_f64())
+                && state.slow_rate().is_some_and(|rate| {
+                    let largest = state.shares.values().map(Share::unsheddable_bytes).max();
+                    let most = (rate * LONGEST_QUEUE.as_secs_f64()) as usize;
+                    state.bytes - largest.unwrap_or(0) > most.max(nodes * BUSY_BYTES_PER_NODE)
+                })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -84,6 +128,22 @@ impl Backlog {
 }
 
 impl State {
+    /// Has `change` add `fetch` to each sum that it belongs to, or take it away.
+    fn count(&mut self, fetch: &UnderWay, change: fn(&mut usize, usize)) {
+        change(&mut self.bytes, fetch.bytes);
+        let Some((source, stage)) = fetch.owner else { return };
+        let share = self.shares.entry(source).or_default();
+        change(&mut share.bytes, fetch.bytes);
+        match stage {
+            Stage::FirstAheadOfHeaders => change(&mut share.waiting_for_headers, 1),
+            Stage::FurtherAheadOfHeaders => {}
+            Stage::AfterHeaders => change(&mut share.bytes_after_headers, fetch.bytes),
+        }
+        if share.bytes == 0 {
+            self.shares.remove(&source);
+        }
+    }
+
     fn is_gateway_full(&self) -> bool {
         let queued = self.arrivals.iter().take_while(|it| it.took > QUEUED.1).count();
         let Some(oldest) = self.arrivals.back().filter(|_| queued >= QUEUED.0) else {
@@ -118,6 +178,6 @@ impl UnderWay<'_> {
 
 impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
-        self.backlog.state().bytes -= self.bytes;
+        self.backlog.state().count(self, |sum, part| *sum -= part);
     }
 }

@@ -34,6 +34,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::allowance::Allowances;
 use self::disk::DiskCache;
 use self::memory::Memory;
+use crate::backlog::{OWNER, owner};
 use crate::budget::Budget;
 use crate::config::Config;
 use crate::metrics::Metrics;
@@ -156,7 +157,7 @@ impl Cache {
     fn join(&self, key: &FetchKey, len: u32, cause: FetchCause) -> (Fetch, FetchReader<'_>) {
         let begin = || {
             let fetch = self.tiers.clone().fetch(key.clone(), len, cause);
-            let task = AbortOnDropHandle::new(tokio::spawn(fetch));
+            let task = AbortOnDropHandle::new(tokio::spawn(OWNER.scope(owner(), fetch)));
             // It is only cut short while the runtime shuts down.
             task.map(|ended| ended.unwrap_or(Err(Error::Closed))).boxed().shared()
         };

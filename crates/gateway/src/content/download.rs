@@ -20,8 +20,10 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
 use sectionstore_client::{Error, FileLink, Reader, Span};
+use sectionstore_protocol::io::Source;
 
 use super::body::{PIECE_BYTES, Pieces};
+use crate::backlog::{OWNER, Stage};
 use crate::budget::{Budget, Loan};
 
 /// What a slow reader's file is fetched in: 0.6 s at 0.9 Mbit/s. Blocks start at multiples of this,
@@ -48,6 +50,7 @@ const FAR_TIME: Duration = Duration::from_millis(500);
 pub(crate) struct Download {
     reader: Reader,
     budget: Arc<Budget>,
+    source: Source,
     file: FileLink,
     /// What has been asked for.
     range: Range<u64>,
@@ -72,7 +75,13 @@ struct RangeFetch {
 }
 
 impl Download {
-    pub fn new(reader: Reader, budget: Arc<Budget>, file: FileLink, range: Range<u64>) -> Self {
+    pub fn new(
+        reader: Reader,
+        budget: Arc<Budget>,
+        source: Source,
+        file: FileLink,
+        range: Range<u64>,
+    ) -> Self {
         // In an overload only the cache answers, and it has a block if it has the whole chunk.
         Self {
             window_bytes: if budget.is_overloaded() { 0 } else { WINDOW_BYTES },
@@ -82,6 +91,7 @@ impl Download {
             waited: Duration::ZERO,
             reader,
             budget,
+            source,
             file,
             range,
         }
@@ -140,8 +150,14 @@ impl Download {
     fn fetch(&self, span: Span, range: Range<u64>, loan: Option<Loan>) -> RangeFetch {
         let (reader, wanted) = (self.reader.clone(), range.clone());
         let mut bytes = maybe_done(async move { reader.data(&span, &wanted).await }.boxed());
+        let stage = match self.fetches.len() {
+            _ if self.at > self.range.start => Some(Stage::AfterHeaders),
+            0 => None,
+            1 => Some(Stage::FirstAheadOfHeaders),
+            _ => Some(Stage::FurtherAheadOfHeaders),
+        };
         // The first poll starts the cache's task, which then needs no more.
-        (&mut bytes).now_or_never();
+        OWNER.sync_scope(stage.map(|stage| (self.source, stage)), || (&mut bytes).now_or_never());
         RangeFetch { range, bytes, loan, began: self.waited }
     }
 }

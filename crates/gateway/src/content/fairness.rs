@@ -17,7 +17,7 @@ use crate::budget::Budget;
 use crate::cache::without_network;
 
 /// A browser has six requests under way, and a mirroring tool a few more.
-const LEAST_GREEDY: usize = 16;
+pub(crate) const LEAST_GREEDY: usize = 16;
 /// A backlog gets nobody refused while fewer requests wait. A few downloads that read ahead make one, and
 /// those cannot be shed. A source that has half of these can.
 const LEAST_FOR_BACKLOG: usize = 2 * LEAST_GREEDY;

@@ -37,6 +37,7 @@ use self::browse::PageQuery;
 pub(crate) use self::browse::SortedFolders;
 use self::download::{Download, WINDOW_BYTES};
 use self::fairness::Fairness;
+pub(crate) use self::fairness::LEAST_GREEDY;
 use self::listing::{Listing, ListingFormat};
 use self::media::{Labels, SNIFF_BYTES};
 use self::misses::Misses;
@@ -220,7 +221,7 @@ impl Content {
             probed.inspect_err(|error| misses.note(from, error))?;
         }
         let note = move |error: &Error| bare_from.iter().for_each(|from| misses.note(*from, error));
-        let opened = self.open(&admitted.reader, file, path, fetched).await;
+        let opened = self.open(&admitted.reader, source(request), file, path, fetched).await;
         let (mime, first, rest) = opened.inspect_err(&note)?;
         let pieces = body::paced(first, rest, lease).inspect_err(note);
         let pieces = self.timed(pieces, end - start, began);
@@ -252,13 +253,14 @@ impl Content {
     async fn open(
         &self,
         reader: &Reader,
+        source: io::Source,
         file: &FileLink,
         path: &str,
         range: Range<u64>,
     ) -> Result<(Option<String>, Bytes, Download), Error> {
         let begin = async |range| {
             let budget = self.shared.budget.clone();
-            let mut download = Download::new(reader.clone(), budget, file.clone(), range);
+            let mut download = Download::new(reader.clone(), budget, source, file.clone(), range);
             Ok::<_, Error>((download.next().await?.unwrap_or_default(), download))
         };
         let named = media::by_name(path);

@@ -161,9 +161,8 @@ async fn one_browsers_downloads_from_slow_nodes_get_nobody_refused() {
     assert!(statuses.iter().all(|status| *status == 200), "{statuses:?}");
 }
 
-/// Open: journal/bug-overload-with-slow-nodes.md. Forty of the others wait at a time.
+/// Forty of the others wait at a time.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "refused beside 6 downloads")]
 async fn nor_do_they_where_many_others_are_waiting() {
     for downloads in [0, 6] {
         let site = Site::with(Config { cache_mib: 0, ..Config::default() }, Memory::new(MIB)).await;
@@ -184,6 +183,27 @@ async fn nor_do_they_where_many_others_are_waiting() {
         let refused = statuses.iter().filter(|status| **status != 200).count();
         assert_eq!(refused, 0, "refused beside {downloads} downloads");
     }
+}
+
+/// All of each record is asked for before its headers, and six requests are too few to be shed.
+#[tokio::test(start_paused = true)]
+async fn nor_does_an_address_that_fetches_one_record_after_another_on_six_connections() {
+    let site = Site::with(Config { cache_mib: 0, ..Config::default() }, Memory::new(MIB)).await;
+    let large = join_all((0..24).map(async |n| site.save(&random(4 * MIB - n)).await)).await;
+    let small = join_all((0..150u32).map(async |n| site.save(&n.to_le_bytes()).await)).await;
+    site.memory.state().delay = Duration::from_secs(8);
+    let mirror = join_all(large.chunks(4).map(async |paths| {
+        for path in paths {
+            let from = sectionstore_protocol::io::Source::of(Some([10, 0, 0, 1].into()));
+            let request = Request::get(path).extension(from).body(Body::empty()).unwrap();
+            body(site.router.clone().oneshot(request).await.unwrap()).await;
+        }
+    }));
+    let others = join_all(small.iter().zip(0..).map(async |(path, number)| {
+        tokio::time::sleep(Duration::from_millis(202) * number).await;
+        site.get(path, &[]).await.status()
+    }));
+    assert_eq!(tokio::join!(mirror, others).1.iter().filter(|status| **status != 200).count(), 0);
 }
 
 #[tokio::test(start_paused = true)]
