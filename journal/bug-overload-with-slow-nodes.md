@@ -1,8 +1,6 @@
 # A gateway whose nodes were slow refused nobody at once
 
-**P26. Partly fixed.** Past its capacity a gateway is to refuse at once, but it did not notice an overload in which each fetch took over two seconds.
-
-Still open: while chunks arrive late and 32 requests wait, one reader's large downloads get others refused, who would have been served. Expected to fail: `nor_do_they_where_many_others_are_waiting`.
+**P26. Fixed.** Past its capacity a gateway is to refuse at once, but it did not notice an overload in which each fetch took over two seconds.
 
 **How it showed.** In the scenario `crowded` of the [outside check](../testing/promises/RESULTS.md), twelve nodes sent 100 KB/s each, which is five records of 256 KiB a second, and readers asked for fifty.
 Of 700 requests 624 got 503, none sooner than after 4.6 s, and 227 after 20 s. The gateway served again once the overload was over, and gave no wrong answer.
@@ -37,3 +35,11 @@ A third developer found that **the threshold only moves that case.** Where chunk
 (`nor_do_they_where_many_others_are_waiting`, an expected failure). They get 503 at once, and no wrong answer.
 
 To stop reading ahead during an overload was tried, and changed nothing: 30 were still refused. It was not kept. Left to try is a backlog that is counted by source, so that each adds only its share.
+
+## Counting by address
+
+The bound for slow links now leaves out what one address reads ahead, the one with the most. The first fetch of each download always counts. So does all that is asked for before the headers, once an address has 16 such downloads,
+since then it can be shed. A crowd behind one proxy is therefore noticed as before.
+
+A first attempt counted every waiting request towards those 16, and still refused 14 of 150: in the test, the small requests share the downloader's address.
+By reading, two addresses that each have several large downloads under way on slow links still count as a crowd.
