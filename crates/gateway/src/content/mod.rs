@@ -75,7 +75,11 @@ struct Content {
 }
 
 pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
-    let reader = Reader::new(shared.cache.clone()).with_decoded_pages(DECODED_PAGES);
+    let mut reader = Reader::new(shared.cache.clone());
+    // Without a cache, nothing of a chunk may be kept.
+    if shared.read_ahead.is_some() {
+        reader = reader.with_decoded_pages(DECODED_PAGES);
+    }
     let mut router =
         Router::new().route("/a/{*path}", get(respond)).route("/c/{*path}", get(respond));
     if let Some(top) = collection.as_ref().map(Root::to_string) {
