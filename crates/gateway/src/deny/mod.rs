@@ -441,7 +441,6 @@ impl Admitted {
             && self.check(entry.link.top()).is_ok()
     }
 
-    /// Fails if the reader would refuse any of `chunks`.
     pub fn check(&self, chunks: &[Address]) -> Result<(), Error> {
         chunks.iter().try_for_each(|chunk| self.list.judge(*chunk, self.is_spared))
     }
