@@ -54,7 +54,7 @@ pub(crate) type Owner = (Source, Stage);
 pub(crate) enum Stage {
     FirstAheadOfHeaders,
     FurtherAheadOfHeaders,
-    AfterHeaders,
+    Body,
 }
 
 pub(crate) fn owner() -> Option<Owner> {
@@ -137,7 +137,7 @@ impl State {
         match stage {
             Stage::FirstAheadOfHeaders => change(&mut share.waiting_for_headers, 1),
             Stage::FurtherAheadOfHeaders => {}
-            Stage::AfterHeaders => change(&mut share.bytes_after_headers, fetch.bytes),
+            Stage::Body => change(&mut share.bytes_after_headers, fetch.bytes),
         }
         if share.bytes == 0 {
             self.shares.remove(&source);

@@ -151,7 +151,7 @@ impl Download {
         let (reader, wanted) = (self.reader.clone(), range.clone());
         let mut bytes = maybe_done(async move { reader.data(&span, &wanted).await }.boxed());
         let stage = match self.fetches.len() {
-            _ if self.at > self.range.start => Some(Stage::AfterHeaders),
+            _ if self.at > self.range.start => Some(Stage::Body),
             0 => None,
             1 => Some(Stage::FirstAheadOfHeaders),
             _ => Some(Stage::FurtherAheadOfHeaders),
