@@ -28,6 +28,7 @@ of the crawler, the master and `get`, and once for each file read by path.
 
 The aim of 80,000 small reads is **missed**: it was reached in one run of four. The kernel has 46% of the profile, and no function of ours over 1.4%.
 Joining two middleware layers and boxing rare futures gave about a tenth, which is within the noise.
+**One pair of `lab reads small` went the other way:** 30,100 before and 21,100 after, with 20 nodes and the readers on the same four cores, 88 and 95% busy. It needs repeating on an idle machine.
 
 ## Large folders
 
