@@ -181,7 +181,8 @@ impl Names {
             Root::Name(name, number) => (name, *number),
         };
         self.deny.check_name(name, number, &asked.path)?;
-        let (latest, is_current) = self.reaching(name, number.unwrap_or(1)).await?;
+        let (latest, is_current) =
+            self.reaching_within(name, number.unwrap_or(1), FIND_WITHIN).await?;
         let version = match number {
             Some(number) => self.before(&latest, number).await?,
             None if is_current => latest,
@@ -196,6 +197,17 @@ impl Names {
         &self,
         name: &Name,
         number: u64,
+    ) -> Result<(CollectionVersion, bool), Error> {
+        self.reaching_within(name, number, Duration::ZERO).await
+    }
+
+    /// The same, with so much `patience` for the first sight of the name's section. Only readers have any:
+    /// the deny list must soon learn that a line leads nowhere, as it then denies what the line may have meant.
+    async fn reaching_within(
+        &self,
+        name: &Name,
+        number: u64,
+        patience: Duration,
     ) -> Result<(CollectionVersion, bool), Error> {
         let reaches =
             |latest: &Latest| latest.version.as_ref().is_some_and(|v| v.number() >= number);
@@ -212,7 +224,7 @@ impl Names {
             latest = self.latest(name);
         }
         if !reaches(&latest) && latest.confirmed.is_none() {
-            self.take_unconfirmed(name, number, asked).await?;
+            self.take_unconfirmed(name, number, asked, patience).await?;
             latest = self.latest(name);
         }
         // Without a quorum it ceases to be current, so this ends within CURRENT_FOR.
@@ -239,12 +251,13 @@ impl Names {
         name: &Name,
         number: u64,
         asked: Instant,
+        patience: Duration,
     ) -> Result<(), Error> {
         let address = name.address(self.client.network());
         let section = loop {
             match self.client.map().await?.section(&address).filter(|it| it.generation > 0) {
                 Some(section) => break section.clone(),
-                None if asked.elapsed() > FIND_WITHIN => return Ok(()),
+                None if asked.elapsed() >= patience => return Ok(()),
                 // `follow` is looking it up.
                 None => sleep(LOOK_EVERY).await,
             }
