@@ -1,6 +1,6 @@
 //! Puts each node of a local network behind a home link, on a kernel that has no `netem`.
 //!
-//! While a command runs, all UDP on loopback takes a detour through the [`links`] of this process.
+//! While a command runs, all UDP on loopback takes a detour through the `links` of this process.
 //! Gateways and other clients have no limit, and HTTP is not touched.
 //!
 //! It changes the routes, so it runs only in a network namespace that has nothing but loopback.
