@@ -1,5 +1,7 @@
 //! Giving up a copy waits neither for a section to fall quiet, nor for a verdict on who lies.
 
+mod misdated;
+
 use sectionstore_protocol::Prefix;
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::disk::DiskOp;

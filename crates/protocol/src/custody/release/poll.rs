@@ -41,6 +41,8 @@ pub enum Answer {
     Full,
     /// It has checked or taken the chunk, by its own word. Or it has sent wrong bytes.
     HasOrLies,
+    /// It has sent a true proof, of a generation that does not count, or not yet.
+    Misdated,
     Proved,
     Leaves,
 }
@@ -94,34 +96,39 @@ impl Poll {
 
     /// The adults whose proofs would count, each with its place in the line.
     pub fn places(&self) -> impl Iterator<Item = (usize, &Adult)> + Clone {
-        let keeps_place =
-            |it: &Adult| matches!(it.answer, Answer::Nothing | Answer::Lacks | Answer::Proved);
+        // So many do not all lie. It is this node whose generation is wrong then.
+        let is_stale = self.count(Answer::Misdated) >= RECEIPTS;
+        let keeps_place = move |it: &Adult| match it.answer {
+            Answer::Nothing | Answer::Lacks | Answer::Proved => true,
+            Answer::Misdated => is_stale,
+            Answer::Full | Answer::HasOrLies | Answer::Leaves => false,
+        };
         let places = self.line.iter().enumerate().filter(move |(_, adult)| keeps_place(adult));
         places.take(if self.aim == Aim::Delete { usize::MAX } else { HOLDERS })
+    }
+
+    fn count(&self, answer: Answer) -> usize {
+        self.line.iter().filter(|adult| adult.answer == answer).count()
     }
 
     pub fn needed(&self) -> usize {
         if self.aim == Aim::Delete { HOLDERS } else { RECEIPTS }
     }
 
-    /// Those whose proofs count, now that the chunk's section is known as far as `section`.
-    fn provers(&self, own: &Address, section: &Section) -> Vec<PublicKey> {
-        let gone =
-            section.departures.iter().filter(|it| it.address == *own).map(|it| it.generation);
-        let own_since =
-            section.members.get(own).map(|it| it.since).or_else(|| gone.max()).unwrap_or(0);
-        let counts = |adult: &&Adult| {
+    /// Tells the misdated proofs from the rest, now that the chunk's section is known as far as `section`.
+    fn date_proofs(&mut self, own: &Address, section: Option<&Section>) {
+        for adult in &mut self.line {
             let tips = [self.tip, adult.proved_at.unwrap_or(self.tip)];
-            adult.answer == Answer::Proved
-                && section.members.get(&adult.address).is_some_and(|member| {
-                    let unchanged = member.since.max(own_since)..=section.generation;
-                    let is_current = |tip: &Tip| {
-                        tip.prefix == section.prefix() && unchanged.contains(&tip.generation)
-                    };
-                    member.role == Role::Adult && tips.iter().all(is_current)
-                })
-        };
-        self.places().map(|(_, adult)| adult).filter(counts).map(|adult| adult.key).collect()
+            if matches!(adult.answer, Answer::Misdated | Answer::Proved) {
+                let counts = section.is_some_and(|it| is_unchanged(it, own, &adult.address, tips));
+                adult.answer = if counts { Answer::Proved } else { Answer::Misdated };
+            }
+        }
+    }
+
+    /// Those whose proofs count.
+    fn provers(&self) -> Vec<PublicKey> {
+        self.places().filter(|(_, it)| it.answer == Answer::Proved).map(|(_, it)| it.key).collect()
     }
 
     /// Whether more proofs may yet count. A leaver hears everyone out, to learn who lacks the chunk.
@@ -129,7 +136,7 @@ impl Poll {
         let is_ahead = |tip: Tip| section.is_none_or(|known| tip.is_ahead_of(known.tip()));
         let is_behind = now < self.opened_at + TIMEOUT.0
             && self.line.iter().any(|adult| adult.proved_at.is_some_and(is_ahead));
-        let proofs = self.line.iter().filter(|adult| adult.answer == Answer::Proved).count();
+        let proofs = self.count(Answer::Proved) + self.count(Answer::Misdated);
         (is_behind || !self.calls.is_empty())
             && (self.aim != Aim::Delete || proofs + self.calls.len() >= HOLDERS)
     }
@@ -152,6 +159,18 @@ impl Poll {
             _ => Answer::Lacks,
         }
     }
+}
+
+/// Whether `prover` is an adult, and both it and this node had their present roles and radii at `tips`.
+fn is_unchanged(section: &Section, own: &Address, prover: &Address, tips: [Tip; 2]) -> bool {
+    let gone = section.departures.iter().filter(|it| it.address == *own).map(|it| it.generation);
+    let own_since = section.members.get(own).map(|it| it.since).or_else(|| gone.max()).unwrap_or(0);
+    section.members.get(prover).is_some_and(|member| {
+        let unchanged = member.since.max(own_since)..=section.generation;
+        let is_current =
+            |tip: &Tip| tip.prefix == section.prefix() && unchanged.contains(&tip.generation);
+        member.role == Role::Adult && tips.iter().all(is_current)
+    })
 }
 
 /// The polls that are under way.
@@ -199,9 +218,9 @@ impl Polls {
     /// before the node handles another request, or not at all.
     pub fn ended(&mut self, cx: &mut Context, peers: &mut Peers) -> Option<(Poll, Vec<PublicKey>)> {
         for (at, poll) in self.open.iter_mut().enumerate() {
+            poll.date_proofs(&cx.address, peers.section(cx, &poll.chunk));
             self.records.ask(cx, peers, poll);
-            let section = peers.section(cx, &poll.chunk);
-            let provers = section.map(|it| poll.provers(&cx.address, it)).unwrap_or_default();
+            let (provers, section) = (poll.provers(), peers.section(cx, &poll.chunk));
             if provers.len() >= poll.needed() || !poll.has_hope(cx.now, section) {
                 poll.calls.keys().for_each(|id| cx.out.cancel(*id));
                 return Some((self.open.remove(at), provers));
