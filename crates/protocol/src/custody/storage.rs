@@ -314,7 +314,8 @@ impl Storage {
     pub fn take_quota(&mut self, cx: &Context, chunk: (&Address, &Chunk)) -> bool {
         let part = self.room().below_refusal() / cx.network.params().copies() as u64;
         let mut quotas = std::mem::take(&mut self.quotas);
-        let is_within = quotas.admit((&self.catalog, |it: &_| self.expects(it)), chunk, part);
+        let is_within =
+            quotas.admit(cx.now, (&self.catalog, |it: &_| self.expects(it)), chunk, part);
         self.quotas = quotas;
         is_within
     }

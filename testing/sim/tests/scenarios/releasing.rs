@@ -1,6 +1,7 @@
 //! Giving up a copy waits neither for a section to fall quiet, nor for a verdict on who lies.
 
 mod misdated;
+mod quotas;
 
 use sectionstore_protocol::Prefix;
 use sectionstore_protocol::chunk::footprint;
