@@ -6,6 +6,7 @@ mod quotas;
 use sectionstore_protocol::Prefix;
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::disk::DiskOp;
+use sectionstore_protocol::wire::Response;
 use sectionstore_protocol::wire::custody::Request;
 use sectionstore_sim::{Fate, Kind, Setup, World, millis, secs};
 
@@ -119,4 +120,30 @@ fn copies_abroad_go_after_other_spares_and_only_to_keep_to_the_capacity() {
     world.set_capacity(node, held * footprint(16));
     world.run_for(secs(60));
     assert_eq!(kinds(&world, node), [held, 0, 0]);
+}
+
+/// The next holders are honest, but so swamped that no copy reaches them and they miss their challenges.
+/// The four spares behind them may all lie.
+#[test]
+fn leavers_wait_for_holders_that_are_too_slow_for_their_challenges() {
+    let mut setup = Setup::new(76).one_section(4);
+    setup.params.spares = 4;
+    let mut world = World::grown(setup, 30);
+    let chunks = world.stock(60, 1024);
+    let near = nearest(&world, &chunks[0], 14);
+    let (leavers, holders) = (&near[..9], near[9..].to_vec());
+    let slow = world.drop_messages(move |e| {
+        let is_sample = matches!(e.message.response(), Some(Response::Slice(_)));
+        (e.is_copy() || is_sample) && (holders.contains(&e.from) || holders.contains(&e.to))
+    });
+    // Or the elders would demote them, and the spares would rightly be the holders.
+    world.drop_messages(|e| matches!(e.message.custody(), Some(Request::Complain { .. })));
+    world.run_for(secs(1200));
+    leavers.iter().for_each(|node| world.leave(*node));
+    world.run_for(secs(400));
+    assert!(near[9..].iter().all(|holder| !world.disk(*holder).has(&chunks[0])));
+    let has_gone = leavers.iter().any(|node| !world.is_member(*node));
+    assert!(!has_gone, "a leaver has gone before any of the next holders had its chunk");
+    world.unfilter(slow);
+    world.run_until("they have left", secs(600), |w| leavers.iter().all(|it| !w.is_member(*it)));
 }

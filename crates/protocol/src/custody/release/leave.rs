@@ -22,6 +22,7 @@ use super::peers::Peers;
 use super::poll::{Adult, Aim, Answer, Poll, Polls};
 use crate::custody::neighbours::Neighbours;
 use crate::custody::storage::{Storage, Work};
+use crate::custody::verdict::{Neighbour, Verdict};
 use crate::io::{Context, earliest};
 use crate::network::RECEIPTS;
 use crate::{Address, Prefix, PublicKey, Time};
@@ -306,21 +307,26 @@ impl Leave {
         if staying.len() < RECEIPTS {
             self.meet(HeldUp::Adults);
         }
-        staying.retain(|it| neighbours.get(&it.0).is_none_or(|n| n.copies_count() || !n.answers()));
+        // An honest adult can be too slow for its challenges. If it lacks the chunk, it is waited for.
+        let known = storage.catalog.get(&chunk);
+        let claims = |n: &Neighbour| known.is_some_and(|known| known.claims.has(n.flag));
+        let has_or_lies = |n: &Neighbour| {
+            n.verdict() == Verdict::Failing && (claims(n) || n.penalised_until > cx.now)
+        };
+        staying.retain(|(adult, _)| !neighbours.get(adult).is_some_and(has_or_lies));
         // At first it looks no farther than the spares, where a reader looks even if the full have got
         // room meanwhile.
         staying.truncate(if is_overdue { usize::MAX } else { cx.network.params().copies() });
         // The reconciliations have shown who is worth asking, but only for the node's share.
-        let hints =
-            storage.catalog.get(&chunk).filter(|_| !is_overdue && neighbours.is_keeper(&chunk));
+        let has_hints = known.is_some() && !is_overdue && neighbours.is_keeper(&chunk);
         let mut line = Vec::from_iter(staying.into_iter().map(Adult::from));
         for Adult { address, key, answer, is_asked, .. } in &mut line {
             if self.proved.get(&chunk).is_some_and(|provers| provers.contains(key)) {
                 (*answer, *is_asked) = (Answer::Proved, true);
             } else if aim != Aim::Leave && self.taken.contains(&(chunk, *key)) {
                 *answer = Answer::HasOrLies;
-            } else if let Some((known, n)) = hints.zip(neighbours.get(address))
-                && !(n.answers() && known.claims.has(n.flag))
+            } else if let Some(n) = neighbours.get(address).filter(|_| has_hints)
+                && !(n.answers() && claims(n))
             {
                 (*answer, *is_asked) = (if n.full { Answer::Full } else { Answer::Lacks }, true);
             }
@@ -328,7 +334,7 @@ impl Leave {
         let poll = Poll::new(cx.now, (chunk, len), aim, section.tip(), line);
         self.look_for_room(&poll);
         let hopeful = poll.places().filter(|(_, adult)| adult.answer != Answer::Lacks).count();
-        (hints.is_none() || hopeful >= RECEIPTS).then_some(poll)
+        (!has_hints || hopeful >= RECEIPTS).then_some(poll)
     }
 
     fn look_for_room(&mut self, poll: &Poll) {

@@ -21,9 +21,9 @@
 //! cannot change which of the two is ahead, and void nothing.
 //!
 //! **A leaver loses a chunk only if four of its next holders fail.** An adult loses its place in the
-//! line only by its own word or lie: it is leaving or full, has been caught lying, or says that it has
-//! checked its copy and yet sends no proof. To wait for such an adult would gain no copy. One that is silent
-//! or lacks the chunk keeps its place for ever, as it may be honest and slow while all behind it lie.
+//! line only by its own word or lie: it is leaving or full, has sent wrong bytes, or says that it has
+//! the chunk and yet fails its challenges or sends no proof that counts. To wait for such an adult would gain no copy.
+//! One that is silent or lacks the chunk keeps its place for ever, as it may be honest and slow while all behind it lie.
 //!
 //! Another section gives no byte of a withdrawn chunk, so a leaver takes stamps as proofs of one. Step 1
 //! does not withhold stamps. But the leaver is no adult there, so nobody relies on it.
