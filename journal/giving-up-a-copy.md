@@ -36,8 +36,25 @@ makes one a second.
 - A node that had begun to grow deleted, by an older list, copies that it had come to want. Asking at once made it fast enough to show. It now looks again before it deletes one of those.
 - Chunks that waited for an adult were still sent after it had refused one as full: 109 sendings for 100 chunks.
 
+## The attack on the code
+
+Someone who had not written the rule then tried to break it. The tests are under `releasing::`.
+
+| fault | before | after |
+|---|---|---|
+| Three missed challenges cost an honest holder its place in a leaver's line. By reading, 0.3.0 does that too. | With five swamped holders, leavers went on the proofs of spares alone. Four liars there would have lost the chunk. | A failing holder is passed over only if it claims the chunk, or has sent wrong bytes. Otherwise the leaver waits for it, or for the elders to demote it. |
+| A true proof with a false generation did not count, but spared the fifth holder the question. | One liar kept a leaver for as long as the test ran. | Such a prover has the chunk or lies, and is passed over. With 300 chunks, leaving takes 1.5 s beside one liar, and up to 32 s beside three. |
+| The [quota](bug-room-for-repair.md) counted a saved chunk for good once its claimants had left. | 600 honest writes took 38 s and not 6. At a slow pace they still heard "busy" 626 times. | A chunk counts for three minutes, and at that pace none hears it. |
+
+What held:
+
+- 80 runs of 150 random leaves, joins, restarts and cuts of capacity, with no spares or two, through splits and merges, with proofs up to 9 s late. No checker objected, and no chunk was seen with under four copies. They had no liars.
+- Nine folders of 0.3.0 opened with all 3,111 chunks on their holders, and one of the nodes then left in 8 s. A mixed network was checked only by reading: 0.3.0 takes step 1 when it deletes and when it leaves.
+- No honest write failed for the quota. But the quota slows a publisher who fills several percent of the remaining room each second. On disks for 1,000 chunks without spares, 900 writes took 10 s and not 5.5.
+  With two holders that offer nothing they took 114 s, and 404 s if the two also deny their chunks. With six spares and disks for 1,500, that was 97 s.
+
 ## What stays open
 
-- [H6](bug-liars-keep-a-leaver.md): two holders that give neither proof nor receipt, and take no chunk, keep a leaver. They look exactly like honest slow ones, so any rule that lets it go can break promise 2.
+- [H6](bug-liars-keep-a-leaver.md): two holders that give neither proof nor receipt, and take no chunk, keep a leaver, even if they fail their challenges. They look exactly like honest slow ones, so any rule that lets it go can break promise 2.
 - [H25](bug-leavers-wait-for-a-siblings-room.md): the leaver is right to wait, as no reader looks in the sibling. The cure is a merge for lack of room, which is a rule for entries. Liars could force such merges, and the section would split again at once.
 - A copy cannot go while under five adults ahead of its node prove it. With two spares or fewer, three liars can bring that about for a while.
