@@ -116,6 +116,19 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [accents.md](accents.md) | Matching names whose accents are stored differently, without changing links. |
 | [bug-mirrors-and-resumed-downloads.md](bug-mirrors-and-resumed-downloads.md) | Wrong bytes through uploads, rclone's mirror and resumed downloads. |
 | [bug-unknown-shown-as-zero.md](bug-unknown-shown-as-zero.md) | Pages said zero where nobody had answered. |
+| [table-of-reads.md](table-of-reads.md) | One table of reads, an emulator with lanes, and why 1,200 nodes seemed slow. |
+| [slowest-reads.md](slowest-reads.md) | One rule for hedges, greetings and probes, and why reads are not coded across keepers. |
+| [cheaper-reads.md](cheaper-reads.md) | Fewer wake-ups and a shorter erasure code, and why bare datagrams lost. |
+| [crowds-and-cut-offs.md](crowds-and-cut-offs.md) | Crowds, crawlers, and readers who were cut off. |
+| [one-verdict.md](one-verdict.md) | One verdict on each neighbour, the order at a source, why newcomers jammed, and outages. |
+| [giving-up-a-copy.md](giving-up-a-copy.md) | One rule for deleting and leaving. |
+| [many-chunks.md](many-chunks.md) | A node's memory and start with 300,000 and 2 million chunks. |
+| [abroad.md](abroad.md) | Who is abroad, what a blackout showed, and how 250 TB is measured. |
+| [seats.md](seats.md) | Up to 43 elders, set by the root's notice. |
+| [gossip.md](gossip.md) | Others' votes go to three elders in turn. |
+| [slow-is-not-dead.md](slow-is-not-dead.md) | Waits and repeats follow the measured lag. |
+| [checkpoint-fallbacks.md](checkpoint-fallbacks.md) | One section holds up no checkpoint. |
+| [history-window.md](history-window.md) | How much history a node keeps when a name is busy. |
 
 ## The bugs of the last round
 
@@ -213,7 +226,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | H20 | [Elders that had just restarted kept a dead one in its seat](bug-dead-elder-after-a-restart.md) | fixed |
 | H21 | [Many leavers on slow links starved their own proofs](bug-leavers-starve-their-proofs.md) | fixed |
 | H22 | [Late answers stopped the elders](bug-late-answers-stop-the-elders.md) | fixed |
-| H23 | [A node that had slept never asked its fresh ticket](bug-fresh-ticket-is-never-asked.md) | partly fixed |
+| H23 | [A node that had slept never asked its fresh ticket](bug-fresh-ticket-is-never-asked.md) | fixed |
 | H24 | [A leaver waited for proofs that nobody may give](bug-leaver-with-a-rotten-withdrawn-copy.md) | fixed |
 | H25 | [Leavers wait for room that only the sibling has](bug-leavers-wait-for-a-siblings-room.md) | open |
 | H26 | [One liar keeps a client with an old map out](bug-one-liar-keeps-an-old-map-out.md) | open |
@@ -237,20 +250,20 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | P17 | [A node forgot its files if their folder was away for a moment](bug-folder-away-for-a-moment.md) | fixed |
 | P17 | [Healthy nodes are removed on starved machines, and members pass an owner's limit](bug-starved-machines-and-owners-limits.md) | partly fixed |
 | P25 | [`get` named only the first path that it had left out](bug-get-names-one-path.md) | fixed |
-| P26 | [A gateway whose nodes were slow refused nobody at once](bug-overload-with-slow-nodes.md) | partly fixed |
+| P26 | [A gateway whose nodes were slow refused nobody at once](bug-overload-with-slow-nodes.md) | fixed |
 | P27 | [A new allowance had nothing left for its first hour](bug-new-allowance-had-no-hour-left.md) | fixed |
 | P28 | [A leaver that had to wait stood in for nobody](bug-waiting-leaver-stands-in-for-nobody.md) | fixed |
 | P29 | [Repair all but stalls when a few slow nodes have the only copies](bug-repair-stalls-on-slow-uplinks.md) | partly fixed |
-| P30 | [A holder that answers only challenges is not stood in for](bug-holder-answers-only-challenges.md) | open |
+| P30 | [A holder that answers only challenges is not stood in for](bug-holder-answers-only-challenges.md) | partly fixed |
 | P31 | [A publisher that reached no elder saved nothing](bug-no-elder-in-reach.md) | partly fixed |
-| P32 | [Proofs that could no longer count kept a full node from deleting](bug-stale-attempts-to-delete.md) | partly fixed |
+| P32 | [Proofs that could no longer count kept a full node from deleting](bug-stale-attempts-to-delete.md) | fixed |
 | P33 | [Uploads that were given up took a node past its download limit](bug-abandoned-uploads-pass-the-limit.md) | partly fixed |
 | P34 | [Many leavers can get a starved elder removed](bug-leavers-overload-a-starved-elder.md) | open |
 | P35 | [Three liars keep a chunk from its holders](bug-liars-keep-a-chunk-from-its-holders.md) | fixed |
-| P36 | [An elder that is alone in a height repeats itself](bug-lone-elder-repeats-itself.md) | open |
+| P36 | [An elder that is alone in a height repeats itself](bug-lone-elder-repeats-itself.md) | fixed |
 | P37 | [On slow links `audit` failed a sound history, and passed a broken one](bug-audit-pages-too-long.md) | fixed |
 | P38 | [Many newcomers on slow links hold each other up, and the leavers too](bug-newcomers-hold-each-other-up.md) | open |
-| P39 | [Four lying neighbours kept a newcomer waiting](bug-liars-keep-a-newcomer-waiting.md) | partly fixed |
+| P39 | [Four lying neighbours kept a newcomer waiting](bug-liars-keep-a-newcomer-waiting.md) | fixed |
 | J1 | [The sweep passed even if leavers handed nothing over](bug-blind-sweep.md) | fixed |
 | J2 | [The simulator carried messages of any size](bug-simulator-carried-any-size.md) | fixed |
 | J3 | [The checker excused disks that were at their capacity](bug-checker-excused-crammed-disks.md) | fixed |

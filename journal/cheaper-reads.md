@@ -1,6 +1,6 @@
 # Cheaper reads
 
-Reads from homes stay on QUIC, with fewer wake-ups and a shorter way to the same parity. That saves a third of a gateway's processor time and nearly half of the nodes', and adds up to 10 ms to a read, but [about 50 behind routers](#open-reads-behind-routers-are-slower).
+Reads from homes stay on QUIC, with fewer wake-ups and a shorter way to the same parity. That saves a third of a gateway's processor time and nearly half of the nodes', and adds up to 10 ms to a read. [Behind routers](#reads-behind-routers) it first added about 50.
 Bare datagrams saved a further fifth of the gateway's, but made the slowest reads slower, so they are [a patch](patches/bare-datagrams.patch).
 
 ## The problem
@@ -64,7 +64,7 @@ A batch is kept to half of the socket's buffer, by the number of replies that ar
 **Added after those runs:** a pause is at most 1 ms for each awaited reply. On one layout of 30 homes, with the builds in turn and 61 reads each, p50 was 155, 157 and 151 ms before all changes, and 155, 146 and 149 after.
 p99 was 204, 301 and 203, against 229, 222 and 197. The gateway took 23.7, 22.5 and 21.6 s a GiB, against 17.2, 13.9 and 13.2.
 
-## Open: reads behind routers are slower
+## Reads behind routers
 
 We first took this for the luck of a layout, but it repeats. Each figure is another network, of `lab reads --mixed --routed-nodes 30 --records 40 calm,routers,rate=5,seconds=20`.
 
@@ -77,7 +77,16 @@ We first took this for the luck of a layout, but it repeats. Each figure is anot
 | after, but with BBR3's own quantum in place of 8 ms | 175; 195, on busier cores |
 
 So the cause stays in the nodes, and fewer acknowledgments or longer batches put it there. We suspect that `quic/speed.rs` learns a wrong speed from them. Without routers, restarted nodes showed no such difference.
-Left to try, each by itself: the old rate of acknowledgments, acknowledging a reply's first packet at once, and a quantum of 2 ms.
+
+**With the [new reader](slowest-reads.md) it did not repeat.** Our guess was that the first acknowledgment now covers all of a burst's unpaced packets, so that a node cannot find its link faster than it thought.
+So we tried acknowledging a reply's first packet at once. Each figure is another network, with 87 reads on four cores:
+
+| | p50 ms | p99 ms | gateway, s a GiB |
+|---|---|---|---|
+| 3516329, with both changes | 172; 146 | 341; 267 | 14.7; 12.7 |
+| the same, with the first packet acknowledged | 150; 155; 159 | 259; 296; 460 | 12.4; 13.9; 13.7 |
+
+That is no clear gain, so it was left out. It is `frame.fin != (frame.offset == 0)` in noq's `Frame::Stream`. The cause of the slower runs is not known, and the new reader may only hide it.
 
 ## The second design: bare datagrams
 
