@@ -316,7 +316,8 @@ impl Writer<'_> {
                 Error::Unavailable(_) => Cause::Missing,
                 error => Cause::Failed(error),
             };
-            if matches!(cause, Cause::Withdrawn) {
+            // A folder that lacks one page may have another that is withdrawn.
+            if matches!(cause, Cause::Withdrawn | Cause::Missing) {
                 take_back(self.reader, &self.rescue.is_withdrawn, (link, &top), within).await?;
             }
             (self.report)(Event::LeftOut(path.join(within).components().collect(), cause));

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 use super::*;
 use crate::Reader;
 use crate::patience::{self, Sections};
+use crate::rescue::{Cause, Event, Rescue};
 
 /// A chunk is in a silent section while it is marked as unavailable, and lost if it is removed.
 impl Sections for Arc<Memory> {
@@ -89,4 +90,63 @@ async fn a_section_that_stays_silent_is_waited_for_once_and_costs_only_its_own_f
     assert!(matches!(&got, Err(Error::Incomplete(it)) if it.len() == silent.len()), "{got:?}");
     assert_eq!(contents(to.path()).len(), 300 - silent.len());
     assert_eq!(began.elapsed().as_secs() / 60, 10);
+}
+
+/// What a rescue of `link` into `out` leaves out, by the path within the record.
+async fn rescue(
+    memory: &Arc<Memory>,
+    link: &Link,
+    out: &Path,
+    withdrawn: Address,
+) -> Vec<(String, Cause)> {
+    let is_withdrawn = Arc::new(move |chunk: &Address| *chunk == withdrawn);
+    let rescue = Rescue {
+        source: memory.clone(),
+        heads: BTreeMap::new(),
+        links: vec![link.clone()],
+        is_withdrawn,
+    };
+    let (top, left_out) = (out.join(link.to_string()), std::sync::Mutex::new(Vec::new()));
+    let report = |event| {
+        if let Event::LeftOut(path, cause) = event {
+            let within = path.strip_prefix(&top).unwrap().display().to_string();
+            left_out.lock().unwrap().push((within, cause));
+        }
+    };
+    rescue.run(std::iter::empty(), out, &report).await.unwrap();
+    left_out.into_inner().unwrap()
+}
+
+#[tokio::test]
+async fn a_rescue_writes_all_that_it_can_and_names_each_other_file_with_its_cause() {
+    let ((memory, link, ..), out) = (book().await, tempdir().unwrap());
+    let top = out.path().join(link.to_string());
+    memory.state().chunks.remove(&page(2));
+    fs::create_dir_all(top.join("005")).unwrap();
+    let (names, causes): (Vec<_>, Vec<_>) =
+        rescue(&memory, &link, out.path(), page(7)).await.into_iter().unzip();
+    assert_eq!(names, ["002", "005", "007"]);
+    assert!(matches!(
+        causes[..],
+        [Cause::Missing, Cause::Failed(Error::InTheWay(..)), Cause::Withdrawn]
+    ));
+    assert_eq!(contents(&top).values().flatten().count(), 297);
+}
+
+#[tokio::test]
+async fn a_lost_page_does_not_keep_a_rescue_from_taking_back_a_withdrawn_one() {
+    let (memory, from, out) = (Memory::new(4 * KIB), book().await.3, tempdir().unwrap());
+    let link = memory.publisher().put(from.path(), |_| {}).await.unwrap();
+    let page_with = |name: &[u8]| {
+        let state = memory.state();
+        let mut pages = state.chunks.iter().filter(|(address, _)| **address != link.top()[0]);
+        *pages.find(|(_, page)| page.windows(4).any(|it| it == name)).unwrap().0
+    };
+    let (first, last) = (page_with(b"\x03000"), page_with(b"\x03299"));
+    assert!(rescue(&memory, &link, out.path(), page(300)).await.is_empty());
+    memory.state().chunks.remove(&last);
+    let left_out = rescue(&memory, &link, out.path(), first).await;
+    assert!(matches!(left_out[..], [(_, Cause::Missing)]), "{left_out:?}");
+    let top = out.path().join(link.to_string());
+    assert_eq!(["000", "299"].map(|name| top.join(name).exists()), [false, true]);
 }
