@@ -141,8 +141,6 @@ async fn a_folder_that_is_kept_sorted_gives_the_same_pages_as_a_scan_whatever_is
 
 #[tokio::test(start_paused = true)]
 async fn a_crowd_shares_one_scan_which_does_not_outlast_the_withdrawal_of_a_manifest() {
-    use sectionstore_protocol::notice::{List, Notices, Takedowns};
-
     let archive = Archive::with_cache(64, (0..3000).map(|n| format!("{n}.png"))).await;
     let turns = (0..100).map(async |n| archive.turn(&format!("{n}.png?view"), "next").await);
     assert!(join_all(turns).await.into_iter().eq((1..=100).map(|n| Some(format!("{n}.png?view")))));
@@ -150,15 +148,11 @@ async fn a_crowd_shares_one_scan_which_does_not_outlast_the_withdrawal_of_a_mani
     let reads = hits.get() + misses.get() + merges.get();
     assert!(reads < 1000, "{reads} chunks were read");
 
+    assert_eq!(archive.open("999.png").await.status(), 200);
     let chunks = archive.site.memory.state().chunks.clone();
     let last = chunks.iter().filter(|(_, it)| it.windows(8).any(|name| name == b"\x07999.png"));
-    let (list, pieces) = List::new(last.map(|(address, _)| address.0));
-    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
-    notices.amend_steward(&cast.network, &cast.steward().secret, |n| n.withdrawn = list).unwrap();
-    notices.add_pieces(&pieces);
-    let mut takedowns = Takedowns::default();
-    takedowns.follow(&notices);
-    archive.site.shared.deny.set_takedowns(takedowns);
+    archive.site.withdraw(last.map(|(address, _)| *address));
+    assert_eq!(archive.open("999.png").await.status(), 451);
     assert_eq!(archive.open("?q=999").await.status(), 451);
 }
 

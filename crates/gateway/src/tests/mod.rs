@@ -4,6 +4,7 @@ mod browse;
 mod capacity;
 mod deny;
 mod disk;
+mod kept;
 mod names;
 mod pages;
 mod read_ahead;
@@ -103,6 +104,21 @@ impl Site {
         let began = (Instant::now(), std::time::SystemTime::now() + Duration::from_secs(86_400));
         self.shared.names.note_confirmed(Prefix::ROOT, *generation, heads, began);
         version
+    }
+
+    /// Has the steward's notice name these chunks, and no others.
+    fn withdraw(&self, chunks: impl IntoIterator<Item = Address>) {
+        use sectionstore_protocol::notice::{List, Notices, Takedowns};
+
+        let (list, pieces) = List::new(chunks.into_iter().map(|chunk| chunk.0));
+        let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+        notices
+            .amend_steward(&cast.network, &cast.steward().secret, |n| n.withdrawn = list)
+            .unwrap();
+        notices.add_pieces(&pieces);
+        let mut takedowns = Takedowns::default();
+        takedowns.follow(&notices);
+        self.shared.deny.set_takedowns(takedowns);
     }
 
     /// Saves a file, and gives its path on the site.

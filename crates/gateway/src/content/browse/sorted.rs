@@ -78,7 +78,19 @@ impl PageRequest<'_> {
         if folders.most_for_one() == 0 {
             return Ok(None);
         }
-        match folders.0.get_or_insert_async(&folder, self.sort(admitted, folder)).await {
+        let kept = match folders.0.get_value_or_guard_async(&folder).await {
+            Ok(kept) => Ok(kept),
+            Err(guard) => {
+                let kept = self.sort(admitted, folder).await;
+                // After a failure, those who have waited scan all at once, and not one after the other.
+                guard.insert(kept.as_ref().ok().cloned().flatten()).ok();
+                if kept.is_err() {
+                    folders.0.remove(&folder);
+                }
+                kept
+            }
+        };
+        match kept {
             Ok(Some(sorted)) => Ok(admitted.check(&sorted.manifests).map(|()| Some(sorted))?),
             Err(Problem::Busy) => Ok(None),
             other => other,
