@@ -49,9 +49,32 @@ A text spent nearly all its time in the detection of its encoding, so each file'
 
 ## Stopping
 
-The first signal frees the port and lets each connection finish its request. The gateway sets no deadline, since any would cut off the slowest readers. A second signal or the service manager sets one.
+The first signal frees the port and lets each connection finish its request. At first the gateway set no deadline, since any would cut off the slowest readers. The attack below changed that.
 
 ## `get`
 
 Trying each failed read again for minutes would make every lost file cost minutes. Reading an earlier chunk again would show that the reader's link is up, but miss an outage of one section.
 So `get` looks up the failed chunk's own section, and waits only while that is silent. It does not wait if the section answers while all of the chunk's keepers are away.
+
+## A second developer's attack
+
+Three faults were found. Each has a test that failed before its fix.
+
+- **A reader who trickled held up a stop without end.** Leaving the deadline to systemd was no answer. A restart refuses new readers until the old process has gone, and the kill after 90 s
+  skips saving the map and listing the last uploads. Transfers now get 75 s, which fits that default, and carries 64 MiB at 7.2 Mbit/s. Five minutes would save more slow readers, but let one of them shut all others out for as long.
+- **A crowd queued for a folder that could not be read.** When the shared scan failed, the next in line began it again: 30 readers took 9 s to be refused where one read took 0.3 s. Now all who waited scan at once.
+- **`rescue` kept withdrawn files** from an earlier run if their folder had a lost page too, as the loss hid the withdrawal. It now looks in such folders as well, which costs reading their files once more.
+  As before, it does not look beyond the lost page.
+
+What held: no kept page, folder or type served a withdrawn record or snippet, an old version, or anything with `--cache-mib 0`. A wrong guess was that a made-up link could swell the table of types; links are checked first.
+By arithmetic, the decoded pages and orders, which are bounded by count, can reach 400 MiB with folders that are made for it.
+
+Readers behind one proxy are not throttled. 500 connections read a cached 2 MiB, beside one reader, all from one address. `wrk`, five nodes and the gateway shared four cores of a busy machine.
+
+| | answers a second | the reader's ms |
+|---|---|---|
+| f194ada0 | 1,790; 2,050 | 21 to 229 |
+| now | 1,590; 2,080 | 39 to 284 |
+| now, with `--trusted-proxy` (one run) | 1,880 | 8 to 23 |
+
+By reading, a request on a connection that a proxy has last used for a crawler waits one turn in the crawler's queue.

@@ -103,7 +103,7 @@ impl Args {
         let mut interrupts = Interrupts::catch()?;
         let stop = async {
             interrupts.next().await;
-            note("Stopping once the transfers under way have ended. Another Ctrl-C cuts them off.");
+            note("Stopping: transfers under way get 75 s to end. Another Ctrl-C cuts them off.");
         };
         let serve = async |client: &Client| {
             console.word("url", &url)?;

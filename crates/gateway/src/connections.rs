@@ -35,6 +35,9 @@ const CONNECTION_BYTES: usize = 64 * 1024;
 const LINGER: Duration = Duration::from_secs(2);
 /// Accepting fails when the process has no more files, and a connection must end first.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
+/// A stop waits so long for the transfers under way. systemd starts no successor meanwhile, and after
+/// 90 s it kills the gateway, which has yet to save its map and list its last uploads.
+pub(crate) const STOP_WITHIN: Duration = Duration::from_secs(75);
 
 /// The open connections, by source and then by age. A trusted proxy's have no source, as each may
 /// carry any reader.
@@ -88,7 +91,7 @@ struct Server {
     processor: Processor,
 }
 
-/// Serves until `stop` ends. Then it frees the port, and lets each connection finish the request that it has.
+/// Serves until `stop` ends. Then it frees the port, and gives each connection [`STOP_WITHIN`] to finish its request.
 pub(crate) async fn accept(
     listener: TcpListener,
     router: Router,
@@ -131,7 +134,11 @@ pub(crate) async fn accept(
     }
     drop(listener);
     stopping.cancel();
-    while connections.join_next().await.is_some() {}
+    let ended = async { while connections.join_next().await.is_some() {} };
+    if timeout(STOP_WITHIN, ended).await.is_err() {
+        warn!(transfers = connections.len(), "the stop cuts off what has not ended");
+        connections.shutdown().await;
+    }
 }
 
 async fn converse(

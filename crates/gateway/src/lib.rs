@@ -63,7 +63,7 @@ const EACH_SECTION_TAKES: Duration = Duration::from_millis(40);
 /// An open page asks for itself this often.
 const LEAST_PAUSE: Duration = Duration::from_secs(2);
 
-/// Serves HTTP on `listener` until `stop` ends, and then finishes the requests under way.
+/// Serves HTTP on `listener` until `stop` ends, and then gives the requests under way 75 s to finish.
 /// Dropping this future ends every connection at once.
 pub async fn serve(
     listener: TcpListener,
