@@ -56,4 +56,5 @@ For a signed version beyond a journal's word, the options were:
 | Keep the journal's word, and name and write the other too | Chosen. The folders cannot tell which is right, and the staff can. |
 
 `get` passed over a file that is whole, so it never learned that the file is withdrawn. It now shows the source each chunk that it has hashed, which costs no further read. `rescue` then deletes the file.
-It deletes only files whose bytes are exactly the withdrawn record's, so nothing of the user's goes, and `--include-withdrawn` writes them again. Only naming the file would have left a leak under the defaults.
+It deletes only files whose bytes are exactly the withdrawn record's, and only if the folders have a sound copy of each chunk, so that `--include-withdrawn` writes them again.
+The first version lacked the second condition. A reviewer had it delete a record's last copy, which might as well have been the archive's original. Only naming the file would have left a leak under the defaults.

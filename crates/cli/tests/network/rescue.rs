@@ -207,3 +207,16 @@ fn a_second_run_takes_back_what_the_first_should_not_have_written() -> Result<()
     assert_eq!(shell.script("cat out/census/1911/private")?, "mine");
     Ok(())
 }
+
+/// The file may be the archive's original, or have been rescued on purpose from a disk that has died since.
+#[test]
+fn a_withdrawn_file_stays_if_the_folders_could_not_bring_it_back() -> Result<()> {
+    let shell = unpack("bbedf5e5")?;
+    shell.script(
+        "sectionstore rescue node --include-withdrawn -o out; cp out/census/1911/private kept
+        for it in $(find node/chunks -type f); do if cmp -s -n 16 kept $it; then rm $it; fi; done",
+    )?;
+    let report = shell.json("rescue node -o out")?;
+    assert_eq!(paths(&report["withdrawn"]), ["out/census/1911/private"]);
+    shell.script("cmp kept out/census/1911/private").map(drop)
+}

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use futures_util::StreamExt;
+use futures_util::{FutureExt, StreamExt, stream};
 use sectionstore_os::names;
 
 use super::{IsWithdrawn, slashed};
@@ -11,7 +11,7 @@ use crate::error::blocking;
 use crate::{Error, Link, Reader, scan};
 
 /// Deletes the withdrawn files at and below `within`, of the record `link` that is written at `top`.
-/// A file goes only if it has exactly the record's bytes, so nothing of the user's own does.
+/// A file goes only if it has exactly the record's bytes and `reader` has all of them too, so nothing is lost.
 pub(super) async fn take_back(
     reader: &Reader,
     is_withdrawn: &IsWithdrawn,
@@ -28,16 +28,19 @@ pub(super) async fn take_back(
         let is_hidden = matches!(public.resolve(link, &path).await, Err(Error::TakenDown(_)));
         match reader.resolve(link, &path).await {
             Ok(Link::File(file)) if found.is_file() => {
-                let (shape, is_withdrawn) = (reader.shape(), is_withdrawn.clone());
-                blocking(move || {
-                    let mut must_go = is_hidden;
-                    let its = scan::link_of(&on_disk, shape, |it| must_go |= is_withdrawn(&it))?;
-                    match must_go && its == file {
-                        true => fs::remove_file(&on_disk).map_err(Error::at(&on_disk)),
-                        false => Ok(()),
-                    }
+                let (shape, at) = (reader.shape(), on_disk.clone());
+                let (its, chunks) = blocking(move || {
+                    let mut chunks = Vec::new();
+                    Ok((scan::link_of(&at, shape, |it| chunks.push(it))?, chunks))
                 })
                 .await?;
+                let is_sound = |it| reader.source.read(it, None, 0).map(|read| read.is_ok());
+                if its == file
+                    && (is_hidden || chunks.iter().any(&**is_withdrawn))
+                    && stream::iter(chunks).all(is_sound).await
+                {
+                    fs::remove_file(&on_disk).map_err(Error::at(&on_disk))?;
+                }
             }
             Ok(Link::Folder(folder)) if found.is_dir() => {
                 let mut entries = reader.list(&folder);
