@@ -84,3 +84,5 @@ The doubts, the count of elders, their pings and the applicant's rule are delete
 
 The 3,430 requests an hour above were no small cost. Each answer is a whole state with its contacts, 17 KB among 60 members. In a simulated drop on uplinks of 10 KB/s they took 12 to 15% of each source's link, ahead of repair.
 The pause between them now doubles from 3 s to a minute, until the next entry. A member that answers again still shows its tip at once, so only a node whose neighbours have all gone for good waits for that minute.
+
+**A review** found that the questions after a restart counted as those of a lost node. A node that was cut off 16 minutes after its restart waited 320 s for its first question, and not 5 s. They no longer count.

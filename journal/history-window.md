@@ -22,3 +22,5 @@ A node that has skipped entries does not know what they held. It takes the gener
 **Test.** `a_busy_register_does_not_push_the_rest_of_the_history_out` lists 7,840 versions while one node sleeps through most, and then adds a newcomer. Every node must have every entry.
 
 **Other windows still count entries or terms:** the steps of a proof, how long a fork alarms, a rank penalty, and the votes kept as evidence. An audit still insists only on the last 1,536 entries, and reports older ones that nobody gives.
+
+**After an upgrade,** by reading: the positions in a journal of 0.3.0 keep their meaning. But those nodes have kept only half as many entries, so for some weeks a newcomer asks once a minute for older ones that nobody has.

@@ -108,7 +108,8 @@ impl StableContacts {
             return 0;
         }
         let is_again = self.asked_at.replace(now).is_some_and(|last| now - last < 2 * WHEN_LOST.1);
-        self.times_lost = if is_again { self.times_lost.saturating_add(1) } else { 0 };
+        self.times_lost =
+            if is_again && self.is_lost { self.times_lost.saturating_add(1) } else { 0 };
         (self.is_lost, self.to_ask) = (false, notices.root().contacts.clone());
         self.had_contacts = !self.to_ask.is_empty();
         self.to_ask.len()
@@ -141,5 +142,16 @@ mod tests {
     fn the_pause_after_a_restart_doubles_but_not_while_a_given_ticket_is_unanswered() {
         assert_eq!(questions(0), [0, 30, 60, 120, 240, 480, 960]);
         assert_eq!(questions(361), [0, 30, 60, 120, 180, 240, 300, 360, 720]);
+    }
+
+    #[test]
+    fn the_questions_after_a_restart_do_not_slow_those_of_a_node_that_is_then_lost() {
+        let (mut contacts, at) = (StableContacts::default(), |s| Time(Duration::from_secs(s)));
+        contacts.restarted(at(0));
+        for second in 0..=960 {
+            contacts.ask(at(second), &Notices::default());
+        }
+        contacts.suspect_lost();
+        assert_eq!(contacts.next_round(), Some(at(965)));
     }
 }
