@@ -13,7 +13,7 @@ But a proposal that takes over 0.4 s to reach everybody set off four cubic costs
 | Each elder's own draft, which has a report or a "ready" of every elder | To as many of the first proposers as 125 kB allow, and three at least |
 | All votes of the round, each second | To three, in turn |
 | The votes that have begun a round | To three |
-| Each vote against the decision, as evidence | To the next nine seats, who pass it on if it is news |
+| Each vote against the decision, as evidence | To the next f + 1 seats, who pass it on if it is news |
 
 Two rare ones are still cubic, once each: the polka that Malachite has every locked elder publish from round 10 on, which bounds the time of gossip when liars hide locks, and the votes that an elder hands in after it has missed a decision.
 
@@ -44,14 +44,15 @@ In the simulator a write's median was 193 ms with 43 elders, and its slowest 200
 - **Longer timers** (5 s for a proposal) gave 76 MB at 61 in an earlier trial. Each dead proposer would cost 5 s, and a lost quorum would still be cubic.
 - **Bitmaps of the votes that an elder has,** answered with the missing ones, send the least. That needs a new message, and a second way for older peers. Not built.
 - **Random peers** bound nothing. The turn reaches every seat in a third as many ticks as there are seats, so one honest link in and one out are enough.
-- **Evidence to three** would let a liar with three accomplices in a row escape. Nine in a row are more than f up to 25 elders.
+- **Evidence to three** would let a liar with three accomplices in a row escape. Nine, as first built, are no more than f from 28 elders on, so a review made it f + 1.
 
 ## Slow uplinks
 
 With 13 elders on 30 kB/s, a draft of 49 joins takes its proposer 10 s. It was sent again every third second, so no copy arrived, and nothing was decided in 600 s, for 108 MB. Probes are too small to show that.
 Now each failed round halves the assumed uplink, from 10 Mbit/s down to 10 kB/s, and each entry doubles it. The entry came after 46 s, in round 7, for 9 MB. The owner's limit would have been quicker, but most slow links have none set.
 **Not solved:** 50 who join 19 elders at 10 kB/s got no entry in 600 s. Their lookups took 65 MB of the same links, and agreement 37 MB.
-The price is that silent proposers in late rounds are waited for longer, by up to 30 s each.
+The price is that silent proposers in late rounds are waited for longer, by up to 30 s each. Liars can fail only their own rounds. By arithmetic, a removal among 43 (about 140 kB) waits under 1 s longer
+behind three liars in a row, 14 s behind seven, and 110 s behind all 14.
 
 ## Wrong guesses
 

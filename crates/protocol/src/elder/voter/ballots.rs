@@ -40,6 +40,11 @@ impl Ballots {
         self.authority.has(key)
     }
 
+    /// The f of this slot's elders.
+    pub fn tolerated(&self) -> usize {
+        self.authority.tolerated()
+    }
+
     /// Whether `votes` are all genuine, by elders, for this slot and for one round.
     pub fn verify(&self, network: &Network, votes: &[SignedVote]) -> bool {
         votes.len() <= 2 * self.authority.seats.len()

@@ -4,7 +4,7 @@
 //! reached different elders, and nobody has both. Two things bring them together:
 //!
 //! - Of two votes in the deciding round, at least one is against the decision. Each elder that learns of
-//!   such a vote passes it on once, to the next [`WITNESSES`] seats, so that it goes round them all. That costs nothing while all agree.
+//!   such a vote passes it on once, to the next f + 1 seats, so that it goes round them all. That costs nothing while all agree.
 //! - Elders that were cut off keep resending the votes that they hold, and do so a last time when they
 //!   find that they have missed the decision. So the others remember the prevotes of many slots back,
 //!   and take them from anyone who had a seat then.
@@ -22,9 +22,6 @@ use crate::wire::NoteBody;
 
 /// Days of a real section's history, and minutes of the busiest, for 8 MB with 43 elders.
 const SLOTS_KEPT: usize = 1024;
-/// Only so many faulty elders in a row can stop a vote on its way round. That is over f up to 25 elders,
-/// and 14 liars among 43 sit so in one section of 7,000.
-const WITNESSES: usize = 9;
 /// The rounds of a missed slot whose votes are handed in. The others have seldom needed more.
 const ROUNDS_HANDED_IN: u32 = 4;
 
@@ -120,7 +117,7 @@ fn pass_on<'a>(
     let against: Vec<_> = votes.filter(|signed| dissents(&signed.vote)).copied().collect();
     if !against.is_empty() {
         let witnesses = ring(cx).into_iter().filter(|key| ballots.has_seat(key));
-        let next = Vec::from_iter(witnesses.take(WITNESSES));
+        let next = Vec::from_iter(witnesses.take(ballots.tolerated() + 1));
         log.send(cx, Message::Votes(against), |key| next.contains(key));
     }
 }

@@ -73,7 +73,12 @@ impl Council {
     /// Elders are numbered in the order in which they propose the first entry. The first `liars`
     /// have a twin each, at the end.
     pub fn new(seats: u8, liars: usize, seed: u64) -> Self {
-        let mut cast = Cast::new(Params { elders: seats, ..Params::default() });
+        let usual = Params { elders: seats, ..Params::default() };
+        let mut cast = Cast::new(if seats > 19 {
+            Params { split_at: 64, merge_at: 48, ..usual }
+        } else {
+            usual
+        });
         let (_, grown) = cast.grow(&Section::genesis(&cast.network), 1..seats.into());
         let handover = cast.succession(&grown);
         let section = handover.map_or(grown.clone(), |h| cast.decide(&grown, h).1.remove(0));

@@ -71,3 +71,19 @@ fn two_votes_meet_wherever_their_only_witnesses_sit() {
         assert!(council.elders[witness].caught.contains(&council.elders[18].key), "{witness}");
     }
 }
+
+/// They follow the only elder that has the vote against the decision.
+#[test]
+fn two_votes_meet_although_f_faulty_elders_sit_in_a_row() {
+    let mut council = Council::new(31, 0, 0);
+    let work = council.work(0);
+    let value = draft(&council, work).header.hash();
+    (21..31).for_each(|i| council.crash(i));
+    for (to, value) in [(20, None), (5, Some(value))] {
+        let vote = council.vote(21, 0, VoteKind::Prevote, value);
+        council.inject(21, to, Message::Votes(vec![vote]));
+    }
+    council.give_work(0..21, 1);
+    council.run(900);
+    assert!(council.elders[5].caught.contains(&council.elders[21].key));
+}
