@@ -99,5 +99,5 @@ While a split is due, so can each of its new elders that is not ready. No verdic
 
 ## Restarts
 
-An elder that sees over half of the seats accuse a member now needs only two misses of its own. So the last few that a quorum needs may keep restarting (`a_dead_elder_is_unseated_although_the_others_keep_restarting`).
+An elder that sees over half of the seats accuse a member now needs only two misses of its own, if it has not heard that member since its start. So the last few that a quorum needs may keep restarting (`a_dead_elder_is_unseated_although_the_others_keep_restarting`).
 More than f accusers would have covered more restarts. But then f liars and one honest elder with a bad link could have a member removed for a pause of two seconds. Among 43, they now need eight honest verdicts for that.

@@ -17,8 +17,8 @@ a second took the whole machine. Answers later than 8 s were thrown away, so no 
 | A node that hears nobody sends eight probes at a time, counts towards no verdict, and tells two elders at most. | Its cost no longer grows with the seats. |
 | A watcher that could not tell of a suspect does so as soon as it hears anybody. | It waited three more probes, whenever two neighbours had died. |
 | A removal does not wait for a handover that awaits the one to be removed, nor for suspects that are no members any more. | Each cost a second. |
-| Once most elders accuse a member, two own misses will do. | [H27](bug-dead-elder-outlasts-a-storm.md#restarts) |
-| A withdrawn accusation ends the slot after 10 s, or at once if anybody makes it anew. | See below. |
+| Once most elders accuse a member that the elder has never heard, two own misses will do. | [H27](bug-dead-elder-outlasts-a-storm.md#restarts) |
+| A withdrawn accusation ends the slot after 10 s, or at once if an elder suspects or accuses that member anew. | See below. |
 
 The multiplier, its recovery and the rule for late timers are gone, with four named durations. A starved observer's lateness shows in its round trips anyway.
 
@@ -49,3 +49,17 @@ That this was the cause on real processes is likely, and not shown. The price is
   Ending that takes pacing of lookups, requests and admissions, which [was tried](bug-stalls-and-stranded-nodes.md#stalls), and slows healthy joins.
 
 **A wrong guess:** that a node which hears nobody should never count. A sole elder whose only member has died hears nobody, and is a quorum.
+
+## The attack
+
+By someone who did not write it, in the simulator, on one seed each. The tests are in `verdicts_and_liars.rs`.
+
+| tried | result | mended by |
+|---|---|---|
+| Three liars of 13 report nothing, and answer the elder before them 4, 7, 20 or 55 s late. | **A dead elder sat for 43, 73, 203 or 553 s.** The liars were all whom that elder watched, so they set its lag. | An elder that takes 2.5 s does not count as watched, so the watcher goes on to an honest one. Now 7.7 s, and still 10.9 s if they are 2 s late. |
+| Six liars of 19 accuse a member that four honest elders cannot reach. It pauses for 4 s. | **It was removed,** as the ten were most elders. | Two misses do only for a member that has not answered since the elder's start, which is the case that the rule is for. |
+| Six of 19 are cut off from a member until they report, and then six others. One liar keeps the reports. | **It was removed,** also if the first six restart. A verdict takes 7 s, and a report stayed usable for 10. | An elder that suspects a member with an outdated report tells the others, and they end the slot. |
+
+**Not chosen:** a cap on the lag, as then liars could make their watcher take itself for deaf, and count nothing. And ending the slot at each withdrawal, which brings the empty entries back.
+
+**What remains,** by reading. Elders that have restarted since a report was withdrawn do not know of it, and warn of nothing. And a withdrawn report that a member refuses chunks, or is inactive, stays usable for the 10 s.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::history::{Observation, Report};
 use crate::io::earliest;
-use crate::{PublicKey, Time};
+use crate::{Address, PublicKey, Time};
 
 /// An elder repeats its report every second, or on slow links up to so many apart. One may get lost.
 pub const SLOWEST_REPEAT_TICKS: usize = 4;
@@ -25,7 +25,7 @@ pub struct Accusations {
     standing: BTreeMap<PublicKey, (BTreeSet<Observation>, Time)>,
     /// What has been taken back, and when the first of that was last heard.
     withdrawn: (BTreeSet<Observation>, Option<Time>),
-    /// Whether any of that has been said anew, or it is more than is worth keeping.
+    /// Whether any of that has been said or suspected anew, or it is more than is worth keeping.
     adds_up: bool,
 }
 
@@ -44,6 +44,20 @@ impl Accusations {
         if !accusations.is_empty() {
             self.standing.insert(elder, (accusations, now));
         }
+    }
+
+    /// Takes an elder's suspicion. If it could grow into an accusation that adds to an old one, the slot must end first.
+    pub fn hear_suspicion(&mut self, now: Time, member: Address) {
+        self.adds_up |= self.is_outdated(now, member);
+    }
+
+    /// Whether an elder has reported `member` unreachable in this slot, and no longer does.
+    pub fn is_outdated(&self, now: Time, member: Address) -> bool {
+        let accusation = Observation::Unreachable(member);
+        let overdue = Duration::from_millis(SLOWEST_REPEAT_TICKS as u64 * 1000 + 500);
+        self.withdrawn.0.contains(&accusation)
+            || (self.standing.values())
+                .any(|(said, at)| now - *at >= overdue && said.contains(&accusation))
     }
 
     /// Whether a liar may hold a report that its signer no longer stands by.

@@ -50,6 +50,7 @@ mod successors;
 mod sweeps;
 mod takedowns;
 mod upgrades;
+mod verdicts_and_liars;
 mod words;
 mod writes;
 mod years;
