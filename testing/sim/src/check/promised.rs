@@ -24,10 +24,11 @@ pub fn holders(section: &Section, chunk: &Address) -> Vec<(Address, PublicKey)> 
 /// All adults of `section` in the order of `chunk`, which begins with its holders.
 pub fn order(section: &Section, chunk: &Address) -> Vec<(Address, PublicKey)> {
     let mut adults = Vec::from_iter(section.adults());
-    adults.sort_by_cached_key(|(address, _)| address.distance(chunk));
-    let leading = |address: &Address| u64::from_be_bytes(address.0.as_chunks().0[0]);
-    adults.sort_by_key(|(at, adult)| {
-        weighted_distance(leading(at) ^ leading(chunk), adult.radius.reach())
+    let leading = |&Address([a, b, c, d, e, f, g, h, ..]): &Address| {
+        u64::from_be_bytes([a, b, c, d, e, f, g, h])
+    };
+    adults.sort_by_cached_key(|(at, adult)| {
+        (weighted_distance(leading(at) ^ leading(chunk), adult.radius.reach()), at.distance(chunk))
     });
     adults.into_iter().map(|(address, adult)| (*address, adult.key)).collect()
 }
