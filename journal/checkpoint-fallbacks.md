@@ -1,7 +1,7 @@
 # One section holds up no checkpoint
 
 A checkpoint may always repeat a section's last point, provided that it also repeats all that has split from that section since. The service signs one fallback for each
-section, which the second key countersigns if it doubts that section. So any number of lost sections, and one captured one, hold up only themselves and their kin.
+section, which the second key countersigns if it doubts that section. So any number of lost sections, and one captured one that does not split, hold up only themselves and their kin.
 
 ## The problem
 
@@ -34,7 +34,15 @@ It gives the history behind one point ten minutes at most.
 **What a thief gains.** With the service's key it can have any sections repeated for ever, where it could stop all checkpoints before. The second signer warns of each. With the second key it can do that to one family, unnoticed by the service.
 A fallback that renews nothing is not signed, so a wholly false proposal is still an error.
 
+## The attack
+
+- **A section is taken back. It hit.** A fallback had its proposal's number, and of two notices with one number a hash decides. So a thief of the second key could replace a checkpoint that already counted by one with a section's earlier point,
+  or in a network of one section by the whole earlier checkpoint. Fallbacks now have the number before their proposal's, and the service signs none that renews nothing.
+- **One captured section becomes two. It hit,** and stays. It splits, behaves for one checkpoint, and then shows the signers different entries in both halves. Fallbacks for every wider prefix would bear that, but would let the second key's thief
+  hold back half of all sections. And it could still split until no checkpoint fits a notice.
+- **A false point: none found.** Each point in a fallback is checked like the proposal's, or equals the last countersigned one. A stale point gets through only as such a repeat, of which the second signer warns.
+
 ## Still open
 
-Two sections that are captured at once hold up all checkpoints until one is re-founded: `two_captured_sections_block_no_checkpoint_of_the_others`. A lost half holds up its family until it is re-founded. There is no first checkpoint while any section is lost.
+Two sections that are captured at once hold up all checkpoints until one is re-founded: `two_captured_sections_block_no_checkpoint_of_the_others`. So does one that has split: `a_captured_section_that_splits_blocks_no_checkpoint_of_the_others`. A lost half holds up its family until it is re-founded. There is no first checkpoint while any section is lost.
 No fallback has been countersigned on real processes.

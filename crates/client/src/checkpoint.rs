@@ -97,13 +97,9 @@ impl Service<'_> {
         let is_outbid = |last: &&Notices| {
             last.versions().service.epoch == newest.epoch && last.versions().service < newest
         };
-        let Some(own) = last.filter(is_outbid).and_then(|last| last.service().proposal.as_ref())
-        else {
-            return Ok(notices);
-        };
-        let is_own = |it: &Proposal| {
-            last.is_some_and(|last| last.service().proposes(it)) || it.number < own.number
-        };
+        let own = last.filter(is_outbid).map(Notices::service);
+        let Some(own) = own.filter(|own| own.proposal.is_some()) else { return Ok(notices) };
+        let is_own = |it: &Proposal| own.accounts_for(it);
         match said.proposal.is_none() && said.countersigned().is_some_and(is_own) {
             true => Ok(notices),
             false => Err(Error::ForeignCheckpoint),

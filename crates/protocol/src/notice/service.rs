@@ -4,7 +4,8 @@
 //! checks it against the sections and *countersigns* it. Both steps are notices of the service's series.
 //!
 //! A captured section can show each signer another history. So a proposal comes with a *fallback* for
-//! each section, which the second key can countersign in its place.
+//! each section, which the second key can countersign in its place. Fallbacks have the number before
+//! their proposal's, or the second key could put one over the proposal, and so take a section back.
 //!
 //! The upper half of such a notice's number is that of the countersigned checkpoint in it, which both
 //! keys have signed. So neither key alone can take that checkpoint away, or bring an earlier one back.
@@ -90,10 +91,12 @@ impl SecondKey {
 }
 
 impl ServiceNotice {
-    /// Whether `it` is this notice's proposal, or one of its fallbacks.
-    pub fn proposes(&self, it: &Proposal) -> bool {
+    /// Whether `it` is this notice's proposal or one of its fallbacks, or is numbered before them.
+    pub fn accounts_for(&self, it: &Proposal) -> bool {
+        let Some(own) = &self.proposal else { return false };
         let mut fallbacks = self.fallbacks.iter().filter(|own| own.signature == it.signature);
-        self.proposal.as_ref() == Some(it)
+        it == own
+            || it.number < own.number.saturating_sub((!self.fallbacks.is_empty()).into())
             || fallbacks.any(|own| self.fallback(own.repeated).as_ref() == Some(it))
     }
 
@@ -108,7 +111,7 @@ impl ServiceNotice {
         let covering = self.fallbacks.iter().filter(|it| it.repeated.contains(section));
         let Fallback { repeated, signature } = covering.max_by_key(|it| it.repeated.depth())?;
         let checkpoint = checkpoint.repeating(self.checkpoint()?, *repeated);
-        Some(Proposal { checkpoint, number: *number, signature: *signature })
+        Some(Proposal { checkpoint, number: number.checked_sub(1)?, signature: *signature })
     }
 
     /// The checkpoint that counts.
@@ -166,20 +169,25 @@ impl Notices {
         doubtful: &BTreeSet<Prefix>,
     ) -> Result<Proposal, BadNotice> {
         let (signer, mut last) = (self.service_key(network), self.service.clone());
-        last.version.number += u64::from(own.saturating_sub(last.version.number as u32));
-        let number = (last.version.number as u32).checked_add(1);
+        let previous = self.service().checkpoint();
+        let variants = doubtful.iter().filter_map(|&repeated| {
+            let variant = checkpoint.repeating(previous?, repeated);
+            (Some(&variant) != previous).then_some((repeated, variant))
+        });
+        let mut variants = variants.peekable();
+        let used = own.max(last.version.number as u32);
+        let number = used.checked_add(1 + u32::from(variants.peek().is_some()));
         let number = number.ok_or(BadNotice::Exhausted(ServiceNotice::SIGNER))?;
-        let sign = |it: &Checkpoint| network.sign(key, &Standing(signer.epoch, number, it));
-        let proposal = Proposal { signature: sign(&checkpoint), number, checkpoint };
-        let fallback = |&repeated: &Prefix| {
-            let checkpoint = proposal.checkpoint.repeating(last.content.checkpoint()?, repeated);
-            Some(Fallback { repeated, signature: sign(&checkpoint) })
-        };
+        last.version.number += u64::from(number - 1 - last.version.number as u32);
+        let sign = |number, it: &Checkpoint| network.sign(key, &Standing(signer.epoch, number, it));
+        let signature = sign(number, &checkpoint);
+        let proposal = Proposal { signature, number, checkpoint: checkpoint.clone() };
+        let fallback = |(repeated, it)| Fallback { repeated, signature: sign(number - 1, &it) };
         let change = |notice: &mut ServiceNotice| {
             (notice.proposal, notice.fallbacks) = (Some(proposal.clone()), Vec::new());
             // The list's length takes up to two bytes more.
             let mut bytes = codec::encoded_len(notice) + 2;
-            notice.fallbacks.extend(doubtful.iter().filter_map(fallback).take_while(|it| {
+            notice.fallbacks.extend(variants.map(fallback).take_while(|it| {
                 bytes += codec::encoded_len(it);
                 bytes <= ServiceNotice::MAX_BYTES
             }));

@@ -183,7 +183,7 @@ impl Story {
         let said = notices.service().clone();
         let chosen =
             founded(&honest, network, shown[1], Some(last), (&said, &proposal)).await.ok()?;
-        assert!(said.proposes(&chosen), "the service takes its key for stolen");
+        assert!(said.accounts_for(&chosen), "the service takes its key for stolen");
         notices.countersign(network, &cast.second_key(&notices), chosen).unwrap();
         Notices::newest(network, [&notices]).service().checkpoint().cloned()
     }
@@ -209,6 +209,29 @@ async fn a_captured_section_blocks_no_checkpoint_of_the_others() {
     }
 }
 
+/// Of two notices with one number, a hash decides. So this takes several tries.
+#[test]
+fn a_thief_of_the_second_key_cannot_take_a_section_back_with_a_fallback() {
+    let (mut story, root) = Story::begin();
+    let (mut now, mut notices) = (story.split(&root), Notices::default());
+    story.cast.sign_checkpoint(&mut notices, story.cast.service(), checkpoint(&now)).unwrap();
+    for _ in 0..16 {
+        let last = checkpoint(&now);
+        now = Vec::from_iter(now.iter().flat_map(|half| story.decide(half, Change::empty())));
+        let (cast, network) = (&story.cast, &story.cast.network);
+        let (second, doubtful) = (cast.second_key(&notices), last.doubtful(&now));
+        let proposal =
+            notices.propose_after(network, cast.service(), 0, checkpoint(&now), &doubtful).unwrap();
+        let fallback = notices.service().fallback(now[0].prefix()).unwrap();
+        let mut forged = fallback.clone();
+        forged.checkpoint = last;
+        assert!(!notices.service().accounts_for(&forged), "the service misses a theft");
+        notices.countersign(network, &second, proposal).unwrap();
+        notices.countersign(network, &second, fallback).unwrap();
+        assert!(notices.service().checkpoint() == Some(&checkpoint(&now)), "it has gone back");
+    }
+}
+
 /// Open: journal/checkpoint-fallbacks.md. A fallback leaves out one section.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "no checkpoint is countersigned")]
@@ -222,6 +245,23 @@ async fn two_captured_sections_block_no_checkpoint_of_the_others() {
     let rivals =
         [story.prepare_merge(&before[0]), story.prepare_merge(&before[1]), shown[2].clone()];
     let signed = story.signed(&checkpoint(&before), [&shown, &rivals]).await;
+    assert!(signed.is_some(), "no checkpoint is countersigned");
+}
+
+/// Open: journal/checkpoint-fallbacks.md. Once a checkpoint has its halves, they are two captured sections.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no checkpoint is countersigned")]
+async fn a_captured_section_that_splits_blocks_no_checkpoint_of_the_others() {
+    let (mut story, root) = Story::begin();
+    let mut now = story.split(&root);
+    let first = checkpoint(&now);
+    let (entries, captured) = story.cast.grow(&now.remove(1), 1000..1080);
+    story.entries.extend(entries);
+    now.extend(story.split(&captured));
+    let last = story.signed(&first, [&now, &now]).await.unwrap();
+    let shown = Vec::from_iter(now.iter().flat_map(|it| story.decide(it, Change::empty())));
+    let rivals = [shown[0].clone(), story.prepare_merge(&now[1]), story.prepare_merge(&now[2])];
+    let signed = story.signed(&last, [&shown, &rivals]).await;
     assert!(signed.is_some(), "no checkpoint is countersigned");
 }
 
