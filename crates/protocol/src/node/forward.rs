@@ -21,6 +21,7 @@ use crate::chunk::footprint;
 use crate::custody::ForwardedWrite;
 use crate::history::Invalid;
 use crate::io::{CallId, CallResult, Context, Origin, Part, RequestId, Source};
+use crate::network::Seating;
 use crate::wire::{Confirmation, Forwarded, Receipt, Refusal, Reply, Response};
 use crate::{Address, PublicKey, Time};
 
@@ -35,8 +36,8 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(8);
 /// A source may have so many requests passed on at once, and then one in this time. Through all members
 /// of a section together that takes about 20 MB an hour from one holder.
 const QUOTA: (u32, Duration) = (1024, Duration::from_secs(8));
-/// What a chunk that gets stored earns back: its own requests, and those to confirm it.
-const EARNED_BY_A_CHUNK: u32 = 32;
+/// What a chunk that gets stored earns back: a confirmation by each elder, and its own requests.
+const EARNED_BY_A_CHUNK: u32 = Seating::MAX_ELDERS as u32 + 13;
 /// Further sources share one quota.
 const MAX_SOURCES: usize = 1024;
 
