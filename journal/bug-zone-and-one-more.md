@@ -37,16 +37,21 @@ What is left was put too narrowly. A zone also gets f seats if the others cannot
 
 ## With up to 43 elders
 
-The rule is unchanged, and its cap is now 13 or 14 of 43. The case of two zones is the same. One very large zone is **worse**, as a quorum with one to spare needs 30 adults outside it, and not 14.
+A quorum of 43 takes 29 adults outside a zone, where 19 take 13. So at first a section of 66 stopped with a zone of 42, which it had outlasted in 0.3.0. That broke a promise.
 
-| adults | the largest zone that a section outlasts, with one more elder: 19 seats | up to 43 |
-|---|---|---|
-| 33 | 58% | 52% |
-| 65 | 78% | 54% |
-| 98 | 86% | 69% |
+**Fix.** A section takes the most seats at which no more zones exceed their cap, and no more exceed f, than with the seats of the genesis.
 
-`a_section_of_43_elders_survives_the_loss_of_a_zone_with_half_its_adults_and_one_more_elder` passes, and `…_a_zone_with_most_of_its_adults` is expected to fail.
+| large zones among 98 adults | none | 39 and 39 | 44 and 44 | 69 | 70 | 78 | 85 | 86 or more |
+|---|---|---|---|---|---|---|---|---|
+| seats | 43 | 43 | 28 | 43 | 40 | 28 | 19 | 43 |
 
-A mend was worked out and not built: seat only so many that those outside the largest zone are a quorum. With 80% of 98 adults in one zone that is 28 seats. Liars are all outside that zone, and so all
-seated either way, but ten of them would then capture the section, and not 15. All nodes of unknown zone count as one zone too, and would shrink the seats for nothing. A fork is worse than a pause, as before.
-An archive whose volunteers are nearly all with one provider can choose `--elders 19`.
+| option | why not |
+|---|---|
+| Always 43, and `--elders 19` for an archive with one large provider | The default would be worse than 0.3.0. |
+| Only so many that those outside the largest zone are a quorum | It misses two large zones. And where all nodes are of unknown zone, it gives up seats for nothing. |
+
+**Cost.** A section with 28 seats is captured by ten liars, and not 15. In 0.3.0 it was seven. Liars can bring that about: where all honest adults are in one zone, 13 from elsewhere become a quorum of 19, as in 0.3.0.
+A section that hovers between 12 and 13 adults outside its one zone goes between 43 seats and 19, by ordinary handovers. The odds in [seats.md](seats.md) leave all this out.
+
+**Tests.** `a_section_outlasts_as_many_of_its_zones_as_it_would_with_19_seats` tries up to three large zones among 40, 66 and 98 adults. Without the fix it first fails with zones of only 17 and 15 among 40, so the fault was wider than we had thought.
+We had also thought that 19 seats outlast a zone with 78% and one more elder. They never did, as such a zone has f seats.

@@ -65,11 +65,13 @@ There the dead were found in three batches, after 8.7, 13.4 and 14.8 s, so the t
 - **Entries that do not fit. It hit.** 29 of the longest reports and the largest state are 498 KiB, where a change may have 480. An elder now makes and takes reports of at most 128 × 31 / seats observations, which is 92.
   A merge's commit had carried every report, which did not fit at 31 either. It now has a quorum's.
 - **An old network does not get the whole gain. It hit,** and stays: the last row of the first table. Merging its sections would need a higher size for merges, at which sections merge every night.
-- **One very large zone. It hit,** and stays: see [the zones](bug-zone-and-one-more.md#with-up-to-43-elders).
+- **One very large zone. It hit.** Such a section now seats fewer: see [the zones](bug-zone-and-one-more.md#with-up-to-43-elders).
 - A client with an older notice never works out seats, as it follows signed terms. A plain adult of 0.3.0 follows by proofs, which `an_upgraded_network_seats_more_elders…` shows.
 - A merged section may fall back to protocol 4. It then keeps the target's elders, who are as few as that protocol wants.
 - A re-founding still needs only 19 candidates, and seats as many as they allow.
 - Seats flap as a section crosses 64 and 65 adults. Two in three such changes bring a handover anyway, so there is no rule against it.
+- **A forwarder's quota. It hit, narrowly.** A stored chunk earned 32 requests, and a round through one member takes 43. It now earns 74, which covers 61 elders. A publisher that reaches all 55 plain adults spreads
+  its rounds over them, and met no refusal in 1,600 single writes even with 32.
 - Not changed: a gateway that follows names in 64 sections asks each elder, so it makes about 1,400 calls a second, and not 600.
 
 ## Wrong guesses
@@ -78,7 +80,9 @@ There the dead were found in three batches, after 8.7, 13.4 and 14.8 s, so the t
 - `lab idle` gave 6.8 KB/s both ways for such an elder, three times the figure above. It begins 30 s after the growth, and ours waited for 150 s.
 - Passing votes on more cheaply changed nothing at 43: both builds gave the same figures, as no height lasted long enough.
 - We expected 100 drops among 300 nodes to stand in for the full size. [Three stopped a section](../docs/scale.md#a-tenth-is-lost-at-once), where the drawn drops predict 0.6. A node each second is a fifth of that network each minute, so its sections
-  are far smaller than those of 25,000. That may explain the drawn figure, but not the gap between the two, which may be chance or a slow recovery. The stops were not traced.
+  are far smaller than those of 25,000. That may explain the drawn figure. A later run of 40 drops had two stops, which were traced second by second:
+  - A section of 34 had 22 seats, and one dead elder. The drop took five more, which a draw counts as borne. Churn took two more within 7 s, before any was removed. So the draws miss those who die while the dead are being found.
+  - The other section merged 19 s after the drop, and still listed a dead member at 35 s. It was deciding entries all the while, so it counts as stopped only by the run's definition. Why that member stayed was not traced.
 
 ## What was run
 

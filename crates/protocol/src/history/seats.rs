@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::entry::tolerated;
-use super::{Seat, State};
+use super::{Generation, Seat, State};
 use crate::network::Seating;
 use crate::{Address, Hash, Params, Prefix, Zone};
 
@@ -22,14 +22,13 @@ impl State {
         }
     }
 
-    /// The most seats for so many `adults`, of whom so many are `active`: not ranked last.
+    /// How far the seats may grow with so many `adults`, of whom so many are `active`: not ranked last.
     ///
     /// Seats beyond those of the genesis take two thirds of the adults at most, as the cap on a zone
     /// needs others to choose from. And they go only to the active. The rest may be unable to vote, as
     /// after `require-protocol`, and a set with too many of them could never get ready.
     fn room_for_seats(&self, params: &Params, adults: usize, active: usize) -> usize {
-        let grown = (adults * 2 / 3).min(active).min(self.seating(params).elders.into());
-        grown.max(adults.min(params.elders.into()))
+        (adults * 2 / 3).min(active).min(self.seating(params).elders.into())
     }
 
     /// The elders that the adults under `prefix` should have, in the order of their addresses.
@@ -38,33 +37,25 @@ impl State {
     /// seats, an adult is moved back by how many adults of its zone are ahead of it beyond the
     /// first few: f - 1, or f if two zones have most adults. Those who have been found inactive come behind everyone
     /// else, and the most recent of them last.
+    ///
+    /// More seats need more adults outside each zone. So seats beyond those of the genesis are added only as
+    /// far as the section then bears the loss of a zone no worse.
     pub fn preferred(&self, params: &Params, prefix: Prefix) -> Vec<Seat> {
-        let mut ranked: Vec<_> = self
-            .adults()
-            .filter(|(address, _)| prefix.covers(address))
-            .map(|(address, m)| {
-                (self.ranked_last.get(address), Hash::of("rank", address), address, m)
-            })
-            .collect();
-        ranked.sort_unstable_by_key(|(ranked_last, rank, ..)| (*ranked_last, *rank));
-        let active = ranked.partition_point(|(ranked_last, ..)| ranked_last.is_none());
-        let tolerated = tolerated(self.room_for_seats(params, ranked.len(), active));
-        let seats_for_a_zone = seats_for_a_zone(tolerated, ranked.iter().map(|it| it.3.zone));
+        let adults = self.adults().filter(|(address, _)| prefix.covers(address));
+        let mut ranked = Vec::from_iter(adults.map(|(address, member)| RankedAdult {
+            ranked_last: self.ranked_last.get(address).copied(),
+            rank: Hash::of("rank", address),
+            seat: Seat { address: *address, key: member.key },
+            zone: member.zone,
+        }));
+        ranked.sort_unstable_by_key(|it| (it.ranked_last, it.rank));
+        let active = ranked.partition_point(|it| it.ranked_last.is_none());
+        let least = tolerated(ranked.len().min(params.elders.into()));
+        let most = tolerated(self.room_for_seats(params, ranked.len(), active));
 
-        let mut ahead = BTreeMap::<Zone, usize>::new();
-        let mut spread: Vec<_> = ranked
-            .into_iter()
-            .map(|(ranked_last, rank, address, member)| {
-                let ahead = ahead.entry(member.zone).or_default();
-                *ahead += 1;
-                let crowding = ahead.saturating_sub(seats_for_a_zone);
-                (ranked_last, crowding, rank, Seat { address: *address, key: member.key })
-            })
-            .collect();
-        spread.sort_unstable();
-        let mut seats: Vec<_> = spread.iter().take(3 * tolerated + 1).map(|r| r.3).collect();
-        seats.sort_unstable();
-        seats
+        let fewest = Spread::new(&ranked, least);
+        let mut larger = (least + 1..=most).rev().map(|tolerated| Spread::new(&ranked, tolerated));
+        larger.find(|it| it.bears_zones_as_well_as(&fewest)).unwrap_or(fewest).seats
     }
 
     /// The elders that a handover would install, if one is due.
@@ -88,6 +79,47 @@ impl State {
         };
         (self.prepared_merge.is_none() && children.iter().all(grown))
             .then(|| children.map(|child| (child, self.preferred(params, child))))
+    }
+}
+
+struct RankedAdult {
+    ranked_last: Option<Generation>,
+    rank: Hash,
+    seat: Seat,
+    zone: Zone,
+}
+
+/// A set of 3f + 1 seats, spread over the zones as well as they allow.
+struct Spread {
+    seats: Vec<Seat>,
+    /// How many zones have more than [their share](seats_for_a_zone), for want of other candidates.
+    crowded_zones: usize,
+    /// How many have more than f, and so would take the quorum with them.
+    vital_zones: usize,
+}
+
+impl Spread {
+    fn new(ranked: &[RankedAdult], tolerated: usize) -> Self {
+        let seats_for_a_zone = seats_for_a_zone(tolerated, ranked.iter().map(|it| it.zone));
+        let mut ahead = BTreeMap::<Zone, usize>::new();
+        let mut seated = Vec::from_iter(ranked.iter().map(|adult| {
+            let place_in_zone = ahead.entry(adult.zone).or_default();
+            *place_in_zone += 1;
+            (adult, *place_in_zone)
+        }));
+        seated.sort_unstable_by_key(|(adult, place_in_zone)| {
+            (adult.ranked_last, place_in_zone.saturating_sub(seats_for_a_zone), adult.rank)
+        });
+        seated.truncate(3 * tolerated + 1);
+        let zones_over = |limit| seated.iter().filter(|(_, place)| *place == limit + 1).count();
+        let (crowded_zones, vital_zones) = (zones_over(seats_for_a_zone), zones_over(tolerated));
+        let mut seats = Vec::from_iter(seated.iter().map(|(adult, _)| adult.seat));
+        seats.sort_unstable();
+        Self { seats, crowded_zones, vital_zones }
+    }
+
+    fn bears_zones_as_well_as(&self, other: &Self) -> bool {
+        self.crowded_zones <= other.crowded_zones && self.vital_zones <= other.vital_zones
     }
 }
 

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use sectionstore_protocol::Hash;
 use sectionstore_protocol::network::Seating;
 use sectionstore_protocol::release::{FIRST_PROTOCOL, PROTOCOL};
+use sectionstore_protocol::wire::{Forwarded, Request, Response};
 use sectionstore_sim::liar::Equivocator;
-use sectionstore_sim::{Batch, Detail, Direction, Scale, Setup, World, chaos, secs};
+use sectionstore_sim::{Batch, Detail, Direction, Scale, Setup, World, chaos, millis, secs};
 
 use crate::words::*;
 
@@ -88,6 +90,28 @@ fn a_client_that_has_missed_the_notice_follows_a_section_to_43_elders_and_back()
     read_all(&mut world, client, &chunks);
 }
 
+#[test]
+fn a_member_passes_on_a_confirmation_by_all_43_elders_for_each_chunk_that_it_gets_stored() {
+    let mut world = World::grown(setup(6), 66);
+    let (publisher, sitting) = (world.add_client(), elders(&world));
+    let member = world.plain_adults(&root(&world))[0];
+    let confirmed = world.record(move |e| {
+        e.to == publisher && matches!(e.message.response(), Some(Response::Confirmed(_)))
+    });
+    for _ in 0..150 {
+        let ((address, chunk), nonce) = (world.new_chunk(16), Hash([0; 32]));
+        let holder = world.holders(&address).into_iter().find(|it| *it != member).unwrap();
+        let mut asks = vec![(holder, Forwarded::Write { address, nonce, chunk: Some(chunk) })];
+        asks.extend(sitting.iter().map(|elder| (*elder, Forwarded::Confirm { nonce })));
+        for (to, request) in asks {
+            world.inject_call(publisher, member, Request::Forward { to: world.key(to), request });
+            world.run_for(millis(10));
+        }
+    }
+    world.run_for(secs(1));
+    assert_eq!(confirmed.count(), 150 * 43);
+}
+
 /// Were the old adults seated, no new set could get ready, and so no dead elder could be replaced.
 #[test]
 fn a_section_in_which_most_adults_lack_the_rules_takes_the_notice_and_goes_on() {
@@ -105,8 +129,8 @@ fn a_section_in_which_most_adults_lack_the_rules_takes_the_notice_and_goes_on() 
     assert_eq!(seats(&world), [7]);
 }
 
-/// A section of 66 loses a zone that has so many of them, and one more elder.
-fn lose_a_zone_of(adults: usize) {
+/// A section of 66 loses a zone that has so many of them, and perhaps one more elder.
+fn lose_a_zone_of(adults: usize, one_more: bool) {
     let mut world = World::new(setup(5));
     let mut add = |number: u32| {
         let label = if number <= adults as u32 { "large".into() } else { format!("z{number}") };
@@ -117,7 +141,8 @@ fn lose_a_zone_of(adults: usize) {
     };
     let nodes = Vec::from_iter((1..66).map(&mut add));
     world.calm_down();
-    let dead = *nodes[adults..].iter().find(|node| world.is_elder(**node)).unwrap();
+    let among = if one_more { &nodes[adults..] } else { &nodes[..adults] };
+    let dead = *among.iter().find(|node| world.is_elder(**node)).unwrap();
     world.partition(&nodes[..adults], Direction::Both);
     world.kill(dead);
     world.run_for(secs(40));
@@ -126,14 +151,19 @@ fn lose_a_zone_of(adults: usize) {
 
 #[test]
 fn a_section_of_43_elders_survives_the_loss_of_a_zone_with_half_its_adults_and_one_more_elder() {
-    lose_a_zone_of(33);
+    lose_a_zone_of(33, true);
 }
 
-/// Open: journal/bug-zone-and-one-more.md. The 24 other adults are no quorum of 43.
+/// The 28 other adults are no quorum of 43, so the section has seated 40.
 #[test]
-#[should_panic(expected = "the zone has taken the quorum with it")]
-fn a_section_of_43_elders_survives_the_loss_of_a_zone_with_most_of_its_adults() {
-    lose_a_zone_of(42);
+fn a_grown_section_survives_the_loss_of_a_zone_with_over_half_its_adults_and_one_more_elder() {
+    lose_a_zone_of(38, true);
+}
+
+/// Such a zone has f seats, whatever their number, so no further elder may die.
+#[test]
+fn a_grown_section_survives_the_loss_of_a_zone_with_most_of_its_adults() {
+    lose_a_zone_of(42, false);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::*;
+use crate::Zone;
 use crate::network::Seating;
 
 fn adopt(cast: &Cast, section: &Section, seating: Seating) -> Section {
@@ -67,6 +68,49 @@ fn no_further_seat_goes_to_an_adult_that_is_ranked_last() {
         seats(&section)
     };
     assert_eq!([43, 42, 25, 19, 3].map(with_active), [43, 40, 25, 19, 19]);
+}
+
+/// The same section, with zones that have so many adults. All other adults are alone in theirs.
+fn zoned(section: &Section, sizes: &[usize]) -> Section {
+    let mut section = section.clone();
+    let large = (0..).zip(sizes).flat_map(|(zone, size)| vec![Zone::Provider(zone); *size]);
+    let zones = large.chain((100..).map(Zone::Provider));
+    let members = Arc::make_mut(&mut section.state).members.values_mut();
+    members.zip(zones).for_each(|(member, zone)| member.zone = zone);
+    section
+}
+
+/// How many zones would leave the section no quorum, if so many `more` elders died beside one.
+fn fatal_zones(section: &Section, more: usize) -> usize {
+    let seats = section.preferred(&Params::default(), section.prefix());
+    let mut held = BTreeMap::<Zone, usize>::new();
+    seats.iter().for_each(|it| *held.entry(section.members[&it.address].zone).or_default() += 1);
+    held.values().filter(|held| **held + more > seats.len() / 3).count()
+}
+
+#[test]
+fn a_section_outlasts_as_many_of_its_zones_as_it_would_with_19_seats() {
+    for adults in [40, 66, 98] {
+        let (grown, steps) = (reseated(adults as u32).1, |most| (0..=most).step_by(3));
+        let pairs = (1..=adults).flat_map(|a| steps(a.min(adults - a)).map(move |b| (a, b)));
+        for sizes in pairs.flat_map(|(a, b)| [0, b.min(adults - a - b)].map(|c| [a, b, c])) {
+            let new = zoned(&grown, &sizes);
+            let mut old = new.clone();
+            Arc::make_mut(&mut old.state).protocol = 4;
+            let has_one_to_spare = (sizes[0] + sizes[1].max(1)) * 5 <= adults * 3;
+            for more in 0..=has_one_to_spare.into() {
+                let (now, before) = (fatal_zones(&new, more), fatal_zones(&old, more));
+                assert!(now <= before, "zones of {sizes:?} among {adults}, and {more} more");
+            }
+        }
+    }
+}
+
+#[test]
+fn seats_are_given_up_only_where_that_outlasts_a_zone() {
+    let (_, section) = reseated(98);
+    let zones: [&[usize]; 8] = [&[], &[39, 39], &[69], &[70], &[78], &[85], &[86], &[44, 44]];
+    assert_eq!(zones.map(|it| seats(&zoned(&section, it))), [43, 43, 43, 40, 28, 19, 43, 28]);
 }
 
 #[test]
