@@ -55,3 +55,6 @@ A section that hovers between 12 and 13 adults outside its one zone goes between
 
 **Tests.** `a_section_outlasts_as_many_of_its_zones_as_it_would_with_19_seats` tries up to three large zones among 40, 66 and 98 adults. Without the fix it first fails with zones of only 17 and 15 among 40, so the fault was wider than we had thought.
 We had also thought that 19 seats outlast a zone with 78% and one more elder. They never did, as such a zone has f seats.
+
+**A second cause.** With 38 of 66 adults cut off and one more elder dead, the 27 others were just a quorum, and still removed nobody in three seeds of four. In the one that we traced, an elder had watched only dead members.
+An elder that hears nobody sends eight probes at a time, in turns. But turns were dealt only among the probes that were due at one instant, so the same dead members took them all, and that elder never gave a verdict. A member now keeps its turn until its probe is due, and all four seeds pass.

@@ -80,9 +80,9 @@ There the dead were found in three batches, after 8.7, 13.4 and 14.8 s, so the t
 - `lab idle` gave 6.8 KB/s both ways for such an elder, three times the figure above. It begins 30 s after the growth, and ours waited for 150 s.
 - Passing votes on more cheaply changed nothing at 43: both builds gave the same figures, as no height lasted long enough.
 - We expected 100 drops among 300 nodes to stand in for the full size. [Three stopped a section](../docs/scale.md#a-tenth-is-lost-at-once), where the drawn drops predict 0.6. A node each second is a fifth of that network each minute, so its sections
-  are far smaller than those of 25,000. That may explain the drawn figure. A later run of 40 drops had two stops, which were traced second by second:
+  are far smaller than those of 25,000. That may explain the drawn figure. A later run of 42 drops had two stops, which were traced second by second:
   - A section of 34 had 22 seats, and one dead elder. The drop took five more, which a draw counts as borne. Churn took two more within 7 s, before any was removed. So the draws miss those who die while the dead are being found.
-  - The other section merged 19 s after the drop, and still listed a dead member at 35 s. It was deciding entries all the while, so it counts as stopped only by the run's definition. Why that member stayed was not traced.
+  - The other section merged twice within 19 s of the drop, and still listed a dead member at 35 s. It was deciding entries all the while, so it counts as stopped only by the run's definition. Why that member stayed was not traced.
 
 ## What was run
 
