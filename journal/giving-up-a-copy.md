@@ -42,7 +42,7 @@ Someone who had not written the rule then tried to break it. The tests are under
 
 | fault | before | after |
 |---|---|---|
-| Three missed challenges cost an honest holder its place in a leaver's line. By reading, 0.3.0 does that too. | With five swamped holders, leavers went on the proofs of spares alone. Four liars there would have lost the chunk. | A failing holder is passed over only if it claims the chunk, or has sent wrong bytes. Otherwise the leaver waits for it, or for the elders to demote it. |
+| Three missed challenges cost an honest holder its place in a leaver's line. By reading, 0.3.0 does that too. | With five swamped holders, leavers went on the proofs of spares alone. Four liars there would have lost the chunk. | A failing holder is passed over only if it claims the chunk, has sent wrong bytes, or refuses to list its chunks. Otherwise the leaver waits for it, or for the elders to demote it. A first fix forgot the refusers, and two of them kept a leaver in `sim sweep --seed 576`. |
 | A true proof with a false generation did not count, but spared the fifth holder the question. | One liar kept a leaver for as long as the test ran. | Such a prover has the chunk or lies, and is passed over. With 300 chunks, leaving takes 1.5 s beside one liar, and up to 32 s beside three. |
 | The [quota](bug-room-for-repair.md) counted a saved chunk for good once its claimants had left. | 600 honest writes took 38 s and not 6. At a slow pace they still heard "busy" 626 times. | A chunk counts for three minutes, and at that pace none hears it. |
 

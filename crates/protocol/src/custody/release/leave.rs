@@ -310,10 +310,12 @@ impl Leave {
         // An honest adult can be too slow for its challenges. If it lacks the chunk, it is waited for.
         let known = storage.catalog.get(&chunk);
         let claims = |n: &Neighbour| known.is_some_and(|known| known.claims.has(n.flag));
-        let has_or_lies = |n: &Neighbour| {
-            n.verdict() == Verdict::Failing && (claims(n) || n.penalised_until > cx.now)
+        let has_or_lies = |adult: &Address, n: &Neighbour| {
+            // It has sent wrong bytes, or has refused to say what it has.
+            let lies = n.penalised_until > cx.now || n.unproved == Some(*adult);
+            n.verdict() == Verdict::Failing && (claims(n) || lies)
         };
-        staying.retain(|(adult, _)| !neighbours.get(adult).is_some_and(has_or_lies));
+        staying.retain(|(it, _)| !neighbours.get(it).is_some_and(|n| has_or_lies(it, n)));
         // At first it looks no farther than the spares, where a reader looks even if the full have got
         // room meanwhile.
         staying.truncate(if is_overdue { usize::MAX } else { cx.network.params().copies() });

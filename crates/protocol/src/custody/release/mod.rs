@@ -21,7 +21,7 @@
 //! cannot change which of the two is ahead, and void nothing.
 //!
 //! **A leaver loses a chunk only if four of its next holders fail.** An adult loses its place in the
-//! line only by its own word or lie: it is leaving or full, has sent wrong bytes, or says that it has
+//! line only by its own word or lie: it is leaving or full, has been caught lying, or says that it has
 //! the chunk and yet fails its challenges or sends no proof that counts. To wait for such an adult would gain no copy.
 //! One that is silent or lacks the chunk keeps its place for ever, as it may be honest and slow while all behind it lie.
 //!
