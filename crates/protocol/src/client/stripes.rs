@@ -41,7 +41,7 @@ const FEW_STRIPES: usize = 4;
 /// Until some source has sent bytes, the chunk may not exist. So many calls may go to sources that
 /// have had one before that, which keeps a made-up link cheap.
 const BLIND_CALLS: usize = 3;
-/// If no source sends anything for this long beyond what was expected, they are taken to be gone.
+/// If no source sends anything for this long beyond what was expected, those that were asked are taken to be gone.
 const GIVE_UP: Duration = Duration::from_secs(4);
 /// Sources that are sending, if only for other reads, keep a read from giving up until it is this old.
 const BEAR_WITH: Duration = Duration::from_secs(10);
@@ -83,6 +83,9 @@ pub(super) struct Stripes {
     found_in: Option<Tip>,
     /// Those that have sent this read right bytes.
     proved: BTreeSet<PublicKey>,
+    /// Those that have been hedged, and have not delivered since. One that trickles, or answers only
+    /// pings, always seems about to be fast, and two such would be handed a stripe in turn for ever.
+    late: BTreeSet<PublicKey>,
     /// Those that have let it down.
     dropped: BTreeSet<PublicKey>,
     /// Those of them that have said that they have no copy, each with whether it takes no copies.
@@ -128,6 +131,13 @@ impl Stripes {
         if has_news {
             self.sources = sources::find(cx);
         }
+        if self.gives_up_at <= cx.shared.now {
+            // The other sources come first. A plain read would begin afresh, with those that only seem fast.
+            for ask in self.asks.values_mut().filter(|ask| ask.role == Role::ReliedOn) {
+                ask.role = Role::Hedged(None);
+                self.late.insert(ask.source.0);
+            }
+        }
         for leaves in self.unasked() {
             self.share_out(cx, leaves, None);
         }
@@ -153,10 +163,15 @@ impl Stripes {
         self.asks.values().all(|ask| ask.role == Role::Trial)
     }
 
-    /// How many of the stripes that it relies on are not with silent sources.
+    /// Whether `key` is neither silent, nor behind with this read.
+    fn keeps_up(&self, cx: &Cx, key: &PublicKey) -> bool {
+        !cx.shared.speeds.is_silent(key) && !self.late.contains(key)
+    }
+
+    /// How many of the stripes that it relies on are with sources that keep up.
     fn hopeful_stripes(&self, cx: &Cx) -> usize {
         let relied_on = self.asks.values().filter(|ask| ask.role == Role::ReliedOn);
-        relied_on.filter(|ask| !cx.shared.speeds.is_silent(&ask.source.0)).count()
+        relied_on.filter(|ask| self.keeps_up(cx, &ask.source.0)).count()
     }
 
     /// Whether nothing shows yet that the chunk exists.
@@ -175,12 +190,15 @@ impl Stripes {
     /// The sources to give a stripe, `except` one. With nobody to rely on, those are all who may have the chunk.
     fn usable(&self, cx: &Cx, except: Option<PublicKey>) -> Vec<(Source, Outlook)> {
         let (mut sources, speeds) = (self.left(cx), &cx.shared.speeds);
+        if self.blind_calls >= BLIND_CALLS && self.is_blind(cx) {
+            sources.retain(|(key, _)| !owes(cx, key));
+        }
         let is_reliable = |(key, rank): &Source| {
             (self.proved.contains(key) || speeds.is_likely_to_have(key, *rank))
-                && !speeds.is_silent(key)
+                && self.keeps_up(cx, key)
                 && !cx.is_relayed(key)
         };
-        let answers = |(key, _): &Source| !speeds.is_silent(key);
+        let answers = |(key, _): &Source| self.keeps_up(cx, key);
         if sources.iter().any(is_reliable) || self.hopeful_stripes(cx) > 0 {
             sources.retain(is_reliable);
         } else if sources.iter().any(answers) || !self.is_idle() {
@@ -269,7 +287,7 @@ impl Stripes {
         for (id, ask) in &mut self.asks {
             let (sent, speeds) = (cx.op.calls[id], &mut cx.shared.speeds);
             let heard = speeds.heard(&sent.to);
-            if ask.role == Role::ReliedOn && speeds.is_sending(&sent.to) {
+            if ask.role != Role::Trial && speeds.is_sending(&sent.to) {
                 self.gives_up_at =
                     self.gives_up_at.max((heard + GIVE_UP).min(cx.op.began + BEAR_WITH));
             }
@@ -309,6 +327,7 @@ impl Stripes {
                         self.pace = Some(self.pace.map_or(pace, |best| best.min(pace)));
                     }
                     self.proved.insert(sent.to);
+                    self.late.remove(&sent.to);
                     self.gives_up_at = self.gives_up_at.max(now + GIVE_UP);
                     return self.take(cx, ask.leaves, bytes, sent.at);
                 }
@@ -375,6 +394,7 @@ impl Stripes {
         }
         cx.shared.stats.hedges += 1;
         self.asks.get_mut(&id)?.role = Role::Hedged(paid);
+        self.late.insert(sent.to);
         runs(missing.into_iter())
             .into_iter()
             .for_each(|run| self.share_out(cx, run, Some(sent.to)));

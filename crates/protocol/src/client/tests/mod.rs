@@ -3,6 +3,7 @@
 mod confirmations;
 mod detours;
 mod progress;
+mod silence;
 mod tails;
 mod town;
 mod world;

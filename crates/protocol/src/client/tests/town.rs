@@ -28,6 +28,8 @@ pub struct Home {
     trip: u32,
     is_lossy: bool,
     pub is_dark: bool,
+    /// It answers pings, but sends only so many hundredths of a read's reply, and then a byte in so many ms.
+    pub withholds: Option<(u32, u32)>,
     pub reads: u32,
     pub pings: u32,
     /// From when until when there is a connection.
@@ -60,6 +62,7 @@ pub struct Town {
     calls: BTreeMap<CallId, Call>,
     pub rng: fastrand::Rng,
     now: u32,
+    stalled_until: u32,
     /// All that the homes have sent.
     pub sent_bytes: u64,
 }
@@ -92,7 +95,8 @@ impl Town {
             world.client.shared.resolver.book_mut().learn(network, contact);
         }
         world.client.locate(world.now, Address([0; 32]));
-        let mut town = Self { world, homes, chunks, calls, rng, now: 0, sent_bytes: 0 };
+        let mut town =
+            Self { world, homes, chunks, calls, rng, now: 0, stalled_until: 0, sent_bytes: 0 };
         town.wait(1000);
         town
     }
@@ -109,6 +113,11 @@ impl Town {
     pub fn keepers(&self, chunk: &Address) -> Vec<PublicKey> {
         let keepers = self.world.section.closest(chunk, self.world.cast.network.params().copies());
         keepers.into_iter().map(|(_, key)| key).collect()
+    }
+
+    /// The client's transport takes nothing in for so long, while its timers run and the homes send on.
+    pub fn stall(&mut self, time: u32) {
+        self.stalled_until = self.now + time;
     }
 
     pub fn wait(&mut self, time: u32) {
@@ -128,7 +137,9 @@ impl Town {
             }
             for (op, outcome) in self.step() {
                 let (record, began, chunk) = reads.remove(&op).unwrap();
-                assert!(matches!(outcome, OpOutcome::Read(Ok(it)) if it == self.chunks[&chunk].1));
+                let is_right =
+                    matches!(outcome, OpOutcome::Read(Ok(it)) if it == self.chunks[&chunk].1);
+                assert!(is_right, "a read has failed after {} ms", self.now - began);
                 times[record] = self.now - began;
             }
         }
@@ -163,7 +174,9 @@ impl Town {
         home.reads += u32::from(matches!(request, Request::Read { .. }));
         home.pings += u32::from(request == Request::Ping);
         let response = match request {
-            Request::Read { address, range } if self.keepers(&address).contains(&to) => {
+            Request::Read { address, range }
+                if self.chunks.contains_key(&address) && self.keepers(&address).contains(&to) =>
+            {
                 let (tree, bytes) = &self.chunks[&address];
                 let cut = |range| Slice::cut(address, &bytes[..], MIB, tree, &range).unwrap();
                 range
@@ -218,7 +231,11 @@ impl Town {
         let Some(left) = call.left else { return true };
         if now > left + one_way && call.sent < call.len && !home.is_dark {
             let room = if home.left.0 == now { home.left.1 } else { home.rate };
-            let bytes = room.min(call.len - call.sent);
+            let is_read = matches!(call.response, Response::Slice(_) | Response::Whole(_));
+            let most = home.withholds.filter(|_| is_read).map_or(call.len, |(part, gap)| {
+                (call.len * part / 100).max(call.sent + u32::from(now % gap == 0)).min(call.len - 1)
+            });
+            let bytes = room.min(most - call.sent);
             (home.left, call.sent) = ((now, room - bytes), call.sent + bytes);
             self.sent_bytes += u64::from(bytes);
             // Parity makes up for most losses. The others cost a round trip.
@@ -226,6 +243,9 @@ impl Town {
                 call.sent == call.len && rng.u32(..1000) < if home.is_lossy { 50 } else { 2 };
             let at = now + one_way + u32::from(is_lost) * home.trip;
             call.on_the_way.extend((bytes > 0).then_some((at, bytes)));
+        }
+        if now < self.stalled_until {
+            return true;
         }
         while let Some((_, bytes)) = call.on_the_way.pop_front_if(|(at, _)| *at <= now) {
             call.arrived += bytes;
