@@ -151,7 +151,9 @@ impl State {
         };
         let bytes: usize = self.arrivals.iter().map(|it| it.bytes).sum();
         let rate = bytes as f64 / oldest.at.elapsed().as_secs_f64();
-        rate >= LEAST_CAPACITY && self.bytes as f64 > rate * QUEUED.1.as_secs_f64()
+        // Large downloads fill any link, and refusing others would not shorten their queue.
+        let bodies: usize = self.shares.values().map(|it| it.bytes_after_headers).sum();
+        rate >= LEAST_CAPACITY && (self.bytes - bodies) as f64 > rate * QUEUED.1.as_secs_f64()
     }
 
     /// The bytes that arrive each second, if they arrive late.

@@ -237,6 +237,11 @@ impl Tiers {
     }
 }
 
+/// Whether this is called within [`without_network`].
+pub(crate) fn is_without_network() -> bool {
+    WAITS_FOR_DISK.try_with(|_| ()).is_ok()
+}
+
 /// Gives `answer` if it waits for nothing but the cache's disk, and none as soon as it does.
 pub(crate) async fn without_network<T>(answer: impl Future<Output = T>) -> Option<T> {
     // The runtime must not make it yield for having done much, as that would look like a wait.

@@ -25,6 +25,7 @@ use sectionstore_protocol::io::Source;
 use super::body::{PIECE_BYTES, Pieces};
 use crate::backlog::{OWNER, Stage};
 use crate::budget::{Budget, Loan};
+use crate::cache::is_without_network;
 
 /// What a slow reader's file is fetched in: 0.6 s at 0.9 Mbit/s. Blocks start at multiples of this,
 /// so that readers of one record share them in the cache.
@@ -82,9 +83,10 @@ impl Download {
         file: FileLink,
         range: Range<u64>,
     ) -> Self {
-        // In an overload only the cache answers, and it has a block if it has the whole chunk.
+        // The cache has a block if it has the whole chunk. A request that has been let in must not go by blocks in
+        // an overload, as they cost more calls and round trips.
         Self {
-            window_bytes: if budget.is_overloaded() { 0 } else { WINDOW_BYTES },
+            window_bytes: if is_without_network() { 0 } else { WINDOW_BYTES },
             at: range.start,
             spans: Vec::new(),
             fetches: VecDeque::new(),

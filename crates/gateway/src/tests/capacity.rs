@@ -384,3 +384,61 @@ async fn among_many_nodes_a_gateway_that_is_itself_full_keeps_its_queue_short() 
     let mixed = async |number| after(if number % 2 == 0 { 1500 } else { 200 }).await;
     assert_eq!(offer_among(600, 100, 20, mixed).await.1, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_downloads_that_fill_a_gateways_own_link_get_nobody_refused() {
+    let (budget, link) = (Budget::new(1024), tokio::sync::Mutex::new(()));
+    budget.set_nodes(600);
+    let after = |millis| tokio::time::sleep(Duration::from_millis(millis));
+    let chunk = async || {
+        after(120).await;
+        let _busy = link.lock().await;
+        after(10).await;
+        Ok::<_, ()>(())
+    };
+    let owner = Some((sectionstore_protocol::io::Source::of(None), crate::backlog::Stage::Body));
+    // Four downloads, each of which has 32 chunks under way.
+    let downloads = join_all((0..128).map(async |number| {
+        after(10 * number).await;
+        loop {
+            match budget.lend_far(MIB as u64) {
+                Some(_loan) => budget.fetch(MIB as u32, chunk()).await.unwrap(),
+                None => after(400 + number).await,
+            }
+        }
+    }));
+    let looks = join_all((0..200).map(async |number| {
+        after(5000 + 97 * number).await;
+        budget.is_overloaded()
+    }));
+    tokio::select! {
+        _ = crate::backlog::OWNER.scope(owner, downloads) => unreachable!("they go on for ever"),
+        looks = looks => {
+            let overloaded = looks.into_iter().filter(|it| *it).count();
+            assert_eq!(overloaded, 0);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_let_in_during_an_overload_costs_no_more_reads_than_usual() {
+    let site = Site::with(Config { cache_mib: 0, ..Config::default() }, Memory::new(MIB)).await;
+    let path = site.save(&random(MIB)).await;
+    let reads = async || {
+        let before = site.memory.state().reads;
+        assert_eq!(body(site.get(&path, &[]).await).await.len(), MIB);
+        site.memory.state().reads - before
+    };
+    let (usual, budget) = (reads().await, &site.budget);
+    let stuck =
+        (0..500).map(|_| budget.fetch(MIB as u32, std::future::pending::<Result<(), ()>>()));
+    let later = async {
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        assert!(budget.is_overloaded());
+        assert_eq!(reads().await, usual);
+    };
+    tokio::select! {
+        _ = join_all(stuck) => unreachable!("they never end"),
+        () = later => {}
+    }
+}
