@@ -210,4 +210,46 @@ mod tests {
             assert!(decode(&damaged).is_none() && decode(&bytes[..at]).is_none());
         }
     }
+
+    #[tokio::test]
+    async fn speeds_last_over_a_restart_and_a_file_that_cannot_be_used_stops_no_client() {
+        let (cast, dir) = (Cast::new(Params::default()), tempfile::tempdir().unwrap());
+        let file = MapFile::new(dir.path(), &cast.network);
+        let path = file.path.with_extension("speeds");
+        let node = sectionstore_protocol::testing::key("node", 0).public();
+        let speeds = |trip: Duration, per_kib: Duration| -> SavedSpeeds {
+            codec::decode(&codec::encode(&vec![(node, trip, per_kib)])).unwrap()
+        };
+        // What a client saves that has started from the file as it is now.
+        let passed_on = async || {
+            let client = crate::Client::connect(&cast.ticket(), Some(dir.path())).await.unwrap();
+            std::fs::remove_file(&path).ok();
+            client.close().await;
+            file.load_speeds()
+        };
+        let home = speeds(Duration::from_millis(60), Duration::from_micros(400));
+        file.save_speeds(&home);
+        assert_eq!(passed_on().await, Some(home.clone()));
+
+        let (sound, map) = (std::fs::read(&path).unwrap(), std::fs::read(&file.path));
+        let mut flipped = sound.clone();
+        *flipped.last_mut().unwrap() ^= 1;
+        for unusable in [&flipped[..], &sound[..40], &[], &map.unwrap_or_default()] {
+            std::fs::write(&path, unusable).unwrap();
+            assert_eq!(passed_on().await, None);
+        }
+
+        let most = Duration::from_secs(10);
+        file.save_speeds(&speeds(Duration::MAX, Duration::MAX));
+        assert_eq!(passed_on().await, Some(speeds(most, most)));
+
+        // Not even root can read or replace a folder.
+        std::fs::remove_file(&path).unwrap();
+        std::fs::create_dir(&path).unwrap();
+        assert_eq!(passed_on().await, None);
+        let entries = || std::fs::read_dir(dir.path()).unwrap().count();
+        let before = entries();
+        file.save_speeds(&home);
+        assert_eq!(entries(), before, "a draft is left behind");
+    }
 }

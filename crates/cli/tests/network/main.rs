@@ -31,6 +31,7 @@ mod old_disk;
 #[cfg(target_os = "linux")]
 mod page;
 mod purges;
+mod readiness;
 mod refound;
 mod registers;
 mod repair;
