@@ -133,10 +133,9 @@ impl Stripes {
         }
         if self.gives_up_at <= cx.shared.now {
             // The other sources come first. A plain read would begin afresh, with those that only seem fast.
-            for ask in self.asks.values_mut().filter(|ask| ask.role == Role::ReliedOn) {
-                ask.role = Role::Hedged(None);
-                self.late.insert(ask.source.0);
-            }
+            self.late.extend(self.asks.values().map(|ask| ask.source.0));
+            let relied_on = self.asks.values_mut().filter(|ask| ask.role == Role::ReliedOn);
+            relied_on.for_each(|ask| ask.role = Role::Hedged(None));
         }
         for leaves in self.unasked() {
             self.share_out(cx, leaves, None);
