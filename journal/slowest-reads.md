@@ -89,6 +89,38 @@ requests while each of its last 16 chunks has taken over 400 ms (`gateway/backlo
 
 We had expected the lasting bound to win, as one quick chunk lets the flood in again. We did not find out why it lost. The order of the runs may matter, and the new reader hedges more in an overload than the old.
 
+## The attack
+
+The tests are in `client/tests/silence.rs`.
+
+**Keepers that trickle could fail a read.** Ten keepers answered pings, and sent nothing, or part of a reply, or a byte every 10 ms. With one honest keeper of 2 Mbit/s that had lately lacked other chunks,
+a read failed in 3 of 10 such cases. With an honest one of 20 Mbit/s, one took 25 s. The liars were handed a stripe in turn, and each call put off giving up. While any of them
+counted as reliable, less likely sources were not asked, even if the limit on blind calls let nobody ask the liar. Now a source that has been hedged gets no more until it delivers,
+and the sources that are left are asked before striping gives up. The same reads take 18 s at most, and 4 s with 20 Mbit/s. Under faults the model now has 134; 239 ms.
+
+**An overload made its own work.** A request that had been let in went by blocks of 64 KiB if the gateway counted as overloaded once its download began. Now only requests that may use nothing but the cache do.
+These are single runs of `lab reads --mixed --nodes 120 --records 80 --same-nodes calm,rate=80,cores=1,seconds=10,warm=4` on a busy machine, in the order shown:
+
+| network | | refused of 813 | p50; p99 ms of the others | hedges |
+|---|---|---|---|---|
+| first | as it was | 244 | 1,282; 5,945 | 1,579 |
+| | [hedges wait while the last 16 sources were late too](patches/shared-pace.patch) | 217 | 1,054; 4,192 | 1,356 |
+| | the same, and hedges without credit then wait 2 s | 205 | 1,011; 3,826 | 1,380 |
+| second | whole chunks, and the bound that lasts 10 s | 527 | 1,154; 6,150 | 812 |
+| | **whole chunks (kept)** | 192 | 1,158; 3,586 | 1,275 |
+| | as it was, with the cores 81% busy against 51% | 258 | 1,566; 9,444 | 1,370 |
+
+We had guessed that hedges multiply because each read must find out alone that the delay is the gateway's. Sharing that finding saved only a seventh of them, which single runs cannot tell from noise.
+**The overload is still not cured.**
+
+**Large downloads counted as an overload.** Four that read far ahead kept the gateway "full" all the time, so others were refused once 32 waited. Fetches that follow a response's headers no longer count towards that bound.
+
+**Open: a made-up link can cost more than 20 calls.** Among mixed homes, 8 of 180 cost 21 to 24. A home that is slow with its first word is probed, and gives its place to a further member.
+With one blind call in place of three, 4 of 180 still cost too much.
+
+**What held.** After a stall of the transport of up to 3 s, or up to two minutes cut off, no later read failed, and the slowest took 789 ms. With a tenth of the homes withholding, p50 was 173 ms at most, and the slowest read 1.3 s.
+A `.speeds` file that is damaged, holds something else or cannot be replaced stops no client. A new gateway becomes ready, and serves, with 8 of 11 nodes frozen.
+
 ## What is left
 
 - Only networks of up to 1,024 members are greeted. In a larger one a quiet gateway dials for most reads, as in the model's last column.
