@@ -16,17 +16,17 @@
 //! the difference. Events only make it look sooner.
 //!
 //! The other parts: `serve` and `inventory` answer requests, with bytes or "not here". `refusers` is
-//! how an elder finds that an adult will not store, and `outage` says if a disk may be full only for
+//! how an elder finds that an adult will not store, and `absence` says if a disk may be full only for
 //! now. `bringers` notes who brings chunks under a revoked grant. `catalog` knows which chunks the node has or has heard of, and `storage` owns it and the work
 //! on the disk. This file hands
 //! each event to its part, and the messages are in [`wire::custody`].
 
+mod absence;
 mod bringers;
 mod catalog;
 mod flags;
 mod inventory;
 mod neighbours;
-mod outage;
 mod quota;
 mod refusers;
 mod release;

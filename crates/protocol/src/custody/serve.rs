@@ -313,7 +313,7 @@ fn lacks(cx: &Context, storage: &Storage, disk_free: u64) -> Response {
     Response::Lacks {
         room: now.min(disk_free),
         makes_room: soon > now && can_make_room(cx, storage),
-        in_outage: storage.outage.lasts(cx.now),
+        in_outage: storage.absence.lasts(cx.now),
     }
 }
 

@@ -15,9 +15,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, Range};
 use std::time::Duration;
 
+use super::absence::Absence;
 use super::bringers::Bringers;
 use super::catalog::Catalog;
-use super::outage::Outage;
 use super::quota::Quotas;
 use super::room::{DiskBudget, Load, Watermark};
 use crate::chunk::{Chunk, footprint};
@@ -195,7 +195,7 @@ pub struct Storage {
     pub damaged: u64,
     capacity: Option<u64>,
     pub load: Load,
-    pub outage: Outage,
+    pub absence: Absence,
     pub bringers: Bringers,
     quotas: Quotas,
     /// Whether the last store failed, and no room has been made since.
@@ -396,7 +396,7 @@ impl Storage {
         let (chunks, bytes) = self.catalog.usage();
         let usual_chunk = bytes.checked_div(chunks).unwrap_or(1);
         let has_room = self.room().below_refusal() >= usual_chunk;
-        self.outage.handle_section(cx.now, cx.section, has_room);
+        self.absence.handle_section(cx.now, cx.section, has_room);
     }
 
     /// Takes up the lists of what has been taken down, and says whether they have changed.

@@ -15,15 +15,15 @@ const LONGEST: Duration = Duration::from_secs(12 * 3600);
 const AFTERWARDS: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Debug, Default)]
-pub struct Outage {
+pub struct Absence {
     /// The section at its last entry, and how many adults it had.
     last: (Prefix, usize),
-    /// How many it had before the outage, while it has fewer.
+    /// How many it had before they went, while it has fewer.
     adults_before: Option<usize>,
     until: Time,
 }
 
-impl Outage {
+impl Absence {
     /// The node `has_room` for publishers if it had some before this entry.
     pub fn handle_section(&mut self, now: Time, section: &State, has_room: bool) {
         let (prefix, adults) = (section.prefix(), section.adults().count());
