@@ -3,7 +3,7 @@
 //! Those who fetch do not know of each other, so their source ranks them. If it shared its link evenly,
 //! all would finish last, and no newcomer would become a source for the others. So requests wait here,
 //! and only a few copies are on their way at a time. The link may be slower or faster than the node
-//! thinks, so the askers set the pace: an asker's next request shows that a copy has arrived.
+//! thinks, so a copy gives up its place when the link should have carried it, or sooner if its asker asks again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -100,7 +100,8 @@ impl Uplink {
         // The transport lets a holder's copy overtake the spares, so it does not wait for those.
         let is_spare = self.waiting[at].is_spare() && waiting().all(|(_, it)| it.is_spare());
         let ahead = self.sent.iter().filter(|sent| sent.is_spare <= is_spare);
-        if ahead.clone().count() > 1 && ahead.map(|sent| sent.takes).sum::<Duration>() >= WINDOW
+        let queued: Duration = ahead.clone().map(|sent| sent.takes).sum();
+        if ahead.count() > 1 && queued >= WINDOW
             || self.backlog_ends[usize::from(is_spare)] > now + WINDOW
         {
             return None;
@@ -114,7 +115,9 @@ impl Uplink {
                 *ends = now.max(*ends).min(now + WINDOW + takes) + takes;
             }
         }
-        self.sent.push(Sent { to, is_spare, takes, until: now + 3 * (WINDOW + takes) });
+        // Only a newcomer is likely to ask again, so only its word is waited for if the link is slower.
+        let lasts = if request.rank.1.is_some() { 3 * (WINDOW + takes) } else { queued + takes };
+        self.sent.push(Sent { to, is_spare, takes, until: now + lasts });
         self.since_turn = self.since_turn.map(|copies| copies.saturating_add(1));
         turn.into_iter().for_each(|kind| self.since_turn[kind] = 0);
         self.served.retain(|_, at| now - *at < MEMORY);
@@ -182,6 +185,21 @@ mod tests {
     fn a_fast_link_is_never_idle() {
         let got = contest(None, 10, &Vec::from_iter((0..20).map(newcomer)));
         assert_eq!(got.iter().sum::<u32>(), 320);
+    }
+
+    /// Each wants one chunk that has just been written, or takes its next from another source.
+    #[test]
+    fn askers_that_want_no_more_do_not_leave_the_link_idle() {
+        for limit in [None, Some(USUAL_RATE)] {
+            let mut uplink = Uplink::new(limit);
+            (0..9).for_each(|asker| ask(&mut uplink, Time::default(), asker, (Need::Spare, None)));
+            let mut now = Time::default();
+            while now.0 < LONGEST_HOLD {
+                while uplink.pop(now).is_some() {}
+                now = uplink.poll_timeout(now).unwrap_or(Time(LONGEST_HOLD));
+            }
+            assert_eq!(uplink.take_overdue(now).count(), 0);
+        }
     }
 
     #[test]

@@ -552,3 +552,21 @@ fn an_adult_that_is_alone_in_its_half_gets_chunks_that_only_far_adults_have() {
     world.run_until("it is promoted", secs(180), |w| w.is_adult(lone));
     world.await_repair();
 }
+
+/// A source goes by a chunk's real length, so small chunks with a weight never fill its window.
+#[test]
+fn the_order_at_a_source_does_not_slow_the_repair_of_full_chunks() {
+    let mut setup = Setup::new(1).one_section(7);
+    setup.params.spares = 6;
+    let mut world = World::grown(setup, 40);
+    let chunks = world.stock(400, 1 << 20);
+    world.run_for(secs(60));
+    let mut lost = adults(&world);
+    lost.sort_by_key(|node| world.address(*node).distance(&chunks[0]));
+    remove(&mut world, &lost[..9]);
+    // Sources that send all that they are asked for at once take 11 s.
+    world.run_until("every holder has its chunks", secs(15), |world| {
+        let has = |chunk| world.holders(chunk).iter().all(|node| world.disk(*node).has(chunk));
+        chunks.iter().all(has)
+    });
+}
