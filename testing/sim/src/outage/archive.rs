@@ -9,23 +9,27 @@ pub const NODES: f64 = 25_000.0;
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Archive {
     /// The records, in TB.
-    #[arg(long, default_value_t = 250)]
+    #[arg(long, default_value_t = Self::TARGET.tb)]
     pub tb: u32,
     /// The sections that the 25,000 nodes form.
-    #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(256..=1024))]
+    #[arg(long, default_value_t = Self::TARGET.sections, value_parser = clap::value_parser!(u32).range(256..=1024))]
     pub sections: u32,
     /// The capacity of each node at home, in GB.
-    #[arg(long, default_value_t = 300)]
+    #[arg(long, default_value_t = Self::TARGET.disk_gb)]
     pub disk_gb: u32,
     /// The same abroad.
-    #[arg(long, default_value_t = 500)]
+    #[arg(long, default_value_t = Self::TARGET.disk_gb_abroad)]
     pub disk_gb_abroad: u32,
     /// The percent of the nodes that are abroad. With 0, there are no copies abroad.
-    #[arg(long, default_value_t = 45, value_parser = clap::value_parser!(u8).range(..=100))]
+    #[arg(long, default_value_t = Self::TARGET.abroad, value_parser = clap::value_parser!(u8).range(..=100))]
     pub abroad: u8,
 }
 
 impl Archive {
+    /// The project's target.
+    pub const TARGET: Self =
+        Self { tb: 250, sections: 256, disk_gb: 300, disk_gb_abroad: 500, abroad: 45 };
+
     /// The nodes of an average section.
     pub fn nodes(&self) -> f64 {
         NODES / f64::from(self.sections)

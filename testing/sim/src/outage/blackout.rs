@@ -152,4 +152,30 @@ mod tests {
             "{tally}"
         );
     }
+
+    /// One section of the target, with so many percent `abroad`.
+    fn at_250_tb(abroad: u8, hours: u32, seed: u32) -> Tally {
+        let settings = Settings { spares: 6, chunk_mib: 1024, detection: 15, doze: 60 };
+        let (archive, unnamed) = (Archive { abroad, ..Archive::TARGET }, false);
+        Blackout { hours, allowance_gb: 300, used_gb: 150, unnamed, archive, settings }.run(seed)
+    }
+
+    /// Open: journal/abroad.md. Only the copies that make five are counted, as the spares that are fetched
+    /// before an outage is noticed grow with the bench's chunks.
+    #[test]
+    #[should_panic(expected = "survivors must send")]
+    fn with_55_percent_dark_survivors_send_under_12_gb() {
+        let tallies = [0, 1].map(|seed| at_250_tb(45, 0, seed));
+        let sum = |name| tallies.iter().map(|tally| tally.get(name)).sum::<u64>();
+        let each = (sum("copies: missing from five") << 30) / sum("survivors");
+        assert!(each < 12 * GB, "survivors must send {each} bytes each");
+    }
+
+    /// Open: journal/abroad.md.
+    #[test]
+    #[should_panic(expected = "survivors run out")]
+    fn with_80_percent_dark_no_survivor_runs_out_of_its_allowance() {
+        let spent = at_250_tb(20, 18, 0).get("survivors: out of allowance");
+        assert!(spent == 0, "{spent} survivors run out");
+    }
 }

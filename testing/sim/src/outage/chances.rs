@@ -74,7 +74,7 @@ fn with_interval([low, likely, high]: [f64; 3]) -> String {
 
 /// The percent chance that no section misses, between the ends of its interval. All looks together are
 /// as many as `looks` at each section of the network.
-fn chance(tally: &Tally, name: &str, looks: f64) -> [f64; 3] {
+pub fn chance(tally: &Tally, name: &str, looks: f64) -> [f64; 3] {
     let part = |what| tally.get(&format!("{name}: {what}")) as f64 / PARTS;
     let [fewest, most] = interval(part("sum"), part("squares"));
     [most, part("sum"), fewest].map(|misses| 100.0 * (-misses / looks).exp())

@@ -197,6 +197,20 @@ mod tests {
         assert_eq!(first_hour(4).get("trials:  1 die: InTime"), draws);
     }
 
+    /// Open: journal/abroad.md. An hour of three sections gives only a rough figure.
+    #[test]
+    #[should_panic(expected = "repair is in time after")]
+    fn at_250_tb_repair_is_in_time_after_999_in_1000_drops_of_5_percent() {
+        let settings = Settings { spares: 6, chunk_mib: 64, detection: 15, doze: 60 };
+        let (condition, archive) = (Condition::Return, Archive::TARGET);
+        let outage = Outage { condition, settle: 3, hours: 1, within: 180, archive, settings };
+        let name = chances::after(1250, Verdict::Late);
+        let looks = 3.0 * LOOKS_AN_HOUR as f64 / f64::from(archive.sections);
+        let part = |seed| chances::chance(&outage.run(seed), &name, looks)[1] / 100.0;
+        let chance: f64 = (0..3).map(part).product();
+        assert!(chance >= 0.999, "repair is in time after {chance:.4} of the drops");
+    }
+
     #[test]
     fn the_chances_of_all_numbers_of_deaths_add_up() {
         let chances = Vec::from_iter((0..=49).map(|deaths| binomial(49, 0.05, deaths)));

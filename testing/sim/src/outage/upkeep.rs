@@ -10,6 +10,7 @@ use super::bench::{Bench, Settings};
 use super::churn::{Churn, Condition};
 use crate::{Tally, secs};
 
+const MONTHLY: &str = "sections: the sum of their upkeeps, in GB a month";
 const MONTH_HOURS: f64 = 720.0;
 /// A newcomer's link needs three hours for its share of 250 TB. One that waits for a day is in a jam.
 const JAMMED_AFTER_HOURS: u64 = 24;
@@ -66,6 +67,7 @@ impl Upkeep {
         let each = bench.all_traffic() as f64 / 1e9 / self.archive.nodes();
         let monthly = each * MONTH_HOURS / self.hours as f64;
         tally.add(format!("sections with an upkeep of {monthly:>5.0} GB a month, and a newcomer of {longest} h"), 1);
+        tally.add(MONTHLY, monthly as u64);
         tally.add("sections that jammed", (longest >= JAMMED_AFTER_HOURS).into());
         tally
     }
@@ -77,5 +79,21 @@ impl std::fmt::Display for Upkeep {
         let Self { condition, settle, hours, new_gb, archive, settings } = self;
         write!(f, "--condition {condition} --settle {settle} --hours {hours} ")?;
         write!(f, "--new-gb {new_gb} {archive} {settings}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Open: journal/abroad.md. Two days stand for the month.
+    #[test]
+    #[should_panic(expected = "a month costs")]
+    fn nights_cost_a_volunteer_under_300_gb_a_month() {
+        let settings = Settings { spares: 6, chunk_mib: 1024, detection: 15, doze: 60 };
+        let (condition, archive) = (Condition::Night, Archive::TARGET);
+        let run = Upkeep { condition, settle: 72, hours: 48, new_gb: 2000, archive, settings };
+        let monthly = run.run(1).get(MONTHLY);
+        assert!(monthly < 300, "a month costs {monthly} GB");
     }
 }
