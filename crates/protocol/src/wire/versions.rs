@@ -52,3 +52,25 @@ impl Versioned for Reply {
 }
 
 impl Versioned for Note {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Address;
+    use crate::wire::custody::Need;
+
+    #[test]
+    fn a_peer_of_protocol_4_is_asked_for_a_passing_spare_as_for_any_other() {
+        let fetch = |need| {
+            let request = custody::Request::Fetch { address: Address([1; 32]), need }.into();
+            Call { known: Default::default(), request }
+        };
+        let urgent = Need::Urgent { copies: u8::MAX };
+        for (need, old) in
+            [(Need::Passing, Need::Spare), (Need::Spare, Need::Spare), (urgent, urgent)]
+        {
+            assert_eq!(fetch(need).encode_in(4), codec::encode(&fetch(old)));
+            assert_eq!(Call::decode_in(5, &fetch(need).encode_in(5)), Ok(fetch(need)));
+        }
+    }
+}

@@ -18,6 +18,12 @@ const LOOK_EVERY: Duration = secs(2);
 const MONTH_HOURS: u32 = 720;
 
 impl World {
+    /// Whether the node runs, and finds over a third of its section silent.
+    pub fn is_in_outage(&self, node: HostId) -> bool {
+        let process = self.host(node).process.as_ref().zip(self.node(node));
+        process.is_some_and(|(it, node)| node.is_in_outage(self.now + it.clock_offset))
+    }
+
     /// Gives the node a monthly allowance, of which so much is `used`. If the node rests, it is for
     /// the scenario to restart it.
     pub fn set_allowance(&mut self, node: HostId, limit: u64, used: u64) {
@@ -40,9 +46,7 @@ impl World {
     pub(super) fn follow_allowance(&mut self, node: HostId) {
         self.queue.push(self.now + LOOK_EVERY, Event::Meter(node));
         let (hours_left, standing) = (self.hours_left(), self.standing(node));
-        let process = self.host(node).process.as_ref().zip(self.node(node));
-        let is_in_outage =
-            process.is_some_and(|(it, node)| node.is_in_outage(self.now + it.clock_offset));
+        let is_in_outage = self.is_in_outage(node);
         let Some(allowance) = &mut self.host_mut(node).volunteer_mut().allowance else { return };
         allowance.set_hours_left(hours_left);
         allowance.is_in_outage = is_in_outage;

@@ -142,3 +142,23 @@ fn a_small_disk_abroad_takes_a_smaller_radius_and_blocks_no_write() {
 fn copies_abroad_are_whole_after_random_faults_and_lies() {
     (0..6).for_each(|seed| drop(chaos::run_with_home_region(seed, Detail::Nothing)));
 }
+
+/// Eleven copies take three quarters of the disks, so most copies abroad do not fit.
+#[test]
+fn naming_a_home_region_in_a_nearly_full_section_costs_no_copy_and_no_write() {
+    let mut setup = setup(8).one_section(7);
+    (setup.params.chunk_kib, setup.params.spares) = (1, 6);
+    let mut world = World::grown(setup, 40);
+    let chunks = world.stock(900, 1024);
+    world.nodes().into_iter().for_each(|node| world.set_capacity(node, 330 * footprint(1024)));
+    world.run_for(secs(300));
+    world.name_home_region();
+    world.run_for(secs(300));
+    let progress = |world: &World| (root(world).generation, world.fetched_chunks());
+    let before = progress(&world);
+    world.run_for(secs(120));
+    assert_eq!(progress(&world), before, "the section does not come to rest");
+    assert!(chunks.iter().all(|chunk| world.keepers(chunk).len() >= 11));
+    let client = world.add_client();
+    world.save(client, 40);
+}

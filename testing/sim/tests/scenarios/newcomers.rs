@@ -106,3 +106,25 @@ fn churn_does_not_keep_a_slow_newcomer_waiting() {
     }
     println!("{:?}, {} entries", world.now() - start, world.history().since(start).len());
 }
+
+/// An honest newcomer leaves to them the spares that they would take, and adults fetch those last.
+#[test]
+fn newcomers_that_never_finish_cost_no_spares() {
+    let mut setup = Setup::new(4).one_section(7);
+    setup.params.spares = Params::default().spares;
+    let mut world = World::grown(setup, 20);
+    let chunks = world.stock(300, 64);
+    let idlers = Vec::from_iter((0..20).map(|_| world.add_node()));
+    let stuck = idlers.clone();
+    world.drop_messages(move |e| e.kind == Kind::Custody && stuck.contains(&e.from));
+    for _ in 0..3 {
+        let (honest, lost) = (world.add_node(), adults(&world)[0]);
+        promotions(&mut world, &chunks, vec![honest]);
+        remove(&mut world, &[lost]);
+    }
+    world.run_until("every keeper has its copies", secs(60), |world| {
+        let has = |chunk| nearest(world, chunk, 11).iter().all(|node| world.disk(*node).has(chunk));
+        chunks.iter().all(has)
+    });
+    assert!(idlers.iter().all(|node| world.is_member(*node) && !world.is_adult(*node)));
+}
