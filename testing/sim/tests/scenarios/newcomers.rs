@@ -10,14 +10,28 @@ use crate::words::*;
 const LEN: usize = 16 << 10;
 const LINK: Bandwidth = Bandwidth { up: 30_000, ..Bandwidth::HOME };
 
-/// Thirty adults with 1,200 chunks, and fifty newcomers. Each has a slow [`LINK`].
-fn crowd(seed: u32) -> (World, Vec<Address>, Vec<HostId>) {
+/// Thirty adults with 1,200 chunks, whose owners limit them to the [`LINK`].
+fn thirty(seed: u32) -> (World, Vec<Address>) {
     let mut setup = Setup::new(seed).one_section(13);
     setup.limits.upload = Some(LINK.up);
     (setup.params.spares, setup.params.chunk_kib) = (Params::default().spares, 16);
     let mut world = World::grown(setup, 30);
     let chunks = world.stock(1200, LEN);
     world.run_for(secs(30));
+    (world, chunks)
+}
+
+/// Kills the first seven keepers of a chunk 25 s from now, but leaves a quorum.
+fn lose_seven(world: &mut World, chunks: &[Address]) {
+    let mut lost = chunks.iter().map(|chunk| nearest(world, chunk, 7));
+    let lost = lost.find(|near| near.iter().filter(|node| world.is_elder(**node)).count() <= 3);
+    world.run_for(secs(25));
+    lost.unwrap().into_iter().for_each(|node| world.kill(node));
+}
+
+/// The [`thirty`], and fifty newcomers. Each has a slow [`LINK`].
+fn crowd(seed: u32) -> (World, Vec<Address>, Vec<HostId>) {
+    let (mut world, chunks) = thirty(seed);
     let early = world.drop_messages(|e| e.kind == Kind::Custody);
     let mut newcomers = vec![world.add_node()];
     world.step_until("the oldest is admitted", secs(60), |world| world.is_member(newcomers[0]));
@@ -58,10 +72,7 @@ fn link_time(world: &World, chunks: &[Address], newcomers: &[HostId], links: u64
 #[test]
 fn fifty_newcomers_are_adults_within_three_times_the_time_that_the_links_need() {
     let (mut world, chunks, newcomers) = crowd(1);
-    let mut lost = chunks.iter().map(|chunk| nearest(&world, chunk, 7));
-    let lost = lost.find(|near| near.iter().filter(|node| world.is_elder(**node)).count() <= 3);
-    world.run_for(secs(25));
-    lost.unwrap().into_iter().for_each(|node| world.kill(node));
+    lose_seven(&mut world, &chunks);
     let repair = world.await_repair();
     let waiting = Vec::from_iter(newcomers.iter().copied().filter(|node| !world.is_adult(*node)));
     let last =
@@ -127,4 +138,18 @@ fn newcomers_that_never_finish_cost_no_spares() {
         chunks.iter().all(has)
     });
     assert!(idlers.iter().all(|node| world.is_member(*node) && !world.is_adult(*node)));
+}
+
+/// Open: journal/one-verdict.md. The elders decide nothing while so many ask to join.
+#[test]
+#[should_panic(expected = "in vain until the dead are removed")]
+fn fifty_who_ask_to_join_over_slow_links_do_not_keep_the_dead_in() {
+    let (mut world, chunks) = thirty(1);
+    let old = world.nodes();
+    (0..50).for_each(|_| _ = world.add_node());
+    world.nodes().into_iter().for_each(|node| world.set_bandwidth(node, LINK));
+    lose_seven(&mut world, &chunks);
+    world.run_until("the dead are removed", secs(170), |world| {
+        old.iter().filter(|node| world.is_member(**node)).count() == 23
+    });
 }
