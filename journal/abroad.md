@@ -45,4 +45,11 @@ Every simulated blackout passed at the first try, the roll call included: eight 
 - A month of nights cost 392 GB in seed 0. With endless disks and no new scans it cost 284. That rest is turnover: in the model a machine lasts 1,667 hours online, and
   each one that is replaced moves two shares. No rule of custody can remove that.
 - With copies abroad, one of two seeds gives promise 5 only 99.35%, as six deaths could be too many. Some spare must have lacked its copies then. Whether that is because copies
-  abroad are fetched first was not tested. Nor is it known why survivors at 55% fetch 2,318 copies where five of each need 1,877. At 80% they fetch 3,297 for 3,292.
+  abroad are fetched first was not tested.
+- Survivors at 55% fetch 2,318 copies where five of each need 1,877. That is mostly the bench, whose slow clocks leave 16 times as long for spares before an outage is noticed.
+  In two seeds the excess was 24% with chunks of 1 GiB, and 4.5% with 256 MiB.
+
+## Naming the region in a nearly full section
+
+With 40 disks three quarters full, eight abroad, the section came to rest after eight more entries. No write failed, and every chunk kept eleven copies. But only 180 of 900 chunks got four abroad,
+and those with none rose from 74 to 89. At 79% full, 4 of 40 writes failed, against 2 without a region.

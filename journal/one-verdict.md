@@ -65,3 +65,34 @@ The order at the sources gained nothing here: after seven neighbours of 32 had g
 In five seeds of six the elders decided no entry, and their reports and votes took a third or more of the sources' bytes.
 In a twin of the outside check's `drops`, four seeds of six left nothing to repair, and the others took 150 and 180 s at f194ada0. So a pass
 with one seed and a miss with another is no sign of a regression. We ran no twin on 9196d54. Maps of 17 KB took an eighth of those sources' links.
+
+## The attack
+
+**Sources idled.** An adult often takes its next chunk from another source, so its acknowledgment never came, and its place stayed taken for 4 s. The scenarios with weighted
+chunks could not see that, as a source goes by a chunk's real length. Nine neighbours of 40 go, with 400 chunks of 1 MiB and no limits, in two seeds:
+
+| a place is held | five holders, home links | the same at 320 Mbit/s | the fifty newcomers |
+|---|---|---|---|
+| not at all | 15, 11 s | 2, 3 s | not run |
+| until the asker's next request, or 4 s | 21, 19 | 13, 20 | 333 s |
+| or until the link should have carried the copy | 14, 11 | 6, 10 | 485 |
+| **the last for adults, the one before for newcomers** | 14, 11 | 6, 10 | 332 |
+
+So a fast link without a limit is still slower than it was. A liar's false acknowledgments gain it no more than a source without any order gave (by reading).
+
+**What held.** Fourteen neighbours of 60 that answer only elders made a false outage on at most 16 nodes, which ended within 160 s. Liars that fall silent by turns were not tried.
+A node's own cut is an outage to it, and ends with the cut. With 36% dark, every survivor found the outage after 190 s. Once the sleepers of a night were removed, spares
+were refilled. Twenty newcomers that never finish cost no spare.
+
+**Real processes do far worse than the simulator with a crowd.** Fifty join 30 adults at an upload limit of 30 KB/s, and seven neighbours go 25 s later, on a busy machine:
+
+| | chunks short of a holder | newcomers promoted by 186 s |
+|---|---|---|
+| f194ada0 | 166, and none after 56 s | none by 146 s |
+| 35163292 | 326, and 316 after 186 s | none |
+| with the mend above | 144, and 88 after 187 s | none |
+
+In the last run an adult sent about 8 KB/s in the readers' class, 3 in that of holders' copies and lists, and up to 9 of votes. Much of the rest went on three or four handshakes a second.
+Newcomers sent 10 KB/s in the readers' class too, for about one request a second, and hardly any of it was received. With the gateways paused, adults sent as much.
+That fits a storm of lookups: a state of 17 KB takes longer than the 500 ms after which a lookup asks the next node. The messages were not counted by kind, and which change
+sets the storm off is not traced. In the simulator, a crowd that asks to join over such links keeps the elders from deciding anything.
