@@ -1,4 +1,4 @@
-//! What protocol 5 adds for copies abroad.
+//! What protocol 5 adds for copies abroad, and for passing spares.
 
 use super::*;
 
@@ -14,6 +14,7 @@ pub fn check_samples(fixtures: &mut Fixtures, cast: &Cast) {
     check(fixtures, "shares", &[Share::new((ADDRESS, Radius::UNLIMITED), Prefix::ROOT, across, 1)]);
     let abroad = Abroad::from_iter([ADDRESS, Address(NONCE.0)]);
     check(fixtures, "abroad-calls", &[list_share(&abroad)]);
+    check(fixtures, "needs", &[custody::Need::Passing]);
     let label = Zone::labelled("north").unwrap();
     let zones = [label, Zone::V4([192, 0]), Zone::V6([0x20, 1, 0xd, 0xb8]), Zone::Provider(64_500)];
     let (list, pieces) = List::new(zones.map(|zone| crate::abroad::item(zone..=zone)));
