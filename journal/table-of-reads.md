@@ -48,3 +48,54 @@ does answer such stalls with four times the traffic.
   and writes resumed 5.7 s after the return. At first a third of the reads by name counted as misses: they were redirects to the last version seen, which the lab now follows and counts.
 - **One lane's capacity,** with a script that sent 1,400 bytes a packet from 200 homes to two receivers for 4 s, on four cores of a busy machine. At 65,000 packets a second none was late, and at 130,000, 13% were.
   Offered 250,000, it read about 180,000. So the eight lanes of 32 cores should carry 520,000 if they scale. That was not run.
+
+## 0.3.0 beside `3516329`, at 600 nodes
+
+    lab --binary BUILD reads --mixed --nodes 600 --records 400 faults,seconds=65 new faults,rate=48,seconds=30
+
+*Old* is 0.3.0 (`bbedf5e`), with 19 elders and splits at 45. *New* is `3516329`, with up to 43 and splits at 64. They took turns, old first, on a virtual machine of 32 cores that
+ran nothing else. The `lab` of `3516329` drove both, and each run drew a new layout. No run is left out, and no read was wrong.
+[lab.md](../docs/lab.md#the-table-of-reads) explains the columns.
+
+    faults,seconds=65: 795 reads
+           miss   p50  p99  max   gw nodes fetch wire hedge n2n busy  late  five_holders_s
+    old 1     0   143  338  517 26.7  84.9  1.00 1.13    66 4.3   17  0.00  1.0
+    old 2     0   147  319  516 30.0  -5.9  1.00 1.12    55 4.0   20  0.01  0.9
+    old 3     0   153  276  493 26.8  47.9  0.99 1.12    29 4.0   14  0.00  1.1
+    new 1     0   144  259  317 18.1 141.7  0.99 1.14   315 7.2   25  0.33  1.0
+    new 2     0   152  261  324 23.3 110.9  0.99 1.15   389 6.2   27  0.22  1.3
+    new 3     0   160  375  573 20.2 131.7  0.99 1.16   705 6.2   32  4.10  0.9  VOID
+
+    new: 128 reads
+           miss   p50  p99  max   gw nodes fetch wire hedge n2n busy  late  ready_s
+    old 1     0   218  503  667 32.1  68.0  1.00 1.20   199 1.5   16  0.00  3.5
+    old 2     0   165  525  576 32.2 -23.3  1.00 1.19   175 1.8   17  0.00  4.0
+    old 3     0   181  574  589 27.0  17.3  1.00 1.18   142 1.6   11  0.00  4.7
+    new 1     0   249 1412 1471 43.7 288.4  1.00 1.29   566 3.5   58  7.56  7.0  VOID
+    new 2     0   228  425  553 29.2 124.9  1.00 1.25   352 3.2   53 19.74  7.9  VOID
+    new 3     0   202  331  367 23.0 118.9  1.00 1.22   282 3.2   36  5.47  6.6  VOID
+
+    faults,rate=48,seconds=30: 1,423 reads
+           miss   p50  p99  max   gw nodes fetch wire hedge n2n busy  late  five_holders_s
+    old 1     0   143  266  336 20.4  59.3  0.99 1.10    29 4.4   35  0.00  1.1
+    old 2     0   298 1267 1832 26.4  57.3  0.96 1.11   435 4.2   55  0.56  1.0
+    old 3     0   149  249  363 19.1  46.1  0.99 1.10    30 3.8   29  0.00  1.1
+    new 1    96   186 miss miss 18.2  84.9  0.97 1.18  2494 8.9   58  6.89  1.4  VOID
+    new 2   567 22019 miss miss 55.5 201.1  0.87 2.45 40047 8.3   72 29.70  1.5  VOID
+    new 3     0   165  436  509 14.8  56.5  0.98 1.14  1407 6.4   50  4.68  1.0  VOID
+
+| whole runs | old | new |
+|---|---|---|
+| seconds | 228; 244; 234 | 247; 295; 252 |
+| of which to set up | 84; 89; 90 | 92; 110; 100 |
+| processor seconds, by the host's count | 2,199; 2,772; 2,353 | 2,976; 3,717; 2,904 |
+| seconds that the cores together waited for the host | 3; 698; 426 | 617; 1,667; 752 |
+| an idle node before the first row, % of a core | 0.27; 0.70; 0.39 | 0.30; 0.50; 0.29 |
+
+- **The guess was wrong** that the old build would collapse at 48 reads a second, as it had on 16 cores. It failed no read. The new build did, in two void rows. In the worse one it
+  hedged 28 times for each read, and nodes sent 2.45 times the bytes served. The logs were not kept, so we do not know whether those misses were refusals or timeouts.
+- **The void rows were not traced.** The host disturbed every run but the first. But old 2 waited for the host about as long as new 1 and new 3, and stayed sound, so the host is
+  probably not the only cause. In every row the new build kept more cores busy than the old run before it, hedged more, and sent more between nodes.
+- **The code and the sections' size changed together.** A run with `--build 'BUILD --elders 19 --split-at 45'`, or one with `--same-nodes`, would tell the larger sections from the new reader.
+  Neither was part of this comparison.
+- **The nodes' figure is unsound at 12 reads a second.** It is negative in old 2, whose idling was measured at about twice that of the other old runs.
