@@ -371,35 +371,25 @@ fn assert_recovery(world: &mut World, chunks: &[Address], mut sleepers: Vec<Host
 }
 
 /// Each night leaves too little room, and forces the radii down. In the morning those with room must grow.
-fn assert_recovery_from_each_night(seeds: std::ops::Range<u32>) {
-    for seed in seeds {
-        let (mut world, chunks) = stocked(seed);
-        resize(&mut world, &chunks, 64);
-        let nights = if off_holders(&world, &chunks) == 0 { 4 } else { 0 };
-        for night in 0..nights {
-            let sleepers = adults(&world);
-            assert_recovery(&mut world, &chunks, sleepers, night);
-        }
+fn assert_recovery_from_each_night(seed: u32) {
+    let (mut world, chunks) = stocked(seed);
+    resize(&mut world, &chunks, 64);
+    let nights = if off_holders(&world, &chunks) == 0 { 4 } else { 0 };
+    for night in 0..nights {
+        let sleepers = adults(&world);
+        assert_recovery(&mut world, &chunks, sleepers, night);
     }
 }
 
+/// A seed takes minutes, so they run side by side.
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn a_tight_section_recovers_from_each_night() {
-    assert_recovery_from_each_night(0..5);
-}
-
-/// These two are apart only so that they run at the same time.
-#[test]
-#[ignore = "slow: .ci/run runs it"]
-fn more_tight_sections_recover_from_each_night() {
-    assert_recovery_from_each_night(5..10);
-}
-
-#[test]
-#[ignore = "slow: .ci/run runs it"]
-fn yet_more_tight_sections_recover_from_each_night() {
-    assert_recovery_from_each_night(10..16);
+    std::thread::scope(|scope| {
+        for seed in 0..16 {
+            scope.spawn(move || assert_recovery_from_each_night(seed));
+        }
+    });
 }
 
 /// The large disk covers every address, and takes one copy. The others have room for 5.2 more.
