@@ -190,6 +190,11 @@ fn a_word_can_be_read_by_the_nodes_user_whatever_the_umask_of_its_giver() -> Res
     Ok(())
 }
 
+/// A network's second adult may take the founder's seat a moment after its promotion.
+fn is_promoted(shell: &Shell, dir: &str) -> Result<bool> {
+    Ok(matches!(Status::read(&shell.path(dir))?.standing, Standing::Adult | Standing::Elder))
+}
+
 /// The files keep their places, so the node's looks at its folder show nothing.
 #[test]
 fn a_backup_that_is_written_over_a_paused_node_is_a_copy() -> Result<()> {
@@ -199,7 +204,7 @@ fn a_backup_that_is_written_over_a_paused_node_is_a_copy() -> Result<()> {
     for (round, during) in ["cp -pR founder backup", "cp -R backup/. founder"].iter().enumerate() {
         let (dir, invite) = (format!("volunteer-{round}"), shell.run("steward invite")?);
         volunteers.push(shell.spawn(&format!("node --dir {dir} --invite {invite}"), "others.log"));
-        let standing = || Ok(Status::read(&shell.path(&dir))?.standing == Standing::Adult);
+        let standing = || is_promoted(&shell, &dir);
         wait_until("the admission", standing)?;
         shell.run("node pause --dir founder")?;
         wait_until("the pause", || Ok(node.count("keeps off the network") > round))?;
@@ -225,7 +230,7 @@ fn a_backup_that_is_written_over_a_running_node_or_just_after_a_pause_is_a_copy(
             Ok(shell.spawn(&format!("node --dir {dir} --invite {invite}"), "others.log"))
         };
         let (node, _first) = (shell.spawn("node --dir founder", "log"), join("first")?);
-        let standing = || Ok(Status::read(&shell.path("first"))?.standing == Standing::Adult);
+        let standing = || is_promoted(&shell, "first");
         wait_until("the admission", standing)?;
         shell.script(restore)?;
         // That has it write to its journal.
