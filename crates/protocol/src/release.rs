@@ -61,9 +61,47 @@ impl Default for Release {
 
 impl fmt::Display for Release {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [major, minor, patch] = self.version;
-        write!(f, "{major}.{minor}.{patch} (protocol {})", self.protocol)
+        write!(f, "{} (protocol {})", ReleaseNumber(self.version), self.protocol)
     }
+}
+
+/// A release's major, minor and patch numbers, as in `0.4.1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReleaseNumber(pub [u16; 3]);
+
+impl ReleaseNumber {
+    /// This program's.
+    pub const OWN: Self = Self(Release::OWN.version);
+}
+
+impl fmt::Display for ReleaseNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [major, minor, patch] = self.0;
+        write!(f, "{major}.{minor}.{patch}")
+    }
+}
+
+impl std::str::FromStr for ReleaseNumber {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parts: Option<Vec<u16>> = text.split('.').map(|part| part.parse().ok()).collect();
+        let parts = parts.and_then(|parts| parts.try_into().ok());
+        parts.map(Self).ok_or("give three numbers, as in 0.4.1")
+    }
+}
+
+/// A release that the root has signed, for the nodes whose owners allow updates.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Published {
+    /// A node takes it only if this is above its own.
+    pub number: ReleaseNumber,
+    /// The encoded link of a folder with a program for each system.
+    pub programs: Vec<u8>,
+    /// Each node waits for a random part of this, from when it has heard of the release.
+    pub spread_seconds: u32,
+    /// No further node takes it.
+    pub is_halted: bool,
 }
 
 /// Why a program must be upgraded. It goes on doing what it still can.

@@ -120,6 +120,7 @@ fn notices(cast: &Cast, section: &Section) -> Notices {
         purges: 1,
         founding: Default::default(),
         seating: None,
+        release: None,
     };
     notices.amend_root(network, cast.root(), |notice| *notice = roots).unwrap();
     let stewards = StewardNotice {

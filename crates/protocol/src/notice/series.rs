@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{BadNotice, Epoch, List, RoleKey};
 use crate::network::Seating;
 use crate::relays::Relay;
+use crate::release::Published;
 use crate::{Hash, Network, Params, PublicKey};
 
 /// The content of one key's notices. Each notice replaces the one before in full.
@@ -72,6 +73,8 @@ pub struct RootNotice {
     pub founding: Founding,
     /// The sizes of sections, if they are not those in the genesis.
     pub seating: Option<Seating>,
+    /// The newest release that nodes may update themselves to.
+    pub release: Option<Published>,
 }
 
 /// The root's word on the terms in which one key decided alone, as the founder's does at first.
