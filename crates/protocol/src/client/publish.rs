@@ -9,6 +9,7 @@
 //! While so few elders have answered that all of those may be liars, it also goes through other members.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::cx::{Cx, OpInput};
@@ -25,6 +26,9 @@ const MAX_TIME: Duration = Duration::from_secs(60);
 const SLOW: Duration = Duration::from_secs(1);
 /// Looks at a register that come before the usual ones, each pause half of the next.
 const EARLY_LOOKS: u32 = 2;
+/// The pauses stop doubling for these tries, at a fifth of a second. That outlasts the throttle's wait, so
+/// a name's next version is not a second late.
+const STEADY_TRIES: Range<u32> = 2..10;
 
 #[derive(Debug)]
 pub(super) struct Publish {
@@ -119,7 +123,10 @@ impl Publish {
         // Every `put` waits for a register, and nearby elders decide in a few milliseconds.
         let early = if self.stamped.version.name.is_register() { EARLY_LOOKS } else { 0 };
         let pause = match self.tries.checked_sub(early) {
-            Some(tries) => cx.backoff(tries),
+            Some(tries) => {
+                let steady = tries.clamp(STEADY_TRIES.start, STEADY_TRIES.end) - STEADY_TRIES.start;
+                cx.backoff(tries - steady)
+            }
             None => cx.backoff(0) / (1 << (early - self.tries)),
         };
         cx.wake_after(pause);

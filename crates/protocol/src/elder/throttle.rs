@@ -17,8 +17,12 @@ const PROMOTIONS: (u32, Backoffs) = (0, (Duration::from_secs(60), Duration::from
 /// Steps by which a radius grows without a wait, and the pace after them. A radius shrinks only by the
 /// steps that it has grown, so each is worth two entries at most. A night takes some tens of them.
 const GROWTH: (u32, Duration) = (320, Duration::from_secs(6 * 60));
-/// Versions of one name that come without a wait, and the pace after them. A publisher waits twice as long.
-const VERSIONS: (u32, Duration) = (500, Duration::from_secs(30));
+/// Versions of one collection that come without a wait, and the pace after them. Each is an entry that
+/// every member of the section fetches, checks and keeps.
+const VERSIONS: (u32, Duration) = (500, Duration::from_secs(1));
+/// The same for a register, for which nobody waits. Also for a collection under the rules of protocol 4,
+/// whose windows count every entry.
+const SLOW_VERSIONS: (u32, Duration) = (500, Duration::from_secs(30));
 
 /// Each wait is twice the last, and an address that was calm for twice the longest is forgiven.
 type Backoffs = (Duration, Duration);
@@ -28,7 +32,7 @@ pub struct Throttles {
     pub admissions: Throttle,
     promotions: Throttle,
     /// A leaky bucket for each name: the time by which its versions so far would have been
-    /// published, at the steady rate in [`VERSIONS`].
+    /// published, at its [steady rate](version_rate).
     versions: BTreeMap<Name, Time>,
     /// The same for the steps by which each adult has grown, at the rate in [`GROWTH`].
     growth: BTreeMap<Address, Time>,
@@ -46,8 +50,9 @@ impl Throttles {
     }
 
     /// Whether to take up a version of `name` now.
-    pub fn allow_version(&self, now: Time, name: &Name) -> bool {
-        self.versions.get(name).is_none_or(|due| *due < now + VERSIONS.0 * VERSIONS.1)
+    pub fn allow_version(&self, now: Time, section: &Section, name: &Name) -> bool {
+        let (burst, pace) = version_rate(section, name);
+        self.versions.get(name).is_none_or(|due| *due < now + burst * pace)
     }
 
     /// Whether to take up a request now.
@@ -66,11 +71,12 @@ impl Throttles {
 
     /// Records who has been admitted or demoted since `before`, or has grown, and which names have moved.
     pub fn handle_section(&mut self, now: Time, section: &Section, before: &Section) {
-        self.versions.retain(|_, due| *due > now);
+        let keeps_rate = |name: &Name| version_rate(section, name) == version_rate(before, name);
+        self.versions.retain(|name, due| *due > now && keeps_rate(name));
         for (name, head) in &section.names {
             if before.names.get(name) != Some(head) {
                 let due = self.versions.entry(name.clone()).or_insert(now);
-                *due = *due + VERSIONS.1;
+                *due = *due + version_rate(section, name).1;
             }
         }
         self.growth.retain(|_, due| *due > now);
@@ -88,6 +94,10 @@ impl Throttles {
             }
         }
     }
+}
+
+fn version_rate(section: &Section, name: &Name) -> (u32, Duration) {
+    if section.takes_fast_names() && !name.is_register() { VERSIONS } else { SLOW_VERSIONS }
 }
 
 /// Makes an address wait longer each time that something happens to it.

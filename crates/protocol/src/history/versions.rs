@@ -11,6 +11,11 @@ impl State {
         self.protocol >= 5
     }
 
+    /// Whether a collection may have a version every second.
+    pub fn takes_fast_names(&self) -> bool {
+        self.protocol >= 5
+    }
+
     /// The names that people know.
     pub fn collections(&self) -> impl Iterator<Item = (&Name, &Head)> {
         self.names.iter().filter(|(name, _)| !name.is_register())

@@ -9,7 +9,7 @@ use sectionstore_protocol::wire::{Forwarded, Refusal, Reply, Request, Response};
 use sectionstore_protocol::{Address, Grant, Hash, Name, Prefix, PublicKey, Time};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{
-    Batch, Detail, Direction, Fate, HostId, Kind, Message, Op, Setup, World, chaos, millis, secs,
+    Batch, Conditions, Detail, Direction, Fate, HostId, Kind, Message, Op, Setup, World, chaos, millis, secs,
 };
 
 use crate::refounding::{approve, approve_as, approve_closing, behead, deliver, quarters, replace};
@@ -304,14 +304,19 @@ fn a_refusal_by_elders_that_are_behind_does_not_count() {
 
 #[test]
 fn a_publisher_in_a_loop_is_slowed_down_and_not_stopped() {
-    let mut world = one_section(6, 4, 5);
+    let conditions = Conditions { delay: millis(1), jitter: millis(1), ..Conditions::HOME };
+    let mut world = World::grown(Setup { conditions, ..Setup::new(6).one_section(4) }, 5);
     let (client, mut chain) = (world.add_client(), Vec::new());
-    while chain.len() < 520 {
+    let is_refusal = |response: &Response| *response == Response::Refused(Refusal::TooSoon);
+    let refusals = world.record(move |e| e.message.response().is_some_and(is_refusal));
+    let began = world.now();
+    while chain.len() < 900 {
         publish(&mut world, client, "maps", &mut chain);
+        assert!(chain.len() > 500 || refusals.count() == 0);
     }
-    let next = world.cast().version("maps", chain.last().map(|last| &last.version), "link");
-    let reply = world.ask(elders(&world)[0], Request::Publish(next.into())).unwrap();
-    assert_eq!(reply.response, Response::Refused(Refusal::TooSoon));
+    let took = world.now() - began;
+    assert!((secs(399)..secs(403)).contains(&took), "500 at once, and then one a second: {took:?}");
+    assert!(refusals.count() > 0);
     publish(&mut world, client, "other", &mut Vec::new());
 }
 
