@@ -9,7 +9,8 @@ use sectionstore_protocol::wire::{Forwarded, Refusal, Reply, Request, Response};
 use sectionstore_protocol::{Address, Grant, Hash, Name, Prefix, PublicKey, Time};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{
-    Batch, Conditions, Detail, Direction, Fate, HostId, Kind, Message, Op, Setup, World, chaos, millis, secs,
+    Batch, Conditions, Detail, Direction, Fate, HostId, Kind, Message, Op, Setup, World, chaos,
+    millis, secs,
 };
 
 use crate::refounding::{approve, approve_as, approve_closing, behead, deliver, quarters, replace};
