@@ -306,7 +306,7 @@ impl Client {
     }
 
     /// The stamp that some holder has with the chunk.
-    async fn stamp(&self, address: Address) -> Result<Stamp, Error> {
+    pub async fn stamp(&self, address: Address) -> Result<Stamp, Error> {
         let section = self.locate(address).await?;
         for (_, holder) in section.holders(&address) {
             let request = custody::Request::Fetch { address, need: custody::Need::Spare }.into();

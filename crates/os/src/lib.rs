@@ -19,8 +19,45 @@ pub use system::{
 
 /// Makes the name `path` durable, or its absence.
 pub fn sync_parent(path: &Path) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    sync_dir(parent.unwrap_or(Path::new(".")))
+    sync_dir(folder_of(path))
+}
+
+/// The folder that `path` is in.
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Whether a private file stays so beside `path`. On FAT, for one, the mount decides that for all files.
+pub fn can_be_private(path: &Path) -> io::Result<bool> {
+    let probe = folder_of(path).join(format!(".sectionstore-probe-{}", std::process::id()));
+    // A crash may have left one.
+    std::fs::remove_file(&probe).ok();
+    create_private_file(&probe)?;
+    let is_private = is_private(&probe);
+    std::fs::remove_file(&probe).and(is_private)
+}
+
+/// What to do about a disk's `error`, as the end of a sentence that has named it. Empty if nothing is known.
+pub fn advice(error: &io::Error) -> &'static str {
+    /// `EIO`, which has no kind of its own.
+    const FAULT: Option<i32> = Some(5);
+    match error.kind() {
+        io::ErrorKind::ReadOnlyFilesystem => {
+            ": unlock the disk and mount it for writing, or use another. One that has become read-only by \
+             itself needs a check for errors first"
+        }
+        io::ErrorKind::PermissionDenied => {
+            ": run this as the user who owns it. On exFAT or NTFS, mount the disk as this user"
+        }
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            ": free some space on its disk"
+        }
+        io::ErrorKind::NotFound => ": check the path, and that its disk is plugged in",
+        _ if cfg!(unix) && error.raw_os_error() == FAULT => {
+            ": plug its disk in again, and replace the disk if this goes on"
+        }
+        _ => "",
+    }
 }
 
 /// Makes `file` read as the disk has it. After a sync has failed, Linux keeps what it could not write

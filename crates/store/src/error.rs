@@ -72,7 +72,7 @@ pub enum StoreError {
     Damaged(PathBuf, String),
     #[error("the disk of {0} is full: free some space")]
     Full(PathBuf),
-    #[error("cannot use {0}: {1}")]
+    #[error("cannot use {path}: {error}{advice}", path = .0.display(), error = .1, advice = sectionstore_os::advice(.1))]
     Io(PathBuf, io::Error),
 }
 

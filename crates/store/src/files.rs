@@ -87,11 +87,3 @@ pub fn create_secret(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.sync_all()?;
     sync_parent(path)
 }
-
-/// Whether a private file stays so at `probe`. On FAT, for one, the mount decides that for all files.
-pub fn can_be_private(probe: &Path) -> io::Result<bool> {
-    remove(probe)?;
-    sectionstore_os::create_private_file(probe)?;
-    let is_private = sectionstore_os::is_private(probe);
-    remove(probe).and(is_private)
-}

@@ -86,9 +86,7 @@ impl JournalFile {
 
     pub(crate) fn open(path: PathBuf, lock: Arc<File>) -> Result<Self, StoreError> {
         if !sectionstore_os::is_private(&path).map_err(StoreError::at(&path))? {
-            if files::can_be_private(&path.with_extension("probe"))
-                .map_err(StoreError::at(&path))?
-            {
+            if sectionstore_os::can_be_private(&path).map_err(StoreError::at(&path))? {
                 return Err(StoreError::Exposed(path));
             }
             // Most USB disks are like this, and a node's key is worth no more than that one node.

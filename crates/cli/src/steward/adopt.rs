@@ -56,7 +56,7 @@ impl Adopt {
 /// The keys of the grants under which this folder has adopted records.
 pub fn adopters(steward: &Steward) -> Vec<PublicKey> {
     // Without the ledger, some adopted records count as listed by their publishers, and spare more.
-    let issued = ledger::read(&steward.dir).unwrap_or_default();
+    let issued = ledger::grants(&steward.dir).unwrap_or_default();
     let earlier = issued.iter().filter(|entry| entry.label.as_deref() == Some(LABEL));
     earlier.map(|entry| PublicKey(entry.item())).chain([grant(steward).public()]).collect()
 }
@@ -96,7 +96,7 @@ fn report(found: &Unlisted, console: Console) -> Result<()> {
 async fn list(client: &Client, steward: &Steward, links: &[Link]) -> Result<()> {
     let grant = grant(steward);
     let issued = Issued::of_grant(&grant, Some(LABEL.into()));
-    if ledger::read(&steward.dir)?.iter().all(|entry| entry.id != issued.id) {
+    if ledger::grants(&steward.dir)?.iter().all(|entry| entry.id != issued.id) {
         ledger::append(&steward.dir, &[issued])?;
     }
     for (done, some) in (0..).step_by(LINKS_AT_ONCE).zip(links.chunks(LINKS_AT_ONCE)) {

@@ -28,11 +28,13 @@ pub const KEY_FILE: &str = "key";
 pub const ROOT_KEY_FILE: &str = "root-key";
 pub const SERVICE_KEY_FILE: &str = "service-key";
 pub const SECOND_KEY_FILE: &str = "second-key";
+/// The next steward's key, from when its replacement is gathered until that is delivered.
+pub const NEXT_KEY_FILE: &str = "next-key";
 pub const NOTICE_FILE: &str = "notice";
 pub const TICKET_FILE: &str = "ticket";
 /// The kinds of word in the key files.
 pub const KEY_WORD: &str = "stewardkey";
-const NOTICE_WORD: &str = "notice";
+pub const NOTICE_WORD: &str = "notice";
 const ROOT_KEY_WORD: &str = "rootkey";
 pub const SERVICE_KEY_WORD: &str = "servicekey";
 pub const SECOND_KEY_WORD: &str = "secondkey";
@@ -76,7 +78,10 @@ impl RootKey {
                 "this needs the root key, which is not in {name}: name its file with --root-key"
             )
         })?;
-        secret::ensure_private(&path)?;
+        // A stick is kept private by the safe that it lies in.
+        secret::ensure_private(&path).or_else(|open| {
+            if secret::has_fixed_permissions(&path) { Ok(()) } else { Err(open) }
+        })?;
         let key: SecretKey = codec::from_word(ROOT_KEY_WORD, &word)?;
         ensure!(
             key.public() == network.genesis().root,
@@ -232,6 +237,18 @@ impl Steward {
         Ok(())
     }
 
+    /// Fails if what it issued would be void, now or once a gathered replacement is delivered.
+    fn ensure_may_issue(&self) -> Result<()> {
+        let next = self.dir.join(NEXT_KEY_FILE);
+        ensure!(
+            !next.exists(),
+            "this key is being replaced: finish `steward replace-key steward` with --deliver, or delete {} \
+             and the gathered file",
+            next.display()
+        );
+        self.ensure_current()
+    }
+
     pub fn ensure_own(&self, ticket: &Ticket) -> Result<()> {
         ensure!(
             ticket.genesis == self.ticket.genesis,
@@ -305,7 +322,7 @@ impl Steward {
 
     /// So many more seats in the network.
     pub fn invites(&self, terms: &Terms, count: usize) -> Result<Vec<Invite>> {
-        self.ensure_current()?;
+        self.ensure_may_issue()?;
         let Self { network, key, ticket, .. } = self;
         let issue =
             |own| Invite::issue_for(network, key, ticket.clone(), own, terms.zone, terms.node);
@@ -332,7 +349,7 @@ impl Steward {
 
     /// One more publisher, who may also publish versions of `name`.
     pub fn grant(&self, name: Option<Name>, label: Option<String>) -> Result<Grant> {
-        self.ensure_current()?;
+        self.ensure_may_issue()?;
         let grant = Grant::issue(&self.network, &self.key, fresh_key()?);
         let grant = name
             .into_iter()
@@ -351,7 +368,11 @@ pub fn lock(dir: &Path) -> Result<File> {
 }
 
 fn no_folder(dir: &Path) -> String {
-    format!("{} is no steward's folder: name one with --dir, or run `steward init`", dir.display())
+    format!(
+        "{} is no steward's folder: name one with --dir, or run `steward init`. If it is lost, `steward \
+         replace-key steward` makes it again",
+        dir.display()
+    )
 }
 
 /// The notices in `file`, unchecked.

@@ -5,10 +5,13 @@
 //!
 //! People edit it, to merge two or to mend a label. So it is read as any run of JSON objects, and it is replaced
 //! whole and in UTF-8, as what was appended would have to match the editor's encoding.
+//!
+//! A year may bring millions of lines. So a long `ledger` is set aside as `ledger.1`, `ledger.2` and so on,
+//! which are read in that order before it, one at a time.
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use sectionstore_client::spelling;
@@ -23,6 +26,8 @@ use crate::{secret, words};
 pub const FILE: &str = "ledger";
 /// Held while the ledger is replaced.
 const LOCK_FILE: &str = "ledger.lock";
+/// A file with so many lines is set aside. That is 9 MB, which an editor still opens.
+const FILE_LINES: usize = 50_000;
 /// The fewest hex digits that name an entry. The network's page shows this many.
 const ID_DIGITS: usize = 8;
 
@@ -43,6 +48,9 @@ pub struct Issued {
     /// The days, by the steward's clock.
     pub issued: Option<String>,
     pub revoked: Option<String>,
+    /// The key of a member that was found in the network. Its invite may name that key, or none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub used_by: Option<String>,
 }
 
 impl Issued {
@@ -74,8 +82,18 @@ impl Issued {
         self.id.parse::<Address>().expect("ids are checked as they are read").0
     }
 
-    /// What the root's list keeps it by, on the terms that it was issued with.
-    pub fn terms(&self) -> Result<Item> {
+    /// All that the root's list must have to keep it.
+    pub fn kept_by(&self) -> Result<Vec<Item>> {
+        let mut items = vec![self.item(), self.terms()?];
+        if self.used_by.is_some() {
+            items.push(Self { node: self.used_by.clone(), ..self.clone() }.terms()?);
+        }
+        items.dedup();
+        Ok(items)
+    }
+
+    /// The hash of the terms that it was issued with.
+    fn terms(&self) -> Result<Item> {
         let (any, damaged) =
             (Credential::new(0, self.item()), || format!("the ledger's {self} is damaged"));
         if let Some(name) = &self.name {
@@ -114,23 +132,80 @@ pub fn append(dir: &Path, entries: &[Issued]) -> Result<()> {
     let (path, lock) = (dir.join(FILE), File::create(dir.join(LOCK_FILE)));
     let lock = lock.and_then(|file| file.lock().map(|()| file));
     let _lock = lock.with_context(|| format!("cannot write {}", path.display()))?;
-    let mut lines = load(&path)?.0;
+    let (mut text, mut lines) = load(&path).map(|(text, entries)| (text, entries.len()))?;
     for entry in entries {
-        lines = lines + "\n" + &serde_json::to_string(entry)?;
+        if lines >= FILE_LINES {
+            // After a crash just here these lines are in both files, which does no harm.
+            let aside = dir.join(format!("{FILE}.{}", set_aside(dir)?.len() + 1));
+            secret::create(&aside, std::mem::take(&mut text).trim_start())?;
+            lines = 0;
+        }
+        text = text + "\n" + &serde_json::to_string(entry)?;
+        lines += 1;
     }
-    secret::replace(&path, lines.trim_start())
+    secret::replace(&path, text.trim_start())
 }
 
-/// All entries as they stand, in the order in which they were issued.
-pub fn read(dir: &Path) -> Result<Vec<Issued>> {
-    let (mut entries, mut places) = (Vec::new(), HashMap::new());
-    for entry in load(&dir.join(FILE))?.1 {
-        match *places.entry(entry.id.clone()).or_insert(entries.len()) {
-            place if place < entries.len() => entries[place] = entry,
-            _ => entries.push(entry),
-        }
+/// The files that should be there before `ledger` itself, the oldest first.
+fn set_aside(dir: &Path) -> Result<Vec<PathBuf>> {
+    let path = |number: u32| dir.join(format!("{FILE}.{number}"));
+    let next = (1..).find(|number| !path(*number).exists()).expect("no folder has so many files");
+    ensure!(
+        !path(next + 1).exists(),
+        "{} is missing: restore it from a backup",
+        path(next).display()
+    );
+    Ok((1..next).map(path).collect())
+}
+
+/// Whether it has outgrown one file.
+pub fn is_long(dir: &Path) -> Result<bool> {
+    /// No line is shorter, as each has an id.
+    const LINE_BYTES: u64 = 64;
+    let bytes = std::fs::metadata(dir.join(FILE)).map_or(0, |file| file.len());
+    Ok(bytes > FILE_LINES as u64 * LINE_BYTES || !set_aside(dir)?.is_empty())
+}
+
+/// Shows `visit` every line, the oldest first.
+pub fn scan(dir: &Path, mut visit: impl FnMut(Issued) -> Result<()>) -> Result<()> {
+    // First, as another command may set it aside meanwhile.
+    let newest = load(&dir.join(FILE))?.1;
+    for path in set_aside(dir)? {
+        load(&path)?.1.into_iter().try_for_each(&mut visit)?;
     }
+    newest.into_iter().try_for_each(visit)
+}
+
+/// The entries that are `wanted` as they stand, in the order in which they were issued.
+pub fn read(dir: &Path, wanted: impl Fn(&Issued) -> bool) -> Result<Vec<Issued>> {
+    let (mut entries, mut places) = (Vec::new(), HashMap::new());
+    scan(dir, |entry| {
+        if let Some(place) = places.get(&entry.id) {
+            entries[*place] = entry;
+        } else if wanted(&entry) {
+            places.insert(entry.id.clone(), entries.len());
+            entries.push(entry);
+        }
+        Ok(())
+    })?;
+    entries.retain(wanted);
     Ok(entries)
+}
+
+pub fn grants(dir: &Path) -> Result<Vec<Issued>> {
+    read(dir, |entry| entry.kind == "grant")
+}
+
+/// All that is named by any of `given`: see [`find`].
+pub fn look_up(dir: &Path, network: &Network, given: &[String]) -> Result<Vec<Issued>> {
+    let whole = Vec::from_iter(given.iter().flat_map(|it| find(&[], network, it)).flatten());
+    let near = read(dir, |entry| {
+        let has_label = |given| entry.label.as_ref().is_some_and(|it| spelling::same(it, given));
+        whole.iter().any(|it| it.id == entry.id)
+            || given.iter().any(|it| entry.id.starts_with(it) || has_label(it))
+    })?;
+    let found = given.iter().map(|given| find(&near, network, given));
+    Ok(found.collect::<Result<Vec<_>>>()?.concat())
 }
 
 /// The text of all whole entries, and those entries.
@@ -175,7 +250,7 @@ fn load(path: &Path) -> Result<(String, Vec<Issued>)> {
 
 /// What `given` names: a label, the start of an id, or an invite or a grant, itself or in a file.
 /// A whole id or word need not be in the ledger, as a thief's are not.
-pub fn find(ledger: &[Issued], network: &Network, given: &str) -> Result<Vec<Issued>> {
+fn find(ledger: &[Issued], network: &Network, given: &str) -> Result<Vec<Issued>> {
     let those = |wanted: &dyn Fn(&Issued) -> bool| {
         Vec::from_iter(ledger.iter().filter(|e| wanted(e)).cloned())
     };

@@ -1,20 +1,26 @@
-//! The steward's commands. Signing needs no network, so the keys can stay on an offline machine. What
-//! does need one, as [`announce`] and parts of [`refound`], needs no key.
+//! The steward's commands. Signing needs no network, so the keys can stay on an offline machine: see
+//! [`announce`] for the steward's key, and [`steps`] for the root's.
 
 mod adopt;
 mod announce;
+mod census;
 mod clear;
 mod folder;
 mod home;
+mod kept;
 mod ledger;
 mod purge;
+mod rebuild;
 mod refound;
+mod replace;
 mod require;
 mod resize;
 mod revoke;
 mod rivals;
 mod root;
 mod session;
+mod sign;
+mod steps;
 mod suspects;
 mod undone;
 mod withdraw;
@@ -57,7 +63,9 @@ pub enum Command {
     /// Name all of the network's stable contacts, which keep old tickets and invites working
     Contacts(root::Contacts),
     /// Replace the steward's or the service's key, if it is lost or stolen
-    ReplaceKey(root::ReplaceKey),
+    ReplaceKey(replace::ReplaceKey),
+    /// With the root key and no network, sign what another command has written with --gather
+    Sign(sign::Sign),
     /// Hand the network a notice that was signed offline
     Announce(announce::Announce),
     /// Name all of the network's relays, and print a ticket that spreads the news
@@ -160,7 +168,14 @@ pub struct NameRelays {
 
 impl Command {
     pub async fn run(self, console: Console) -> Result<()> {
+        self.carry_out(console)
+            .await
+            .or_else(|end| end.downcast::<steps::Gathered>()?.report(console))
+    }
+
+    async fn carry_out(self, console: Console) -> Result<()> {
         match self {
+            Self::Sign(args) => args.run(console).await,
             Self::Home(args) => args.run(console).await,
             Self::Zones(args) => args.run(console).await,
             Self::Refound(args) => args.run(console).await,

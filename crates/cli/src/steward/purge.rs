@@ -17,8 +17,9 @@ use serde_json::json;
 
 use super::adopt;
 use super::announce::store_and_deliver;
-use super::folder::{RootKey, Steward};
+use super::folder::Steward;
 use super::session::SharedFlags;
+use super::steps::{Draft, RootSteps};
 use super::withdraw::kept_by_records;
 use super::withdrawals::{LOST, UNRECORDED, Withdrawal, Withdrawals};
 use crate::console::{self, Console, count, note};
@@ -32,6 +33,7 @@ const LAST_LOOKS: usize = 8;
 const QUICK_LOOK: Duration = Duration::from_secs(3);
 /// So many unread versions are named in an error.
 const MOST_NAMED: usize = 8;
+const FOR_GOOD: &str = "this cannot be undone, and the same bytes can never be saved again";
 
 #[derive(clap::Args)]
 pub struct Purge {
@@ -51,7 +53,7 @@ pub struct Purge {
     #[arg(long)]
     whoever_saved: bool,
     #[command(flatten)]
-    root_key: RootKey,
+    root: RootSteps,
     #[command(flatten)]
     common: SharedFlags,
 }
@@ -73,7 +75,7 @@ impl Purge {
         console: Console,
     ) -> Result<()> {
         let dir = &self.common.folder.dir;
-        let root_key = self.root_key.read(dir, &steward.network)?;
+        let root = self.root.open(dir, &steward.network)?;
         let chosen = self.numbers.iter().map(|number| withdrawals.index(*number));
         let chosen = chosen.collect::<Result<BTreeSet<_>>>()?;
         ensure!(
@@ -152,18 +154,14 @@ impl Purge {
         warnings.extend((!sifted.unread.is_empty()).then_some(unread));
         text.extend(warnings.iter().map(|warning| format!("Careful: {warning}")));
         console.report(&json!({ "withdrawals": shown, "warnings": warnings }), text.join("\n"))?;
-        console::confirm(
-            self.common.yes,
-            "this cannot be undone, and the same bytes can never be saved again",
-        )
-        .await?;
+        console::confirm(self.common.yes || self.root.are_apart(), FOR_GOOD).await?;
         sparing.looked_at = found.heads;
         self.look_again(client, &lines, sparing, &goes).await?;
 
         purged.extend(withdrawals.purged());
         let (list, pieces) = List::new(purged.iter().map(|chunk| chunk.0));
-        notices.amend_root(&steward.network, &root_key, |notice| notice.purged = list)?;
-        notices.add_pieces(&pieces);
+        let draft = root.draft(notices, |notice| notice.purged = list)?;
+        root.sign(Draft { pieces, ..draft }, notices)?;
         // First, so that the same command can finish what a failure has left.
         withdrawals.save(dir)?;
         store_and_deliver(client, steward, Notices::root_alone)
@@ -246,7 +244,7 @@ impl Purge {
         goes: &BTreeSet<Address>,
     ) -> Result<()> {
         // The search for records without a name reads all over again, which is of use only after a pause.
-        sparing.nameless.take_if(|_| self.common.yes);
+        sparing.nameless.take_if(|_| self.common.yes || self.root.are_apart());
         let mut moved = BTreeSet::new();
         for _ in 0..LAST_LOOKS {
             if sparing.nameless.is_none() {

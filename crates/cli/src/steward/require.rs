@@ -4,7 +4,8 @@ use anyhow::{Result, ensure};
 use sectionstore_protocol::release::{FIRST_PROTOCOL, PROTOCOL};
 
 use super::announce::Announcement;
-use super::folder::{RootKey, Steward};
+use super::folder::Steward;
+use super::steps::RootSteps;
 use crate::console::{Console, note, program};
 
 #[derive(clap::Args)]
@@ -12,7 +13,7 @@ pub struct Args {
     #[command(flatten)]
     announcement: Announcement,
     #[command(flatten)]
-    root_key: RootKey,
+    root: RootSteps,
     /// The least protocol, as `--version` shows it
     protocol: u32,
 }
@@ -25,8 +26,7 @@ impl Args {
              those, or run this command with the release that you require"
         );
         let sign = |Steward { dir, network, notices, .. }: &mut Steward| {
-            let key = self.root_key.read(dir, network)?;
-            Ok(notices.amend_root(network, &key, |root| root.least_protocol = self.protocol)?)
+            self.root.open(dir, network)?.amend(notices, |root| root.least_protocol = self.protocol)
         };
         let steward = self.announcement.sign(sign).await?.steward;
         console.word("ticket", &steward.ticket)?;

@@ -4,7 +4,8 @@ use anyhow::{Result, ensure};
 use sectionstore_protocol::network::Seating;
 
 use super::announce::Announcement;
-use super::folder::{RootKey, Steward};
+use super::folder::Steward;
+use super::steps::RootSteps;
 use crate::console::{Console, note, program};
 use crate::params::Sizes;
 
@@ -13,7 +14,7 @@ pub struct Args {
     #[command(flatten)]
     announcement: Announcement,
     #[command(flatten)]
-    root_key: RootKey,
+    root: RootSteps,
     /// The most elders in a section: 3f+1, from the number at founding up to 61 [default: 43]
     #[arg(long, value_name = "E")]
     elders: Option<u8>,
@@ -31,8 +32,7 @@ impl Args {
                 "a network with one elder in each section is a trial: found another for more"
             );
             let seating = Sizes::seated(*network.params(), self.elders, self.split_at)?.noticed();
-            let key = self.root_key.read(dir, network)?;
-            Ok(notices.amend_root(network, &key, |root| root.seating = seating)?)
+            self.root.open(dir, network)?.amend(notices, |root| root.seating = seating)
         };
         let signed = self.announcement.sign(sign).await?;
         let Steward { network, notices, .. } = &signed.steward;

@@ -51,10 +51,11 @@ impl Suspect {
 impl Suspects {
     pub async fn run(self, console: Console) -> Result<()> {
         Steward::open(&self.folder.dir)?.ensure_own(&self.access.ticket()?)?;
-        let issued = ledger::read(&self.folder.dir)?;
         let (trails, silent) = self.access.run(ask_all).await?;
         let mut suspects = Vec::from_iter(follow(&trails));
         suspects.sort_by_key(|(_, it)| std::cmp::Reverse((it.witnesses.len(), it.chunks)));
+        let is_suspect = |entry: &ledger::Issued| suspects.iter().any(|it| it.0.0 == entry.item());
+        let issued = ledger::read(&self.folder.dir, is_suspect)?;
 
         let (mut lines, mut shown) = (Vec::new(), Vec::new());
         for (member, suspect @ Suspect { chunks, witnesses }) in &suspects {

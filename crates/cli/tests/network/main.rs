@@ -37,6 +37,7 @@ mod registers;
 mod repair;
 mod repetitive;
 mod rescue;
+mod root_key;
 mod settings;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 mod shell;

@@ -104,3 +104,27 @@ fn full_disk_hides_the_node() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn the_root_key_works_from_a_disk_without_permissions_and_other_keys_get_advice_that_works()
+-> Result<()> {
+    let shell = Shell::new();
+    shell.script("mkdir medium disk")?;
+    let _plugged = Plugged::new(&shell)?;
+    shell.run("steward init --address 127.0.0.1:9 --root-key disk/root-key")?;
+    assert_eq!(
+        shell.run("steward contacts --none --root-key disk/root-key")?,
+        "named 0 stable contacts"
+    );
+    shell.run("steward replace-key steward --gather disk/draft")?;
+    shell.run("steward sign disk/draft --root-key disk/root-key --yes")?;
+    assert_eq!(
+        shell.run("steward replace-key steward --deliver disk/draft")?,
+        "replaced the steward's key"
+    );
+
+    shell.script("cp -r steward disk; cp disk/root-key open; chmod 644 open")?;
+    shell.refuses("steward invite --dir disk/steward", "mount that with `-o umask=077`");
+    shell.refuses("steward contacts --none --root-key open", "chmod 600 open");
+    Ok(())
+}

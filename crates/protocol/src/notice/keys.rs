@@ -40,6 +40,11 @@ impl Statement for Delegated {
 }
 
 impl Issuer {
+    /// Has `root` vouch for a steward's key.
+    pub fn new(network: &Network, root: &SecretKey, RoleKey { epoch, key }: RoleKey) -> Self {
+        Self { epoch, key, signature: network.sign(root, &Delegated(epoch, key)) }
+    }
+
     /// Whether this network's root signed it.
     #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
@@ -60,8 +65,6 @@ pub struct StewardKey {
 impl StewardKey {
     /// Has `root` vouch for `secret` as the steward's key of `epoch`.
     pub fn new(network: &Network, root: &SecretKey, epoch: Epoch, secret: SecretKey) -> Self {
-        let key = secret.public();
-        let signature = network.sign(root, &Delegated(epoch, key));
-        Self { secret, issuer: Issuer { epoch, key, signature } }
+        Self { issuer: Issuer::new(network, root, RoleKey { epoch, key: secret.public() }), secret }
     }
 }

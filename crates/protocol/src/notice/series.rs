@@ -97,6 +97,12 @@ impl RootNotice {
     /// Every party asks them all, and every ticket names them.
     pub const MAX_CONTACTS: usize = 5;
 
+    /// Its count of [`purges`](Self::purges) if it follows `last`. The root may choose a higher one.
+    pub fn purges_after(&self, last: &Self) -> u32 {
+        let is_final = self.purged != last.purged || self.founding.retired != last.founding.retired;
+        self.purges.max(last.purges.saturating_add(is_final.into()))
+    }
+
     /// The sizes of sections in a network with these `params`. Sizes that cannot work count as none.
     pub fn seating(&self, params: &Params) -> Seating {
         self.seating.filter(|it| it.check(params).is_ok()).unwrap_or_else(|| params.into())

@@ -79,7 +79,22 @@ impl Statement for Standing<'_> {
 impl SecondKey {
     /// Has `root` vouch for `secret` as the second key beside the `service`'s.
     pub fn new(network: &Network, root: &SecretKey, service: RoleKey, secret: SecretKey) -> Self {
-        Self { vouched: network.sign(root, &Paired(service, secret.public())), secret }
+        Self::with(Self::vouch(network, root, service, secret.public()), secret)
+    }
+
+    /// The root's half of [`Self::new`], which needs no secret but the root's.
+    pub fn vouch(
+        network: &Network,
+        root: &SecretKey,
+        service: RoleKey,
+        key: PublicKey,
+    ) -> Signature {
+        network.sign(root, &Paired(service, key))
+    }
+
+    /// The other half.
+    pub fn with(vouched: Signature, secret: SecretKey) -> Self {
+        Self { secret, vouched }
     }
 
     /// Whether it goes with this key of the `service`.

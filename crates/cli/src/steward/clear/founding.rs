@@ -3,46 +3,27 @@
 //! A map checks only who has signed, and the founder's key can make up any members, also at the addresses
 //! of true ones. It cannot make up their invites. So the founding is replayed with all of its evidence.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
-use sectionstore_protocol::history::{Draft, Entry, Section, Tip};
-use sectionstore_protocol::wire::{Call, Reply, Request, Response};
-use sectionstore_protocol::{Hash, Network, PublicKey};
+use sectionstore_protocol::history::{Draft, Entry, Section};
+use sectionstore_protocol::{Hash, Network};
 
-const PAGE_BYTES: u32 = 256 << 10;
-const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::steward::census::entries_until;
+
 /// A founding has a few dozen entries, and a thief could give them for ever.
 const MOST_ENTRIES: usize = 4096;
 
 /// Fails unless the entries from the genesis to `last` are valid. The members of `sections` are asked for them.
 pub async fn check(client: &Client, sections: &[Section], last: Hash) -> Result<()> {
-    let mut members = Vec::from_iter(sections.iter().flat_map(|it| it.members.values()));
-    members.sort_by_key(|member| member.since);
-    let (network, mut entries, mut wanted) = (client.network(), Vec::new(), last);
-    let mut members = members.into_iter().peekable();
-    while wanted != network.id() {
-        ensure!(entries.len() < MOST_ENTRIES, "the founding has over {MOST_ENTRIES} entries");
-        let member = members.peek().context("no member gives the founding's entries: try again")?;
-        let before = entries.len();
-        for entry in page(client, member.key, wanted).await {
-            if entry.header().hash() == wanted && entry.verify(network).is_ok() {
-                wanted = entry.header().parent;
-                entries.push(entry);
-            }
-        }
-        members.next_if(|_| entries.len() == before);
-    }
+    let (network, entries) =
+        (client.network(), entries_until(client, sections, last, MOST_ENTRIES).await);
+    let is_whole = entries.last().map_or(last, |first| first.header().parent) == network.id();
+    ensure!(
+        is_whole || entries.len() < MOST_ENTRIES,
+        "the founding has over {MOST_ENTRIES} entries"
+    );
+    ensure!(is_whole, "no member gives the founding's entries: try again");
     replay(network, entries.iter().rev())
-}
-
-async fn page(client: &Client, from: PublicKey, last: Hash) -> Vec<Entry> {
-    let request = Request::Entries { last, max_bytes: PAGE_BYTES };
-    match client.call(from, Call { known: Tip::default(), request }, PAGE_TIMEOUT).await {
-        Ok(Reply { response: Response::Entries(entries), .. }) => entries,
-        _ => Vec::new(),
-    }
 }
 
 fn replay<'a>(network: &Network, entries: impl Iterator<Item = &'a Entry>) -> Result<()> {

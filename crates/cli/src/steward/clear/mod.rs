@@ -9,8 +9,9 @@ use sectionstore_protocol::notice::RootNotice;
 use serde_json::json;
 
 use super::announce::store_and_deliver;
-use super::folder::{RootKey, Steward, StewardDir, lock};
+use super::folder::{Steward, StewardDir, lock};
 use super::rivals::Patience;
+use super::steps::RootSteps;
 use crate::access::Access;
 use crate::console::{Console, count, note};
 
@@ -19,7 +20,7 @@ pub struct Args {
     #[command(flatten)]
     folder: StewardDir,
     #[command(flatten)]
-    root: RootKey,
+    root: RootSteps,
     #[command(flatten)]
     access: Access,
     #[command(flatten)]
@@ -33,7 +34,7 @@ impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         let _lock = lock(&self.folder.dir)?;
         let mut steward = Steward::open(&self.folder.dir)?;
-        let root = self.root.read(&self.folder.dir, &steward.network)?;
+        let root = self.root.open(&self.folder.dir, &steward.network)?;
         let clear = async |client: &Client| {
             let NetworkScan { sections, unreached, unconfirmed } =
                 client.scan_and_confirm().await?;
@@ -93,10 +94,12 @@ impl Args {
                 "This map's branch has {members} in {}.",
                 count(sections.len(), "section")
             ));
-            ensure!(self.yes, "nothing is signed: if this map is on the true branch, add --yes");
+            ensure!(
+                self.yes || self.root.are_apart(),
+                "nothing is signed: if this map is on the true branch, add --yes"
+            );
 
-            let Steward { network, notices, .. } = &mut steward;
-            notices.amend_root(network, &root, |notice| {
+            root.amend(&mut steward.notices, |notice| {
                 notice.cleared.extend(&entries);
                 notice.founding.retired.extend(&terms);
             })?;

@@ -24,7 +24,8 @@ use tokio::time::sleep;
 
 use self::gather::{Gatherer, SECTIONS_AT_ONCE, ask};
 use super::folder::{RootKey, Steward, StewardDir};
-use super::ledger;
+use super::sign::Sign;
+use super::{ledger, steps};
 use crate::access::Access;
 use crate::console::{Console, count, note, program, quoted};
 use crate::secret;
@@ -103,9 +104,36 @@ type Plans<T> = Vec<(Prefix, Result<Plan<T>>)>;
 /// The sections whose names need skip no numbers, each with the states that its elders have confirmed.
 type Still = BTreeMap<Prefix, Vec<Section>>;
 
+/// Whether `file` has consents that wait to be signed.
+pub fn has_gathered(file: &Path) -> bool {
+    words::read(file).is_ok_and(|word| word.starts_with(GATHERED))
+}
+
+impl From<Sign> for Args {
+    fn from(Sign { file, root, folder, yes }: Sign) -> Self {
+        let (sections, fresh, sign) = (Vec::new(), Vec::new(), Some(file));
+        let (all, force, unmerged, ticket, gather, deliver) = <_>::default();
+        Self {
+            sections,
+            all,
+            fresh,
+            force,
+            unmerged,
+            folder,
+            root,
+            ticket,
+            yes,
+            gather,
+            sign,
+            deliver,
+        }
+    }
+}
+
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         if let Some(file) = &self.gather {
+            steps::ensure_replaceable(file, [GATHERED, SIGNED])?;
             let plans = self.access()?.run(async |client| self.gather(client).await).await?;
             self.save(file, GATHERED, &plans, "on the steward's machine", "--yes --sign")?;
             report(console, "gathered", plans)
@@ -202,16 +230,14 @@ impl Args {
         let ready = || plans.iter().filter_map(|(_, plan)| plan.as_ref().ok());
         let (steward, path) = (Steward::open(&self.folder.dir)?, self.folder.dir.join(NUMBER_FILE));
         let root = self.root.read(&self.folder.dir, &steward.network)?;
-        let used = if path.exists() { words::read(&path)? } else { "0".into() };
-        let used: u32 =
-            used.trim().parse().with_context(|| format!("{} is damaged", quoted(&path)))?;
+        let used = steps::read_count(&path)?;
         let mut number =
             ready().map(|plan| plan.least_number.saturating_sub(1)).fold(used, u32::max);
 
         // An earlier order that the old elders have not obeyed may have started a second history.
         still.retain(|_, stopped| stopped.iter().all(|part| part.refounding_number() >= used));
         // The stopped states lack a name whose every version is undone.
-        let granted = ledger::read(&self.folder.dir)?.into_iter().filter_map(|entry| entry.name);
+        let granted = ledger::grants(&self.folder.dir)?.into_iter().filter_map(|entry| entry.name);
         let granted = granted.map(|name| name.parse()).collect::<Result<Vec<Name>, _>>();
         let granted = granted.context("a name in the ledger is damaged")?;
 
@@ -271,11 +297,7 @@ impl Args {
     /// The plans in `file`: those of the sections that are named, or else all.
     fn read<T: DeserializeOwned>(&self, kind: &'static str, file: &Path) -> Result<Plans<T>> {
         let name = file.display();
-        let text = words::read(file).with_context(|| format!("cannot read {name}"))?;
-        let mut plans: Vec<(Prefix, Plan<T>)> =
-            codec::from_word(kind, &text).with_context(|| {
-                format!("{name} is not ready for this (--gather, --sign, then --deliver)")
-            })?;
+        let mut plans: Vec<(Prefix, Plan<T>)> = steps::read(kind, file)?;
         plans.retain(|(prefix, _)| self.sections.is_empty() || self.sections.contains(prefix));
         ensure!(plans.len() >= self.sections.len(), "{name} is for other sections: name none");
         Ok(plans.into_iter().map(|(prefix, plan)| (prefix, Ok(plan))).collect())

@@ -1,0 +1,113 @@
+//! Which invites and grants outlast a steward's key.
+//!
+//! Every node holds the root's list, so it has room for about 262,000, and a year's ledger may have millions.
+//! Nearly all of those have left for good. So the list takes every grant, then the invites that are in use,
+//! and then the newest of the others.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap};
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use sectionstore_client::Client;
+use sectionstore_protocol::Notices;
+use sectionstore_protocol::notice::{Item, List};
+
+use super::census::Census;
+use super::ledger;
+use crate::console::count;
+
+/// The root's list, as it is made from a ledger.
+pub struct Kept {
+    pub items: BTreeSet<Item>,
+    /// How many invites and grants are on it.
+    pub entries: usize,
+    /// How many have found no room.
+    pub left_out: usize,
+}
+
+/// Whether it is a grant, whether it is in use, and its line in the ledger.
+type Rank = Reverse<(bool, bool, usize)>;
+
+impl Kept {
+    /// Chooses at most `room` items from the ledger in `dir`. Its memory does not grow with the ledger.
+    pub fn choose(dir: &Path, in_use: &Census, room: usize) -> Result<Self> {
+        let (mut all, mut line, mut left_out) = (HashMap::new(), 0, 0);
+        ledger::scan(dir, |entry| {
+            let item = entry.item();
+            line += 1;
+            if entry.revoked.is_some() {
+                all.remove(&item);
+            } else {
+                let rank = Reverse((entry.kind == "grant", in_use.contains_key(&item), line));
+                all.insert(item, (rank, entry.kept_by()?));
+            }
+            if all.len() > room + room / 2 {
+                left_out += trim(&mut all, room);
+            }
+            Ok(())
+        })?;
+        left_out += trim(&mut all, room);
+        let entries = all.len();
+        Ok(Self { items: all.into_values().flat_map(|it| it.1).collect(), entries, left_out })
+    }
+}
+
+/// Leaves the first of `all` whose items fit the `room`, and gives how many have gone.
+fn trim(all: &mut HashMap<Item, (Rank, Vec<Item>)>, room: usize) -> usize {
+    let mut sizes = Vec::from_iter(all.values().map(|(rank, items)| (*rank, items.len())));
+    sizes.sort_unstable();
+    let mut taken = 0;
+    let first_out = sizes.iter().find(|(_, size)| {
+        taken += size;
+        taken > room
+    });
+    all.retain(|_, (rank, _)| first_out.is_none_or(|out| *rank < out.0));
+    sizes.len() - all.len()
+}
+
+/// Fails if `own` bring a full list that leaves members out, as one may that was chosen without the network.
+pub async fn ensure_spares_members(client: &Client, own: &Notices, theirs: &Notices) -> Result<()> {
+    let kept = &own.root().kept;
+    if kept.pieces().len() < List::MAX_PIECES
+        || *kept == theirs.root().kept
+        || own.versions().root < theirs.versions().root
+    {
+        return Ok(());
+    }
+    let sections = client.scan_network().await?.sections;
+    let invites =
+        sections.iter().flat_map(|it| it.members.keys().filter_map(|at| it.invite_of(at)));
+    let lost = invites
+        .filter(|it| own.contains(kept, &it.item) == Some(false) && !theirs.has_revoked(*it));
+    let lost = lost.count();
+    ensure!(
+        lost == 0,
+        "this would remove {}, perhaps only for want of room on the root's list: replace the key again \
+         with --ticket, which puts members first, or add --lift",
+        count(lost, "member")
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::census::line;
+    use super::super::ledger::Issued;
+    use super::*;
+
+    #[test]
+    fn a_full_list_has_the_grants_then_the_invites_in_use_and_then_the_newest() {
+        let dir = tempfile::tempdir().unwrap();
+        ledger::create(dir.path(), &line("grant", [1; 32])).unwrap();
+        let mut lines = Vec::from_iter((2..=100).map(|number| line("invite", [number; 32])));
+        lines.push(Issued { revoked: Some(ledger::today()), ..line("invite", [100; 32]) });
+        ledger::append(dir.path(), &lines).unwrap();
+        let in_use = Census::from([3, 200].map(|it| ([it; 32], line("invite", [it; 32]))));
+
+        let kept = Kept::choose(dir.path(), &in_use, 9).unwrap();
+        let numbers = Vec::from_iter((1..=200).filter(|it| kept.items.contains(&[*it; 32])));
+        assert_eq!(numbers, [1, 3, 98, 99]);
+        assert_eq!((kept.items.len(), kept.entries, kept.left_out), (8, 4, 95));
+    }
+}

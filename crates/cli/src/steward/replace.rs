@@ -1,0 +1,286 @@
+//! `steward replace-key`: the root names a new key for the steward, or new ones for the service.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use sectionstore_client::Client;
+use sectionstore_client::checkpoint::Service;
+use sectionstore_protocol::notice::{
+    Item, List, Piece, RoleKey, SecondKey, StewardKey, StewardNotice,
+};
+use sectionstore_protocol::{Notices, SecretKey, codec};
+
+use super::announce::Announcement;
+use super::census::{self, Census};
+use super::folder::{
+    KEY_FILE, KEY_WORD, NEXT_KEY_FILE, SECOND_KEY_FILE, SECOND_KEY_WORD, SERVICE_KEY_FILE,
+    SERVICE_KEY_WORD, Steward, lock,
+};
+use super::kept::Kept;
+use super::ledger::{self, Issued};
+use super::rebuild;
+use super::revoke::sign_revocations;
+use super::steps::{self, Draft, Gathered, Root, RootSteps};
+use super::undone::Undone;
+use crate::access::Access;
+use crate::console::{Console, count, note, quoted};
+use crate::secret::{self, fresh_key};
+
+/// Has the service's next keys, from when their replacement is gathered until that is delivered.
+const NEXT_SERVICE_FILE: &str = "next-service-keys";
+const NEXT_WORD: &str = "nextkeys";
+const UNVOUCHED: &str = "the root has not signed for the new key: gather again";
+
+#[derive(clap::Args)]
+pub struct ReplaceKey {
+    /// Whose key is lost or stolen
+    whose: KeyRole,
+    /// Do it, and do not only say what would happen
+    #[arg(long)]
+    yes: bool,
+    /// Also keep the members and publishers that the ledger lacks, as when it is from an old backup
+    #[arg(long, requires = "ticket")]
+    keep_members: bool,
+    /// Go on although some section does not say which invites and grants are in use there
+    #[arg(long)]
+    partial: bool,
+    /// Sign the service's first checkpoint too, from this user's saved map, which was begun before the theft
+    #[arg(long, requires = "ticket")]
+    trust_map: bool,
+    #[command(flatten)]
+    root: RootSteps,
+    #[command(flatten)]
+    announcement: Announcement,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum KeyRole {
+    Steward,
+    Service,
+}
+
+impl ReplaceKey {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let (dir, is_stewards) = (&self.announcement.dir, self.whose == KeyRole::Steward);
+        if is_stewards && secret::is_vacant(dir) {
+            rebuild::folder(&self.announcement, &self.root, self.partial, self.agrees()).await?;
+        }
+        let _lock = lock(dir)?;
+        // The old key is not needed, and may be lost.
+        let mut steward = Steward::open_without_key(dir, fresh_key()?)?;
+        let root = self.root.open(dir, &steward.network)?;
+        let waiting = dir.join(if is_stewards { NEXT_KEY_FILE } else { NEXT_SERVICE_FILE });
+        let keys: [SecretKey; 2] = match root.gathered() {
+            Some(_) => steps::read(NEXT_WORD, &waiting).context(
+                "no new key waits here: use the folder that has gathered, or gather again",
+            )?,
+            None => [fresh_key()?, fresh_key()?],
+        };
+        let needs_census = is_stewards
+            && root.gathered().is_none()
+            && (self.keep_members || ledger::is_long(dir)?);
+        let look = async |client: &Client, _: &Notices| {
+            let sections = client.scan_network().await?.sections;
+            let members = sections.iter().flat_map(|section| section.members.keys());
+            let census = if needs_census {
+                census::take(client, self.partial).await?
+            } else {
+                Census::new()
+            };
+            Ok((Vec::from_iter(members.map(|address| address.0)), census))
+        };
+        let (theirs, (members, census)) = self.announcement.look(&mut steward, look).await?;
+        let replaced = match self.whose {
+            KeyRole::Steward => {
+                let kept = match root.gathered() {
+                    Some(draft) => (draft.next.kept.clone(), draft.pieces.clone()),
+                    None => self.choose_kept(&members, &census)?,
+                };
+                self.replace_stewards(&mut steward, &root, &theirs, keys[0].clone(), kept)
+            }
+            KeyRole::Service => {
+                self.replace_services(&mut steward, &root, &theirs, keys.clone()).await
+            }
+        };
+        if replaced.as_ref().is_err_and(|end| end.is::<Gathered>()) {
+            secret::replace(&waiting, &codec::to_word(NEXT_WORD, &keys))?;
+        }
+        replaced?;
+        if waiting.exists() {
+            steward.save(&Notices::default())?;
+            fs::remove_file(&waiting)
+                .with_context(|| format!("cannot delete {}", quoted(&waiting)))?;
+        }
+        let (what, given): (_, fn(&Notices) -> Notices) = match self.whose {
+            KeyRole::Steward => ("replaced the steward's key", Notices::clone),
+            KeyRole::Service => ("replaced the service's key", Notices::root_and_service),
+        };
+        self.announcement.finish(steward, &theirs, given).await?.report(console, what)
+    }
+
+    fn agrees(&self) -> bool {
+        self.yes || self.root.are_apart()
+    }
+
+    /// The root's list of what stays good. It says what that means for the `members`.
+    fn choose_kept(&self, members: &[Item], census: &Census) -> Result<(List, Vec<Piece>)> {
+        let dir = &self.announcement.dir;
+        if self.keep_members {
+            rebuild::complete_ledger(dir, census, self.agrees())?;
+        }
+        let Kept { items, entries, left_out } = Kept::choose(dir, census, List::MAX_ITEMS)?;
+        note(format_args!(
+            "All that the old key has signed becomes void, but for the {entries} invites and grants in the ledger."
+        ));
+        if left_out > 0 {
+            let which = match census.is_empty() {
+                true => {
+                    "They are the oldest, in use or not: with --ticket, those in use come first"
+                }
+                false => "They are the oldest of those that have not been used lately",
+            };
+            note(format_args!(
+                "The root's list has no room for {} more. {which}.",
+                count(left_out, "invite")
+            ));
+        }
+        if !members.is_empty() {
+            let unknown = members.iter().filter(|member| !items.contains(*member)).count();
+            let advice =
+                if unknown > 0 { " If the ledger is only old, add --keep-members." } else { "" };
+            note(format_args!(
+                "Of {} members, {unknown} are not among those, and will be removed.{advice}",
+                members.len()
+            ));
+        }
+        Ok(List::new(items))
+    }
+
+    fn replace_stewards(
+        &self,
+        steward: &mut Steward,
+        root: &Root,
+        theirs: &Notices,
+        key: SecretKey,
+        kept: (List, Vec<Piece>),
+    ) -> Result<()> {
+        // Only the steward can tell whether what this folder lacks is a thief's, or the folder is old.
+        // The ledger may be older than the folder's own notice, too.
+        let own = steward.notices.clone();
+        let (mut revoked, mut withdrawn) = (vec![], Vec::from_iter(own.items(own.withdrawn())));
+        if self.announcement.overrule {
+            revoked.extend([&own, theirs].iter().flat_map(|it| it.items(&it.steward().revoked)));
+            withdrawn.extend(theirs.items(theirs.withdrawn()));
+        }
+        // If this folder is an old copy, the new epoch must still be above the network's.
+        steward.take_roots(theirs);
+        name_next_steward(
+            steward,
+            root,
+            key,
+            &own,
+            kept,
+            List::new(withdrawn.into_iter().copied()),
+        )?;
+        sign_revocations(steward, revoked)?;
+        let undone = [theirs, &own].map(|old| Undone::by(&steward.notices, old, &steward.network));
+        if let Some(lifted) = undone.iter().find_map(Undone::lifted) {
+            let is_lifted =
+                |entry: &Issued| undone.iter().any(|it| it.revoked.contains(&entry.item()));
+            for entry in ledger::read(&steward.dir, is_lifted)? {
+                note(format_args!("Revoked, but not in this ledger: {entry}"));
+            }
+            note(format_args!(
+                "This folder lacks {lifted}: --overrule keeps those, and --lift ends them."
+            ));
+        }
+        ensure!(
+            self.agrees(),
+            "nothing is replaced yet: check that this is the newest ledger, and add --yes"
+        );
+        undone.iter().try_for_each(|undone| undone.refuse(self.announcement.lift))?;
+        // The key first: a notice that names a key which was never stored would need another replacement.
+        secret::replace(&steward.dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &steward.key))
+    }
+
+    async fn replace_services(
+        &self,
+        steward: &mut Steward,
+        root: &Root,
+        theirs: &Notices,
+        [key, second]: [SecretKey; 2],
+    ) -> Result<()> {
+        // If this folder is an old copy, the new epoch must still be above the network's.
+        steward.take_roots(theirs);
+        let Steward { dir, notices, network, .. } = steward;
+        let (path, second_path) = (dir.join(SERVICE_KEY_FILE), dir.join(SECOND_KEY_FILE));
+        note(format_args!(
+            "The old keys' checkpoints become void, and the new keys are in {} and {}.",
+            quoted(&path),
+            quoted(&second_path)
+        ));
+        if !self.trust_map {
+            note(
+                "New readers and nodes may not get in until both have signed one. If this user has a map from \
+                 before the theft, --trust-map does that at once. Otherwise run `checkpoint --once \
+                 --trust-map` with each next, where there is one.",
+            );
+        }
+        ensure!(self.agrees(), "nothing is replaced yet: add --yes");
+        let named = RoleKey { epoch: notices.service_key(network).epoch + 1, key: key.public() };
+        let draft = root.draft(notices, |notice| notice.service = Some(named))?;
+        let signed = root.sign(Draft { second: Some(second.public()), ..draft }, notices)?;
+        let second = signed.second.map(|vouched| SecondKey::with(vouched, second));
+        let second = second.filter(|it| it.verify(network, named)).context(UNVOUCHED)?;
+        Undone::by(&notices.root_alone(), theirs, network).refuse(self.announcement.lift)?;
+        if let Some(ticket) = self.announcement.ticket.clone().filter(|_| self.trust_map) {
+            // This client knows of the new key, so no checkpoint of the old one can move its map.
+            let access = Access::new(ticket).quiet(&notices.root_alone())?;
+            let dir = &access.map_dir().context("this user has no saved map")?;
+            let sign = async |client: &Client| {
+                Ok(Service { client, key: key.clone(), dir, trusts_map: true }.sign().await?.0)
+            };
+            let mut signed = access.run(sign).await.context("nothing is replaced")?;
+            let proposal = signed.service().proposal.clone().expect("it has just been signed");
+            signed.countersign(network, &second, proposal)?;
+            notices.merge(network, &signed.root_and_service());
+        }
+        if theirs.versions().steward > notices.versions().steward {
+            note(
+                "warning: the network has a steward's notice that was not signed in this \
+                 folder: if that key is stolen too, run `steward replace-key steward`",
+            );
+        }
+        secret::replace(&second_path, &codec::to_word(SECOND_KEY_WORD, &second))?;
+        secret::replace(&path, &codec::to_word(SERVICE_KEY_WORD, &key))
+    }
+}
+
+/// Has the root name `secret` as the steward's key, and has that sign the folder's `own` notice again. Nothing
+/// is stored.
+fn name_next_steward(
+    Steward { notices, network, key, .. }: &mut Steward,
+    root: &Root,
+    secret: SecretKey,
+    own: &Notices,
+    (kept, kept_pieces): (List, Vec<Piece>),
+    (withdrawn, withdrawn_pieces): (List, Vec<Piece>),
+) -> Result<()> {
+    // The folder may have named a key offline, in a notice that a purge has outranked. That one must go too.
+    let epoch = notices.steward_key(network).epoch.max(own.steward_key(network).epoch) + 1;
+    let named = Some(RoleKey { epoch, key: secret.public() });
+    // A thief who goes on withdrawing must not make each signed file useless.
+    let meanwhile = root.gathered().map_or(&withdrawn, |draft| &draft.next.withdrawn).clone();
+    let draft = root.draft(notices, |notice| {
+        (notice.steward, notice.kept, notice.withdrawn) = (named, kept, meanwhile)
+    })?;
+    let pieces = [kept_pieces, withdrawn_pieces].concat();
+    let issuer = root.sign(Draft { pieces: pieces.clone(), ..draft }, notices)?.issuer;
+    let issuer = issuer.filter(|it| it.key == secret.public() && it.verify(network));
+    *key = StewardKey { issuer: issuer.context(UNVOUCHED)?, secret };
+    let again = StewardNotice { withdrawn, ..own.steward().clone() };
+    notices.amend_steward(network, &key.secret, |notice| *notice = again)?;
+    notices.merge(network, own);
+    notices.add_pieces(&pieces);
+    Ok(())
+}

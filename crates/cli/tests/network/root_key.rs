@@ -1,0 +1,200 @@
+//! A root key that stays offline, a steward's folder that is lost, and a ledger that has outgrown the root's list.
+
+use std::fs;
+
+use anyhow::Result;
+use sectionstore_lab::{Network, wait_for, wait_until};
+use sectionstore_protocol::{Notices, Ticket, codec};
+
+use crate::by_hand::{await_adults, join};
+use crate::shell::{Shell, free_port};
+use crate::start;
+
+/// The staff of a small network, with its folder as `steward`, and a `safe` that has only the root key.
+struct Staff {
+    network: Network,
+    office: Shell,
+    safe: Shell,
+}
+
+impl Staff {
+    fn new() -> Result<Self> {
+        let network = start("--nodes 5 --elders 4 --gateways 0");
+        let (office, safe) = (Shell::of(&network), Shell::new());
+        office.script(&format!("mv {}/steward .", network.dir().display()))?;
+        fs::rename(office.path("steward/root-key"), safe.path("root-key"))?;
+        Ok(Self { network, office, safe })
+    }
+
+    /// Gathers `action` into the file `draft`, and gives what the signer is shown.
+    fn sign(&self, action: &str) -> Result<String> {
+        let Self { office, safe, .. } = self;
+        let gathered = office.run(&format!("steward {action} --gather draft"))?;
+        self.fails(&format!("steward {action} --deliver draft"), "is not ready for this");
+        fs::rename(office.path("draft"), safe.path("draft"))?;
+        let sign = "steward sign draft --root-key root-key";
+        let shown = safe.run(sign).unwrap_err().to_string();
+        assert!(shown.contains(gathered.rsplit(' ').next().unwrap()), "{gathered}: {shown}");
+        safe.run(&format!("{sign} --yes"))?;
+        fs::rename(safe.path("draft"), office.path("draft"))?;
+        Ok(shown)
+    }
+
+    fn in_three_steps(&self, action: &str, told: &str) -> Result<()> {
+        let shown = self.sign(action)?;
+        assert!(shown.contains(told), "{shown}");
+        self.office.run(&format!("steward {action} --deliver draft")).map(drop)
+    }
+
+    #[track_caller]
+    fn fails(&self, line: &str, why: &str) {
+        let error = self.office.run(line).unwrap_err().to_string();
+        assert!(error.contains(why), "{error}");
+    }
+
+    fn await_failure(&self, line: &str, why: &str) -> Result<()> {
+        let line = format!("date +%s%N > new; sectionstore {line}");
+        wait_until(why, || {
+            Ok(self.office.script(&line).is_err_and(|it| it.to_string().contains(why)))
+        })
+    }
+
+    fn await_adults(&self, count: usize) -> Result<()> {
+        await_adults(&self.office, &self.network.dev()?.ticket, count).map(drop)
+    }
+
+    /// The folder's, once the network has them too.
+    fn notices(&self) -> Result<Notices> {
+        let own: Notices = codec::from_word("notice", &self.office.script("cat steward/notice")?)?;
+        let fresh = || anyhow::Ok(self.office.run("status --fresh-ticket")?.parse::<Ticket>()?);
+        wait_until("the folder's notices", || Ok(fresh()?.notices == own.brief()))?;
+        Ok(own)
+    }
+}
+
+#[test]
+fn every_action_of_the_root_is_signed_with_no_network_and_no_folder() -> Result<()> {
+    let staff = Staff::new()?;
+    staff.in_three_steps("clear-alarm", "The founder's key is retired")?;
+    let contact = format!("127.0.0.1:{}", free_port());
+    staff.in_three_steps(
+        &format!("contacts {contact}"),
+        &format!("contacts become [{contact:?}]"),
+    )?;
+    staff.fails(&format!("steward contacts {contact} --deliver draft"), "used already");
+    staff.sign("contacts --none")?;
+    staff.fails("steward require-protocol 4 --deliver draft", "has something else");
+    staff.office.script("mv draft stale")?;
+    staff.in_three_steps("require-protocol 4", "requires protocol 4")?;
+    staff.fails("steward contacts --none --deliver stale", "has signed another notice");
+    staff.in_three_steps("resize --elders 7 --split-at 30", "seat 7 elders, and split at 30")?;
+    staff.fails("steward contacts --none --gather steward/key", "exists already");
+
+    assert!(staff.sign("replace-key steward")?.contains("steward's key BECOMES number 2"));
+    staff.fails("steward invite", "is being replaced");
+    staff.office.run("steward replace-key steward --deliver draft")?;
+    staff.office.write("grant", staff.office.run("steward grant")?);
+    staff.office.run("put steward/ticket --grant grant")?;
+    staff.in_three_steps("replace-key service --trust-map", "service's key BECOMES number 2")?;
+    staff.office.run("checkpoint --once --key steward/service-key")?;
+
+    let root = staff.notices()?.root().clone();
+    assert_eq!((root.contacts, root.least_protocol), (vec![contact], 4));
+    assert_eq!([root.steward, root.service].map(|key| key.unwrap().epoch), [1, 1]);
+    assert_eq!((root.seating.unwrap().elders, root.founding.retired.is_empty()), (7, false));
+    Ok(())
+}
+
+#[test]
+fn a_purge_is_checked_again_when_it_is_delivered_and_one_that_never_is_brings_no_key_back()
+-> Result<()> {
+    let staff = Staff::new()?;
+    let office = &staff.office;
+    let [illegal, innocent] = ["illegal", "innocent"].map(|name| {
+        office.write(name, name);
+        let link = office.run(&format!("put {name}")).unwrap();
+        office.run(&format!("steward withdraw {link} --yes")).unwrap();
+        format!("get {link} -o -")
+    });
+    staff.in_three_steps("purge 1", "DELETE 1 chunk for good")?;
+    staff.await_failure(&illegal, "taken down")?;
+
+    staff.sign("purge 2")?;
+    office.script("mv draft dropped; sectionstore steward withdraw --undo 2 --yes")?;
+    staff.fails("steward purge 2 --deliver dropped", "there is no withdrawal 2");
+    assert_eq!(wait_for("the record", || office.run(&innocent))?, "innocent");
+    staff.in_three_steps("replace-key steward", "outranks notices with under 2 purges")?;
+    let notices = staff.notices()?;
+    assert_eq!((notices.root().purges, notices.items(&notices.root().purged).count()), (2, 1));
+    Ok(())
+}
+
+#[test]
+fn the_root_key_and_a_ticket_make_a_lost_folder_again() -> Result<()> {
+    let staff = Staff::new()?;
+    let office = &staff.office;
+    let key = office.run("node key --dir sleeper")?;
+    let sleeper = join(
+        office,
+        "sleeper",
+        &office.run(&format!("steward invite --zone north --node-key {key}"))?,
+    );
+    staff.await_adults(6)?;
+    drop(sleeper);
+    staff.await_adults(5)?;
+    office.write("private", "a private letter");
+    office.write("revoked", office.run("steward grant")?);
+    let get = format!("get {} -o -", office.run("put private --grant revoked")?);
+    office.run(&format!("steward withdraw {} --yes", get.split(' ').nth(1).unwrap()))?;
+    office.run("steward revoke revoked --yes")?;
+    let before = staff.notices()?;
+    office.script("mv steward lost")?;
+
+    staff.fails("steward replace-key steward --yes", "--overrule make it again");
+    staff.in_three_steps("replace-key steward --overrule", "It withdraws 1 chunk")?;
+    assert_eq!(staff.notices()?.steward(), before.steward());
+    let _sleeper = office.spawn("node --dir sleeper", "again.log");
+    let _new = join(office, "new-node", &office.run("steward invite")?);
+    office.run(&format!("dev restart 4 --wipe --dir {}", staff.network.dir().display()))?;
+    staff.await_adults(7)?;
+
+    office.write("page", "one more page");
+    office.run("put page --into sample/page")?;
+    office.write("found", office.run("steward grant --dir lost")?);
+    for grant in ["found", "revoked"] {
+        staff.await_failure(&format!("put new --grant {grant}"), "been revoked")?;
+    }
+    office.run("steward withdraw sample/page --yes")?;
+    staff.await_failure(&get, "taken down")
+}
+
+#[test]
+fn a_ledger_too_long_for_the_roots_list_costs_no_member_or_sleeper_its_place() -> Result<()> {
+    let staff = Staff::new()?;
+    let office = &staff.office;
+    let sleeper = join(office, "sleeper", &office.run("steward invite")?);
+    staff.await_adults(6)?;
+    drop(sleeper);
+    staff.await_adults(5)?;
+    office.script("mv steward/ledger steward/ledger.1")?;
+    for (file, numbers) in [("ledger.2", 1..220_000_u64), ("ledger", 220_000..270_000)] {
+        let line = |number| format!("{{\"kind\":\"invite\",\"id\":\"{number:064x}\"}}\n");
+        office.write(&format!("steward/{file}"), String::from_iter(numbers.map(line)));
+    }
+    let unused = office.run("steward invite")?;
+    assert_eq!(office.script("wc -l < steward/ledger; wc -l < steward/ledger.3")?, "1\n50000");
+    assert!(office.run("steward ledger founder")?.contains("founder, issued"));
+
+    office.script(&format!(
+        "cp -a steward blind; env -u SECTIONSTORE_TICKET sectionstore steward replace-key steward --dir blind \
+         --root-key {} --yes",
+        staff.safe.path("root-key").display()
+    ))?;
+    staff.fails("steward announce blind/notice", "would remove 5 members");
+    staff.fails("steward relays --none --dir blind", "would remove 5 members");
+
+    staff.in_three_steps("replace-key steward", "524286 items")?;
+    let _nodes = [office.spawn("node --dir sleeper", "again.log"), join(office, "new", &unused)];
+    staff.await_adults(7)?;
+    office.run("put steward/ticket").map(drop)
+}
