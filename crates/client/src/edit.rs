@@ -4,7 +4,7 @@
 //! `put` would give the changed folder: pages are packed again from far enough before the change, until
 //! one ends where an old one did.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -13,6 +13,7 @@ use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_protocol::{Address, codec};
 
+use crate::file::{Builder, Shape};
 use crate::folder::{self, MAX_NESTING, Page, Run, is_safe_name};
 use crate::link::Size;
 use crate::manifest::Manifest;
@@ -26,6 +27,8 @@ const MOST_PAGES: usize = if cfg!(test) { 100_000 } else { 1_000_000 };
 /// A folder with changes that have not been saved. [`Client::publish`](crate::Client::publish) saves them.
 pub struct Edit {
     root: Link,
+    /// The tree of [attributes](crate::Attributes), unless that stays the previous version's.
+    pub(crate) attributes: Option<Option<Link>>,
     source: Arc<dyn ChunkSource>,
     pages: Arc<Mutex<HashMap<Address, CachedManifest>>>,
 }
@@ -42,7 +45,7 @@ impl Edit {
         let (source, pages) = (reader.source.clone(), Arc::default());
         let placeholder =
             Link::Folder(FolderLink { size: Size::default(), page: Address([0; 32]) });
-        let mut edit = Self { root: placeholder, source, pages };
+        let mut edit = Self { root: placeholder, attributes: None, source, pages };
         edit.root = root.cloned().unwrap_or_else(|| Link::Folder(edit.empty_folder()));
         edit
     }
@@ -126,10 +129,46 @@ impl Edit {
         pages.iter().filter(|(_, page)| page.is_saved).map(|(address, _)| *address).collect()
     }
 
-    /// The pages that it has made.
+    /// Has it published with another version's [attributes](crate::CollectionVersion::attributes).
+    pub fn set_attributes(&mut self, tree: Option<Link>) {
+        self.attributes = Some(tree);
+    }
+
+    /// An edit of another folder, whose pages are kept with this one's.
+    pub(crate) fn beside(&self, root: Option<&Link>) -> Self {
+        let root = root.cloned().unwrap_or_else(|| Link::Folder(self.empty_folder()));
+        Self { root, attributes: None, source: self.source.clone(), pages: self.pages.clone() }
+    }
+
+    /// Makes a small file, which is saved with the pages.
+    pub(crate) fn keep_file(&self, bytes: &[u8]) -> Link {
+        let (chunk_bytes, emit) = (self.source.chunk_bytes(), &mut |chunk| Ok(self.keep(chunk)));
+        let mut builder = Builder::new(Shape { chunk_bytes });
+        let mut chunks = bytes.chunks(chunk_bytes).map(Bytes::copy_from_slice);
+        let built = chunks.try_for_each(|chunk| builder.push(chunk, emit));
+        Link::File(built.and_then(|()| builder.finish(emit)).expect("keeping a chunk cannot fail"))
+    }
+
+    /// The chunks that it has made and still uses. The folder as it was between two steps would pass for a record.
     pub(crate) fn unsaved(&self) -> Vec<Bytes> {
-        let pages = lock(&self.pages);
-        pages.values().filter(|page| !page.is_saved).map(|page| page.bytes.clone()).collect()
+        let (pages, mut met, mut unsaved) = (lock(&self.pages), HashSet::new(), Vec::new());
+        let roots = self.attributes.iter().flatten().chain([&self.root]);
+        let mut backlog = Vec::from_iter(roots.flat_map(Link::top).copied());
+        while let Some(address) = backlog.pop() {
+            let page = pages.get(&address).filter(|page| !page.is_saved && met.insert(address));
+            let Some(CachedManifest { bytes, .. }) = page else { continue };
+            unsaved.push(bytes.clone());
+            match Manifest::decode(bytes) {
+                Ok(Manifest::Entries(all)) => {
+                    backlog.extend(all.iter().flat_map(|it| it.link.top()))
+                }
+                Ok(Manifest::Index(runs)) => backlog.extend(runs.iter().map(|(_, run)| run.page)),
+                Ok(Manifest::File { children, .. }) => backlog.extend(children),
+                // A small file's own bytes.
+                Err(_) => {}
+            }
+        }
+        unsaved
     }
 
     async fn set_entry(
@@ -200,7 +239,8 @@ impl Edit {
         }
     }
 
-    fn empty_folder(&self) -> FolderLink {
+    /// A folder with nothing in it, to [set](Self::set) somewhere.
+    pub fn empty_folder(&self) -> FolderLink {
         let built = folder::build(&[], self.source.chunk_bytes(), &mut |page| Ok(self.keep(page)));
         built.expect("keeping a page cannot fail")
     }

@@ -124,7 +124,14 @@ impl Builder {
         Ok(FileLink { bytes, top })
     }
 
-    fn add(&mut self, height: usize, child: Address, bytes: u64, emit: Emit) -> Result<(), Error> {
+    /// Adds a chunk that has been emitted already, to the row at `height`.
+    pub fn add(
+        &mut self,
+        height: usize,
+        child: Address,
+        bytes: u64,
+        emit: Emit,
+    ) -> Result<(), Error> {
         if height == self.rows.len() {
             self.rows.push(Row::default());
         }

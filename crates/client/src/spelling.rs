@@ -91,11 +91,7 @@ enum Wanted {
 
 impl Reader {
     /// The entry that `name` stands for.
-    pub(crate) async fn find(
-        &self,
-        folder: FolderLink,
-        name: &str,
-    ) -> Result<Option<FolderEntry>, Error> {
+    pub async fn find(&self, folder: FolderLink, name: &str) -> Result<Option<FolderEntry>, Error> {
         Ok(self.spellings(folder, name, Wanted::Best).await?.into_iter().next())
     }
 

@@ -104,15 +104,33 @@ impl Memory {
         previous: Option<&CollectionVersion>,
         link: &Link,
     ) -> CollectionVersion {
+        self.save_record(name, closed, previous, codec::encode(link).into())
+    }
+
+    /// Saves `edit` as the version after `previous`.
+    #[cfg(test)]
+    pub(crate) fn publish(
+        &self,
+        name: &str,
+        previous: Option<&CollectionVersion>,
+        edit: &crate::Edit,
+    ) -> CollectionVersion {
+        self.state()
+            .chunks
+            .extend(edit.unsaved().into_iter().map(|it| (Address::of_chunk(&it), it)));
+        self.save_record(name, 0, previous, crate::versions::field(edit, previous))
+    }
+
+    fn save_record(
+        &self,
+        name: &str,
+        closed: u64,
+        previous: Option<&CollectionVersion>,
+        link: Bytes,
+    ) -> CollectionVersion {
         let (cast, previous) =
             (Cast::new(Params::default()), previous.map(|version| &*version.record));
-        let stamped = cast.grant_for(name).version_above(
-            &cast.network,
-            closed,
-            previous,
-            codec::encode(link).into(),
-            0,
-        );
+        let stamped = cast.grant_for(name).version_above(&cast.network, closed, previous, link, 0);
         let record = stamped.expect("the grant is for a name").version;
         self.state().chunks.insert(record.address(), record.encode());
         CollectionVersion::new(record)

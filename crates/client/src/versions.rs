@@ -7,12 +7,16 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use sectionstore_protocol::names::{self, Head, STRIDE, StampedVersion};
 use sectionstore_protocol::wire::{Call, Response, custody};
 use sectionstore_protocol::{Address, Grant, Name, PublicKey, Stamp, codec};
 
+use crate::link::Size;
 use crate::takedown::History;
-use crate::{Client, Edit, Error, FileLink, Flaw, Link, Publisher, Reader, Reference, Root};
+use crate::{
+    Client, Edit, Error, FileLink, Flaw, FolderLink, Link, Publisher, Reader, Reference, Root,
+};
 
 /// For a record of a few hundred bytes, over a new connection.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,20 +30,58 @@ pub(crate) fn now() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
 }
 
+/// A version's `link` field: the link of its `files`, and of their `attributes` if there are any.
+///
+/// Two folders are packed as a file that cannot be, of one byte in four chunks. A program that knows nothing
+/// of attributes then fails on the version, where it would take anything but a link for an empty file.
+fn pack(files: &Link, attributes: Option<&Link>) -> Bytes {
+    let (Link::Folder(files), Some(Link::Folder(attributes))) = (files, attributes) else {
+        return codec::encode(files).into();
+    };
+    let top = [files, attributes].into_iter().flat_map(|FolderLink { size, page }| {
+        let mut sizes = [0; 32];
+        sizes[..16]
+            .copy_from_slice([size.bytes, size.entries].map(u64::to_le_bytes).as_flattened());
+        [*page, Address(sizes)]
+    });
+    codec::encode(&Link::File(FileLink { bytes: 1, top: top.collect() })).into()
+}
+
+/// That field for `edit`, as the version after `previous`.
+pub(crate) fn field(edit: &Edit, previous: Option<&CollectionVersion>) -> Bytes {
+    let attributes = edit.attributes.as_ref().or(previous.map(|it| &it.attributes));
+    pack(edit.link(), attributes.and_then(Option::as_ref))
+}
+
+/// The links of the files and of their attributes in a version's `link` field. None if this release cannot read it.
+pub fn unpack_links(field: &[u8]) -> Option<(Link, Option<Link>)> {
+    let folder = |page, Address(sizes)| {
+        let [bytes, entries] = [0, 1].map(|at| u64::from_le_bytes(sizes.as_chunks().0[at]));
+        Link::Folder(FolderLink { size: Size { bytes, entries }, page })
+    };
+    Some(match codec::decode(field).ok()? {
+        Link::File(FileLink { bytes: 1, top }) if top.len() == 4 => {
+            (folder(top[0], top[1]), Some(folder(top[2], top[3])))
+        }
+        link => (link, None),
+    })
+}
+
 /// One state of a named collection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CollectionVersion {
     pub(crate) record: Arc<names::Version>,
     address: Address,
     link: Link,
+    attributes: Option<Link>,
 }
 
 impl CollectionVersion {
     /// A record with no link in it counts as an empty file, so that the next version can follow it.
     pub fn new(record: names::Version) -> Self {
         let empty = Link::File(FileLink { bytes: 0, top: Vec::new() });
-        let link = codec::decode(&record.link).unwrap_or(empty);
-        Self { address: record.address(), link, record: record.into() }
+        let (link, attributes) = unpack_links(&record.link).unwrap_or((empty, None));
+        Self { address: record.address(), link, attributes, record: record.into() }
     }
 
     /// The collection.
@@ -60,6 +102,11 @@ impl CollectionVersion {
     /// What the collection held: a folder, if this library has published it.
     pub fn link(&self) -> &Link {
         &self.link
+    }
+
+    /// The tree of its files' [`Attributes`](crate::Attributes).
+    pub fn attributes(&self) -> Option<&Link> {
+        self.attributes.as_ref()
     }
 
     /// Seconds since 1970, by the publisher's clock. Nobody has checked it.
@@ -236,11 +283,10 @@ impl Client {
         previous: Option<&CollectionVersion>,
         edit: &Edit,
     ) -> Result<StampedVersion, Error> {
-        let (previous, link) =
-            (previous.map(|version| &*version.record), codec::encode(edit.link()));
+        let (previous, link) = (previous.map(|version| &*version.record), field(edit, previous));
         let (network, name) = (self.network(), grant.name().ok_or(Error::NamelessGrant)?);
         let closed = self.locate(name.address(network)).await?.closed_numbers(network, name);
-        let stamped = grant.version_above(network, closed, previous, link.into(), now());
+        let stamped = grant.version_above(network, closed, previous, link, now());
         let stamped = stamped.ok_or(Error::NamelessGrant)?;
         publisher.put_chunks(edit.unsaved().into_iter().chain([stamped.version.encode()])).await?;
         Ok(stamped)

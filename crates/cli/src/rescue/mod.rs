@@ -11,7 +11,6 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::rescue::{Cause, Event, Kind, Rescue};
 use sectionstore_client::{Link, Name, text};
-use sectionstore_protocol::codec;
 use sectionstore_store::{Remains, StoreError};
 use serde_json::json;
 
@@ -69,7 +68,7 @@ impl Args {
         for version in unconfirmed {
             if heads.get(&version.name) == Some(&version.head()) {
                 outcome.unconfirmed.push(version.name);
-            } else if let Ok(link) = codec::decode::<Link>(&version.link) {
+            } else if let Some((link, _)) = sectionstore_client::unpack_links(&version.link) {
                 let path = self.output.join(link.to_string());
                 outcome.later.insert(format!("{}@{}", version.name, version.number), path);
                 links.push(link);

@@ -21,7 +21,8 @@ use crate::manifest::{self, Manifest};
 use crate::reader::walk;
 use crate::takedown::History;
 use crate::tree::{Below, Bounds, Branch};
-use crate::{Error, FileLink, FolderLink, Link, Reader, Root, register};
+use crate::versions::unpack_links;
+use crate::{Error, FileLink, FolderLink, Link, Reader, Root, attributes, register};
 
 /// Most records have one manifest or none.
 const WALKS_AT_ONCE: usize = 32;
@@ -65,11 +66,13 @@ impl Search<'_> {
     ) -> Result<(Vec<Stray>, Vec<Address>), Error> {
         let (mut versions, mut missed) = (BTreeMap::new(), Vec::new());
         for (name, head) in names {
-            let History { records, links, .. } = History::read(self.reader, head, None).await?;
+            let History { records, links, attributes, .. } =
+                History::read(self.reader, head, None).await?;
             records.values().for_each(|record| self.stock.mark(record, Mark::Opened));
             let links = links.into_iter().filter_map(|(number, link)| Some((number, link.ok()?)));
             let links = BTreeMap::from_iter(links);
             missed.extend(self.mark_links(stream::iter(links.values())).await?);
+            missed.extend(self.mark_links(stream::iter(attributes.values())).await?);
             versions.insert(name, links);
         }
         missed.extend(self.mark_links(known).await?);
@@ -181,10 +184,14 @@ impl Search<'_> {
         swept: &Mutex<Swept>,
     ) -> Result<(), Error> {
         if let Some((link, below)) = as_manifest(reader.shape(), address, bytes) {
+            // The attributes of a version that has lost a race are no record.
+            if attributes::is_top(bytes) {
+                self.stock.mark(&address, Mark::Opened);
+            }
             lock(swept).manifests.push((address, link));
             return self.mark(reader, below).await.map(drop);
         } else if let Ok(Version { name, number, link, .. }) = codec::decode(bytes) {
-            lock(swept).drafts.extend(codec::decode(&link).map(|link| (link, (name, number))));
+            lock(swept).drafts.extend(unpack_links(&link).map(|(link, _)| (link, (name, number))));
         } else if !register::is_list(bytes) {
             return Ok(());
         }

@@ -167,9 +167,14 @@ async fn what_edits_and_lost_races_have_left_behind_spares_nothing_from_a_withdr
         let mut edit = Edit::new(&store.memory.reader(), Some(version.link()));
         for (path, link) in steps {
             edit.set(path, link.cloned()).await.unwrap();
-        }
-        for page in edit.unsaved() {
-            store.memory.write(Address::of_chunk(&page), page, Default::default()).await.unwrap();
+            // As 0.3.0 did.
+            for page in edit.unsaved() {
+                store
+                    .memory
+                    .write(Address::of_chunk(&page), page, Default::default())
+                    .await
+                    .unwrap();
+            }
         }
         let next = store.memory.save_version("maps", Some(&version), edit.link());
         // The last is never decided.
@@ -182,6 +187,34 @@ async fn what_edits_and_lost_races_have_left_behind_spares_nothing_from_a_withdr
     assert_eq!(store.covered(line, &seeking(&[])).await, store.chunks(&link).await);
     let found = store.unlisted().await.unwrap();
     assert_eq!((found.records, found.loose), (Vec::new(), Vec::new()));
+}
+
+#[tokio::test]
+async fn attributes_are_no_record_spare_nothing_and_are_spared() {
+    let mut store = Store::new();
+    let (scan, reader, mut newest) = (store.file(10).await, store.memory.reader(), None);
+    // The last version loses a race.
+    for (paths, is_decided) in [(["box/a", "box/b"], true), (["box/c", "box/d"], false)] {
+        let mut edit = Edit::new(&reader, newest.as_ref().map(CollectionVersion::link));
+        let mut attributes = crate::Attributes::of(&reader, newest.as_ref());
+        for path in paths {
+            edit.set(path, Some(scan.clone())).await.unwrap();
+            attributes.set(path, &scan, Some(&[0; 6000]));
+        }
+        attributes.attach_to(&mut edit).await.unwrap();
+        let next = store.memory.publish("maps", newest.as_ref(), &edit);
+        newest = if is_decided { Some(store.decide(next)) } else { newest };
+    }
+    let (version, found) = (newest.unwrap(), store.unlisted().await.unwrap());
+    assert_eq!([found.records, found.loose, found.incomplete].concat(), []);
+
+    let link = reader.resolve(version.link(), "box").await.unwrap();
+    let (named, target) = (Some(version.root()), Target::Found(link.clone()));
+    let line =
+        TakedownLine { named, target, ..TakedownLine::new(version.link().clone(), "box".into()) };
+    assert_eq!(store.covered(line, &seeking(&[])).await, store.chunks(&link).await);
+    let junk = store.folder(&[("stolen", version.attributes().unwrap())]);
+    assert_eq!(store.covered(whole(&junk), &seeking(&[])).await, [junk.top()[0]].into());
 }
 
 #[tokio::test(start_paused = true)]

@@ -80,12 +80,12 @@ impl Published {
     async fn walk(&self, reader: &Reader, head: &Head, takedowns: &Takedowns) -> Result<(), Error> {
         let walker = Walker::new(self, reader, takedowns);
         // Versions' records are never withheld, so they do not go through the filter.
-        let History { records, links, .. } = History::read(reader, head, None).await?;
+        let History { records, links, attributes, .. } = History::read(reader, head, None).await?;
         self.add(records.into_values(), Duty::UntilPurged)?;
         links.values().filter_map(|link| link.as_ref().err()).for_each(|cause| walker.note(cause));
         let mut links = links.values().rev();
         walker.under(links.next().into_iter().flatten(), Duty::UntilPurged).await?;
-        walker.under(links.flatten(), Duty::UntilWithdrawn).await?;
+        walker.under(links.flatten().chain(attributes.values()), Duty::UntilWithdrawn).await?;
         walker.unread.into_inner().map_or(Ok(()), Err)
     }
 
@@ -208,6 +208,19 @@ mod tests {
         memory.state().unavailable = [first.address()].into();
         let (found, walked) = walk().await;
         assert!(found.contains_key(&first.address()) && walked.is_err());
+    }
+
+    #[tokio::test]
+    async fn the_chunks_of_a_versions_attributes_are_due() {
+        let (memory, published) = (Memory::new(1024), Published::default());
+        let mut edit = crate::Edit::new(&memory.reader(), None);
+        let mut attributes = crate::Attributes::of(&memory.reader(), None);
+        attributes.set("a", edit.link(), Some(b"b"));
+        attributes.attach_to(&mut edit).await.unwrap();
+        let head = memory.publish("maps", None, &edit).head();
+        published.walk(&memory.reader(), &head, &Takedowns::default()).await.unwrap();
+        let found = published.under(Prefix::ROOT, usize::MAX).unwrap();
+        assert!(found.len() == 4 && found.keys().eq(memory.state().chunks.keys()));
     }
 
     /// Busy nodes may refuse a reader a chunk that they then show the audit, so its count would pass.

@@ -1,5 +1,6 @@
 //! Files and folders over chunks in memory.
 
+mod attributes;
 mod cover;
 mod edits;
 mod files;

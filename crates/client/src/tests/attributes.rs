@@ -1,0 +1,78 @@
+//! Attributes, and files that are saved in parts.
+
+use super::edits::file;
+use super::*;
+use crate::{Attributes, CollectionVersion, Edit};
+
+fn path(number: u64) -> String {
+    format!("witnesses-{}/statement-{number}.pdf", number % 3)
+}
+
+fn value(number: u64) -> Vec<u8> {
+    format!("confidential {number} {}", "-".repeat(100)).into()
+}
+
+/// The version after `previous`, with so many files that have attributes.
+async fn described(
+    memory: &Arc<Memory>,
+    previous: Option<&CollectionVersion>,
+    numbers: Range<u64>,
+) -> CollectionVersion {
+    let mut edit = Edit::new(&memory.reader(), previous.map(CollectionVersion::link));
+    let mut attributes = Attributes::of(&memory.reader(), previous);
+    for number in numbers {
+        edit.set(&path(number), Some(file(number))).await.unwrap();
+        attributes.set(&path(number), &file(number), Some(&value(number)));
+    }
+    attributes.attach_to(&mut edit).await.unwrap();
+    memory.publish("maps", previous, &edit)
+}
+
+#[tokio::test]
+async fn attributes_change_no_link_outlast_other_edits_and_never_go_with_other_bytes() {
+    let memory = Memory::new(KIB);
+    let first = described(&memory, None, 0..300).await;
+    let second = described(&memory, Some(&first), 300..600).await;
+    let mut plain = Edit::new(&memory.reader(), None);
+    for number in 0..600 {
+        plain.set(&path(number), Some(file(number))).await.unwrap();
+    }
+    assert_eq!(second.link(), plain.link());
+
+    plain.set(&path(7), Some(file(8))).await.unwrap();
+    let third = memory.publish("maps", Some(&second), &plain);
+    let attributes = Attributes::of(&memory.reader(), Some(&third));
+    for number in 0..600 {
+        let link = plain.get(&path(number)).await.unwrap().unwrap();
+        let found = attributes.get(&path(number), &link).await.unwrap();
+        assert_eq!(found.map(Vec::from), (number != 7).then(|| value(number)));
+    }
+}
+
+#[tokio::test]
+async fn their_chunks_tell_no_name_or_value_and_an_older_reader_fails_on_their_version() {
+    let memory = Memory::new(MIB);
+    let version = described(&memory, None, 0..100).await;
+    let chunks = memory.reader().chunks(version.attributes().unwrap()).await.unwrap();
+    assert!(chunks.len() > 2);
+    for chunk in chunks {
+        let text = String::from_utf8_lossy(&memory.state().chunks[&chunk]).into_owned();
+        assert!(["witnesses", "statement", "confidential"].iter().all(|it| !text.contains(it)));
+    }
+    let as_before: Link = sectionstore_protocol::codec::decode(&version.record.link).unwrap();
+    assert!(matches!(memory.reader().chunks(&as_before).await, Err(Error::Foreign)));
+}
+
+#[tokio::test]
+async fn a_file_that_is_saved_in_parts_has_the_link_and_the_chunks_that_put_gives_it() {
+    for length in [0, 1, 4 * KIB, 32 * KIB, 200 * KIB + 5] {
+        let (whole, parted, bytes) = (Memory::new(KIB), Memory::new(KIB), random(length));
+        let mut chunks = Vec::new();
+        for part in bytes.chunks(7 * KIB) {
+            chunks.extend(parted.publisher().put_part(part, KIB).await.unwrap());
+        }
+        let joined = parted.publisher().join_parts(&chunks, length as u64, KIB).await.unwrap();
+        assert_eq!(joined, whole.publisher().put_stream(&bytes[..]).await.unwrap());
+        assert!(parted.state().chunks == whole.state().chunks);
+    }
+}
