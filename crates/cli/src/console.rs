@@ -121,6 +121,8 @@ fn one_line(text: &str) -> String {
 /// Sends logs to standard error, as `RUST_LOG` says or else as `filter` does.
 pub fn start_logging(filter: &str, format: LogFormat) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| filter.into());
+    // It calls each refusal an error, and would log requests with their signatures.
+    let filter = filter.add_directive("s3s=off".parse().expect("this is a directive"));
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter.add_directive(NOTES.parse().expect("a target is a directive")))
         .with_ansi(io::stderr().is_terminal())

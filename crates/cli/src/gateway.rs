@@ -1,12 +1,14 @@
 //! The operator's command.
 
+pub mod s3_keys;
+
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use sectionstore_client::{Client, Error, Link, Root};
-use sectionstore_gateway::{Config, DenyList, TrustedProxy, Uploads};
+use sectionstore_gateway::{Config, DenyList, S3Settings, TrustedProxy, Uploads};
 use sectionstore_protocol::{Grant, Hash, Network};
 
 use crate::access::Access;
@@ -48,6 +50,9 @@ pub struct Args {
     /// The grant to save uploads with, or a file that holds it
     #[arg(long, env = "SECTIONSTORE_GRANT", hide_env_values = true)]
     grant: Option<String>,
+    /// Speak S3 too, at the same address, with the keys in this file from `s3-keys`. May be repeated
+    #[arg(long, value_name = "FILE")]
+    s3: Vec<PathBuf>,
     /// Answer 451 for the links or URLs in this file, one to a line. Changes take effect at once
     #[arg(long, value_name = "FILE", env = "SECTIONSTORE_DENY_LIST")]
     deny_list: Option<PathBuf>,
@@ -86,6 +91,7 @@ impl Args {
             disk_cache_mib: self.disk_cache_mib,
             buffer_mib: self.buffer_mib,
             uploads: self.uploads()?,
+            s3: self.s3()?,
             deny: deny.into(),
             collection: self.collection.clone(),
             title: self.title.clone(),
@@ -108,7 +114,9 @@ impl Args {
         let serve = async |client: &Client| {
             console.word("url", &url)?;
             note(format_args!("Serving files at {url}/a/LINK and {url}/c/NAME. Ctrl-C stops it."));
-            if config.uploads.is_none() {
+            if config.s3.is_some() {
+                note("It speaks S3 at the same address, with buckets by path.");
+            } else if config.uploads.is_none() {
                 note("It takes no uploads. For those, give it --grant and --token.");
             }
             Ok(sectionstore_gateway::serve(listener, client.clone(), config, stop).await?)
@@ -149,6 +157,17 @@ impl Args {
         ensure!(grant.verify(&network), Error::ForeignGrant);
         let notes = self.access.notes(&network);
         Ok(Some(Uploads { token, grant, notes }))
+    }
+
+    fn s3(&self) -> Result<Option<S3Settings>> {
+        if self.s3.is_empty() {
+            return Ok(None);
+        }
+        let network = Network::new(self.access.ticket()?.genesis)?;
+        let keys = s3_keys::read_all(&self.s3, &network)?;
+        let dir =
+            self.access.map_dir().context("S3 needs a folder for its uploads: give --map-dir")?;
+        Ok(Some(S3Settings { keys, spool: dir.join(format!("{}.s3-uploads", network.id())) }))
     }
 
     fn bind(&self) -> Result<tokio::net::TcpListener> {

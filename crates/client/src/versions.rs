@@ -109,6 +109,11 @@ impl CollectionVersion {
         self.attributes.as_ref()
     }
 
+    /// Whether `edit`, as the next version, would have other files or attributes.
+    pub fn is_changed_by(&self, edit: &Edit) -> bool {
+        field(edit, Some(self)) != self.record.link
+    }
+
     /// Seconds since 1970, by the publisher's clock. Nobody has checked it.
     pub fn time(&self) -> u64 {
         Duration::from_nanos(self.record.time).as_secs()

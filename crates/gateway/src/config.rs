@@ -8,6 +8,7 @@ use sectionstore_client::{Grant, Root};
 
 use crate::deny::DenyList;
 use crate::proxy::TrustedProxy;
+use crate::s3::S3Settings;
 
 /// How a gateway runs.
 #[derive(Clone)]
@@ -23,6 +24,8 @@ pub struct Config {
     pub buffer_mib: usize,
     /// Without this, the gateway only reads.
     pub uploads: Option<Uploads>,
+    /// Without this, it speaks no S3. Its uploads may hold another quarter of [`Self::buffer_mib`].
+    pub s3: Option<S3Settings>,
     /// What it must not serve.
     pub deny: Arc<DenyList>,
     /// The folder that is its front page, and whose folders it keeps at hand. Of a name, that is
@@ -43,6 +46,7 @@ impl Default for Config {
             disk_cache_mib: 16 * 1024,
             buffer_mib: 1024,
             uploads: None,
+            s3: None,
             deny: Arc::default(),
             collection: None,
             title: "Archive".to_owned(),

@@ -31,6 +31,7 @@ mod proxy;
 mod reach;
 mod read_ahead;
 mod routes;
+mod s3;
 mod shared;
 mod socket;
 #[cfg(test)]
@@ -52,6 +53,7 @@ use tracing::warn;
 pub use crate::config::{Config, Uploads};
 pub use crate::deny::DenyList;
 pub use crate::proxy::TrustedProxy;
+pub use crate::s3::{S3Key, S3Settings};
 use crate::shared::Shared;
 use crate::upload::Uploader;
 
@@ -79,7 +81,8 @@ pub async fn serve(
         None => None,
     };
     let shared = Shared::new(Arc::new(client.clone()), client.clone(), &config);
-    let router = routes::router(&shared, uploader, config.collection);
+    let router = routes::router(&shared, uploader, config.collection.clone());
+    let router = s3::add(router, &shared, &client, &config)?;
     // Before the first request, as the cache on disk may have what has been withdrawn since the last run.
     let notices = shared.deny.follow_notices(&client);
     let proxies = config.trusted_proxies.into();

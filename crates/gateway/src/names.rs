@@ -269,6 +269,39 @@ impl Names {
         Ok(())
     }
 
+    /// The version that a quorum confirms to be the newest, in a round that begins now.
+    pub async fn newest(&self, name: &Name) -> Result<Option<CollectionVersion>, Error> {
+        let (address, asked) = (name.address(self.client.network()), Instant::now());
+        if self.client.map().await?.section(&address).is_none_or(|it| it.generation == 0) {
+            self.client.locate(address).await?;
+        }
+        let (section, is_confirmed) = self.client.confirmed(address).await?;
+        let head = section.names.get(name);
+        if !is_confirmed {
+            // Its elders may all have changed.
+            self.client.locate(address).await?;
+            return Err(Error::Unconfirmed { name: name.clone(), seen: head.map(|it| it.number) });
+        }
+        let Some(head) = head else { return Ok(None) };
+        let version = match self.latest(name).version.filter(|seen| seen.address() == head.record) {
+            Some(seen) => seen,
+            None => self.reader.version(head.record).await?,
+        };
+        self.note(version.clone(), section.generation, asked);
+        Ok(Some(version))
+    }
+
+    /// Takes a version that this gateway has just had decided, so that its own readers get that at once.
+    pub async fn note_decided(&self, version: CollectionVersion) {
+        let (address, asked) = (version.name().address(self.client.network()), Instant::now());
+        if let Ok(map) = self.client.map().await
+            && let Some(section) = map.section(&address)
+            && section.names.get(version.name()) == Some(&version.head())
+        {
+            self.note(version, section.generation, asked);
+        }
+    }
+
     /// The version with `number`, which is `later` or one before it.
     pub async fn before(
         &self,

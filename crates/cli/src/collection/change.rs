@@ -57,6 +57,8 @@ pub enum CollectionChange {
     Restore {
         link: Link,
         path: String,
+        /// Those of its version. They come back only with the whole of that.
+        attributes: Option<Link>,
     },
     Move {
         from: String,
@@ -142,7 +144,7 @@ impl Publishing {
             let mut edit = Edit::new(&reader, newest.as_ref().map(CollectionVersion::link));
             let old = edit.link().clone();
             let found = change.apply(&mut edit).await?;
-            if let Some(newest) = newest.as_ref().filter(|_| *edit.link() == old) {
+            if let Some(newest) = newest.as_ref().filter(|newest| !newest.is_changed_by(&edit)) {
                 return Ok((newest.clone(), None));
             }
             if newest.as_ref().map(CollectionVersion::head) != base {
@@ -263,6 +265,11 @@ pub async fn outwait_gateways() {
 impl CollectionChange {
     /// Makes the change, and gives its paths with what each had before.
     async fn apply(&self, edit: &mut Edit) -> Result<Steps> {
+        if let Self::Restore { path, attributes, .. } = self
+            && path.is_empty()
+        {
+            edit.set_attributes(attributes.clone());
+        }
         let mut found = Steps::new();
         for (path, link) in self.steps(edit).await? {
             // Once an earlier step has removed one twin, its path leads to the other.
@@ -291,7 +298,7 @@ impl CollectionChange {
                 .ensure_not_withdrawn(link, now)
                 .await
                 .context("not moved, as it must have nothing in it that is withdrawn (`rm` takes that out)"),
-            (Self::Restore { link, path }, _) => {
+            (Self::Restore { link, path, .. }, _) => {
                 let top = link.top().iter().find(|top| now.of(top).is_some());
                 top.map_or(Ok(()), |top| Err(Error::TakenDown(*top))).context("not published")?;
                 // A whole version has the earlier one's paths, which spare unless its top is withdrawn.
@@ -322,7 +329,8 @@ impl CollectionChange {
             Self::Put { link: link @ Link::File(_), to, own_name } => {
                 vec![(inside(edit, to, own_name.as_deref()).await?, Some(link.clone()))]
             }
-            Self::Put { link, to: EditTarget { path, .. }, .. } | Self::Restore { link, path } => {
+            Self::Put { link, to: EditTarget { path, .. }, .. }
+            | Self::Restore { link, path, .. } => {
                 vec![(path.clone(), Some(link.clone()))]
             }
             Self::Remove(paths) => {

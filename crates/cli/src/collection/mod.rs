@@ -125,13 +125,15 @@ impl Restore {
             bail!("say which version to go back to, as in NAME@3: `log NAME` lists them")
         };
         let restore = async |client: &Client, publisher: &Publisher| {
-            let (link, path) = (client.resolve(&from).await?.link, from.path.clone());
+            let (found, path) = (client.resolve(&from).await?, from.path.clone());
+            let (link, attributes) =
+                (found.link, found.version.and_then(|it| it.attributes().cloned()));
             ensure_same_twin(client, &from, name).await?;
             let current = Reference::new(Root::Name(name.clone(), None), &path);
             let current = client.resolve(&current).await.ok().map(|found| found.link);
             let progress = show_progress("checking");
             publisher.put_back(&client.reader(), &link, current.as_ref(), progress).await?;
-            Ok(CollectionChange::Restore { link, path })
+            Ok(CollectionChange::Restore { link, path, attributes })
         };
         publishing.run(console, name, restore).await
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::abroad::NodesAbroad;
 use crate::console::{program, quoted};
+use crate::gateway::s3_keys::Pair;
 use crate::limits::LimitFlags;
 use crate::secret;
 
@@ -101,9 +102,20 @@ pub struct Roster {
     pub ticket: String,
     pub grant: String,
     pub token: String,
+    /// None until a gateway has been started.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub s3: Option<S3>,
     pub gateways: Vec<Gateway>,
     pub nodes: Vec<NodeProcess>,
     pub settings: Settings,
+}
+
+/// The first gateway's S3. The others take the same keys.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct S3 {
+    pub url: String,
+    #[serde(flatten)]
+    pub keys: Pair,
 }
 
 /// What the last `dev` asked for.

@@ -207,6 +207,15 @@ impl Supervisor {
             let bind = |port| gateway::listen((Ipv4Addr::LOCALHOST, port).into());
             let listener = bind(usual).or_else(|_| bind(0)).context("there is no free port")?;
             let url = format!("http://{}", listener.local_addr()?);
+            if index == 0 {
+                let keys = self
+                    .roster
+                    .s3
+                    .take()
+                    .map_or_else(gateway::s3_keys::Pair::new, |s3| Ok(s3.keys))?;
+                self.roster.s3 = Some(super::roster::S3 { url: url.clone(), keys });
+                self.save()?;
+            }
 
             let (dir, log) = (self.home.gateway(index), self.home.log(&format!("gateway-{index}")));
             let mut command = process::command(&self.program, &log)?;
@@ -215,7 +224,7 @@ impl Supervisor {
             command.args(collection.map(|name| format!("--collection={name}")));
             command.args(["--title", super::sample::TITLE]);
             command.arg("--map-dir").arg(&dir);
-            for word in ["--ticket", "--grant", "--token"] {
+            for word in ["--ticket", "--grant", "--token", "--s3"] {
                 command.arg(word).arg(self.home.roster());
             }
             let process = process::start(&mut command, dir, log)?;

@@ -155,6 +155,7 @@ impl Up {
             ticket: steward.ticket.to_string(),
             grant: steward.grant(Some(sample::NAME.parse()?), Some("dev".into()))?.to_string(),
             token: Hash(secret::entropy()?).to_string(),
+            s3: None,
             gateways: Vec::new(),
             nodes: Vec::new(),
             settings,

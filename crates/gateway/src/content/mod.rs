@@ -11,6 +11,7 @@ mod listing;
 pub(crate) mod media;
 mod mirrors;
 mod misses;
+mod plain;
 mod popularity;
 mod range;
 
@@ -41,10 +42,12 @@ pub(crate) use self::fairness::LEAST_GREEDY;
 use self::listing::{Listing, ListingFormat};
 use self::media::{Labels, SNIFF_BYTES};
 use self::misses::Misses;
+pub(crate) use self::plain::stream;
 use self::popularity::Popularity;
 use crate::deny::Admitted;
 use crate::gzip::{self, Gzip};
 use crate::html;
+use crate::metrics::Metrics;
 use crate::names::Start;
 use crate::place::Location;
 use crate::problem::Problem;
@@ -322,17 +325,20 @@ impl Content {
     }
 
     fn body(&self, pieces: impl Paced) -> Body {
-        let metrics = &self.shared.metrics;
-        let (served, cut) = (metrics.served_bytes.clone(), metrics.cut_short.clone());
-        let pieces = pieces.map_ok(move |(bytes, _)| {
-            served.inc_by(bytes.len() as u64);
-            bytes
-        });
-        Body::from_stream(pieces.inspect_err(move |error| {
-            warn!("cutting a response short: {error}");
-            cut.inc();
-        }))
+        counted(&self.shared.metrics, pieces)
     }
+}
+
+fn counted(metrics: &Metrics, pieces: impl Paced) -> Body {
+    let (served, cut) = (metrics.served_bytes.clone(), metrics.cut_short.clone());
+    let pieces = pieces.map_ok(move |(bytes, _)| {
+        served.inc_by(bytes.len() as u64);
+        bytes
+    });
+    Body::from_stream(pieces.inspect_err(move |error| {
+        warn!("cutting a response short: {error}");
+        cut.inc();
+    }))
 }
 
 /// Sends a reader who has asked for the newest version to one by its number, for now.

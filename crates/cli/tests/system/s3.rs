@@ -1,0 +1,81 @@
+//! S3, as aws, rclone and boto3 use it. `s3_calls.py` has boto3's part.
+
+use anyhow::Result;
+use sectionstore_lab::Network;
+
+use crate::BINARY;
+use crate::shell::Shell;
+
+const CALLS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system/s3_calls.py");
+
+/// Runs `lines` with the programs of `.ci/run` pointed at the network's first gateway, and `$DEV` as its folder.
+fn script(network: &Network, shell: &Shell, lines: &str) -> Result<String> {
+    let dev: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(network.dir().join("dev.json"))?)?;
+    let [url, access, secret] = ["url", "access_key", "secret_key"].map(|field| &dev["s3"][field]);
+    shell.script(&format!(
+        "PATH=$(dirname \"$(command -v bagit.py)\"):$PATH
+         export DEV='{}' LANG=C.UTF-8 AWS_EC2_METADATA_DISABLED=true AWS_DEFAULT_REGION=us-east-1
+         export AWS_ENDPOINT_URL={url} AWS_ACCESS_KEY_ID={access} AWS_SECRET_ACCESS_KEY={secret}
+         export RCLONE_S3_ENDPOINT={url} RCLONE_S3_ACCESS_KEY_ID={access} RCLONE_S3_SECRET_ACCESS_KEY={secret}
+         export RCLONE_S3_PROVIDER=Other
+         {lines}",
+        network.dir().display()
+    ))
+}
+
+/// Runs these functions of `s3_calls.py`.
+fn boto3(functions: &str) -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 2")?;
+    let said = script(&network, &Shell::of(&network), &format!("python3 '{CALLS}' {functions}"))?;
+    assert_eq!(said, format!("passed: {functions}"));
+    Ok(())
+}
+
+#[test]
+fn aws_and_rclone_sync_check_move_and_delete_and_the_link_is_that_of_put() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 2")?;
+    let (shell, other) = (Shell::of(&network), &network.dev()?.gateways[1].url);
+    let run = |lines: &str| script(&network, &shell, lines);
+    run("mkdir -p 'box/Öl & <b>50% +1' box/a; touch box/empty
+         for name in a.txt a-b a/1 a/2 'Öl & <b>50% +1/x y'; do echo \"$name\" > \"box/$name\"; done
+         head -c 5000000 /dev/urandom > box/a/scan.tiff
+         aws s3 sync box s3://sample --delete")?;
+    assert_eq!(run("aws s3 sync box s3://sample --delete")?, "");
+    let link = shell.run("put box")?;
+    let log = shell.run("log sample")?;
+    assert!(log.lines().next().unwrap().contains(&link), "{link} is not the newest of {log}");
+    let checked = run(&format!("rclone check box :s3:sample --s3-endpoint {other} 2>&1"))?;
+    assert!(
+        checked.contains(" 7 matching files") && !checked.contains("could not be checked"),
+        "{checked}"
+    );
+
+    run("head -c 9000000 /dev/urandom > film
+         aws s3 cp film s3://sample/film; aws s3 mv s3://sample/film s3://sample/films/1
+         aws s3 cp s3://sample/films/1 back; cmp film back
+         curl -fsS \"$(aws s3 presign s3://sample/films/1)\" | cmp film
+         cp film box; rclone sync box :s3:sample/by-rclone --s3-upload-cutoff 6M
+         rclone moveto :s3:sample/by-rclone/a.txt :s3:sample/by-rclone/b.txt; mv box/a.txt box/b.txt
+         sectionstore get sample/by-rclone -o copy; diff -r box copy >&2")?;
+    let again = run("rclone sync box :s3:sample/by-rclone -v 2>&1")?;
+    assert!(again.contains("nothing to transfer") && !again.contains("Updated"), "{again}");
+    run("rclone delete :s3:sample/by-rclone; aws s3 rm --recursive s3://sample")?;
+    assert_eq!(shell.run("ls sample")?, "");
+    Ok(())
+}
+
+#[test]
+fn archivematicas_calls_keep_a_valid_bag_and_objects_are_as_s3_has_them() -> Result<()> {
+    boto3("archivematica objects listings refusals")
+}
+
+#[test]
+fn two_gateways_and_put_share_a_bucket_and_an_upload_outlasts_a_restart() -> Result<()> {
+    boto3("races beside_put restart")
+}
+
+#[test]
+fn takedowns_hold_through_s3_and_rescue_takes_attributes_for_no_record() -> Result<()> {
+    boto3("attributes takedowns")
+}

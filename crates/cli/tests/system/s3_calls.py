@@ -1,0 +1,261 @@
+"""boto3's part of s3.rs. Each argument names a function, which is run against the network in $DEV."""
+
+import base64
+import hashlib
+import json
+import os
+import subprocess
+import sys
+import time
+import zlib
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import boto3  # type: ignore[import-untyped]
+from botocore import UNSIGNED  # type: ignore[import-untyped]
+from botocore.config import Config  # type: ignore[import-untyped]
+from botocore.exceptions import ClientError  # type: ignore[import-untyped]
+
+MIB = 1 << 20
+DEV = json.loads((Path(os.environ["DEV"]) / "dev.json").read_text())
+URLS = [gateway["url"] for gateway in DEV["gateways"]]
+
+
+def client(url: str, signature: object = "s3v4", **keys: str) -> Any:
+    config = Config(signature_version=signature, max_pool_connections=40)
+    return boto3.client("s3", endpoint_url=url, config=config, **keys)
+
+
+ONE, TWO = (client(url) for url in URLS)
+
+
+def at(key: str) -> dict[str, str]:
+    return {"Bucket": "sample", "Key": key}
+
+
+def shell(line: str) -> str:
+    return subprocess.check_output(["bash", "-euc", line], text=True).strip()
+
+
+def outcome(call: Callable[..., Any], **arguments: object) -> str:
+    try:
+        call(**arguments)
+    except ClientError as error:
+        return f"{error.response['ResponseMetadata']['HTTPStatusCode']} {error.response['Error']['Code']}"
+    return "ok"
+
+
+def same(found: object, expected: object) -> None:
+    assert found == expected, f"{found!r:.500} is not {expected!r:.500}"
+
+
+def until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 300
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.2)
+
+
+def read(key: str, **more: str) -> bytes:
+    return bytes(TWO.get_object(**at(key), **more)["Body"].read())
+
+
+def etag(body: bytes) -> str:
+    return f'"{hashlib.md5(body).hexdigest()}"'
+
+
+def listed(prefix: str, delimiter: str = "", size: int = 1000, call: str = "list_objects_v2", s3: Any = TWO) -> list[str]:
+    keys: list[str] = []
+    pages = s3.get_paginator(call)
+    for page in pages.paginate(Bucket="sample", Prefix=prefix, Delimiter=delimiter, PaginationConfig={"PageSize": size}):
+        groups = [group["Prefix"] for group in page.get("CommonPrefixes", [])]
+        keys += sorted([row["Key"] for row in page.get("Contents", [])] + groups)
+    return keys
+
+
+@contextmanager
+def gateway(*flags: str) -> Iterator[str]:
+    """A further gateway, which is killed at the end."""
+    command = ["sectionstore", "gateway", "--listen", "127.0.0.1:0", "--map-dir", "own", *flags]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout
+            url = process.stdout.readline().strip()
+            assert url
+            until(lambda: shell(f"curl -so /dev/null -w '%{{http_code}}' {url}/readyz") == "200")
+            yield url
+        finally:
+            process.kill()
+
+
+def archivematica() -> None:
+    shell("mkdir -p bag/sub; head -c 9000000 /dev/urandom > bag/scan; echo a > bag/sub/é; bagit.py --quiet bag")
+    ONE.get_bucket_location(Bucket="sample")
+    ONE.create_bucket(Bucket="sample")
+    writing, reading = (boto3.resource("s3", endpoint_url=url).Bucket("sample") for url in URLS)
+    for path in filter(Path.is_file, Path("bag").rglob("*")):
+        with path.open("rb") as file:
+            writing.upload_fileobj(file, f"aips/{path}")
+    for summary in reading.objects.filter(Prefix="aips/bag"):
+        Path(summary.key).parent.mkdir(parents=True, exist_ok=True)
+        reading.download_file(summary.key, summary.key)
+        summary.delete()
+    shell("bagit.py --quiet --validate aips/bag; diff -r bag aips/bag")
+    same(listed("aips", "/"), [])
+
+
+def objects() -> None:
+    body, key = b"0123456789", at("objects/a")
+    kept = {"ContentType": "text/x-deed", "Metadata": {"mtime": "1.5"}, "CacheControl": "no-cache"}
+    same(ONE.put_object(**key, Body=body, ChecksumAlgorithm="SHA256", **kept)["ETag"], etag(body))
+    same(shell(f"curl -fsSL {URLS[0]}/c/sample/objects/a"), body.decode())
+    ONE.copy_object(**at("objects/b"), CopySource=key)
+    head = TWO.head_object(**at("objects/b"), ChecksumMode="ENABLED")
+    same(({name: head[name] for name in kept}, head["ETag"]), (kept, etag(body)))
+    same(base64.b64decode(head["ChecksumSHA256"]), hashlib.sha256(body).digest())
+    same([read("objects/a", Range=f"bytes={part}") for part in ["2-3", "-2", "9-99"]], [b"23", b"89", b"9"])
+    same(TWO.get_object(**key, ResponseContentType="a/b")["ContentType"], "a/b")
+    same(outcome(TWO.get_object, **key, Range="bytes=10-"), "416 InvalidRange")
+    same(outcome(TWO.get_object, **key, IfMatch=etag(b"")), "412 PreconditionFailed")
+    same(outcome(TWO.get_object, **key, IfNoneMatch=etag(body)), "304 304")
+    same(outcome(TWO.get_object, **key, IfModifiedSince=head["LastModified"]), "304 304")
+    same(outcome(TWO.put_object, **key, IfMatch=etag(b"")), "412 PreconditionFailed")
+    same(outcome(TWO.get_object, **at("objects")), "404 NoSuchKey")
+    url = ONE.generate_presigned_url("put_object", Params=key)
+    assert "AccessDenied" in shell(f"curl -s -X PUT -H 'x-amz-copy-source: sample/objects/b' '{url}'")
+    shell(f"echo new > new; curl -fsS -T new '{url}'")
+    same((read("objects/a"), TWO.head_object(**key)["Metadata"]), (b"new\n", {}))
+
+    # Over HTTPS, boto3 sends the checksum in a trailer.
+    def in_trailer(params: dict[str, Any], **_: object) -> None:
+        params["context"]["checksum"]["request_algorithm"]["in"] = "trailer"
+
+    trailing = client(URLS[0])
+    trailing.meta.events.register("before-call.s3.PutObject", in_trailer)
+    trailing.put_object(**key, Body=body)
+    same((read("objects/a"), TWO.head_object(**key).get("ContentEncoding")), (body, None))
+
+
+def listings() -> None:
+    names = ["a/b/c", "a/b.d/e", "a/b.txt", "a-1", "a.b/", "a.b/c", "a0", "a b/x", "b-1-2", "b-2/3", "e/", "é+%"]
+    keys = sorted(f"l/{name}" for name in names)
+    list(ThreadPoolExecutor(16).map(lambda key: ONE.put_object(**at(key)), keys))
+    for prefix in ["l", "l/", "l/a", "l/a/b", "l/a.b/", "l//", "l/z"]:
+        for cut in ["", "/", "-"]:
+            rests = [key.removeprefix(prefix) for key in keys if key.startswith(prefix)]
+            expected = sorted({prefix + ("".join(rest.partition(cut)[:2]) if cut else rest) for rest in rests})
+            for size, call in [(1, "list_objects"), (2, "list_objects_v2"), (1000, "list_objects_v2")]:
+                same((prefix, cut, listed(prefix, cut, size, call)), (prefix, cut, expected))
+    ONE.delete_objects(Bucket="sample", Delete={"Objects": [{"Key": key} for key in keys if key != "l/a.b/"]})
+    same(listed("l/"), ["l/a.b/"])
+
+
+def refusals() -> None:
+    ONE.put_object(**at("r/é"), Body=b"kept")
+    for key in ["r//a", "/r", "r/../a", "r/" + "x" * 256, "r/é/a", "r", "r/b/", "r/e\u0301"]:
+        same((key, outcome(ONE.put_object, **at(key), Body=b"x")), (key, "400 InvalidArgument"))
+    write = {**at("r/é"), "Body": b"lost"}
+    once = boto3.client("s3", endpoint_url=URLS[0], config=Config(retries={"total_max_attempts": 1}))
+    same(outcome(once.put_object, **write, ContentMD5="A" * 22 + "=="), "400 BadDigest")
+    same(outcome(once.put_object, **write, ChecksumCRC32="AAAAAA=="), "400 BadDigest")
+    same(outcome(ONE.put_object, **write, ServerSideEncryption="AES256"), "501 NotImplemented")
+    same(outcome(client(URLS[0], UNSIGNED).put_object, **write), "403 AccessDenied")
+    wrong = client(URLS[0], aws_access_key_id=DEV["s3"]["access_key"], aws_secret_access_key="wrong")
+    same(outcome(wrong.put_object, **write), "403 SignatureDoesNotMatch")
+    same(outcome(ONE.create_bucket, Bucket="other"), "403 AccessDenied")
+    same(outcome(ONE.get_bucket_location, Bucket="other"), "404 NoSuchBucket")
+    same(outcome(ONE.get_bucket_policy, Bucket="sample"), "501 NotImplemented")
+    same((listed("r/"), read("r/é")), (["r/é"], b"kept"))
+
+
+def races() -> None:
+    def write(number: int) -> str:
+        s3, body = [ONE, TWO][number % 2], str(number).encode()
+        s3.put_object(**at(f"race/{number:02}"), Body=body)
+        return outcome(s3.put_object, **at("lock"), Body=body, IfNoneMatch="*")
+
+    outcomes = list(ThreadPoolExecutor(40).map(write, range(40)))
+    same(sorted(outcomes), ["412 PreconditionFailed"] * 39 + ["ok"])
+    same(int(read("lock")), outcomes.index("ok"))
+    same([int(read(key)) for key in listed("race/")], list(range(40)))
+
+
+def beside_put() -> None:
+    for name in "ab":
+        ONE.put_object(**at(f"p/{name}"), Body=b"1884", Metadata={"by": "s3"})
+    version = json.loads(shell("printf 1885 > a; sectionstore put a --into sample/p --no-wait --json"))["version"]
+    changed = TWO.head_object(**at("p/a"))
+    same((read("p/a"), changed["ETag"][-3:], changed["Metadata"]), (b"1885", '-1"', {}))
+    same(TWO.head_object(**at("p/b"))["ETag"], etag(b"1884"))
+    until(lambda: time.time() > changed["LastModified"].timestamp() + 1)
+    ONE.delete_object(**at("p/b"))
+    same(TWO.head_object(**at("p/a"))["LastModified"], changed["LastModified"])
+    shell(f"sectionstore restore sample@{version - 1} --no-wait --yes")
+    same([TWO.head_object(**at(f"p/{name}"))["Metadata"] for name in "ab"], [{"by": "s3"}] * 2)
+
+
+def restart() -> None:
+    made = json.loads(shell("sectionstore s3-keys -o keys --json"))
+    keys = {"aws_access_key_id": made["access_key"], "aws_secret_access_key": made["secret_key"]}
+    # The third part is whole chunks, which the second shifts.
+    bodies = [os.urandom(size) for size in [5 * MIB, 5 * MIB + 1, 5 * MIB, 3]]
+
+    def send(s3: Any, number: int) -> dict[str, object]:
+        return {"PartNumber": number, "ETag": s3.upload_part(**upload, PartNumber=number, Body=bodies[number - 1])["ETag"]}
+
+    with gateway("--s3", "keys") as url:
+        s3 = client(url, **keys)
+        begun = s3.create_multipart_upload(**at("m/film"), ChecksumAlgorithm="CRC32", ChecksumType="FULL_OBJECT")
+        upload = {**at("m/film"), "UploadId": begun["UploadId"]}
+        parts = [send(s3, number) for number in [3, 2, 1]][::-1]
+    with gateway("--s3", "keys") as url:
+        s3, whole = client(url, **keys), b"".join(bodies)
+        same([it["UploadId"] for it in s3.list_multipart_uploads(Bucket="sample")["Uploads"]], [upload["UploadId"]])
+        same([part["ETag"] for part in s3.list_parts(**upload)["Parts"]], [etag(body) for body in bodies[:3]])
+        upload["MultipartUpload"] = {"Parts": [*parts, send(s3, 4)]}
+        crc = base64.b64encode(zlib.crc32(whole).to_bytes(4, "big")).decode()
+        tag = etag(b"".join(hashlib.md5(body).digest() for body in bodies))[:-1] + '-4"'
+        same([s3.complete_multipart_upload(**upload, ChecksumCRC32=crc)["ETag"] for _ in range(2)], [tag] * 2)
+    same(read("m/film"), whole)
+    Path("film").write_bytes(whole)
+    assert shell("sectionstore put film") in shell("sectionstore ls sample/m --json")
+
+
+def attributes() -> None:
+    before = shell("sectionstore rescue $DEV/nodes/* -o before >&2; ls before")
+    ONE.put_object(**at("only"), Body=b"only", Metadata={"long": "x" * 7000})
+    same(shell("sectionstore rescue $DEV/nodes/* -o rescued >&2; ls rescued"), before)
+    same(Path("rescued/sample/only").read_bytes(), b"only")
+
+
+def takedowns() -> None:
+    bodies = {name: os.urandom(1000) for name in ["t/withdrawn/a", "t/denied/a", "t/kept"]}
+    for name, body in bodies.items():
+        ONE.put_object(**at(name), Body=body)
+
+    def holds(s3: Any, folder: str) -> None:
+        key, refused = f"{folder}/a", "451 AccessDenied"
+        until(lambda: outcome(s3.get_object, **at(key)) == refused)
+        until(lambda: outcome(s3.head_object, **at("t/kept")) == "ok")
+        same(outcome(s3.copy_object, **at("t/new"), CopySource=at(key)), refused)
+        same(outcome(s3.put_object, **at("t/new"), Body=bodies[key]), refused)
+        same(outcome(s3.put_object, **at(f"{folder}/b")), refused)
+        part = {**at("t/new"), "UploadId": s3.create_multipart_upload(**at("t/new"))["UploadId"], "PartNumber": 1}
+        same(outcome(s3.upload_part_copy, **part, CopySource=at(key)), refused)
+        assert key not in listed("t/", s3=s3)
+        same(s3.head_object(**at("t/kept"))["ETag"], etag(bodies["t/kept"]))
+
+    shell("sectionstore steward withdraw sample/t/withdrawn --yes --dir $DEV/steward")
+    holds(ONE, "t/withdrawn")
+    Path("denied").write_text("sample/t/denied\n")
+    with gateway("--s3", f"{os.environ['DEV']}/dev.json", "--deny-list", "denied", "--collection", "sample") as url:
+        holds(client(url), "t/denied")
+        same(listed("t/", s3=client(url)), ["t/kept"])
+
+
+for function in sys.argv[1:]:
+    globals()[function]()
+print("passed:", *sys.argv[1:])

@@ -1,0 +1,209 @@
+//! Gathering a name's waiting writes into one version.
+//!
+//! Each write is judged against the version that the new one follows, and the section decides only one
+//! successor of that. So a condition holds between gateways too. The loser of a race judges all its writes
+//! again. No write is answered before its version is decided, not even with a refusal, as that may rest on
+//! another write of the same version.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use sectionstore_client::{Attributes, Client, Edit, Error, Grant, Name, Publisher, Reader};
+use sectionstore_protocol::client::PublishError;
+use sectionstore_protocol::history::Invalid;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::warn;
+
+use super::change::{Change, Draft, unless_withdrawn};
+use super::refusal::{Answer, Refusal, refuse};
+use crate::shared::Shared;
+
+/// Of one version. Each leaves up to about 100 KiB of pages in the edit, until that is saved.
+const MOST_CHANGES: usize = 256;
+/// AWS's programs give up on a request after a minute.
+const PATIENCE: Duration = Duration::from_secs(50);
+/// The writers that have just been answered get so long to come back: each after the last, and all together.
+/// At one version a second, two groups that take turns would have half the speed.
+const LINGER: (Duration, Duration) = (Duration::from_millis(150), Duration::from_millis(750));
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// After so many versions a gateway leaves a gap. The winner of a race never hears of it, and could
+/// otherwise keep a slower gateway out for as long as it has writes.
+const TURN: u32 = 16;
+const LONGEST_GAP: Duration = Duration::from_secs(3);
+const ADMITTED_AT_ONCE: usize = 32;
+
+/// Writes to one name with one grant.
+pub(super) struct Writer {
+    pub publisher: Publisher,
+    queue: mpsc::Sender<Job>,
+    _task: AbortOnDropHandle<()>,
+}
+
+struct Job {
+    change: Change,
+    reply: oneshot::Sender<Answer<()>>,
+}
+
+struct Committer {
+    shared: Shared,
+    client: Client,
+    reader: Reader,
+    name: Name,
+    grant: Grant,
+    publisher: Publisher,
+}
+
+impl Writer {
+    pub fn start(
+        shared: &Shared,
+        client: &Client,
+        reader: &Reader,
+        grant: Grant,
+    ) -> Result<(Name, Self), Error> {
+        let name = grant.name().ok_or(Error::NamelessGrant)?.clone();
+        let publisher = client.publisher(grant.clone())?.with_patience(PATIENCE, |_| {});
+        let committer = Committer {
+            shared: shared.clone(),
+            client: client.clone(),
+            reader: reader.clone(),
+            name: name.clone(),
+            grant,
+            publisher: publisher.clone(),
+        };
+        let (queue, jobs) = mpsc::channel(MOST_CHANGES);
+        let _task = AbortOnDropHandle::new(tokio::spawn(committer.run(jobs)));
+        Ok((name, Self { publisher, queue, _task }))
+    }
+
+    /// Succeeds once a version with `change` is decided.
+    pub async fn commit(&self, change: Change) -> Answer<()> {
+        let (reply, answer) = oneshot::channel();
+        let wait = async {
+            self.queue.send(Job { change, reply }).await.ok()?;
+            answer.await.ok()
+        };
+        timeout(PATIENCE, wait).await.ok().flatten().unwrap_or_else(|| {
+            Err(refuse!(
+                ServiceUnavailable,
+                "the write is not decided yet, though it may still be: try again"
+            ))
+        })
+    }
+}
+
+impl Committer {
+    async fn run(self, mut queue: mpsc::Receiver<Job>) {
+        let (mut expected, mut versions) = (0, 0);
+        loop {
+            let (mut jobs, answered) = (Vec::new(), Instant::now());
+            let lingers_until = || (Instant::now() + LINGER.0).min(answered + LINGER.1);
+            if queue.recv_many(&mut jobs, MOST_CHANGES).await == 0 {
+                return;
+            }
+            while jobs.len() < MOST_CHANGES.min(expected)
+                && let Ok(Some(job)) = timeout_at(lingers_until(), queue.recv()).await
+            {
+                jobs.push(job);
+            }
+            let (began, taken) = (Instant::now(), jobs.len());
+            self.settle(jobs).await;
+            expected = taken + queue.len();
+            versions = (versions + 1) % TURN;
+            if versions == 0 {
+                sleep(LONGEST_GAP.min(2 * began.elapsed())).await;
+            }
+        }
+    }
+
+    /// Answers each of `jobs`, unless it has stopped waiting.
+    async fn settle(&self, jobs: Vec<Job>) {
+        let mut batches = vec![jobs];
+        while let Some(mut jobs) = batches.pop() {
+            jobs.retain(|job| !job.reply.is_closed());
+            if jobs.is_empty() {
+                continue;
+            }
+            let answers = match self.attempt(&jobs).await {
+                Ok(Some(answers)) => answers,
+                Ok(None) => {
+                    batches.push(jobs);
+                    continue;
+                }
+                Err(cause) if cause.may_pass() => {
+                    warn!("S3's writes to {} have to wait: {cause}", self.name);
+                    sleep(RETRY_AFTER).await;
+                    batches.push(jobs);
+                    continue;
+                }
+                // One of them makes a page that is taken down, and must not fail the others.
+                Err(cause) if cause.is_takedown() && jobs.len() > 1 => {
+                    batches.push(jobs.split_off(jobs.len() / 2));
+                    batches.push(jobs);
+                    continue;
+                }
+                Err(cause) => vec![Err(cause); jobs.len()],
+            };
+            // Whoever has stopped waiting needs no answer.
+            jobs.into_iter().zip(answers).for_each(|(job, answer)| drop(job.reply.send(answer)));
+        }
+    }
+
+    /// Gives each job's answer, or none if the version is not decided and all must be done again.
+    async fn attempt(&self, jobs: &[Job]) -> Result<Option<Vec<Answer<()>>>, Refusal> {
+        let Shared { deny, names, .. } = &self.shared;
+        let (base, takedowns) = (names.newest(&self.name).await?, deny.current_takedowns().await?);
+        let (base, reader) = (base.as_ref(), unless_withdrawn(&self.reader, takedowns.clone()));
+        let admitted =
+            jobs.iter().map(|job| job.change.admit(&self.shared, &reader, (&self.name, base)));
+        let admitted = stream::iter(Vec::from_iter(admitted)).buffered(ADMITTED_AT_ONCE);
+        let mut answers: Vec<_> = admitted.collect().await;
+
+        let edit = Edit::new(&reader, base.map(|version| version.link()));
+        let (mut draft, mut is_changed) =
+            (Draft { edit, attributes: Attributes::of(&reader, base) }, false);
+        for (Job { change, .. }, answer) in jobs.iter().zip(&mut answers) {
+            if answer.is_err() {
+                continue;
+            }
+            match change.judge(&draft).await {
+                Ok(old) => {
+                    is_changed |= old.is_some() || change.object.is_some();
+                    change.apply(&mut draft, old).await?;
+                }
+                Err(refusal) => *answer = Err(refusal),
+            }
+            tokio::task::yield_now().await;
+        }
+        if !is_changed {
+            return Ok(Some(answers));
+        }
+        draft.attributes.attach_to(&mut draft.edit).await?;
+        let publisher = self.publisher.clone().refusing(takedowns.clone());
+        let saved = self.client.save_version((&self.grant, &publisher), base, &draft.edit).await?;
+        // Saving can take long enough for a withdrawal and a purge.
+        if deny.current_takedowns().await? != takedowns {
+            return Ok(None);
+        }
+        while jobs.iter().any(|job| !job.reply.is_closed()) {
+            match self.client.decide(saved.clone()).await {
+                Ok(version) => {
+                    names.note_decided(version).await;
+                    return Ok(Some(answers));
+                }
+                Err(
+                    Error::Overtaken { .. }
+                    | Error::NotPublished(PublishError::Refused(Invalid::NotNext)),
+                ) => break,
+                Err(cause @ Error::NotPublished(PublishError::Refused(_))) => {
+                    return Err(cause.into());
+                }
+                // It may have been decided. Judged again, a write would then fail on its own condition.
+                Err(cause) => warn!("S3's writes to {} have to wait: {cause}", self.name),
+            }
+            sleep(RETRY_AFTER).await;
+        }
+        Ok(None)
+    }
+}

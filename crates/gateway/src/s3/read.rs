@@ -1,0 +1,176 @@
+//! `GetObject` and `HeadObject`.
+
+use std::time::{Duration, SystemTime};
+
+use axum::body::Body;
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
+use s3s::dto::{GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, Range};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result};
+use sectionstore_client::Link;
+use sectionstore_protocol::io::Source;
+
+use super::Store;
+use super::checksum::Checksum;
+use super::object::{self, Record, timestamp};
+use super::refusal::{Answer, Refusal, refuse};
+use crate::content::{self, media};
+use crate::deny::Admitted;
+
+/// The four conditions of a read, whose headers' names begin with `prefix`.
+pub(super) struct Conditions<'a> {
+    pub headers: &'a HeaderMap,
+    pub prefix: &'a str,
+}
+
+impl Conditions<'_> {
+    /// Fails unless the object is the one that is demanded. False if the asker has it already.
+    pub fn is_news(&self, record: &Record) -> Answer<bool> {
+        let text = |name| {
+            let value = self.headers.get(format!("{}if-{name}", self.prefix));
+            value.map(|value| value.to_str().unwrap_or_default())
+        };
+        let is_own = |tag: &str| {
+            ["*", &record.etag].contains(&tag.trim().trim_start_matches("W/").trim_matches('"'))
+        };
+        let matches = |name| text(name).map(|list| list.split(',').any(is_own));
+        let is_older = |name| {
+            let date = httpdate::parse_http_date(text(name)?).ok()?;
+            Some(
+                Duration::from_secs(record.time)
+                    <= date.duration_since(SystemTime::UNIX_EPOCH).ok()?,
+            )
+        };
+        if matches("match").or(is_older("unmodified-since")) == Some(false) {
+            return Err(refuse!(
+                PreconditionFailed,
+                "the object is not as the request's condition demands"
+            ));
+        }
+        Ok(matches("none-match").or(is_older("modified-since")) != Some(true))
+    }
+}
+
+/// To S3's programs, a bucket has no versions.
+pub(super) fn only_newest(version: Option<&str>) -> Answer<()> {
+    match version {
+        None | Some("null") => Ok(()),
+        Some(_) => {
+            Err(refuse!(InvalidArgument, "earlier versions are at /c/NAME@NUMBER, and not in S3"))
+        }
+    }
+}
+
+/// What both kinds of request have found.
+struct Found {
+    admitted: Admitted,
+    record: Record,
+    range: std::ops::Range<u64>,
+    content_range: Option<String>,
+    headers: HeaderMap,
+}
+
+impl Store {
+    async fn find(
+        &self,
+        (bucket, key): (&str, &str),
+        (asked, part): (Option<Range>, Option<i32>),
+        request: &HeaderMap,
+    ) -> S3Result<Found> {
+        let _lease = self.shared.budget.lease(0).await.map_err(Refusal::from)?;
+        let (admitted, record) = self.snapshot(bucket).await?.object(key).await?;
+        if part.is_some_and(|part| part != 1) {
+            return Err(
+                refuse!(InvalidPart, "a finished object is one part: ask for a range").into()
+            );
+        }
+        let mut headers = HeaderMap::new();
+        if !(Conditions { headers: request, prefix: "" }).is_news(&record)? {
+            headers.extend(
+                HeaderValue::try_from(format!("\"{}\"", record.etag)).map(|it| (header::ETAG, it)),
+            );
+            let mut unchanged = S3Error::new(S3ErrorCode::NotModified);
+            unchanged.set_headers(headers);
+            return Err(unchanged);
+        }
+        let bytes = object::length(&admitted.link);
+        let range = asked.map(|asked| {
+            let range = asked.check(bytes).ok().filter(|range| !range.is_empty());
+            range.ok_or_else(|| refuse!(InvalidRange, "the object has only {bytes} bytes"))
+        });
+        let range = range.transpose()?;
+        let content_range =
+            range.as_ref().map(|it| format!("bytes {}-{}/{bytes}", it.start, it.end - 1));
+        let mime = media::by_name(key).unwrap_or("application/octet-stream");
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(mime));
+        headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+        // Any publisher can write a record, and must not get to set just any header.
+        for (name, value) in &record.headers {
+            if let (Ok(name), Ok(value)) =
+                (HeaderName::try_from(name), HeaderValue::from_bytes(value))
+                && object::is_kept(&name)
+            {
+                headers.insert(name, value);
+            }
+        }
+        if range.is_none() && request.contains_key("x-amz-checksum-mode") {
+            headers.extend(Checksum::headers(record.checksum.as_ref()));
+        }
+        let range = range.unwrap_or(0..bytes);
+        if let Link::File(file) = &admitted.link {
+            admitted.check_around(file, range.start).await.map_err(Refusal::from)?;
+        }
+        Ok(Found { admitted, record, range, content_range, headers })
+    }
+
+    pub(super) async fn get(
+        &self,
+        request: S3Request<GetObjectInput>,
+    ) -> S3Result<S3Response<GetObjectOutput>> {
+        let GetObjectInput { bucket, key, range, part_number, version_id, .. } = &request.input;
+        only_newest(version_id.as_deref())?;
+        let Found { admitted, record, range, content_range, mut headers } =
+            self.find((bucket, key), (*range, *part_number), &request.headers).await?;
+        // `s3s` sets these as the query demands.
+        let query = request.uri.query().unwrap_or_default().split('&');
+        for (name, _) in query.filter_map(|pair| pair.strip_prefix("response-")?.split_once('=')) {
+            headers.remove(name);
+        }
+        let source = request.extensions.get().copied().unwrap_or(Source::of(None));
+        let body = match &admitted.link {
+            Link::File(file) => {
+                let body =
+                    content::stream(&self.shared, &admitted.reader, source, file, range.clone());
+                body.await.map_err(Refusal::from)?
+            }
+            Link::Folder(_) => Body::empty(),
+        };
+        let output = GetObjectOutput {
+            body: Some(s3s::Body::http_body_unsync(body).into()),
+            content_length: (range.end - range.start).try_into().ok(),
+            content_range,
+            e_tag: record.e_tag(),
+            last_modified: timestamp(record.time),
+            ..Default::default()
+        };
+        Ok(S3Response::with_headers(output, headers))
+    }
+
+    pub(super) async fn head(
+        &self,
+        request: S3Request<HeadObjectInput>,
+    ) -> S3Result<S3Response<HeadObjectOutput>> {
+        let HeadObjectInput { bucket, key, range, part_number, version_id, .. } = &request.input;
+        only_newest(version_id.as_deref())?;
+        let Found { record, range, content_range, headers, .. } =
+            self.find((bucket, key), (*range, *part_number), &request.headers).await?;
+        let status = content_range.is_some().then_some(StatusCode::PARTIAL_CONTENT);
+        let output = HeadObjectOutput {
+            content_length: (range.end - range.start).try_into().ok(),
+            content_range,
+            e_tag: record.e_tag(),
+            last_modified: timestamp(record.time),
+            ..Default::default()
+        };
+        Ok(S3Response { status, ..S3Response::with_headers(output, headers) })
+    }
+}

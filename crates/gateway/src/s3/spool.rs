@@ -1,0 +1,165 @@
+//! Multipart uploads on the gateway's disk, where they outlast a restart.
+//!
+//! `BUCKET/ID/` has the file `upload`, and one for each part by its number. A file is any bytes that wait there,
+//! a value, and the value's length. It is synced and then renamed, so it is whole or not there.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use sectionstore_client::Name;
+use sectionstore_os as os;
+use sectionstore_protocol::{Address, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use super::checksum::Algorithm;
+use super::intake::Summary;
+use super::object::Headers;
+
+const UPLOAD_FILE: &str = "upload";
+/// An upload that has had no part for so long is deleted, when another begins in its bucket.
+const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 86_400);
+/// What parts leave free on the disk.
+const SPARE_BYTES: u64 = 256 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Upload {
+    pub key: String,
+    pub time: u64,
+    pub headers: Headers,
+    pub algorithm: Option<Algorithm>,
+    /// Whether the checksum is to be that of the whole, and not of the parts' checksums.
+    pub sums_whole: bool,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Part {
+    pub summary: Summary,
+    pub time: u64,
+    /// Its chunks, which are saved. Without any, its bytes are in its file.
+    pub chunks: Vec<Address>,
+}
+
+/// One upload's folder.
+#[derive(Clone)]
+pub(super) struct Folder(PathBuf);
+
+/// Runs disk work off the runtime's threads.
+pub(super) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}
+
+impl Folder {
+    /// Gives the new upload's id. Ids rise with time.
+    pub fn create(spool: &Path, bucket: &Name, upload: &Upload) -> io::Result<String> {
+        let id = format!("{:016x}{:016x}", upload.time, fastrand::u64(..));
+        let folder = Self::at(spool, bucket, &id)?;
+        os::create_private_dir(&folder.0)?;
+        folder.keep(folder.draft(0)?, UPLOAD_FILE, upload)?;
+        os::sync_parent(&folder.0)?;
+        for other in fs::read_dir(spool.join(bucket.as_str()))?.flatten() {
+            let changed = other.metadata().and_then(|it| it.modified());
+            if changed.is_ok_and(|at| at.elapsed().is_ok_and(|age| age > ABANDONED_AFTER)) {
+                Self(other.path()).discard();
+            }
+        }
+        Ok(id)
+    }
+
+    pub fn at(spool: &Path, bucket: &Name, id: &str) -> io::Result<Self> {
+        let is_id = id.len() == 32 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
+        Ok(is_id
+            .then(|| Self(spool.join(bucket.as_str()).join(id)))
+            .ok_or(io::ErrorKind::NotFound)?)
+    }
+
+    /// A bucket's uploads with their ids, in no order.
+    pub fn all(spool: &Path, bucket: &Name) -> io::Result<Vec<(String, Upload)>> {
+        let mut all = Vec::new();
+        for entry in unless_gone(fs::read_dir(spool.join(bucket.as_str())))?.into_iter().flatten() {
+            let id = entry?.file_name().to_string_lossy().into_owned();
+            let upload = unless_gone(Self::at(spool, bucket, &id).and_then(|it| it.upload()))?;
+            all.extend(upload.map(|upload| (id, upload)));
+        }
+        Ok(all)
+    }
+
+    pub fn upload(&self) -> io::Result<Upload> {
+        Ok(self.read(UPLOAD_FILE)?.0)
+    }
+
+    /// The numbers of its parts, in order.
+    pub fn numbers(&self) -> io::Result<Vec<i32>> {
+        let mut numbers = Vec::new();
+        for entry in fs::read_dir(&self.0)? {
+            numbers.extend(entry?.file_name().to_string_lossy().parse::<i32>());
+        }
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// A part, and its file from the start.
+    pub fn part(&self, number: i32) -> io::Result<Option<(Part, File)>> {
+        unless_gone(self.read(&number.to_string()))
+    }
+
+    /// A file for so many `bytes`, which is deleted unless it is kept.
+    pub fn draft(&self, bytes: u64) -> io::Result<NamedTempFile> {
+        if bytes > 0 && os::space(&self.0)?.free < bytes + SPARE_BYTES {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        NamedTempFile::new_in(&self.0)
+    }
+
+    pub fn keep(
+        &self,
+        mut draft: NamedTempFile,
+        name: &str,
+        value: &impl Serialize,
+    ) -> io::Result<()> {
+        let value = codec::encode(value);
+        draft.seek(SeekFrom::End(0))?;
+        draft.write_all(&[&value[..], &(value.len() as u32).to_le_bytes()].concat())?;
+        draft.as_file().sync_all()?;
+        draft.persist(self.0.join(name))?;
+        os::sync_dir(&self.0)
+    }
+
+    /// Ends the upload.
+    pub fn remove(&self) -> io::Result<()> {
+        unless_gone(fs::remove_file(self.0.join(UPLOAD_FILE)))?;
+        self.discard();
+        Ok(())
+    }
+
+    /// A part that is arriving can make this fail. The folder then goes as an abandoned one.
+    fn discard(&self) {
+        if let Err(cause) = unless_gone(fs::remove_dir_all(&self.0)) {
+            tracing::warn!("cannot delete {}: {cause}", self.0.display());
+        }
+    }
+
+    fn read<T: DeserializeOwned>(&self, name: &str) -> io::Result<(T, File)> {
+        let (mut file, mut length) = (File::open(self.0.join(name))?, [0; 4]);
+        file.seek(SeekFrom::End(-4))?;
+        file.read_exact(&mut length)?;
+        let length = u32::from_le_bytes(length);
+        file.seek(SeekFrom::End(-4 - i64::from(length)))?;
+        let mut value = vec![0; length as usize];
+        file.read_exact(&mut value)?;
+        file.rewind()?;
+        Ok((codec::decode(&value).map_err(|_| io::ErrorKind::InvalidData)?, file))
+    }
+}
+
+fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

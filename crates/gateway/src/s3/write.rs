@@ -1,0 +1,177 @@
+//! Putting, copying and deleting whole objects.
+
+use axum::http::{HeaderMap, HeaderName, header};
+use futures_util::future::join_all;
+use s3s::dto::*;
+use s3s::{S3Request, S3Response};
+
+use super::Store;
+use super::change::Change;
+use super::checksum::{Checksum, fields};
+use super::commit::Writer;
+use super::intake::{self, Claims, WINDOW_CHUNKS};
+use super::object::{self, Key, Record, timestamp};
+use super::read::{Conditions, only_newest};
+use super::refusal::{Answer, refuse};
+use crate::deny::Admitted;
+
+impl Store {
+    pub(super) async fn put(
+        &self,
+        request: S3Request<PutObjectInput>,
+    ) -> Answer<S3Response<PutObjectOutput>> {
+        let claims = Claims::of(&request, None)?;
+        let PutObjectInput { bucket, key, body, if_match, if_none_match, .. } = request.input;
+        let writer = self.writer(request.credentials.as_ref(), &bucket)?;
+        let (key, headers) = (writable(&key, claims.length > 0)?, object::kept(&request.headers)?);
+        let publisher = writer.publisher.clone().refusing(self.shared.deny.takedowns());
+        let publisher = publisher.with_window(WINDOW_CHUNKS * self.chunk_bytes());
+        let mut intake = self.intake(claims, intake::pieces(body)).await?;
+        let link = publisher.put_stream(&mut intake.input).await?;
+        let summary = intake.summary();
+        let record = Record::new(summary.etag(), headers, summary.checksum.clone());
+        let output = PutObjectOutput { e_tag: record.e_tag(), ..Default::default() };
+        writer
+            .commit(Change { key, object: Some((link, record)), if_match, if_none_match })
+            .await?;
+        self.shared.metrics.uploaded_bytes.inc_by(summary.bytes);
+        Ok(S3Response::with_headers(output, Checksum::headers(summary.checksum.as_ref())))
+    }
+
+    /// This moves no bytes: the new key gets the same link.
+    pub(super) async fn copy(
+        &self,
+        request: S3Request<CopyObjectInput>,
+    ) -> Answer<S3Response<CopyObjectOutput>> {
+        let S3Request { input, headers, credentials, .. } = request;
+        let writer = self.writer(credentials.as_ref(), &input.bucket)?;
+        let replaces = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
+            None | Some(MetadataDirective::COPY) => false,
+            Some(MetadataDirective::REPLACE) => true,
+            Some(_) => {
+                return Err(refuse!(InvalidArgument, "a metadata directive is COPY or REPLACE"));
+            }
+        };
+        if !replaces
+            && matches!(&input.copy_source, CopySource::Bucket { bucket, key, .. } if **bucket == input.bucket && **key == input.key)
+        {
+            return Err(refuse!(
+                InvalidRequest,
+                "a copy to the same key must replace the metadata"
+            ));
+        }
+        let (source, mut record) = self.source(&input.copy_source, &headers).await?;
+        let link = match object::length(&source.link) {
+            0 => writer.publisher.join_parts(&[], 0, self.chunk_bytes()).await?,
+            _ => source.link,
+        };
+        (record.upload, record.time) = (None, object::now());
+        if replaces {
+            record.headers = object::kept(&headers)?;
+        }
+        let mut result = CopyObjectResult {
+            e_tag: record.e_tag(),
+            last_modified: timestamp(record.time),
+            ..Default::default()
+        };
+        Checksum::put(record.checksum.as_ref(), fields!(result));
+        let change = Change {
+            key: writable(&input.key, link.bytes() > 0)?,
+            object: Some((link, record)),
+            if_match: condition(&headers, header::IF_MATCH)?,
+            if_none_match: condition(&headers, header::IF_NONE_MATCH)?,
+        };
+        writer.commit(change).await?;
+        Ok(S3Response::new(CopyObjectOutput {
+            copy_object_result: Some(result),
+            ..Default::default()
+        }))
+    }
+
+    /// What a copy is made of, if it is as the request's `headers` demand.
+    pub(super) async fn source(
+        &self,
+        source: &CopySource,
+        headers: &HeaderMap,
+    ) -> Answer<(Admitted, Record)> {
+        let CopySource::Bucket { bucket, key, version_id } = source else {
+            return Err(refuse!(NotImplemented, "a copy's source must be BUCKET/KEY"));
+        };
+        only_newest(version_id.as_deref())?;
+        let (admitted, record) = self.snapshot(bucket).await?.object(key).await?;
+        if !(Conditions { headers, prefix: "x-amz-copy-source-" }).is_news(&record)? {
+            return Err(refuse!(PreconditionFailed, "the copy's source has not changed"));
+        }
+        Ok((admitted, record))
+    }
+
+    pub(super) async fn delete(
+        &self,
+        request: S3Request<DeleteObjectInput>,
+    ) -> Answer<S3Response<DeleteObjectOutput>> {
+        let DeleteObjectInput { bucket, key, if_match, version_id, .. } = request.input;
+        only_newest(version_id.as_deref())?;
+        delete(self.writer(request.credentials.as_ref(), &bucket)?, &key, if_match).await?;
+        Ok(S3Response::new(DeleteObjectOutput::default()))
+    }
+
+    pub(super) async fn delete_many(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> Answer<S3Response<DeleteObjectsOutput>> {
+        let writer = self.writer(request.credentials.as_ref(), &request.input.bucket)?;
+        let Delete { objects, quiet } = request.input.delete;
+        if objects.len() > 1000 {
+            return Err(refuse!(MalformedXML, "one request deletes up to 1,000 keys"));
+        }
+        let answers = join_all(objects.iter().map(|object| async move {
+            only_newest(object.version_id.as_deref())?;
+            if object.size.is_some() || object.last_modified_time.is_some() {
+                return Err(refuse!(NotImplemented, "only an ETag can be a condition"));
+            }
+            let if_match = object.e_tag.clone().filter(|etag| etag.value() != "*");
+            delete(writer, &object.key, if_match.map(ETagCondition::ETag)).await
+        }))
+        .await;
+        let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+        for (ObjectIdentifier { key, version_id, .. }, answer) in objects.into_iter().zip(answers) {
+            match answer {
+                Ok(()) if quiet == Some(true) => {}
+                Ok(()) => {
+                    deleted.push(DeletedObject { key: Some(key), version_id, ..Default::default() })
+                }
+                Err(refusal) => {
+                    let (code, message) =
+                        (Some(refusal.code.as_str().into()), Some(refusal.message));
+                    errors.push(Error { code, key: Some(key), message, version_id });
+                }
+            }
+        }
+        Ok(S3Response::new(DeleteObjectsOutput {
+            deleted: Some(deleted),
+            errors: Some(errors),
+            ..Default::default()
+        }))
+    }
+}
+
+async fn delete(writer: &Writer, key: &str, if_match: Option<ETagCondition>) -> Answer<()> {
+    // A key that cannot be a path is gone already.
+    let Ok(key) = Key::new(key) else { return Ok(()) };
+    writer.commit(Change { key, object: None, if_match, if_none_match: None }).await
+}
+
+pub(super) fn writable(text: &str, has_bytes: bool) -> Answer<Key> {
+    let key = Some(Key::new(text)?).filter(|key| !(key.is_folder && has_bytes));
+    key.ok_or_else(|| {
+        refuse!(
+            InvalidArgument,
+            "the key {text:?} ends in a slash, so it is a folder and can have no bytes"
+        )
+    })
+}
+
+fn condition(headers: &HeaderMap, name: HeaderName) -> Answer<Option<ETagCondition>> {
+    let parsed = headers.get(&name).map(|value| ETagCondition::parse_http_header(value.as_bytes()));
+    parsed.transpose().map_err(|_| refuse!(InvalidArgument, "{name} must be one ETag, or *"))
+}
