@@ -52,6 +52,11 @@ impl Credits {
         }
     }
 
+    /// Whether the holder has missed a question since its last answer.
+    pub fn is_silent(&self, holder: &PublicKey) -> bool {
+        self.holders.get(holder).is_some_and(|credit| credit.is_silent)
+    }
+
     pub fn is_in_reach(&self, now: Time, holder: &PublicKey) -> bool {
         self.was_heard(now, LATELY, holder)
     }
@@ -72,7 +77,8 @@ impl Credits {
 
     /// Whether there is credit for so many bytes, which is then spent.
     pub fn spend(&mut self, now: Time, holder: &PublicKey, bytes: u64) -> bool {
-        let credit = self.holders.get_mut(holder).filter(|c| now < c.expires && bytes < c.bytes);
+        let credit = self.holders.get_mut(holder);
+        let credit = credit.filter(|c| now < c.expires && bytes < c.bytes && !c.is_silent);
         credit.map(|credit| credit.bytes -= bytes).is_some()
     }
 }

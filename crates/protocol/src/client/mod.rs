@@ -9,6 +9,7 @@ mod backlog;
 mod confirm;
 mod credit;
 mod cx;
+mod delegated;
 mod holder;
 mod link;
 mod op;
@@ -32,6 +33,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use cx::{OpInput, Shared};
+pub use delegated::Untrusted;
 use op::{Kind, Op};
 pub use outcome::{OpId, OpOutcome, PublishError, ReadError, Stats, WriteError};
 pub use proof::{BadProof, Confirmed, WriteProof};
@@ -147,7 +149,7 @@ impl Client {
         chunk: Chunk,
         options: WriteOptions,
     ) -> OpId {
-        let write = Write::new(address, self.shared.nonces.draw(), chunk, options);
+        let write = Write::new(address, self.shared.nonces.draw(), Some(chunk), options);
         self.start(now, address, Kind::Write(Box::new(write)))
     }
 

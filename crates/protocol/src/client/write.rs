@@ -13,12 +13,14 @@
 //! - **A write that has taken [`STALE`] asks the holders once more** after the confirmation, without
 //!   the bytes, as their copies may have been destroyed while it waited.
 //! - **Holders that are out of reach or refuse are tried through a forwarder**, if the write cannot
-//!   do without them.
+//!   do without them. [`reach`] finds them out within seconds.
 //! - **If they go on refusing, the write appeals** to every elder. Each passes it on, and reports a
 //!   holder that keeps refusing it. So the write gets its receipt, or other holders.
 //!
 //! Every input ends in the same question, "what is still missing in the section as now known?", so
 //! no change of section can be overlooked. A timer retries those who failed, with growing pauses.
+
+mod reach;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -88,12 +90,14 @@ struct HolderCall {
 #[derive(Debug)]
 pub(super) struct Write {
     receipt: Receipt,
-    chunk: Chunk,
+    /// None if the write is only to find out whether the chunk is saved already.
+    chunk: Option<Chunk>,
     options: WriteOptions,
     /// Whether any holder has been sent the bytes.
     is_new: bool,
     holders: BTreeMap<PublicKey, Holder>,
     attempts: BTreeMap<CallId, HolderCall>,
+    pings: reach::Pings,
     /// The receipts that a round is confirming, with their signers' keys.
     confirming: Option<(SignedReceipts, BTreeSet<PublicKey>)>,
     /// The proof of a slow write, while the holders are asked once more.
@@ -118,7 +122,7 @@ pub(super) struct Write {
 }
 
 impl Write {
-    pub fn new(address: Address, nonce: Hash, chunk: Chunk, options: WriteOptions) -> Self {
+    pub fn new(address: Address, nonce: Hash, chunk: Option<Chunk>, options: WriteOptions) -> Self {
         Self {
             receipt: Receipt { address, nonce },
             chunk,
@@ -126,6 +130,7 @@ impl Write {
             is_new: false,
             holders: BTreeMap::new(),
             attempts: BTreeMap::new(),
+            pings: reach::Pings::default(),
             confirming: None,
             proved: None,
             progressed: Duration::ZERO,
@@ -159,10 +164,13 @@ impl Write {
         }
         match input {
             // It would not fit a message, so no holder could say what is wrong with it.
-            OpInput::Start if self.chunk.bytes.len() > cx.shared.network.params().chunk_bytes() => {
+            OpInput::Start if self.len() > cx.shared.network.params().chunk_bytes() => {
                 self.check_chunk(cx)?;
             }
             OpInput::Start | OpInput::Wake => self.retry(cx)?,
+            OpInput::Reply(id, result) if self.pings.open.remove(&id) => {
+                self.end_ping(cx, id, result.is_ok());
+            }
             OpInput::Reply(id, result) => self.handle_reply(cx, id, result)?,
             OpInput::Refreshed(result) => (self.looking, self.last_lookup) = (false, Some(result)),
             OpInput::Confirmed(confirmed) => {
@@ -179,8 +187,19 @@ impl Write {
         if let Some(proof) = self.proved.take_if(|proof| is_still_held(proof, holders)) {
             return Ok(Some(self.finish(cx, proof)));
         }
+        if self.chunk.is_none() && self.needs_bytes(cx) {
+            return Err(self.obstacle(cx.map()));
+        }
         self.advance(cx);
         Ok(None)
+    }
+
+    /// Whether two holders lack the chunk, or one does and another is silent.
+    fn needs_bytes(&self, cx: &Cx) -> bool {
+        let keys = Vec::from_iter(self.holders.keys().copied());
+        let signed = self.count(&keys, |holder| holder.signature.is_some());
+        let is_late = cx.age() >= SLOW && signed < RECEIPTS && self.proved.is_none();
+        self.count(&keys, Holder::is_willing) - signed + usize::from(is_late) > HOLDERS - RECEIPTS
     }
 
     /// Sets the proof aside, and starts over with a new nonce, so that no old receipt can pass for
@@ -211,7 +230,7 @@ impl Write {
                 self.call(cx, key, Way::Direct, HolderStage::Sending);
             }
         }
-        cx.release_calls(self.chunk.bytes.len());
+        cx.release_calls(self.len());
         proof
     }
 
@@ -317,7 +336,8 @@ impl Write {
     }
 
     fn check_chunk(&self, cx: &Cx) -> Result<(), WriteError> {
-        self.chunk.verify(&cx.shared.network, cx.op.address).map_err(WriteError::Chunk)
+        let verify = |chunk: &Chunk| chunk.verify(&cx.shared.network, cx.op.address);
+        self.chunk.iter().try_for_each(verify).map_err(WriteError::Chunk)
     }
 
     /// Does whatever is still missing in the section as it is now known.
@@ -351,7 +371,7 @@ impl Write {
                 self.call(cx, *key, Way::Via(via), HolderStage::Asked);
             }
         }
-        if self.count(&keys, Holder::is_willing) >= RECEIPTS {
+        if self.may_send(&keys) {
             keys.iter().for_each(|key| self.send(cx, *key, shut_out.contains(key)));
         }
         self.appeal(cx, &section, &keys, &shut_out);
@@ -361,7 +381,9 @@ impl Write {
             self.refresh(cx);
         }
         let signed = self.signed(&holders);
-        if signed.len() >= RECEIPTS && self.confirming.is_none() {
+        if signed.len() < RECEIPTS {
+            self.ping_the_quiet(cx);
+        } else if self.confirming.is_none() {
             cx.confirm(WriteProof::digest(&self.receipt, &signed));
             let signers = holders.iter().filter(|(address, _)| signed.contains_key(address));
             let keys = signers.map(|(_, key)| *key).collect();
@@ -414,8 +436,10 @@ impl Write {
         let is_shut_out = |key: &PublicKey| {
             let holder = &self.holders[key];
             let is_silent = cx.age() >= SLOW
-                && !matches!(holder.direct, HolderStage::Invited | HolderStage::Sending)
-                && !cx.shared.credits.is_in_reach(cx.shared.now, key);
+                && match holder.direct {
+                    HolderStage::Invited | HolderStage::Sending => cx.shared.credits.is_silent(key),
+                    _ => !cx.shared.credits.is_in_reach(cx.shared.now, key),
+                };
             // One that has signed late may hold up the second look as well.
             let is_overdue = is_overdue || !holder.appeals.is_empty();
             holder.signature.is_none() && (holder.needs_forwarder || is_silent || is_overdue)
@@ -441,7 +465,7 @@ impl Write {
             return;
         }
         self.appealed_at = Some(now);
-        let may_send = self.count(keys, Holder::is_willing) >= RECEIPTS;
+        let may_send = self.may_send(keys);
         for key in refusers {
             let mut elders = Vec::from_iter(section.authority.seats.iter().map(|seat| seat.key));
             cx.shared.rng.shuffle(&mut elders);
@@ -514,7 +538,8 @@ impl Write {
     fn call(&mut self, cx: &mut Cx, key: PublicKey, way: Way, stage: HolderStage) {
         let Receipt { address, nonce } = self.receipt;
         let (holder, sends) = (self.holders.entry(key).or_default(), stage == HolderStage::Sending);
-        let request = Forwarded::Write { address, nonce, chunk: sends.then(|| self.chunk.clone()) };
+        let chunk = self.chunk.as_ref().filter(|_| sends).cloned();
+        let request = Forwarded::Write { address, nonce, chunk };
         cx.shared.stats.written_bytes += request.chunk_bytes() as u64;
         let timeout = request.timeout();
         let id = match way {
@@ -541,8 +566,16 @@ impl Write {
         }
     }
 
+    fn may_send(&self, holders: &[PublicKey]) -> bool {
+        self.chunk.is_some() && self.count(holders, Holder::is_willing) >= RECEIPTS
+    }
+
+    fn len(&self) -> usize {
+        self.chunk.as_ref().map_or(0, |chunk| chunk.bytes.len())
+    }
+
     fn footprint(&self) -> u64 {
-        footprint(self.chunk.bytes.len() as u32)
+        footprint(self.len() as u32)
     }
 
     fn count(&self, keys: &[PublicKey], counts: impl Fn(&Holder) -> bool) -> usize {

@@ -174,9 +174,7 @@ fn a_publisher_that_loses_the_elders_after_it_has_written_saves_through_other_me
 }
 
 /// A transfer that gets no answer may only be slow, and a whole chunk is given 50 s.
-/// Open: journal/bug-no-elder-in-reach.md.
 #[test]
-#[should_panic(expected = "a write has used up its minute")]
 fn a_publisher_that_loses_the_elders_after_it_has_written_saves_large_chunks_too() {
     let mut world = one_section(15, 7, 30);
     let client = world.add_client();
