@@ -231,12 +231,7 @@ impl Client {
         self.look(|driver| driver.notices().versions().root != Default::default()).await
     }
 
-    async fn write_with(
-        &self,
-        address: Address,
-        chunk: Chunk,
-        options: WriteOptions,
-    ) -> Result<WriteProof, Error> {
+    pub(crate) async fn ensure_roots_notice(&self, address: Address) -> Result<(), Error> {
         // Every network is founded with a root's notice, which says whether writes must wait. The thief
         // of the founder's key would leave that out of a ticket.
         if !self.had_roots_notice && !self.has_roots_notice().await? {
@@ -245,6 +240,16 @@ impl Client {
                 return Err(Error::NotSaved(WriteError::FounderNotRetired));
             }
         }
+        Ok(())
+    }
+
+    async fn write_with(
+        &self,
+        address: Address,
+        chunk: Chunk,
+        options: WriteOptions,
+    ) -> Result<WriteProof, Error> {
+        self.ensure_roots_notice(address).await?;
         match self.op(move |machine, now| machine.write(now, address, chunk, options)).await? {
             OpOutcome::Written(result) => result.map_err(Error::NotSaved),
             other => unreachable!("a write ended in {other:?}"),
@@ -477,7 +482,7 @@ impl Client {
         result.map_err(Error::Call)
     }
 
-    async fn op(
+    pub(crate) async fn op(
         &self,
         op: impl FnOnce(&mut Machine, Time) -> OpId + Send + 'static,
     ) -> Result<OpOutcome, Error> {
@@ -596,11 +601,11 @@ struct StampingClient {
     grant: Grant,
 }
 
-impl StampingClient {
+impl Client {
     /// Holders see a stamp only with the bytes, and so give anyone a receipt for a chunk that they have.
-    async fn ensure_live(&self) -> Result<(), Error> {
-        let grant = self.grant.credential();
-        match self.client.look(move |driver| driver.notices().has_revoked(grant)).await? {
+    pub(crate) async fn ensure_live(&self, grant: &Grant) -> Result<(), Error> {
+        let grant = grant.credential();
+        match self.look(move |driver| driver.notices().has_revoked(grant)).await? {
             true => Err(Error::NotSaved(WriteError::Chunk(BadChunk::Revoked))),
             false => Ok(()),
         }
@@ -620,9 +625,9 @@ impl Sink for StampingClient {
     ) -> BoxFuture<'_, Result<(), Error>> {
         let chunk = Chunk { stamp: self.grant.stamp(&self.client.network, address), bytes };
         Box::pin(async move {
-            self.ensure_live().await?;
+            self.client.ensure_live(&self.grant).await?;
             self.client.write_with(address, chunk, options).await?;
-            self.ensure_live().await
+            self.client.ensure_live(&self.grant).await
         })
     }
 

@@ -23,6 +23,7 @@ mod sign;
 mod steps;
 mod suspects;
 mod undone;
+mod via;
 mod withdraw;
 mod withdrawals;
 mod zones;
@@ -70,6 +71,8 @@ pub enum Command {
     Announce(announce::Announce),
     /// Name all of the network's relays, and print a ticket that spreads the news
     Relays(NameRelays),
+    /// Name the gateway that `put` sends its chunks to, so that publishers send each byte once
+    PutVia(via::Args),
     /// Make one zone of each large provider, from a public table of addresses
     Zones(zones::Args),
     /// Name the home region, so that each chunk also has four copies outside it
@@ -177,6 +180,7 @@ impl Command {
         match self {
             Self::Sign(args) => args.run(console).await,
             Self::Home(args) => args.run(console).await,
+            Self::PutVia(args) => args.run(console).await,
             Self::Zones(args) => args.run(console).await,
             Self::Refound(args) => args.run(console).await,
             Self::Withdraw(args) => args.run(console).await,

@@ -43,6 +43,7 @@ mod settings;
 mod shell;
 mod slow_readers;
 mod transfer;
+mod via;
 mod writes;
 mod years;
 

@@ -1,5 +1,6 @@
-//! `POST /upload`: the body is cut into chunks and saved as it arrives.
+//! `POST /upload`: the body is cut into chunks and saved as it arrives, unless it is a publisher's [`chunks`].
 
+mod chunks;
 mod claims;
 
 use std::pin::pin;
@@ -12,12 +13,14 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, post};
 use sectionstore_client::register::Notes;
+use sectionstore_client::via::wire::MEDIA_TYPE;
 use sectionstore_client::{Error, Publisher, Reader};
 use sectionstore_protocol::io::Source;
 use serde_json::json;
 use tokio_io_timeout::TimeoutReader;
 use tokio_util::io::StreamReader;
 
+use self::chunks::Delegate;
 use self::claims::Claims;
 use crate::budget::Budget;
 use crate::problem::Problem;
@@ -29,12 +32,16 @@ use crate::token::Token;
 const WINDOW_BYTES: usize = 8 << 20;
 /// The window, and the chunks that are being cut or wait for it.
 const MOST_HELD_BYTES: u64 = 12 << 20;
+/// What a long upload borrows beyond that: the first of these that can be spared. Writes to homes take one to
+/// two seconds, so the window alone would carry 6 MB/s.
+const LOANS: [u64; 3] = [96 << 20, 24 << 20, 8 << 20];
 
 pub(crate) struct Uploader {
     publisher: Publisher,
     token: Token,
     /// Its own, so that uploads cannot shut readers out.
-    budget: Budget,
+    budget: Arc<Budget>,
+    delegate: Delegate,
     notes: Notes,
 }
 
@@ -48,10 +55,12 @@ pub(crate) fn route(uploader: Option<Uploader>, shared: Shared) -> MethodRouter 
 
 impl Uploader {
     pub fn new(publisher: Publisher, token: &str, buffer_mib: usize) -> Self {
+        let budget = Arc::new(Budget::new(buffer_mib.div_ceil(4)));
         Self {
-            publisher: publisher.with_window(WINDOW_BYTES),
+            publisher,
             token: Token::new(token),
-            budget: Budget::new(buffer_mib.div_ceil(4)),
+            delegate: Delegate::new(budget.clone()),
+            budget,
             notes: Notes::default(),
         }
     }
@@ -64,17 +73,25 @@ impl Uploader {
         &self,
         request: &Parts,
         body: Body,
-        Shared { cache, deny, metrics, .. }: &Shared,
+        shared: &Shared,
     ) -> Result<Response, Problem> {
+        if request.headers.get(header::CONTENT_TYPE).is_some_and(|kind| kind == MEDIA_TYPE) {
+            return Ok(self.delegate.post(body, shared).await);
+        }
+        let Shared { cache, deny, metrics, .. } = shared;
         let source = request.extensions.get().copied().unwrap_or(Source::of(None));
         self.token.check(source, &request.headers).await?;
         let claims = Claims::of(request)?;
         let length = body.size_hint().upper().unwrap_or(u64::MAX);
         let _lease = self.budget.lease(length.min(MOST_HELD_BYTES)).await?;
+        let mut wanted = LOANS.iter().map(|most| length.saturating_sub(MOST_HELD_BYTES).min(*most));
+        let loan = wanted.find_map(|bytes| Some((self.budget.lend(bytes, true)?, bytes)));
+        let window = WINDOW_BYTES + loan.as_ref().map_or(0, |(_, bytes)| *bytes as usize);
+        let publisher = self.publisher.clone().with_window(window);
         let mut input = TimeoutReader::new(StreamReader::new(claims.check(body)));
         input.set_timeout(Some(STALL));
         let refused = deny.takedowns();
-        let link = self.publisher.clone().refusing(refused.clone()).put_stream(pin!(input)).await?;
+        let link = publisher.refusing(refused.clone()).put_stream(pin!(input)).await?;
         // The lists may have been old, or missing just after a start, and an upload may last for hours.
         let now = deny.current_takedowns().await?;
         if now != refused {

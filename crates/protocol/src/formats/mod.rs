@@ -130,6 +130,7 @@ fn notices(cast: &Cast, section: &Section) -> Notices {
         withdrawn: list([5; 32]),
         zones: list(block),
         abroad: List::default(),
+        put_via: String::new(),
     };
     notices.amend_steward_slightly(network, &steward, |notice| *notice = stewards).unwrap();
     let point = Point { authority: section.authority.id(), generation: 9, head: section.head() };

@@ -146,6 +146,8 @@ pub struct StewardNotice {
     pub zones: List,
     /// The zones outside the home region, as [`abroad::item`](crate::abroad::item)s.
     pub abroad: List,
+    /// The URL of the gateway that `put` sends its chunks to, or nothing. No publisher trusts it.
+    pub put_via: String,
 }
 
 impl StewardNotice {
