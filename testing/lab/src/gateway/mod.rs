@@ -107,7 +107,7 @@ fn miss(error: impl Into<anyhow::Error>) -> Failure {
 #[derive(Clone)]
 pub struct Gateway {
     client: Client<HttpConnector, Full<Bytes>>,
-    url: Arc<str>,
+    pub(crate) url: Arc<str>,
     token: Option<Arc<str>>,
     routes: Arc<Routes>,
     /// How many redirects its reads have followed, if they do.

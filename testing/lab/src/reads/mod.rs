@@ -5,6 +5,7 @@
 
 mod blackout;
 mod cores;
+mod publish;
 mod row;
 mod stage;
 mod tally;
@@ -34,7 +35,7 @@ const FOLDER: &str = "SECTIONSTORE_LAB_FOLDER";
 pub struct Reads {
     /// Each as KIND[,OPTION[=VALUE]]..., such as faults,rate=48,seconds=220,skew=0.9. The kinds are calm, ranges,
     /// faults, storm, publish, new, restarted, idle, small, crawler, crowd and blackout. The options are rate,
-    /// seconds, skew, warm, cores, times and routers; pause for idle; and dark, over and after for blackout
+    /// seconds, skew, warm, cores, times and routers; way and pace for publish; pause for idle; and dark, over and after for blackout
     #[arg(default_values = ALL)]
     rows: Vec<Row>,
     /// A sectionstore binary, and after spaces any options for its `dev`. Several take turns [default: --binary]

@@ -9,11 +9,12 @@ use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 
 use super::blackout;
+use super::publish::Publishing;
 use super::stage::{RECORD_BYTES, Stage};
 use super::tally::{Tally, finish};
 use crate::faults::timeline::Phase;
 use crate::gateway::GatewayProcess;
-use crate::{Content, Gateway, Load, Record, Victims, Workload};
+use crate::{Gateway, Load, Record, Victims, Workload};
 
 /// The whole table. Each row for a p99.9 is long enough for 10,000 reads.
 pub const ALL: [&str; 17] = [
@@ -24,7 +25,7 @@ pub const ALL: [&str; 17] = [
     "calm,rate=300,cores=8,seconds=36",
     "small,cores=2",
     "crawler,cores=2",
-    "publish",
+    "publish,way=via,pace=23",
     "faults,seconds=870",
     "faults,rate=48,seconds=220",
     "faults,rate=48,seconds=220,skew=0.9",
@@ -35,8 +36,6 @@ pub const ALL: [&str; 17] = [
     "calm,routers",
     "restarted,routers,times=5",
 ];
-/// A terabyte a day, in bytes a second.
-const INGEST: u64 = 12_000_000;
 /// What the rows with a cache give it, and how many records they read.
 const CACHE: (u32, usize) = (512, 50);
 
@@ -86,6 +85,8 @@ pub struct Row {
     pub over: u32,
     #[arg(long, default_value_t = 150)]
     pub after: u64,
+    #[command(flatten)]
+    publishing: Publishing,
 }
 
 impl FromStr for Row {
@@ -164,15 +165,7 @@ impl Row {
                 }
                 stage.time_repair(Instant::now(), tally)
             }
-            Kind::Publish => {
-                let content =
-                    Content { seed: fastrand::u64(..), len: INGEST * self.length().as_secs() };
-                let folder = stage.folder(&[Record { link: "scans".into(), content }])?;
-                let took =
-                    tally.watch(stage, gateway, load, || stage.save("put", folder.path()))?;
-                tally.worst("put_s_per_GB", took.as_secs_f64() * 1e9 / content.len as f64);
-                Ok(())
-            }
+            Kind::Publish => self.publishing.play(stage, (gateway, load), self.length(), tally),
             Kind::Blackout => blackout::play(self, stage, gateway, tally, seed),
             _ => tally.watch(stage, gateway, load, || self.wait()),
         }

@@ -182,10 +182,17 @@ impl Stage {
         Ok(folder)
     }
 
+    /// The command `line`, with the grant.
+    pub fn publisher(&self, line: &str) -> Result<Command> {
+        let mut command = self.command(line)?;
+        command.args(["--grant", &self.words()?.1.to_string()]);
+        Ok(command)
+    }
+
     /// Times the command `line`, which saves `path`.
     pub fn save(&self, line: &str, path: &Path) -> Result<Duration> {
         let began = Instant::now();
-        output(self.command(line)?.args(["--grant", &self.words()?.1.to_string()]).arg(path))?;
+        output(self.publisher(line)?.arg(path))?;
         Ok(began.elapsed())
     }
 
