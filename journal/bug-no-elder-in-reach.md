@@ -1,8 +1,6 @@
 # A publisher that reached no elder saved nothing
 
-**P31. Partly fixed.** A write is to go round elders that its publisher cannot reach, but it failed if that was all of them.
-
-Still open: in the minute after many nodes have dropped out of a publisher's reach, some of its writes can still end with an error, above all those of large chunks. Expected to fail: `a_publisher_that_loses_the_elders_after_it_has_written_saves_large_chunks_too`.
+**P31. Fixed.** A write is to go round elders that its publisher cannot reach, but it failed if that was all of them.
 
 **How it showed.** In the outside check's `detours`, at seed 901, a publisher reached all five holders and none of the seven elders. `put` ended after 60 s with "too few of the section's elders answer".
 
@@ -40,7 +38,7 @@ That alone still failed the test at seed 18. So a write also keeps a forwarder t
 | now, on 50 seeds, with no elder in reach | 0 of 5,000 |
 | now, on 50 seeds, with one or two in reach that pass nothing on | 7 of 5,000 |
 
-**What is left.** Those seven, and large chunks: 33 of 250 writes of 1 MiB failed, on five seeds. A holder that has given credit is sent the bytes without a question, and such a transfer has 50 s.
+**What was left then.** Those seven, and large chunks: 33 of 250 writes of 1 MiB failed, on five seeds. A holder that has given credit is sent the bytes without a question, and such a transfer has 50 s.
 To draw only plain adults that have answered since the write began made little difference (28 of 250), and was not kept. Asking several forwarders at once has not been tried.
 
 **Cost.** Two holders that let a question time out are tried through a forwarder at once, and no longer after 20 s.
@@ -66,3 +64,22 @@ Neither of these two fixes was broken. The cases were run in the simulator, and 
 - Patient writes on uplinks of 20 to 200 KB/s took no forwarder, so a full link did not make holders seem out of reach.
 
 By reading: an elder counts as having answered a version even if it said that it is starting or busy, and for the whole minute. A publisher that loses the elders just after such answers does not go round them, and is told that the version is not known to be published.
+
+## The cause of the rest: a long call shows nothing
+
+Each fix above improved the guess at whom to ask next. But a wrong guess still cost a whole timeout: 50 s for a transfer, and 16 s for a forwarder. Those timeouts must be long, as the link or the holder may be slow.
+
+**Fix.** A call of either kind that has been open for a second gets a ping beside it, unless that node has just answered another write. A node that misses the ping for 3 s is out of reach: its holder's place is tried through a forwarder,
+a forwarder is replaced, and its credit is not spent. The transfer itself goes on. An answer to the ping counts for nothing, or a liar that passes nothing on would be kept to.
+
+| 50 writes on each of seeds 15 to 34, after 50 earlier ones | writes that fail |
+|---|---|
+| 1 MiB, with no elder in reach (33 of 250 before) | 0 of 1,000 |
+| 1 MiB, with two in reach that pass nothing on | 0 of 1,000 |
+| 1 KiB, with one or two such (7 of 5,000 before) | 0 of 2,000 |
+
+The slowest write took 45 s of its 60. A forwarder that answers pings and passes nothing on still costs 16 s.
+
+**Test.** `a_publisher_that_loses_the_elders_after_it_has_written_saves_large_chunks_too`, which was the expected failure.
+
+**Cost.** A ping for each transfer that lasts a second, and another whenever its age has doubled. No message has changed.

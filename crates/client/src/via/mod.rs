@@ -34,8 +34,9 @@ const WINDOW_BYTES: usize = 128 << 20;
 /// The requests under way without bytes, and with them. Two publishers together stay within the 32 connections
 /// that a proxy may allow one address.
 const REQUESTS: [usize; 2] = [4, 12];
-/// No further chunk joins a request of this size. All requests together then hold the window.
-const REQUEST_BYTES: usize = WINDOW_BYTES / REQUESTS[1];
+/// No further chunk joins a request of this size. A request lasts as long as its slowest chunk, so together they
+/// must hold several windows.
+const REQUEST_BYTES: usize = 32 << 20;
 /// How long a chunk waits for its proof. That outlasts the removal of dead holders, or a gateway's restart.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// How often a gateway is sent one chunk.
