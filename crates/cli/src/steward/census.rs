@@ -118,7 +118,23 @@ pub fn line(kind: &str, item: Item) -> Issued {
     Issued { kind: kind.into(), id, label, ..Issued::default() }
 }
 
-/// The entry `last` and those before it, until there are `enough`, or no member of `sections` gives more.
+/// What an entry weighs. One that only publishes weighs its bytes, as a busy name makes one each second.
+const ENTRY_WEIGHT: usize = 64 << 10;
+
+fn weight(entry: &Entry) -> usize {
+    if entry.change.only_publishes() {
+        sectionstore_protocol::codec::encoded_len(entry)
+    } else {
+        ENTRY_WEIGHT
+    }
+}
+
+/// How many `entries` count as.
+pub fn weighed(entries: &[Entry]) -> usize {
+    entries.iter().map(weight).sum::<usize>() / ENTRY_WEIGHT
+}
+
+/// The entry `last` and those before it, until they count as `enough`, or no member of `sections` gives more.
 pub async fn entries_until(
     client: &Client,
     sections: &[Section],
@@ -128,15 +144,16 @@ pub async fn entries_until(
     let mut members = Vec::from_iter(sections.iter().flat_map(|it| it.members.values()));
     members.sort_by_key(|member| member.since);
     let (network, mut entries, mut wanted) = (client.network(), Vec::new(), last);
-    let mut members = members.into_iter().peekable();
+    let (mut members, mut total) = (members.into_iter().peekable(), 0);
     while wanted != network.id()
-        && entries.len() < enough
+        && total / ENTRY_WEIGHT < enough
         && let Some(member) = members.peek()
     {
         let before = entries.len();
         for entry in page(client, member.key, wanted).await {
             if entry.header().hash() == wanted && entry.verify(network).is_ok() {
                 wanted = entry.header().parent;
+                total += weight(&entry);
                 entries.push(entry);
             }
         }

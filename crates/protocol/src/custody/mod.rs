@@ -161,6 +161,11 @@ impl Custody {
         self.drive(cx);
     }
 
+    /// The same if only names have moved. That can happen every second, and needs no look at the chunks.
+    pub fn handle_versions(&mut self, cx: &mut Context) {
+        if self.repair.is_some() { self.drive(cx) } else { self.handle_section(cx) }
+    }
+
     /// The node has started, or has other notices.
     pub fn handle_notices(&mut self, cx: &mut Context) {
         let lacks_vouchers = self.vouchers.handle_notices(cx, &self.storage);

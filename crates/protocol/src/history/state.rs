@@ -92,11 +92,12 @@ pub struct State {
     pub ancestry: Ancestry,
     /// Newcomers and adults.
     pub members: BTreeMap<Address, Member>,
-    /// The departures of the last [`State::JOIN_WINDOW`] generations.
+    /// The departures of the last [`State::JOIN_WINDOW`] generations, at least.
     pub departures: BTreeSet<Departure>,
     /// The earliest generation that a join may name, as departures before it have been forgotten.
     pub forgotten_before: Generation,
-    /// Addresses that rank last for a seat, and when they were last found inactive.
+    /// Addresses that rank last for a seat, and when they were last found inactive. Entries that only
+    /// publish move those dates on.
     pub ranked_last: BTreeMap<Address, Generation>,
     /// Addresses that are never admitted again.
     pub banned: BTreeSet<Address>,

@@ -1,7 +1,9 @@
 //! Which versions a state takes, and for how many names and registers it has room.
 
+use std::collections::BTreeSet;
+
 use super::rules::ensure;
-use super::{Invalid, State};
+use super::{Authority, Generation, Invalid, Role, State};
 use crate::Network;
 use crate::names::{Head, Name, Version, most_names, most_registers};
 
@@ -11,9 +13,35 @@ impl State {
         self.protocol >= 5
     }
 
-    /// Whether a collection may have a version every second.
+    /// Whether a collection may have a version every second. Entries that only publish then end no rank
+    /// penalty, and make the state forget no departure.
     pub fn takes_fast_names(&self) -> bool {
         self.protocol >= 5
+    }
+
+    /// Dates the rank penalties one generation later, all together, so that their order stays. It waits until
+    /// all are from an earlier term. A demoted member's date stays, as that is what marks it as demoted.
+    pub(super) fn stop_penalties_ageing(&mut self) {
+        let in_an_earlier_term =
+            self.generation.saturating_sub(Authority::LONGEST_TERM as Generation);
+        if self.ranked_last.values().all(|found| *found < in_an_earlier_term) {
+            let demoted = BTreeSet::from_iter(self.demoted().copied());
+            for (address, found) in self.ranked_last.iter_mut().filter(|it| !demoted.contains(it.0))
+            {
+                // One that has joined again since must not come to look demoted.
+                let since = self.members.get(address).map(|member| (member.role, member.since));
+                *found += Generation::from(since != Some((Role::Newcomer, *found + 1)));
+            }
+        }
+    }
+
+    /// Whether names have moved since `before`, and the members, elders, rules and notices have not.
+    pub(crate) fn has_only_published_since(&self, before: &Self) -> bool {
+        let [now, then] = [self, before].map(|it| {
+            let Self { members, authority, notices, protocol, prepared_merge, sealed, .. } = it;
+            (members, &authority.seats, it.prefix(), notices, protocol, prepared_merge, sealed)
+        });
+        self.names != before.names && now == then
     }
 
     /// The names that people know.

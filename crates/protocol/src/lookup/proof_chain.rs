@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crate::history::{Certified, Generation, Header, Outcome, Section, Slot};
+use crate::history::{Authority, Certified, Generation, Header, Outcome, Section, Slot};
 use crate::map::{Correction, Map};
 use crate::wire::{MAX_CONTROL_BYTES, fitting};
 use crate::{Contact, Hash, Prefix, codec};
@@ -65,30 +65,32 @@ impl ProofChain {
 
     /// Drops the steps that lie behind the last `keep` of each of the map's anchors, and behind the
     /// checkpoint, on each side of a merge. A checkpoint whose terms are not in a proof drops nothing
-    /// of that proof.
-    pub fn trim(&mut self, map: &Map, keep: usize) {
+    /// of that proof. A busy name fills a term every 32 s, so `full_terms_per_step` of those count as one.
+    pub fn trim(&mut self, map: &Map, keep: usize, full_terms_per_step: usize) {
         let points = map.checkpoint().into_iter().flat_map(|checkpoint| checkpoint.points());
         let starts = BTreeSet::from_iter(points.map(|(prefix, point)| (*prefix, point.authority)));
         let mut needed = BTreeSet::new();
         for (prefix, anchor) in map.anchors() {
             needed.insert(anchor.head);
             let term = (*prefix, anchor.authority);
-            // Each with the number of steps after it, and whether those reach back to the checkpoint.
+            // Each with the weight of the steps after it, and whether those reach back to the checkpoint.
             let last = self.installers.get(&term);
             let mut open =
                 BTreeMap::from_iter(last.map(|s| (place(s), (s, 0, starts.contains(&term)))));
             while let Some((_, (step, count, has_start))) = open.pop_last() {
-                if has_start && count >= keep {
+                if has_start && count >= keep * full_terms_per_step {
                     continue;
                 }
                 needed.insert(step.header.hash());
+                let is_full = step.header.earlier.len() + 1 == Authority::LONGEST_TERM;
+                let count = count + if is_full { 1 } else { full_terms_per_step };
                 let signers = (step.header.authority.prefix, step.header.authority.id());
                 for parent in self.parents(step) {
                     let has_start =
                         has_start || (!parent.header.is_seal() && starts.contains(&signers));
                     // The two sides of a merge meet again in their split.
-                    let met = open.entry(place(parent)).or_insert((parent, count + 1, has_start));
-                    (met.1, met.2) = (met.1.min(count + 1), met.2 && has_start);
+                    let met = open.entry(place(parent)).or_insert((parent, count, has_start));
+                    (met.1, met.2) = (met.1.min(count), met.2 && has_start);
                 }
             }
         }

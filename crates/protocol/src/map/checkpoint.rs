@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::anchor::Anchor;
 use super::trust::{Correction, Map, TermEndCause};
 use crate::history::{Generation, Header, Section};
+use crate::names::STRIDE;
 use crate::notice::{Checkpoint, Epoch, Founding, Point};
 use crate::{Address, Hash, Network, Notices, Prefix};
 
@@ -23,6 +24,9 @@ use crate::{Address, Hash, Network, Notices, Prefix};
 /// its elders is only logged. In a network without a checkpoint service, this is the only way for
 /// that to come about.
 const LONG_AGO: Generation = 4096;
+/// Each version of a section's names adds a generation to that, up to this many: a day and a half of
+/// one a second, or 4 MB of ended terms. A map does not know when the versions were published.
+const MOST_VERSIONS: Generation = 128 * 1024;
 
 /// What the newest notices say that concerns a map. Its owner stores those itself.
 #[derive(Clone, Debug, Default)]
@@ -223,7 +227,16 @@ impl Map {
     }
 
     fn is_long_ago(&self, prefix: Prefix, generation: Generation) -> bool {
-        self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation + LONG_AGO)
+        let versions = |anchor: &Anchor| {
+            let heads = anchor.last_seen.iter().flat_map(|section| section.names.values());
+            heads.map(|head| head.number % STRIDE).sum::<Generation>().min(MOST_VERSIONS)
+        };
+        self.overlapping(prefix).any(|(_, anchor)| {
+            anchor
+                .generation
+                .checked_sub(generation + LONG_AGO)
+                .is_some_and(|over| over >= versions(anchor))
+        })
     }
 
     pub(super) fn needs_recheck(&self, anchor: &Anchor) -> bool {

@@ -13,6 +13,7 @@
 //! raises the alarm instead, and the merged section [stops](Map::bypassed_refounding). So does any other
 //! section that may share addresses with the new elders, and cannot yield.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -30,6 +31,10 @@ use crate::{Address, Contact, Hash, Network, Prefix};
 /// Ended terms serve only to recognise a forked past. This many take 10 MB, and are three days'
 /// handovers in 400 sections. A conflicting entry from before them is refused, but raises no alarm.
 const MAX_ENDED: usize = 32 * 1024;
+/// So many hashes of a term's entries take as much room as the rest of it, and count as one more term.
+const HASHES_PER_TERM: usize = 8;
+/// The ended terms are weighed each time that there are so many more.
+const WEIGH_EVERY: usize = 256;
 
 /// The answer to a lookup: a section's state, with the steps that the asker lacks in order to
 /// verify it.
@@ -546,12 +551,21 @@ impl Map {
         self.anchors.range(first..).take_while(move |(other, _)| other.overlaps(prefix))
     }
 
+    /// Drops a quarter of the ended terms once they are too many. Age is counted within each prefix, or a
+    /// section with a busy name would push out the terms of all others.
     fn forget_oldest_terms(&mut self) {
-        if self.ended.len() > MAX_ENDED {
-            let mut ends: Vec<_> = self.ended.values().map(|end| end.generation).collect();
-            let (_, &mut oldest, _) = ends.select_nth_unstable(MAX_ENDED / 4);
-            self.ended.retain(|_, end| end.generation > oldest);
+        let weight =
+            |end: &TermEnd| 1 + end.earlier.as_ref().map_or(0, |it| it.len() / HASHES_PER_TERM);
+        let is_due = self.ended.len() > MAX_ENDED || self.ended.len().is_multiple_of(WEIGH_EVERY);
+        if !is_due || self.ended.values().map(weight).sum::<usize>() <= MAX_ENDED {
+            return;
         }
+        let mut ends = Vec::from_iter(self.ended.iter().map(|(term, end)| (end.generation, *term)));
+        ends.sort_unstable_by_key(|(generation, (prefix, _))| (*prefix, *generation));
+        let by_prefix = ends.chunk_by(|(_, (a, _)), (_, (b, _))| a == b);
+        let mut aged = Vec::from_iter(by_prefix.flat_map(|ends| ends.iter().rev().enumerate()));
+        aged.sort_unstable_by_key(|(later_terms, end)| (Reverse(*later_terms), *end));
+        aged[..aged.len() / 4].iter().for_each(|(_, (_, term))| _ = self.ended.remove(term));
     }
 
     fn advance(&mut self, certified: &Arc<Certified>, signer: Hash, head: Hash) {

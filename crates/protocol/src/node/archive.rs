@@ -157,9 +157,7 @@ impl Archive {
 
     /// How many positions `entry`, which is being stored, lies after its parent.
     fn weigh(&mut self, entry: &Entry) -> Position {
-        let only_publishes = matches!(&*entry.change, Change::Batch(batch)
-            if !batch.versions.is_empty() && batch.versions.len() == batch.changes());
-        if !only_publishes || !self.weighs_versions() {
+        if !entry.change.only_publishes() || !self.weighs_versions() {
             return 1;
         }
         let bytes = self.uncounted_bytes + codec::encoded_len(entry) as u64;

@@ -21,6 +21,9 @@ const OTHER_HALF: usize = 2;
 /// One entry in seven is a step with 19 elders, and one in four with 43. Steps stay in memory, so there
 /// a proof lasts for three weeks and 5 MB, and not for the entries' month.
 pub const ENTRIES_PER_STEP: u32 = 6;
+const KEEP_STEPS: usize = (KEEP_ENTRIES / ENTRIES_PER_STEP) as usize;
+/// With a version a second for four hours a day, a proof then lasts ten days. It takes 50 MB at most.
+const FULL_TERMS_PER_STEP: usize = 8;
 
 /// Who the node is and what it has verified: all that goes into a [`Context`].
 pub struct Chain {
@@ -82,7 +85,7 @@ impl Chain {
             identity,
             section,
             out,
-            keep_steps: (KEEP_ENTRIES / ENTRIES_PER_STEP) as usize,
+            keep_steps: KEEP_STEPS,
             proof_chain,
             trim_at: 0,
             stored_alarms,
@@ -197,7 +200,9 @@ impl Chain {
         steps.iter().for_each(|step| _ = self.proof_chain.insert(step));
         let terms = self.proof_chain.terms();
         if terms >= self.trim_at && self.resolver.map().checkpoint().is_some() {
-            self.proof_chain.trim(self.resolver.map(), self.keep_steps);
+            // A lower limit than the default is an exact count.
+            let full_terms = if self.keep_steps < KEEP_STEPS { 1 } else { FULL_TERMS_PER_STEP };
+            self.proof_chain.trim(self.resolver.map(), self.keep_steps, full_terms);
             self.trim_at = self.proof_chain.terms() + 1 + self.keep_steps / 8;
         }
         let has_dropped = self.proof_chain.terms() < terms;

@@ -14,6 +14,7 @@ use sectionstore_protocol::{Prefix, Radius};
 use sectionstore_sim::liar::{Liar, Lies, Refuser};
 use sectionstore_sim::{HostId, Kind, Message, Setup, World, secs};
 
+use crate::busy_names::BusyName;
 use crate::words::*;
 
 /// A section, and a holder that it has just demoted.
@@ -173,6 +174,8 @@ enum Reunion {
     /// It finds that it has missed the decision before it has sent its votes again.
     CaughtUpFirst,
     AfterTheirRestart,
+    /// A name has had a version each second meanwhile.
+    AfterManyVersions,
 }
 
 fn is_banned(entries: usize, longer: Duration, reunion: Reunion) -> bool {
@@ -201,7 +204,12 @@ fn is_banned(entries: usize, longer: Duration, reunion: Reunion) -> bool {
         world.run_until("an entry", secs(10), |w| root(w).generation > generation);
     }
     assert!(world.is_elder(witness));
-    world.run_for(longer);
+    match reunion {
+        Reunion::AfterManyVersions => {
+            BusyName::new(&mut world, "maps", secs(1)).run_for(&mut world, longer);
+        }
+        _ => world.run_for(longer),
+    }
     if reunion == Reunion::AfterTheirRestart {
         sitting.iter().filter(|elder| **elder != witness).for_each(|elder| world.restart(*elder));
     }
@@ -236,6 +244,11 @@ fn an_elder_that_votes_twice_is_banned_if_the_witness_is_heard_after_an_hour() {
 fn an_elder_that_votes_twice_is_banned_if_the_witness_catches_up_before_it_is_heard() {
     let banned = [0, 3600].map(|longer| is_banned(4, secs(longer), Reunion::CaughtUpFirst));
     assert_eq!(banned, [true; 2], "with its seat, and without");
+}
+
+#[test]
+fn an_elder_that_votes_twice_is_banned_although_a_busy_name_has_filled_1200_slots() {
+    assert!(is_banned(4, secs(1200), Reunion::AfterManyVersions), "the liar is not banned");
 }
 
 /// Nobody remembers the other vote.

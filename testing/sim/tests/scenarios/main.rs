@@ -7,6 +7,7 @@
 mod abroad;
 mod allowances;
 mod blackouts;
+mod busy_names;
 mod capacity;
 mod checkers;
 mod client;

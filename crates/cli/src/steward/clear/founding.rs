@@ -8,7 +8,7 @@ use sectionstore_client::Client;
 use sectionstore_protocol::history::{Draft, Entry, Section};
 use sectionstore_protocol::{Hash, Network};
 
-use crate::steward::census::entries_until;
+use crate::steward::census::{entries_until, weighed};
 
 /// A founding has a few dozen entries, and a thief could give them for ever.
 const MOST_ENTRIES: usize = 4096;
@@ -19,7 +19,7 @@ pub async fn check(client: &Client, sections: &[Section], last: Hash) -> Result<
         (client.network(), entries_until(client, sections, last, MOST_ENTRIES).await);
     let is_whole = entries.last().map_or(last, |first| first.header().parent) == network.id();
     ensure!(
-        is_whole || entries.len() < MOST_ENTRIES,
+        is_whole || weighed(&entries) < MOST_ENTRIES,
         "the founding has over {MOST_ENTRIES} entries"
     );
     ensure!(is_whole, "no member gives the founding's entries: try again");
@@ -47,10 +47,20 @@ fn replay<'a>(network: &Network, entries: impl Iterator<Item = &'a Entry>) -> Re
 #[cfg(test)]
 mod tests {
     use sectionstore_protocol::Params;
-    use sectionstore_protocol::history::{Change, Header};
+    use sectionstore_protocol::history::{Batch, Change, Header};
     use sectionstore_protocol::testing::Cast;
 
     use super::*;
+
+    #[test]
+    fn four_hours_of_a_version_a_second_do_not_make_a_founding_too_long() {
+        let cast = Cast::new(Params::default());
+        let batch = Batch { versions: vec![cast.version("maps", None, "")], ..Batch::default() };
+        let [versions, others] = [Change::Batch(batch), Change::empty()].map(|change| {
+            weighed(&vec![cast.decide(&Section::genesis(&cast.network), change).0; 14_400])
+        });
+        assert!((1..MOST_ENTRIES).contains(&versions) && others == 14_400, "{versions}");
+    }
 
     #[test]
     fn a_founding_is_refused_if_the_founder_has_admitted_a_node_without_an_invite() {

@@ -22,6 +22,9 @@ use crate::wire::NoteBody;
 
 /// Days of a real section's history, and minutes of the busiest, for 8 MB with 43 elders.
 const SLOTS_KEPT: usize = 1024;
+/// So many of those may be older ones in which an elder fell silent, and then lost its seat. It may still
+/// be in that slot, with votes that nobody else has seen.
+const AWAITED_KEPT: usize = 256;
 /// The rounds of a missed slot whose votes are handed in. The others have seldom needed more.
 const ROUNDS_HANDED_IN: u32 = 4;
 
@@ -29,6 +32,8 @@ const ROUNDS_HANDED_IN: u32 = 4;
 #[derive(Default)]
 pub struct RecentVotes {
     slots: VecDeque<(Ballots, Vote)>,
+    /// Those that later slots do not push out, the latest first.
+    awaited: VecDeque<Slot>,
     evidence: Vec<Equivocation>,
 }
 
@@ -55,8 +60,22 @@ impl RecentVotes {
             older.keep_only_prevotes();
         }
         self.slots.push_front((ballots, decision));
-        self.slots.truncate(SLOTS_KEPT);
+        let unseated = missing.iter().filter(|key| !cx.section.authority.has(key));
+        unseated.for_each(|key| self.await_votes_of(key));
+        if self.slots.len() > SLOTS_KEPT {
+            let oldest = self.slots.iter().rposition(|(it, _)| !self.awaited.contains(&it.slot));
+            self.slots.remove(oldest.expect("most are not awaited"));
+        }
         missing
+    }
+
+    /// Keeps the last slot in which `elder` has been heard, and the one after it.
+    fn await_votes_of(&mut self, elder: &PublicKey) {
+        let has_voted = |ballots: &Ballots| ballots.iter().any(|signed| signed.voter == *elder);
+        let silent = self.slots.iter().take_while(|(it, _)| it.has_seat(elder) && !has_voted(it));
+        let slots = self.slots.iter().skip(silent.count().saturating_sub(1)).take(2);
+        slots.for_each(|(ballots, _)| self.awaited.push_front(ballots.slot));
+        self.awaited.truncate(AWAITED_KEPT);
     }
 
     /// Whether `slot` is among those kept.

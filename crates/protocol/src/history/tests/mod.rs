@@ -1,3 +1,4 @@
+mod busy_names;
 mod certificates;
 mod evidence;
 mod names;

@@ -359,7 +359,7 @@ fn a_proof_is_cut_only_behind_both_what_is_kept_and_a_true_checkpoint() {
     for (notices, left) in cases {
         let mut proof_chain = ProofChain::default();
         past.steps.iter().for_each(|step| _ = proof_chain.insert(step));
-        proof_chain.trim(&from_notices(past.map(), &notices), 2);
+        proof_chain.trim(&from_notices(past.map(), &notices), 2, 1);
         assert_eq!(proof_chain.proof(ROOT, past.sections[&ROOT].authority.id()).count(), left);
     }
 }
@@ -392,7 +392,7 @@ fn a_map_takes_the_checkpoint_for_either_side_of_a_merge_alone() {
         past.merge(ROOT);
         let mut proof_chain = ProofChain::default();
         past.steps.iter().for_each(|step| _ = proof_chain.insert(step));
-        proof_chain.trim(&from_notices(past.map(), &notices), 2);
+        proof_chain.trim(&from_notices(past.map(), &notices), 2, 1);
         let (all, head) = (past.steps.len(), past.sections[&ROOT].head());
         past.steps = proof_chain.steps();
         assert!(past.steps.len() < all / 2);

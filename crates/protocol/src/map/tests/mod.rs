@@ -1,6 +1,7 @@
 //! Histories made by hand, and what maps and lookups make of them.
 
 mod branches;
+mod busy_names;
 mod checkpoints;
 mod forks;
 mod founding;
