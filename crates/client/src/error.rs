@@ -139,8 +139,8 @@ pub enum Error {
     Io { path: PathBuf, cause: Arc<io::Error> },
     #[error("cannot read the data to be saved: {0}")]
     Input(Arc<io::Error>),
-    #[error("cannot save {path:?}, as it {reason}")]
-    Unsavable { path: PathBuf, reason: &'static str },
+    #[error("{}", Vec::from_iter(.0.iter().map(ToString::to_string)).join("; "))]
+    Unsavable(Vec<crate::Obstacle>),
     #[error("{0:?} changed while it was being saved: try again once nothing writes to it")]
     Changed(PathBuf),
     #[error("{0:?} is in the way, and is no plain {1}: move it, or choose another target")]

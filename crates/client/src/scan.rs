@@ -1,8 +1,7 @@
 //! Cutting what is on disk into chunks. Everything here blocks.
 
-use std::collections::HashSet;
 use std::fs::{self, File, Metadata};
-use std::io::Read;
+use std::io::{Read, Seek};
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -10,9 +9,9 @@ use sectionstore_os::names;
 use sectionstore_protocol::Address;
 
 use crate::file::{Builder, Shape};
-use crate::folder::{self, MAX_NESTING, is_safe_name};
+use crate::folder;
 use crate::manifest::Emit;
-use crate::{Error, FileLink, FolderEntry, Link, spelling};
+use crate::{Error, FileLink, FolderEntry, Link, Obstacle};
 
 /// What is to be saved. It is listed first, so that nothing is sent unless all of it can be.
 pub(crate) enum Tree {
@@ -26,77 +25,36 @@ pub(crate) enum Tree {
 pub(crate) struct FileIdentity {
     bytes: u64,
     modified: Option<SystemTime>,
-    /// A tool that rewrites a file may put its time of modification back, but not this. The inode
-    /// would add nothing, and on some disks it changes by itself.
+    /// A tool that rewrites a file may put its time of modification back, but not this. A new link, owner or
+    /// mode moves it too.
     changed: Option<(i64, i64)>,
     /// Whoever swaps a file for a link to someone else's can copy the rest, but not this.
     owner: Option<u32>,
+    /// Its device and inode. On some disks the inode changes by itself.
+    place: Option<(u64, u64)>,
 }
 
 impl FileIdentity {
-    fn of(file: &Metadata) -> Self {
+    pub fn of(path: &Path, file: &Metadata) -> Self {
+        let place = |device| Some((device, sectionstore_os::number(path, file).ok()??));
         Self {
             bytes: file.len(),
             modified: file.modified().ok(),
             changed: sectionstore_os::changed(file),
             owner: sectionstore_os::owner(file),
+            place: sectionstore_os::device(file).and_then(place),
         }
+    }
+
+    /// Whether it is the file that was `listed`, and shows no change but to its links, owner or mode.
+    fn is_still(&self, listed: &Self) -> bool {
+        let is_untouched = (self.changed, self.owner) == (listed.changed, listed.owner);
+        (self.bytes, self.modified) == (listed.bytes, listed.modified)
+            && (is_untouched || self.place.is_some() && self.place == listed.place)
     }
 }
 
 impl Tree {
-    /// Lists `path`, which alone may be a symbolic link.
-    pub fn scan(path: &Path) -> Result<Self, Error> {
-        Self::of(path, &fs::metadata(path).map_err(Error::at(path))?, 0)
-    }
-
-    fn of(path: &Path, metadata: &Metadata, nesting: u32) -> Result<Self, Error> {
-        let reason = if metadata.is_file() {
-            return Ok(Self::File(FileIdentity::of(metadata)));
-        } else if metadata.is_symlink() {
-            "is a symbolic link: remove it, or replace it with a copy of what it points to"
-        } else if !metadata.is_dir() {
-            "is a device, socket or pipe: only plain files and folders can be saved"
-        } else if nesting == MAX_NESTING {
-            "is nested too deeply: move it nearer the top"
-        } else {
-            return Self::folder(path, nesting);
-        };
-        Err(Error::Unsavable { path: path.to_owned(), reason })
-    }
-
-    fn folder(path: &Path, nesting: u32) -> Result<Self, Error> {
-        let listed = fs::read_dir(path).and_then(|entries| {
-            entries.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>, _>>()
-        });
-        let mut listed = listed.map_err(Error::at(path))?;
-        listed.sort_by_cached_key(|name| names::from_disk(name.to_string_lossy().into()));
-        let entries = listed.into_iter().map(|name| {
-            let path = path.join(&name);
-            let Some(name) = name
-                .into_string()
-                .ok()
-                .filter(|name| is_safe_name(&names::from_disk(name.clone())))
-            else {
-                let reason = "has a name that is too long or not UTF-8: rename it";
-                return Err(Error::Unsavable { path, reason });
-            };
-            let metadata = fs::symlink_metadata(&path).map_err(Error::at(&path))?;
-            Ok((name, Self::of(&path, &metadata, nesting + 1)?))
-        });
-        let entries: Vec<(String, Self)> = entries.collect::<Result<_, _>>()?;
-        // They are saved, as a folder that was fetched must get its link again.
-        let mut seen = HashSet::new();
-        let mut names = entries.iter().map(|(name, _)| name).filter(|it| spelling::may_vary(it));
-        if let Some(twin) = names.find(|name| !seen.insert(spelling::canonical(name))) {
-            tracing::warn!(
-                "{path:?} has two entries called {twin:?}, which differ only in how their accents \
-                 are stored: both are saved, so merge them if they are meant to be one"
-            );
-        }
-        Ok(Self::Folder(entries))
-    }
-
     /// The length of all its files.
     pub fn bytes(&self) -> u64 {
         match self {
@@ -105,27 +63,38 @@ impl Tree {
         }
     }
 
-    /// Emits every chunk of the tree, which lies at `path`.
+    /// Emits every chunk of the tree, which lies at `path`. It goes on past obstacles, so as to name them all.
     pub fn cut(&self, path: &Path, shape: Shape, emit: Emit) -> Result<Link, Error> {
         let link = match self {
             Self::File(version) => cut_file(path, *version, shape, emit).map(Link::File),
             Self::Folder(trees) => {
-                let entries = trees.iter().map(|(name, tree)| {
-                    let link = tree.cut(&path.join(name), shape, emit)?;
-                    Ok(FolderEntry { link, name: names::from_disk(name.clone()) })
-                });
-                let entries = entries.collect::<Result<Vec<_>, Error>>()?;
+                let (mut entries, mut obstacles) = (Vec::new(), Vec::new());
+                for (name, tree) in trees {
+                    match tree.cut(&path.join(name), shape, emit) {
+                        Err(Error::Unsavable(more)) => obstacles.extend(more),
+                        link => entries.push(FolderEntry {
+                            link: link?,
+                            name: names::from_disk(name.clone()),
+                        }),
+                    }
+                }
+                if !obstacles.is_empty() {
+                    return Err(Error::Unsavable(obstacles));
+                }
                 folder::build(&entries, shape.chunk_bytes, emit).map(Link::Folder)
             }
         };
         link.map_err(|cause| match cause {
             Error::TakenDown(_) => {
-                let reason = "has been taken down: leave it out, or ask the steward";
-                Error::Unsavable { path: path.to_owned(), reason }
+                unsavable(path, "has been taken down: leave it out, or ask the steward")
             }
             cause => cause,
         })
     }
+}
+
+fn unsavable(path: &Path, reason: &str) -> Error {
+    Error::Unsavable(vec![Obstacle { path: path.to_owned(), reason: reason.into() }])
 }
 
 /// The link that the file at `path` would get. `note` sees each of its chunks.
@@ -134,33 +103,59 @@ pub(crate) fn link_of(
     shape: Shape,
     mut note: impl FnMut(Address),
 ) -> Result<FileLink, Error> {
-    let version = FileIdentity::of(&fs::metadata(path).map_err(Error::at(path))?);
+    let version = FileIdentity::of(path, &fs::metadata(path).map_err(Error::at(path))?);
     cut_file(path, version, shape, &mut |chunk| {
         Ok(Address::of_chunk(&chunk)).inspect(|it| note(*it))
     })
 }
 
 /// Emits nothing of a file that is no longer as it was `listed`.
+///
+/// A backup that links to the file leaves the same trace as a rewrite that puts the time back. So if either
+/// happens while the file is read, it is read once more, and must give the same link.
 fn cut_file(
     path: &Path,
     listed: FileIdentity,
     shape: Shape,
     emit: Emit,
 ) -> Result<FileLink, Error> {
-    let mut file = File::open(path).map_err(Error::at(path))?;
+    let mut file = &File::open(path).map_err(Error::at(path))?;
+    let opened = identify(path, file)?;
+    let link = cut_once((path, file), listed, shape, emit)?;
+    if identify(path, file)?.changed != opened.changed {
+        file.rewind().map_err(Error::at(path))?;
+        if cut_once((path, file), listed, shape, &mut |chunk| Ok(Address::of_chunk(&chunk)))?
+            != link
+        {
+            return Err(Error::Changed(path.to_owned()));
+        }
+    }
+    Ok(link)
+}
+
+fn identify(path: &Path, file: &File) -> Result<FileIdentity, Error> {
+    Ok(FileIdentity::of(path, &file.metadata().map_err(Error::at(path))?))
+}
+
+fn cut_once(
+    (path, mut file): (&Path, &File),
+    listed: FileIdentity,
+    shape: Shape,
+    emit: Emit,
+) -> Result<FileLink, Error> {
     let mut builder = Builder::new(shape);
     let mut left = listed.bytes;
     loop {
         let mut chunk = vec![0; left.min(shape.chunk_bytes as u64) as usize];
         let read = file.read_exact(&mut chunk);
         let beyond = if left == 0 { file.read(&mut [0]) } else { Ok(0) };
-        if FileIdentity::of(&file.metadata().map_err(Error::at(path))?) != listed {
+        if !identify(path, file)?.is_still(&listed) {
             return Err(Error::Changed(path.to_owned()));
         }
         read.map_err(Error::at(path))?;
         if beyond.map_err(Error::at(path))? > 0 {
             let reason = "has more bytes than its listed length: save a copy of it";
-            return Err(Error::Unsavable { path: path.to_owned(), reason });
+            return Err(unsavable(path, reason));
         } else if left == 0 {
             return builder.finish(emit);
         }

@@ -5,13 +5,14 @@
 //! somebody has to look.
 
 use std::io::{BufRead, IsTerminal};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::{
-    Client, CollectionVersion, Edit, Error, GATEWAY_LAG, Grant, Link, Name, Publisher, Reader,
-    Reference, Root, escape, spelling,
+    Client, CollectionVersion, Difference, Edit, Error, GATEWAY_LAG, Grant, Link, Name, Publisher,
+    Reader, Reference, Root, escape, spelling,
 };
 use sectionstore_protocol::client::PublishError;
 use sectionstore_protocol::history::Invalid;
@@ -21,7 +22,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use super::EditTarget;
-use super::summary::Summary;
+use super::summary::{MOST_DIFFERENCES, Summary};
 use crate::access::{Access, Permission};
 use crate::console::{self, Console, note, program};
 
@@ -52,6 +53,8 @@ pub enum CollectionChange {
         link: Link,
         to: EditTarget,
         own_name: Option<String>,
+        /// Whether a folder's files go beside those of `to` instead.
+        adds: bool,
     },
     /// Takes the place of whatever is at `path`.
     Restore {
@@ -151,8 +154,14 @@ impl Publishing {
                 let expected = change.found_in(&reader, base).await.with_context(|| {
                     format!("not published: another publisher has changed {name} meanwhile")
                 })?;
+                // An addition overwrites nobody's work where it finds nothing.
+                let adds = matches!(change, CollectionChange::Put { adds: true, .. });
+                let is_foreseen = |(path, link): &(String, Option<Link>)| {
+                    let at = expected.binary_search_by_key(&path, |(path, _)| path);
+                    link.is_none() || at.is_ok_and(|at| expected[at].1 == *link)
+                };
                 ensure!(
-                    expected == found,
+                    expected == found || adds && found.iter().all(is_foreseen),
                     "not published: another publisher has changed the same part of {name} meanwhile; \
                      see `{} diff {name}`, and run this again if it is still right",
                     program()
@@ -213,18 +222,22 @@ impl Publishing {
             summary => summary.context("cannot tell what this changes (--yes goes on without)")?,
         };
         note(&summary);
+        if let CollectionChange::Put { link: Link::Folder(_), to, own_name, .. } = change
+            && summary.removes_any()
+        {
+            let inside = format!("{}/{}", to.path, own_name.as_deref().unwrap_or("FOLDER"));
+            note(format_args!(
+                "A folder takes the place of what is there, so this removes {}. To keep that and add \
+                 to it, use --add. To put the folder inside, give its whole path: {}",
+                summary.removed,
+                Reference::new(Root::Name(to.name.clone(), None), &inside)
+            ));
+        }
         if self.yes
             || matches!(change, CollectionChange::Move { .. })
             || !summary.removes_much_of(old)
         {
             return Ok(summary);
-        }
-        if let CollectionChange::Put { link: Link::Folder(_), to, own_name } = change {
-            let inside = format!("{}/{}", to.path, own_name.as_deref().unwrap_or("FOLDER"));
-            note(format_args!(
-                "A folder takes the place of what is there. To put it inside, give its whole path: {}",
-                Reference::new(Root::Name(to.name.clone(), None), &inside)
-            ));
         }
         let question = format!("this removes {}", summary.removed);
         ensure!(
@@ -326,9 +339,15 @@ impl CollectionChange {
 
     async fn steps(&self, edit: &Edit) -> Result<Steps> {
         Ok(match self {
-            Self::Put { link: link @ Link::File(_), to, own_name } => {
-                vec![(inside(edit, to, own_name.as_deref()).await?, Some(link.clone()))]
+            Self::Put { link: link @ Link::File(_), to, own_name, adds } => {
+                let path = inside(edit, to, own_name.as_deref()).await?;
+                if *adds {
+                    additions(edit, &path, link).await?
+                } else {
+                    vec![(path, Some(link.clone()))]
+                }
             }
+            Self::Put { link, to, adds: true, .. } => additions(edit, &to.path, link).await?,
             Self::Put { link, to: EditTarget { path, .. }, .. }
             | Self::Restore { link, path, .. } => {
                 vec![(path.clone(), Some(link.clone()))]
@@ -352,6 +371,37 @@ impl CollectionChange {
             }
         })
     }
+}
+
+/// The steps that give `path` all that `link` has, and remove nothing, in the order of their paths.
+async fn additions(edit: &Edit, path: &str, link: &Link) -> Result<Steps> {
+    let Some(there) = edit.get(path).await? else {
+        return Ok(vec![(path.to_owned(), Some(link.clone()))]);
+    };
+    let found = Mutex::new(Vec::new());
+    let keep = |it: Difference| {
+        found
+            .lock()
+            .expect("nothing panics under this lock")
+            .extend(it.new.is_some().then_some(it));
+    };
+    edit.reader().diff(&there, link, MOST_DIFFERENCES, &keep).await?;
+    let (mut steps, mut clashes) = (Steps::new(), Vec::new());
+    let mut found = found.into_inner().expect("nothing panics under this lock");
+    found.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+    for Difference { path: inner, old, new } in found {
+        let path = format!("{path}/{inner}").trim_matches('/').to_owned();
+        match (&old, &new) {
+            (None, _) | (Some(Link::File(_)), Some(Link::File(_))) => steps.push((path, new)),
+            _ => clashes.push(format!("{path:?}")),
+        }
+    }
+    ensure!(
+        clashes.is_empty(),
+        "not published, as --add removes nothing, and a file and a folder would share a path: {}",
+        clashes.join(", ")
+    );
+    Ok(steps)
 }
 
 /// The path of `to`, or of `own_name` in it if it is a folder.

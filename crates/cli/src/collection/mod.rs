@@ -91,19 +91,22 @@ pub struct Copy {
     /// What to add or replace with it
     #[arg(value_name = "NAME/PATH")]
     to: EditTarget,
+    /// Add a folder's files to the folder that is there, as `put --add` does
+    #[arg(long)]
+    add: bool,
     #[command(flatten)]
     publishing: Publishing,
 }
 
 impl Copy {
     pub async fn run(self, console: Console) -> Result<()> {
-        let Self { from, to, publishing } = self;
+        let Self { from, to, add: adds, publishing } = self;
         let name = to.name.clone();
         let copy = async |client: &Client, publisher: &Publisher| {
             let link = client.resolve(&from).await?.link;
             publisher.put_link(&client.reader(), &link, show_progress("checking")).await?;
             let own_name = from.path.rsplit('/').next().filter(|name| !name.is_empty());
-            Ok(CollectionChange::Put { link, to, own_name: own_name.map(str::to_owned) })
+            Ok(CollectionChange::Put { link, to, own_name: own_name.map(str::to_owned), adds })
         };
         publishing.run(console, &name, copy).await
     }

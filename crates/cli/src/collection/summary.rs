@@ -13,7 +13,7 @@ use crate::console::count;
 /// The differences that are named. `diff` has them all.
 const SHOWN: usize = 20;
 /// Ends the comparison of crafted folders. An added or removed folder is one, whatever it holds.
-const MOST_DIFFERENCES: u64 = 2_000_000;
+pub const MOST_DIFFERENCES: u64 = 2_000_000;
 /// A removal of so many files and folders is large in any collection.
 const MANY_ENTRIES: u64 = 100;
 /// So is one of this many, if they are a tenth of the collection.
@@ -62,6 +62,10 @@ impl Summary {
         if self.lines.len() > SHOWN {
             self.lines.pop_last();
         }
+    }
+
+    pub fn removes_any(&self) -> bool {
+        self.removed.entries > 0
     }
 
     pub fn removes_much_of(&self, old: &Link) -> bool {

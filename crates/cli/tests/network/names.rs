@@ -41,6 +41,33 @@ fn says(shell: &Shell, line: &str) -> (String, bool) {
 }
 
 #[test]
+fn a_folder_can_be_added_to_and_put_says_so_before_it_removes_files() -> Result<()> {
+    let network = start("--nodes 5 --elders 4");
+    let shell = Shell::of(&network);
+    grant(&network, &shell, "maps")?;
+    shell.script(
+        "mkdir -p all/book/x new/x new/y clash/1; cd all/book; echo a | tee 1 2 x/1; cd ../../new
+         echo b | tee 2 3 x/2 y/1 x/Thumbs.db; ln -s 2 one; ln -s 3 two",
+    )?;
+    let put = |line: &str| says(&shell, &format!("put {line} --grant maps --no-wait"));
+    assert!(put("all --into maps --add").1);
+    let (said, is_done) = put("new --into maps/book --add");
+    assert!(!is_done && said.contains("new/one") && said.contains("new/two"), "{said}");
+    let (said, _) =
+        put("new --into maps/book/ --add --exclude one --exclude two --exclude Thumbs.db");
+    assert!(said.contains("leaves out 3 items") && said.contains("removes nothing"), "{said}");
+    let (said, is_done) = put("clash --into maps/book --add");
+    assert!(!is_done && said.contains("\"book/1\""), "{said}");
+    shell.script("rm new/one new/two new/x/Thumbs.db; cp -r new/. all/book")?;
+    assert_eq!(shell.json("log maps")?["versions"][0]["link"], shell.run("put all")?);
+
+    let (said, _) = put("new --into maps/book");
+    let (before, _) = said.split_once("Published maps@3").unwrap();
+    assert!(before.contains("this removes 2 items") && before.contains("--add"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn a_collection_is_kept_up_without_its_files_and_every_version_stays() -> Result<()> {
     let network = start("--nodes 7 --elders 4 --chunk-kib 1");
     let shell = Shell::of(&network);

@@ -8,6 +8,7 @@ mod folders;
 mod formats;
 mod hostile;
 mod outages;
+mod real_folders;
 mod spellings;
 mod waits;
 

@@ -1,0 +1,84 @@
+//! Folders as archives have them: with clutter, and with backups running.
+
+use std::os::unix::fs::{PermissionsExt, symlink};
+
+use tempfile::{TempDir, tempdir};
+
+use super::*;
+use crate::{Listing, TransferProgress};
+
+fn folder_of<'a>(paths: impl IntoIterator<Item = &'a str>) -> TempDir {
+    let dir = tempdir().unwrap();
+    for name in paths {
+        let path = dir.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, name).unwrap();
+    }
+    dir
+}
+
+async fn obstacles(dir: &Path, patterns: &[&str]) -> Vec<PathBuf> {
+    let exclusions = Vec::from_iter(patterns.iter().map(|it| it.parse().unwrap()));
+    match Listing::of(dir, &exclusions).await {
+        Err(Error::Unsavable(all)) => all.into_iter().map(|it| it.path).collect(),
+        other => other.map(|_| Vec::new()).unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn one_run_names_every_obstacle_that_is_not_excluded() {
+    let dir = folder_of(["a/fine", "z/fine"]);
+    let links = ["a/link", "link", "z/other"].map(|name| dir.path().join(name));
+    links.iter().for_each(|link| symlink("fine", link).unwrap());
+    assert_eq!(obstacles(dir.path(), &[]).await, links);
+    assert_eq!(obstacles(dir.path(), &["link"]).await, links[2..]);
+}
+
+#[tokio::test]
+async fn a_folder_with_exclusions_has_the_link_of_one_without_those_files() {
+    let (memory, all) = (Memory::new(KIB), ["a.tmp", "b/.c.tmp", "b/b", "b/d/e", "Mu\u{308}ller"]);
+    let cases: [(_, &[usize]); 7] = [
+        ("*.tmp", &[2, 3, 4]),
+        ("./*.tmp", &[1, 2, 3, 4]),
+        ("b/b", &[0, 1, 3, 4]),
+        ("b/b/", &[0, 1, 2, 3, 4]),
+        ("/b/", &[0, 4]),
+        ("**/d", &[0, 1, 2, 4]),
+        ("M\u{fc}ller", &[0, 1, 2, 3]),
+    ];
+    for (pattern, left) in cases {
+        let (whole, rest) = (folder_of(all), folder_of(left.iter().map(|at| all[*at])));
+        let listing = Listing::of(whole.path(), &[pattern.parse().unwrap()]).await.unwrap();
+        let link = memory.publisher().put_listing(listing, |_| {}).await.unwrap();
+        assert_eq!(link, memory.publisher().put(rest.path(), |_| {}).await.unwrap(), "{pattern}");
+    }
+}
+
+#[tokio::test]
+async fn a_pattern_that_begins_above_the_folder_does_not_let_its_file_out() {
+    let dir = folder_of(["box/private"]);
+    let (top, private) = (dir.path().join("box"), dir.path().join("box/private"));
+    for pattern in ["box/private", private.to_str().unwrap()] {
+        assert_eq!(obstacles(&top, &[pattern]).await, [&*private]);
+    }
+}
+
+#[tokio::test]
+async fn a_new_link_or_mode_does_not_end_a_put() {
+    let (memory, dir, bytes) = (Memory::new(KIB), tempdir().unwrap(), random(2000 * KIB));
+    let path = dir.path().join("file");
+    fs::write(&path, &bytes).unwrap();
+    // Once between listing and reading, and once while it is read.
+    for after_bytes in [0, KIB as u64] {
+        let back_up = |progress: TransferProgress| {
+            if progress.done_bytes == after_bytes {
+                // The kernel's clock for files ticks only every few milliseconds.
+                std::thread::sleep(std::time::Duration::from_millis(50));
+                fs::hard_link(&path, dir.path().join(after_bytes.to_string())).unwrap();
+                fs::set_permissions(&path, PermissionsExt::from_mode(0o400)).unwrap();
+            }
+        };
+        let link = memory.publisher().put(&path, back_up).await.unwrap();
+        assert_eq!(link, Link::File(save(&memory, &bytes).await));
+    }
+}
