@@ -137,11 +137,7 @@ impl ShowLog {
             let head = standing.head_of(&self.name)?;
             warn_unless_confirmed(&self.name, &standing);
             let newest = reader.version(head.record).await?;
-            let earlier = stream::try_unfold(newest.clone(), |later| async move {
-                Ok(reader.previous(&later).await?.map(|version| (version.clone(), version)))
-            });
-            let versions = stream::iter([Ok(newest)]).chain(earlier);
-            let versions = versions.take(self.count.unwrap_or(usize::MAX));
+            let versions = reader.log(newest, self.count.unwrap_or(usize::MAX));
             print_rows(console, "versions", versions.map_ok(|version| row(&version))).await
         };
         self.access.run(log).await

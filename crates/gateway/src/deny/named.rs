@@ -5,6 +5,8 @@
 
 use std::collections::HashSet;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
 use sectionstore_client::spelling::canonical;
 use sectionstore_client::{Error, Link, Name, Reader, Reference, Root};
 use sectionstore_protocol::names::Head;
@@ -12,6 +14,9 @@ use sectionstore_protocol::names::Head;
 use super::{Reach, Walk};
 use crate::names::Names;
 use crate::place::Location;
+
+/// Each takes a few reads in a row, and a busy name gains 3,600 an hour.
+const VERSIONS_AT_ONCE: usize = 32;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct NamedLine {
@@ -88,13 +93,20 @@ impl NamedLine {
         let (mut is_walked, mut result) = (true, Ok(()));
         // The newest first, as that is the one that readers come to.
         let mut numbers = first..=self.number.unwrap_or(latest.number());
-        while let Some(number) = numbers.next_back() {
-            let (root, twins) = match names.before(&latest, number).await {
-                Ok(it) => {
-                    (Some(it.link().clone()), reader.resolve_twins(it.link(), &self.path).await)
-                }
-                Err(cause) => (None, vec![(String::new(), Err(cause))]),
-            };
+        let (mut looks, newest) = (FuturesOrdered::new(), &latest);
+        let look = move |number| async move {
+            match names.before(newest, number).await {
+                Ok(it) => (
+                    number,
+                    Some(it.link().clone()),
+                    reader.resolve_twins(it.link(), &self.path).await,
+                ),
+                Err(cause) => (number, None, vec![(String::new(), Err(cause))]),
+            }
+        };
+        loop {
+            looks.extend(numbers.by_ref().rev().take(VERSIONS_AT_ONCE - looks.len()).map(look));
+            let Some((number, root, twins)) = looks.next().await else { break };
             for (path, target) in twins {
                 match target {
                     Ok(target) => {
@@ -102,7 +114,11 @@ impl NamedLine {
                         found.places.extend(root.map(|root| Location { root, path }));
                     }
                     Err(Error::Flawed(..)) => {}
-                    Err(Error::SkippedVersion { before, .. }) => numbers = first..=before,
+                    Err(Error::SkippedVersion { before, .. }) => {
+                        if numbers.contains(&before) || before < first {
+                            numbers = first..=before;
+                        }
+                    }
                     Err(cause @ Error::TakenDown(chunk)) => {
                         hidden.push(chunk);
                         result = result.and(Err(cause));
