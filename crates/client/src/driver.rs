@@ -254,7 +254,11 @@ impl Driver {
         while let Some(op) = self.machine.poll_net() {
             if let NetOp::Call { id, to, call, timeout } = op {
                 let (verify, proofs) = (verify_ahead(&call.request), self.proofs.clone());
-                let then = async move |response| verify(proofs.verify_ahead(response).await);
+                let check_receipt = proofs.receipt_check(to.key, &call.request);
+                let then = async move |response| {
+                    check_receipt(&response);
+                    verify(proofs.verify_ahead(response).await)
+                };
                 let is_read = matches!(call.request, Request::Read { .. });
                 let reports = is_read.then(|| self.reports.0.clone());
                 self.endpoints.towards(&to.key).call(id, to, call, timeout, reports, then);

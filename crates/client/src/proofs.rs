@@ -1,8 +1,9 @@
-//! Checks the signatures in a correction on other threads, before the machine sees it.
+//! Checks the signatures in corrections and receipts on other threads, before the machine sees them.
 //!
 //! A client that starts among 400 sections has some 70,000 to check. On the machine's one task that
-//! takes seconds, and every read waits behind it. So true signatures are remembered, and the machine,
-//! which still checks everything itself, finds them known. No outcome can depend on this.
+//! takes seconds, and every read waits behind it. A publisher has five for each small file. So true signatures
+//! are remembered, and the machine, which still checks everything itself, finds them known.
+//! No outcome can depend on this.
 
 use std::sync::{Arc, LazyLock};
 use std::thread::available_parallelism;
@@ -10,7 +11,7 @@ use std::thread::available_parallelism;
 use quick_cache::sync::Cache;
 use sectionstore_protocol::crypto::{Ed25519, Scheme};
 use sectionstore_protocol::map::Correction;
-use sectionstore_protocol::wire::Response;
+use sectionstore_protocol::wire::{Receipt, Request, Response};
 use sectionstore_protocol::{Hash, Network, PublicKey, SecretKey, Signature};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
@@ -48,6 +49,25 @@ impl ProofLog {
     pub fn new(network: Network) -> Self {
         let cores = available_parallelism().map_or(1, usize::from);
         Self { network, threads: Arc::new(Semaphore::new(cores)) }
+    }
+
+    /// What to do with the response of `holder` to `request`, in case it is a receipt.
+    pub fn receipt_check(
+        &self,
+        holder: PublicKey,
+        request: &Request,
+    ) -> impl FnOnce(&Response) + Send + use<> {
+        let due = match *request {
+            Request::Write { address, nonce, .. } => {
+                Some((self.network.clone(), Receipt { address, nonce }))
+            }
+            _ => None,
+        };
+        move |response| {
+            if let (Some((network, receipt)), Response::Receipt(signature)) = (due, response) {
+                network.verify(&holder, &receipt, signature);
+            }
+        }
     }
 
     /// Gives `response` back as it is.
