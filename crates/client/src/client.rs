@@ -214,7 +214,11 @@ impl Client {
             return Err(Error::ForeignGrant);
         }
         self.publishing.set(grant.clone());
-        Ok(Publisher::new(Arc::new(StampingClient { client: self.clone(), grant })))
+        Ok(Publisher::new(Arc::new(StampingClient {
+            client: self.clone(),
+            grant,
+            survey: Default::default(),
+        })))
     }
 
     /// Saves one chunk, and gives the proof of it. See [`WriteOptions`] for `ask_first`.
@@ -599,6 +603,7 @@ impl ChunkSource for Client {
 struct StampingClient {
     client: Client,
     grant: Grant,
+    survey: crate::survey::Survey,
 }
 
 impl Client {
@@ -625,6 +630,9 @@ impl Sink for StampingClient {
     ) -> BoxFuture<'_, Result<(), Error>> {
         let chunk = Chunk { stamp: self.grant.stamp(&self.client.network, address), bytes };
         Box::pin(async move {
+            let _under_way = self.survey.begin_write();
+            let is_new = self.survey.is_new(&self.client, address, chunk.bytes.len());
+            let options = WriteOptions { ask_first: options.ask_first && !is_new.await, ..options };
             self.client.ensure_live(&self.grant).await?;
             self.client.write_with(address, chunk, options).await?;
             self.client.ensure_live(&self.grant).await
