@@ -11,7 +11,7 @@ use sectionstore_protocol::{Network, Prefix};
 
 use super::{Nodes, SECTIONS_AT_ONCE, fetch};
 
-/// Two to four days' entries. A proposal is checked within minutes.
+/// Two to four days' entries, not counting those that only publish. A proposal is checked within minutes.
 const RECENT: usize = 512;
 /// For the entries behind one point. A captured section could otherwise take hours over them.
 const PATIENCE: Duration = Duration::from_secs(600);

@@ -185,7 +185,8 @@ pub(super) async fn has_stood_at(
     let is_last = |header: &Header| header.generation <= point.generation;
     let shared = prefix.first().max(section.prefix().first());
     let mut fetched = Vec::new().into_iter();
-    for _ in 0..=within {
+    let mut passed = 0;
+    while passed <= within {
         // A page follows the parents, and so leaves our way at a merge that has absorbed `prefix`.
         if fetched.as_slice().first().is_none_or(|it: &Entry| it.header().hash() != want.hash) {
             let page = page(nodes, network, heads, (want, &Turns::default()), &is_last).await;
@@ -204,6 +205,7 @@ pub(super) async fn has_stood_at(
         let parent = parents(&entry).find(|(_, scope)| scope.covers(&shared));
         let Some((hash, _)) = parent.filter(|_| !floor.contains(&want.hash)) else { break };
         want.hash = hash;
+        passed += usize::from(!entry.change.only_publishes());
     }
     false
 }

@@ -89,6 +89,19 @@ async fn a_true_point_from_long_ago_is_not_countersigned() {
     assert!(!story.bears_out(&now, None, &proposed).await);
 }
 
+#[tokio::test(start_paused = true)]
+async fn ten_minutes_of_a_busy_name_do_not_make_a_point_too_old() {
+    let (mut story, old) = Story::begin();
+    let (proposed, mut now, mut newest) = (checkpoint(std::slice::from_ref(&old)), vec![old], None);
+    for _ in 0..600 {
+        let versions = vec![story.cast.version("maps", newest.as_ref(), "")];
+        newest = Some(versions[0].version.clone());
+        let batch = sectionstore_protocol::history::Batch { versions, ..Default::default() };
+        now = story.decide(&now[0], Change::Batch(batch));
+    }
+    assert!(story.bears_out(&now, None, &proposed).await);
+}
+
 /// Whether a party that has nothing but `checkpoint` accepts the proofs of the sections of `now`.
 fn lets_in(story: &Story, checkpoint: &Checkpoint, now: &[Section]) -> bool {
     let (cast, mut notices, mut steps) = (&story.cast, Notices::default(), ProofChain::default());
