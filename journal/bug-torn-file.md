@@ -13,7 +13,9 @@ Windows gives programs in stable Rust no such time, so there a rewrite that rest
 
 **Tests.** `put_saves_torn_file` and `put_trusts_listed_length`.
 
-**Cost.** A `chmod` or a new hard link between a file's listing and its reading now fails the `put`, which must be run again.
+**Cost.** A `chmod` or a new hard link between a file's listing and its reading then failed the `put`, so a nightly backup could end a week's transfer.
+Now a file whose `ctime` has moved passes if its inode, length and time of modification have not. If `ctime` moves while the file is read, it is read again, and must give the same link.
+A rewrite that keeps all three, and ends before the file is opened, is saved as it then is, whole. Test: `a_new_link_or_mode_does_not_end_a_put`.
 
 ## The attack
 

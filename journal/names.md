@@ -25,7 +25,8 @@ compared with a version by its link, and `diff` passes over whatever two folders
 **The loser of a race goes on by itself,** from the winner's version, unless that has changed the same path. Asking each time would stop scripts that fill different boxes.
 
 **A folder takes the place of what is at its path, and is never merged into it.** With merging, a corrected bag would keep files that its manifest lacks. So each
-change prints what it removes, and a large removal must be confirmed.
+change prints what it removes, and a large removal must be confirmed. An archivist who put two new pages into a book's folder still lost its six others from that version,
+so `--add` now merges, and a folder that removes anything points to that flag. The default stays, as scripts rely on it.
 
 **A gateway confirms every 2 s, and calls a version the newest for 5 s.** After that it redirects to the last version that it saw. With two of four elders frozen, reads by
 name took 1 to 15 ms throughout, and were redirected from the fifth second on. A gateway that started meanwhile redirected too.
