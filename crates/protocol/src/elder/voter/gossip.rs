@@ -8,6 +8,10 @@
 //! - **Others' votes, and the work, go to the next [`FANOUT`] elders in turn.** The turn goes round all seats whatever
 //!   anyone says, so neither liars nor cuts can keep a vote from an elder to which any path of honest links leads.
 //!   Those who receive it do the same, so it usually reaches 43 elders in five ticks.
+//!
+//! A proposal goes to all at once. On a slow uplink those copies share the link until the transport gives them all
+//! up. So the proposer then sends only as many as its link is taken to carry, and **whoever gets a proposal that late
+//! passes it on** to [`FANOUT`] that lack it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,10 +20,11 @@ use super::ballots::voters;
 use super::engine::MAX_TIMEOUT;
 use super::inbox::Inbox;
 use super::log::Log;
-use crate::consensus::Message;
+use crate::consensus::{Message, Proposal};
 use crate::history::Draft;
 use crate::io::Context;
-use crate::{PublicKey, Time, codec};
+use crate::wire::note_timeout;
+use crate::{Hash, PublicKey, Time, codec};
 
 /// With a third of the elders faulty, three have an honest one among them 26 times in 27.
 const FANOUT: usize = 3;
@@ -69,6 +74,11 @@ impl Uplink {
         (self.spare() / codec::encoded_len(draft)).max(FANOUT)
     }
 
+    /// How many copies of so many `bytes` can share the link, and arrive long before they are given up.
+    fn copies_of(self, bytes: usize) -> usize {
+        (self.0 / 4 * note_timeout(bytes).as_secs() as usize / bytes).max(FANOUT)
+    }
+
     /// What a tick may spend on copies of one message.
     fn spare(self) -> usize {
         (self.0 / 4).min(Self::MOST.0 / 10)
@@ -88,6 +98,9 @@ pub fn ring(cx: &Context) -> Vec<PublicKey> {
 pub struct Gossip {
     /// What we have published in this round, besides our votes.
     published: Vec<Message>,
+    /// The votes that have begun this round.
+    opening: Option<Message>,
+    round_began: Time,
     /// The ticks of this round.
     ticks: u32,
     next_tick: Time,
@@ -98,14 +111,23 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    /// Nothing is sent again before `from` and a tick.
-    pub fn new(from: Time, uplink: Uplink) -> Self {
-        Self { published: Vec::new(), ticks: 0, next_tick: from + TICK, turn: 0, uplink }
+    /// Nothing is sent again before a `pause` and a tick.
+    pub fn new(now: Time, pause: Duration, uplink: Uplink) -> Self {
+        let (published, opening, ticks, turn) = Default::default();
+        Self {
+            published,
+            opening,
+            round_began: now,
+            ticks,
+            next_tick: now + pause + TICK,
+            turn,
+            uplink,
+        }
     }
 
     /// The same for a later round.
     pub fn start_round(&mut self, from: Time, uplink: Uplink) {
-        self.uplink = uplink;
+        (self.uplink, self.opening, self.round_began) = (uplink, None, from);
         self.published.clear();
         self.hurry(from);
     }
@@ -118,6 +140,26 @@ impl Gossip {
     /// Keeps a message of this round, to send it again.
     pub fn keep(&mut self, message: Message) {
         self.published.push(message);
+    }
+
+    /// Keeps the votes that have begun this round, for those who have not voted in it.
+    pub fn keep_opening(&mut self, votes: Message) {
+        self.opening = Some(votes);
+    }
+
+    /// Passes another's valid proposal for this round on, if it has come too late to be a first copy.
+    pub fn relay(&mut self, cx: &mut Context, log: &mut Log, inbox: &Inbox, proposal: &Proposal) {
+        if cx.now - self.round_began < note_timeout(0) {
+            return;
+        }
+        let (informed, own) = (informed(inbox, proposal.round), cx.key.public());
+        let mut others = ring(cx);
+        others.retain(|key| !informed.contains(key) && inbox.callers.contains(key));
+        // Neighbours on the ring get it at the same time, and must not choose the same.
+        others.sort_by_cached_key(|key| Hash::of("relay", &(own, key, proposal.round)));
+        others.truncate(FANOUT);
+        log.send(cx, Message::Proposal(proposal.clone()), |key| others.contains(key));
+        self.keep(Message::Proposal(proposal.clone()));
     }
 
     /// Whether the height has nothing to decide, and too few have joined it to make the others do so. Then it is as
@@ -159,11 +201,14 @@ impl Gossip {
         self.turn += 1;
         let (own, votes) =
             (cx.key.public(), Vec::from_iter(inbox.ballots.of_round(round).copied()));
-        // Whoever has voted for a value has entered the round, and has the proposal.
-        let informed = voters(votes.iter().filter(|signed| signed.vote.value.is_some()));
-        let fanout = if *inbox.proposers.of_round(round) == own { usize::MAX } else { FANOUT };
-        for message in &self.published {
-            let to = self.pick(cx, message, fanout, |key| !informed.contains(key));
+        let (entered, informed) = (voters(&votes), informed(inbox, round));
+        let opening = self.opening.iter().map(|votes| (votes, &entered));
+        for (message, served) in opening.chain(self.published.iter().map(|it| (it, &informed))) {
+            let fanout = match *inbox.proposers.of_round(round) == own {
+                true => self.uplink.copies_of(codec::encoded_len(message)),
+                false => FANOUT,
+            };
+            let to = self.pick(cx, message, fanout, |key| !served.contains(key));
             log.send(cx, message.clone(), |key| to.contains(key));
         }
         if let Some(work) = inbox.work.clone().map(Message::Work) {
@@ -192,16 +237,27 @@ impl Gossip {
     ) -> BTreeSet<PublicKey> {
         let mut others = ring(cx);
         let fanout = fanout.min(others.len());
-        let every = self.uplink.ticks_for(codec::encoded_len(message) * fanout);
-        let is_on_its_way =
-            matches!(message, Message::Proposal(_)) && (self.ticks as usize) < every;
-        if fanout == 0 || is_on_its_way || !self.turn.is_multiple_of(every) {
+        let bytes = codec::encoded_len(message);
+        let every = self.uplink.ticks_for(bytes * fanout);
+        // A proposal's first copies have by then arrived, or been given up.
+        let first_copies =
+            self.uplink.ticks_for(bytes * others.len()).min(note_timeout(bytes).as_secs() as usize);
+        let ticks = match message {
+            Message::Proposal(_) => (self.ticks as usize).checked_sub(first_copies),
+            _ => Some(self.turn),
+        };
+        if fanout == 0 || !ticks.is_some_and(|ticks| ticks.is_multiple_of(every)) {
             return BTreeSet::new();
         }
         let first = self.turn / every * fanout % others.len();
         others.rotate_left(first);
         others.into_iter().filter(wanted).take(fanout).collect()
     }
+}
+
+/// Whoever has voted for a value has entered the round, and has the proposal.
+fn informed(inbox: &Inbox, round: u32) -> BTreeSet<PublicKey> {
+    voters(inbox.ballots.of_round(round).filter(|signed| signed.vote.value.is_some()))
 }
 
 /// Whether no round has the votes of more than f elders.
