@@ -47,7 +47,7 @@ pub use link::Bandwidth;
 pub use load::Load;
 pub use message::{Count, Envelope, Kind, Message, Traffic};
 pub use outage::{Blackout, Fill, Outage, Upkeep};
-pub use scale::Scale;
+pub use scale::{Scale, burst};
 pub use setup::{Conditions, Setup, millis, secs};
 pub use storm::Storm;
 pub use tally::Tally;

@@ -4,12 +4,14 @@
 //! Each second a node goes. Half of those ask to, and half are killed, whether or not their section
 //! can spare another elder. The figures of one seed are meant to be read alone, and not summed.
 
+mod bursts;
 mod drops;
 mod figures;
 mod run;
 
 use std::time::Duration;
 
+pub use bursts::burst;
 use run::Run;
 use sectionstore_protocol::network::Seating;
 use sectionstore_protocol::{Notices, Params, Ticket};
@@ -44,6 +46,9 @@ pub struct Scale {
     /// Times that a tenth of the nodes are killed at once, a minute apart, after the churn.
     #[arg(long, default_value_t = 0)]
     pub drops: u64,
+    /// Each drop is drawn so many times, and each section gets the draw that costs it the most elders.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub worst_of: u32,
     /// The most elders in a section.
     #[arg(long, default_value_t = Seating::default().elders)]
     pub elders: u8,
@@ -85,7 +90,8 @@ impl Scale {
             self.churn(&mut run, prepare);
         }
         if self.drops > 0 {
-            drops::play(&mut run, self.drops);
+            run.bursts();
+            drops::play(&mut run, self.drops, self.worst_of);
         }
         run.end()
     }
@@ -140,6 +146,7 @@ impl std::fmt::Display for Scale {
             storm,
             reads,
             drops,
+            worst_of,
             elders,
             split_at,
             merge_at,
@@ -149,6 +156,7 @@ impl std::fmt::Display for Scale {
             f,
             "--nodes {nodes} --minutes {minutes} --joins {joins} --storm {storm} --drops {drops} "
         )?;
+        write!(f, "--worst-of {worst_of} ")?;
         write!(f, "--reads {reads} --elders {elders} --split-at {split_at} --merge-at {merge_at}")?;
         f.write_str(if *within_f { " --within-f" } else { "" })
     }

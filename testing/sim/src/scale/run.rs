@@ -5,12 +5,15 @@ use std::collections::BTreeMap;
 use sectionstore_protocol::{Address, Time};
 
 use super::figures::{self, CHUNK_BYTES, Quorums, Readers, Sent};
-use super::{SHORT_PHASE, Scale};
+use super::{SHORT_PHASE, Scale, burst};
 use crate::{HostId, Load, Op, Tally, World, secs};
 
 /// Writes a second while the network is stocked.
 const STOCKING: u32 = 2000;
 const GATEWAYS: usize = 8;
+const NEW_CLIENTS: usize = 20;
+/// The reads that each begins at once, as in the lab's load.
+const BURST: usize = 16;
 const READS_FOR_A_WRITE: usize = 20;
 /// From this size on, a node goes each second while the network grows, so that splits race churn.
 const CHURN_FROM: usize = 1000;
@@ -85,6 +88,19 @@ impl Run {
         let sent = Sent::so_far(&self.world);
         self.world.run_for(secs(SHORT_PHASE));
         self.report("idle", sent.since(&self.world));
+    }
+
+    /// Times the first reads of new clients.
+    pub fn bursts(&mut self) {
+        let (world, mut reads, mut tally) = (&mut self.world, Vec::new(), Tally::default());
+        for _ in 0..NEW_CLIENTS {
+            let chunks = world.dice.choose_multiple(self.chunks.iter().copied(), BURST);
+            let client = world.add_client();
+            reads.extend(burst(world, client, &chunks));
+        }
+        tally.add_reads(world, &reads);
+        eprint!("new clients:\n{tally}");
+        self.tally.merge_as("new clients", tally);
     }
 
     /// Clients that know every section.
@@ -210,9 +226,9 @@ impl Run {
     pub fn report(&mut self, step: &str, tally: Tally) -> String {
         self.steps += 1;
         let name = format!("{:>2} {step}", self.steps);
-        self.tally.merge_as(&name, tally);
         let (now, events) = (self.world.now().0.as_secs(), self.world.events());
-        eprintln!("{name}: done after {now} simulated seconds and {events} events");
+        eprint!("{name}: done after {now} simulated seconds and {events} events\n{tally}");
+        self.tally.merge_as(&name, tally);
         name
     }
 

@@ -7,6 +7,7 @@
 mod abroad;
 mod allowances;
 mod blackouts;
+mod bursts;
 mod busy_names;
 mod capacity;
 mod checkers;
@@ -17,6 +18,7 @@ mod deleting;
 mod detection;
 mod disks;
 mod displaced;
+mod drafts;
 mod floods;
 mod forgeries;
 mod found;

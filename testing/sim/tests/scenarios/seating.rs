@@ -182,8 +182,19 @@ fn drops_of_a_tenth_stop_no_section_while_one_splits() {
     let Seating { elders, split_at } = Seating::default();
     let (nodes, minutes, joins, storm, reads, drops) = (200, 0, 1, 0, 20, 2);
     let (merge_at, within_f) = (20, false);
-    let scale =
-        Scale { nodes, minutes, joins, storm, reads, drops, elders, split_at, merge_at, within_f };
+    let scale = Scale {
+        nodes,
+        minutes,
+        joins,
+        storm,
+        reads,
+        drops,
+        worst_of: 1,
+        elders,
+        split_at,
+        merge_at,
+        within_f,
+    };
     let tally = scale.run(0, Detail::Nothing);
     let played = |what| tally.get(&format!(" 5 drops of a tenth: played: {what}"));
     assert_eq!((played("drops"), played("drops that stopped some section")), (2, 0), "{tally}");

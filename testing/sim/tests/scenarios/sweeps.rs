@@ -138,6 +138,7 @@ fn a_growing_network_under_churn_breaks_no_promise() {
         storm,
         reads,
         drops: 0,
+        worst_of: 1,
         elders,
         split_at,
         merge_at,
