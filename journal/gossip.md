@@ -54,6 +54,32 @@ Now each failed round halves the assumed uplink, from 10 Mbit/s down to 10 kB/s,
 The price is that silent proposers in late rounds are waited for longer, by up to 30 s each. Liars can fail only their own rounds. By arithmetic, a removal among 43 (about 140 kB) waits under 1 s longer
 behind three liars in a row, 14 s behind seven, and 110 s behind all 14.
 
+## Late proposals
+
+A proposer's 42 copies of a removal are 380 kB. On a slow uplink they shared the link until the transport gave all of them up, after 7 s, and each resend did the same. So no longer wait could help.
+Now a resend has only as many copies as the assumed uplink carries in a quarter of that time, and an elder that gets a proposal 5 s or more into its round passes it to three that lack it.
+The votes that began a round go only to elders that have not voted in it. The three changes were measured only together.
+
+Seconds until three adults and an elder of 70 are replaced, in the simulator, in one or two seeds:
+
+| elders, uplink | before | after |
+|---|---|---|
+| 19, 30 kB/s | 29 | 29 |
+| 19, 10 kB/s | not in 180 | 145 |
+| 43, 125 kB/s | 28 | 25 |
+| 43, 30 kB/s | not in 180 | 72, 73 |
+| 43, 10 kB/s | not in 180 | 121, 122 |
+
+The simulator charges a link nothing for messages of one packet. A real link of 10 kB/s would be nearly full of those, so its row is a floor.
+
+| option, none of them built | why not |
+|---|---|
+| A tree, or paced copies, in place of the first copies to all | Rounds fail on fast links too, behind dead proposers, and would then be slow. Elders of 0.3.0 pass nothing on. |
+| The transport gives a long note more time | The drafts and votes of all failed rounds would stay on the link too. |
+
+**This was not why real nodes with an `upload-limit` of 10 KB seemed to remove no dead,** although that report led here. Agreement never waits for an owner's limit. In a run of 70, every node's own status had the
+entries within 15 s. It was `status` whose lookup failed, so the check kept its old list of members.
+
 ## Wrong guesses
 
 That the votes were the cost. By arithmetic most of it was the drafts. And that three proposers would do for any draft: that changed the traffic of small, healthy sections for no gain.

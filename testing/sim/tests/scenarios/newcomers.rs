@@ -140,9 +140,8 @@ fn newcomers_that_never_finish_cost_no_spares() {
     assert!(idlers.iter().all(|node| world.is_member(*node) && !world.is_adult(*node)));
 }
 
-/// Open: journal/one-verdict.md. The elders decide nothing while so many ask to join.
+/// A draft with their joins was once given up before it had reached the other elders, in every round.
 #[test]
-#[should_panic(expected = "in vain until the dead are removed")]
 fn fifty_who_ask_to_join_over_slow_links_do_not_keep_the_dead_in() {
     let (mut world, chunks) = thirty(1);
     let old = world.nodes();
