@@ -1,0 +1,67 @@
+# A root key that stays offline, and a folder that can be lost
+
+Every action of the root is gathered on a machine with a network, signed on one without, and delivered by running the first command again. The root's list of what outlasts a
+steward's key takes the invites in use first, so a ledger of millions no longer stops a change of key. The same census of the network makes a lost folder again.
+
+## The problem
+
+`purge` and `clear-alarm` needed the root key and the network in one process, and every new archive runs the second. `replace-key` failed from 262,144 invites, which is day 22 at 500 an hour.
+Without a backup of the folder, the root key could do nothing. On an NTFS stick the key was refused, with the advice `chmod 600`, which does nothing there.
+
+Reading found two more. Each `invite` parsed and rewrote the whole ledger, and no file of over 256 MiB is read, so at 1.4 million invites every command would have stopped.
+
+## Three steps
+
+| option | why not |
+|---|---|
+| Three flags and a format for each command, as `refound` has | Six copies of one idea. |
+| One `deliver` command for any signed file | A purge's checks are hours old by then, and its withdrawal may have been undone. It would need a branch for each action. |
+| Carry the steward's folder to the safe and back | Two copies of the folder, which [undo each other](bug-old-copy-of-the-stewards-folder.md). |
+| **Run the command again, with the signed file in the place of the key** | Chosen. Every check runs twice, and a new action needs no code for it. A purge reads the archive twice. |
+
+Two things cannot be the same on both runs: new keys, and the list of what is kept. The keys wait in the folder, so the file has no secret. The list is taken from the file. The folder issues nothing
+in between, as that would be void on delivery. `refound` signs entries and no notice, so it keeps its own format, and `steward sign` takes that too.
+
+**Attacks on it.** The gathering machine is online, so the signer shows what it works out from the notice, and no description. A file may follow a notice that is long past, so the keys are always shown.
+Purges outrank changes of key, which was sound only while a purge could not be signed offline: one that was signed and dropped would later bring a stolen key back. So the folder notes each gathered
+purge, and the next change of key takes that rank too. A lost folder loses the note. The signer sees how many chunks a purge deletes, and cannot tell which records those are.
+
+## A list for 4.4 million invites
+
+| option | why not |
+|---|---|
+| A longer list | 282 MB on every node. |
+| Invites carry a proof that they are in a batch | Invites keep their bytes, and entries their encoding. |
+| Keep only today's members | A third of the volunteers sleep at night. |
+| Members and the state's departures | A wrong guess: a departure is remembered for 32 entries, which is hours. |
+| **Grants, members, all who joined in the last 1,024 entries of each section, and then the newest** | Chosen. No new rule. |
+
+The price: once the ledger has over 262,000, an older invite whose node has been away for over about ten days is void. So is that of a node which had run for longer than that, and has been off for over 32 entries.
+Without a ticket the command cannot know who is in use, so delivering a full list that leaves members out is refused.
+
+One run with 4.4 million real invites and five nodes, in the default build on a crowded machine:
+
+| | time | memory |
+|---|---|---|
+| the first and the last 100,000 invites | 10 s and 7 s | 427 MB |
+| one more invite | 0.01 s | 20 MB |
+| `ledger LABEL`, in 739 MB | 16 s | 65 MB |
+| `revoke`, which reads it twice | 38 s | 163 MB |
+| `replace-key`, which kept all five, the oldest lines of all | 42 s | 433 MB |
+
+## A lost folder
+
+Naming a new key for the *same* epoch would keep every old invite and grant with no list. But whoever finds the lost laptop could then issue more for ever, so the old key is voided as after a theft.
+The new ledger has the census, the root's last list and the revocations. Joins in the entries give each invite's exact terms. For a member without one, both possible terms are kept: naming its node, and naming none.
+Grants are found by the stamps on each name's and register's newest version. Labels, unused invites and grants, and which record each withdrawal meant are lost.
+
+Nothing in the network tells a thief's members from the steward's, so those are kept too, and the command says so. Only a backup helps there.
+
+## Sticks
+
+A trial file shows whether a disk keeps permissions, as for a node's folder. If it keeps none, the root key is taken, as the safe protects it. Keys that are in daily use are refused, with the mount option that helps.
+exFAT under FUSE has neither hard links nor a rename that spares its target, so `init` could not write the key there. It now reserves the name first.
+
+## Tests
+
+`root_key` in the network tests, and `the_root_key_works_from_a_disk_without_permissions`. The census has run only on networks of one section.
