@@ -75,6 +75,8 @@ impl ShowStatus {
         let book = client.book().await?;
         let map = client.map().await?;
         warn_of_founder(client, &book).await?;
+        let members = sections.iter().map(|section| section.members.len()).sum();
+        lacks(members, &client.notices().await?).for_each(note);
         let show = |section: &Section| {
             let from_checkpoint = map.anchor(&section.prefix().first()).1.epoch.is_some();
             Shown::new(section, &book, !unconfirmed.contains(&section.prefix()), from_checkpoint)
@@ -120,6 +122,22 @@ impl ShowStatus {
         }
         text + &who_runs_what(sections)
     }
+}
+
+/// What the staff of a network with so many `members` have yet to set up.
+fn lacks(
+    members: usize,
+    notices: &sectionstore_protocol::Notices,
+) -> impl Iterator<Item = &'static str> {
+    /// More than anyone starts for a trial.
+    const LARGE: usize = 500;
+    let zones = "warning: one provider counts as many zones, so its outage can stop sections: run `steward zones`";
+    let checkpoint = "warning: there is no checkpoint, so new readers trust every elder there has been: run `checkpoint`";
+    let all = [
+        (notices.steward().zones.pieces().is_empty(), zones),
+        (notices.service().checkpoint().is_none(), checkpoint),
+    ];
+    all.into_iter().filter(move |(is_lacking, _)| *is_lacking && members >= LARGE).map(|it| it.1)
 }
 
 /// Says if the founder's key still counts, unless the network is a trial on one machine.
@@ -188,5 +206,27 @@ impl Shown {
                 ""
             },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::notice::List;
+    use sectionstore_protocol::testing::Cast;
+    use sectionstore_protocol::{Notices, Params};
+
+    #[test]
+    fn only_a_large_network_is_told_of_the_zones_and_checkpoints_that_it_lacks() {
+        let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+        let advised = |members, notices: &Notices| {
+            Vec::from_iter(super::lacks(members, notices).filter_map(|it| it.split('`').nth(1)))
+        };
+        assert_eq!(advised(499, &notices), [""; 0]);
+        assert_eq!(advised(500, &notices), ["steward zones", "checkpoint"]);
+        let zones = List::new([[1; 32]]).0;
+        notices
+            .amend_steward(&cast.network, &cast.steward().secret, |it| it.zones = zones)
+            .unwrap();
+        assert_eq!(advised(500, &notices), ["checkpoint"]);
     }
 }

@@ -223,3 +223,26 @@ fn aborted_connections_do_not_silence_a_stable_contact() -> Result<()> {
     shell.script(&format!("curl -s -m 30 -o /dev/null http://{address}/"))?;
     shell.script("grep -q INJECTED calls").map(drop)
 }
+
+#[test]
+fn systemd_takes_the_units_for_checkpoints_and_audits_and_their_commands_work() -> Result<()> {
+    let network =
+        sectionstore_lab::Network::start(crate::BINARY, "--nodes 5 --elders 4 --gateways 0")?;
+    let (shell, dev) = (Shell::new(), network.dir().display());
+    let dist = concat!(env!("CARGO_MANIFEST_DIR"), "/../../dist");
+    let said = shell.script(&format!(
+        "cp {dist}/sectionstore-{{audit,checkpoint}}.* .
+         sed -i \"s|/usr/local/bin/sectionstore|$(command -v sectionstore)|\" *.service
+         systemd-analyze verify ./*.service ./*.timer 2>&1
+         mkdir sectionstore-checkpoint; cp {dev}/dev.json ticket; install -m 440 {dev}/steward/service-key key"
+    ))?;
+    assert_eq!(said, "");
+    let commands = |unit| {
+        let edits = "s/%[dt]/./g; s/^ExecStartPre=//p; s/^ExecStart=/exec /p";
+        shell.script(&format!("sed -n '{edits}' sectionstore-{unit}.service"))
+    };
+    shell.script(&commands("audit")?)?;
+    assert!(shell.path("histories").read_dir()?.next().is_some());
+    let signer = shell.start(shell.bash(&commands("checkpoint")?), "log");
+    signer.says("Signed checkpoint").map(drop)
+}
