@@ -103,7 +103,7 @@ impl Args {
         }
         sectionstore_node::keep_some_free();
         std::thread::spawn(keep_giving_back);
-        let listener = self.bind()?;
+        let listener = bind(self.listen, self.listen_on_stdin)?;
         let url = format!("http://{}", listener.local_addr()?);
         let uploads = config.uploads.clone();
         let mut interrupts = Interrupts::catch()?;
@@ -169,18 +169,14 @@ impl Args {
             self.access.map_dir().context("S3 needs a folder for its uploads: give --map-dir")?;
         Ok(Some(S3Settings { keys, spool: dir.join(format!("{}.s3-uploads", network.id())) }))
     }
+}
 
-    fn bind(&self) -> Result<tokio::net::TcpListener> {
-        let listener = if self.listen_on_stdin {
-            inherited()?
-        } else {
-            listen(self.listen).with_context(|| {
-                format!("cannot serve at {} (choose another place with --listen)", self.listen)
-            })?
-        };
-        listener.set_nonblocking(true)?;
-        Ok(listener.try_into()?)
-    }
+/// The socket to serve at: `socket`, unless one `is_on_stdin`.
+pub fn bind(socket: SocketAddr, is_on_stdin: bool) -> Result<tokio::net::TcpListener> {
+    let cannot = || format!("cannot serve at {socket} (choose another place with --listen)");
+    let listener = if is_on_stdin { inherited()? } else { listen(socket).with_context(cannot)? };
+    listener.set_nonblocking(true)?;
+    Ok(listener.try_into()?)
 }
 
 /// glibc keeps what a closed connection held in its thread's arena, while the next connection is

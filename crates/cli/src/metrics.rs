@@ -24,6 +24,18 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// For a page with forms and no scripts, which no other site may frame and nobody may cache.
+pub const PAGE_HEADERS: [(&str, &str); 5] = [
+    (
+        "content-security-policy",
+        "default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; frame-ancestors 'none'",
+    ),
+    ("cross-origin-resource-policy", "same-origin"),
+    // With `no-referrer`, our own forms would have no origin.
+    ("referrer-policy", "same-origin"),
+    ("x-content-type-options", "nosniff"),
+    ("cache-control", "no-store"),
+];
 /// Whoever reaches the port must not use up the files and threads that the disk needs.
 const CONNECTIONS: usize = 4;
 /// Half of what Prometheus waits.
@@ -82,13 +94,15 @@ impl Args {
 }
 
 /// Serves `routes` on so many `connections` at a time, which are shared by source. None waits its turn,
-/// as a stranger could fill the queue.
+/// as a stranger could fill the queue. Each request has its peer's socket as an extension.
 pub async fn serve_by_source(listener: TcpListener, routes: axum::Router, connections: usize) {
     let mut places = Places::new(connections);
     loop {
         let (stream, from) = accept(&listener).await;
         if let Some(place) = places.take(Source::of(Some(from.ip()))) {
-            tokio::spawn(place.run(serve_once(stream, routes.clone())));
+            tokio::spawn(
+                place.run(serve_once(stream, routes.clone().layer(axum::Extension(from)))),
+            );
         }
         // The connection that has lost its place must close before the next one opens.
         yield_now().await;

@@ -1,4 +1,4 @@
-//! Lets every flag of `node`, `gateway` and `relay` come from the environment or a TOML file too.
+//! Lets every flag of `node`, `gateway`, `relay` and `desk` come from the environment or a TOML file too.
 //!
 //! A flag wins over the environment, and that over the file. `node --upload-limit` is
 //! `SECTIONSTORE_NODE_UPLOAD_LIMIT`, and `upload-limit` under `[node]`. Flags that had a variable
@@ -16,7 +16,7 @@ use toml::{Table, Value};
 use crate::secret;
 
 /// The commands that run for long.
-const SERVICES: [&str; 3] = ["node", "gateway", "relay"];
+const SERVICES: [&str; 4] = ["node", "gateway", "relay", "desk"];
 /// The flags whose values other users must not read.
 pub const SECRETS: [&str; 3] = ["invite", "grant", "token"];
 

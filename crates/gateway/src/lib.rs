@@ -52,7 +52,7 @@ use tracing::warn;
 
 pub use crate::config::{Config, Uploads};
 pub use crate::deny::DenyList;
-pub use crate::proxy::TrustedProxy;
+pub use crate::proxy::{TrustedProxy, reader};
 pub use crate::s3::{S3Key, S3Settings};
 use crate::shared::Shared;
 use crate::upload::Uploader;

@@ -29,7 +29,7 @@ pub(crate) fn is_trusted(proxies: &[TrustedProxy], address: IpAddr) -> bool {
 }
 
 /// The address that a request from `peer` began at. It is the last proxy's own if that names nobody.
-pub(crate) fn reader(proxies: &[TrustedProxy], peer: IpAddr, headers: &HeaderMap) -> IpAddr {
+pub fn reader(proxies: &[TrustedProxy], peer: IpAddr, headers: &HeaderMap) -> IpAddr {
     let lines = headers.get_all("x-forwarded-for").iter();
     // Split as bytes: or a reader could hide the proxy's entry by sending one that is not text.
     let mut hops = lines.flat_map(|line| line.as_bytes().split(|byte| *byte == b',')).map(parse);

@@ -63,6 +63,10 @@ impl NetworkDir {
         self.0.join(format!("gateways/{index}"))
     }
 
+    pub fn desk(&self) -> PathBuf {
+        self.0.join("desk")
+    }
+
     pub fn log(&self, name: &str) -> PathBuf {
         self.0.join(format!("logs/{name}.log"))
     }
@@ -108,6 +112,9 @@ pub struct Roster {
     pub gateways: Vec<Gateway>,
     pub nodes: Vec<NodeProcess>,
     pub settings: Settings,
+    /// The page at which volunteers enrol.
+    pub desk: Option<String>,
+    pub desk_process: Option<Process>,
 }
 
 /// The first gateway's S3. The others take the same keys.
@@ -202,7 +209,8 @@ impl Roster {
     }
 
     pub fn processes(&mut self) -> impl Iterator<Item = &mut Process> {
-        let nodes = self.nodes.iter_mut().map(|node| &mut node.process);
+        let nodes =
+            self.nodes.iter_mut().map(|node| &mut node.process).chain(&mut self.desk_process);
         nodes.chain(self.gateways.iter_mut().map(|gateway| &mut gateway.process))
     }
 }

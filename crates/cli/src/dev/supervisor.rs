@@ -35,6 +35,10 @@ const TICKET_PEERS: usize = 16;
 const TICK: Duration = Duration::from_millis(250);
 /// How long a command that has been paused in mid-sentence may hold up the others.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// All visitors of a local desk have one address, and a trial may bring hundreds.
+const DESK_QUOTA: usize = 1000;
+const DESK_PER_ADDRESS: &str = "600";
+const DESK_DAYS: u16 = 365;
 
 struct Supervisor {
     home: NetworkDir,
@@ -113,6 +117,7 @@ impl Supervisor {
         match request {
             ControlRequest::List | ControlRequest::Down => Ok(self.roster.nodes.clone()),
             ControlRequest::Open { collection } => {
+                self.start_desk()?;
                 self.start_gateways(collection.as_deref()).map(|()| Vec::new())
             }
             ControlRequest::Add { count, zone, limits } => {
@@ -230,6 +235,23 @@ impl Supervisor {
             let process = process::start(&mut command, dir, log)?;
             self.roster.gateways.push(Gateway { url, process });
         }
+        Ok(())
+    }
+
+    fn start_desk(&mut self) -> Result<()> {
+        ensure!(self.roster.desk.is_none(), "the desk has been started already");
+        let (dir, log) = (self.home.desk(), self.home.log("desk"));
+        if !dir.exists() {
+            Steward::open(&self.home.steward())?.stock(&dir, DESK_QUOTA, DESK_DAYS, "desk")?;
+        }
+        let listener = gateway::listen((Ipv4Addr::LOCALHOST, 0).into())?;
+        let url = format!("http://{}/", listener.local_addr()?);
+        let mut command = process::command(&self.program, &log)?;
+        command.args(["desk", "--listen-on-stdin"]).stdin(OwnedFd::from(listener));
+        command.args(["--title", super::sample::TITLE, "--per-address", DESK_PER_ADDRESS]);
+        command.arg("--dir").arg(&dir).arg("--ticket").arg(self.home.roster());
+        self.roster.desk_process = Some(process::start(&mut command, dir, log)?);
+        self.roster.desk = Some(url);
         Ok(())
     }
 

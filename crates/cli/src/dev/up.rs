@@ -94,6 +94,7 @@ impl Up {
             if home.roster().exists() { self.reopen(home)? } else { self.found(home)? };
         process::end_strays(&mut roster).await?;
         roster.gateways.clear();
+        (roster.desk, roster.desk_process) = (None, None);
         let before = roster.settings;
         roster.settings = Settings {
             nodes: self.nodes.map_or(before.nodes, NonZeroUsize::get),
@@ -159,6 +160,8 @@ impl Up {
             gateways: Vec::new(),
             nodes: Vec::new(),
             settings,
+            desk: None,
+            desk_process: None,
         })
     }
 

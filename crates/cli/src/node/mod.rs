@@ -25,6 +25,7 @@ use sectionstore_protocol::custody;
 use tokio::time::{Instant, sleep};
 
 use crate::console::{Console, note, program, quoted};
+use crate::desk::claim::InviteWord;
 use crate::limits::LimitFlags;
 use crate::signals::{self, Interrupts};
 use crate::words;
@@ -180,9 +181,14 @@ impl Args {
         }
         let LimitFlags { capacity, upload_limit: upload, download_limit: download, .. } =
             self.limits;
+        let dir = self.dir.expect("clap requires it");
+        let invite = match self.invite {
+            Some(given) => Some(words::parse::<InviteWord>("invite", &given)?.redeem(&dir).await?),
+            None => None,
+        };
         let config = Config {
-            dir: self.dir.expect("clap requires it"),
-            invite: self.invite.map(|given| words::parse("invite", &given)).transpose()?,
+            dir,
+            invite,
             notes: Some(home::home().join("disks")).filter(|notes| notes.is_absolute()),
             ticket: self.ticket.map(|given| words::parse("ticket", &given)).transpose()?,
             directions: self.listen.filter(|_| self.stable_contact).map(contact::serve),

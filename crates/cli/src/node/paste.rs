@@ -6,9 +6,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use sectionstore_client::text;
-use sectionstore_protocol::Invite;
 use sectionstore_protocol::codec::WordError;
 
+use crate::desk::claim::InviteWord;
 use crate::words::{self, is_start, pieces};
 
 const KIND: &str = "invite";
@@ -22,7 +22,7 @@ pub struct Paste(String);
 
 impl Paste {
     /// Takes another line. `None` says that more may follow, and that nothing need be said.
-    pub fn add(&mut self, line: &str) -> Result<Option<Invite>> {
+    pub fn add(&mut self, line: &str) -> Result<Option<InviteWord>> {
         for piece in pieces(line) {
             if is_start(KIND, piece) {
                 self.0.clear();
@@ -49,7 +49,7 @@ impl Paste {
 }
 
 /// The one invite in a file, such as a saved e-mail.
-pub fn read(path: &Path) -> Result<Invite> {
+pub fn read(path: &Path) -> Result<InviteWord> {
     let text = text::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     ensure!(has_start(&text), "there is no invite in that file");
     words::find(KIND, &text)

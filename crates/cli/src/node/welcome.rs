@@ -10,11 +10,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use sectionstore_node::{Limit, Status, Store};
-use sectionstore_protocol::{Invite, Release};
+use sectionstore_protocol::Release;
 
 use super::paste::{self, Paste};
 use super::{home, page, service, status};
 use crate::console::{self, Console, note};
+use crate::desk::claim::InviteWord;
 use crate::{limits, secret, signals};
 
 const WHAT_IT_MEANS: &str = "\
@@ -131,14 +132,15 @@ fn set_up() -> Result<PathBuf> {
             .set(&dir, disk)
             .and_then(|()| Limit::MonthlyTraffic.set(&dir, traffic))
             .with_context(|| format!("cannot write in {}", dir.display()))?;
-        Store::open(&dir, Some(&invite))?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Store::open(&dir, Some(&runtime.block_on(invite.redeem(&dir))?))?;
     }
     home::choose(&dir)?;
     Ok(dir)
 }
 
 /// An invite has some 800 characters, so e-mail breaks it into lines. Only the first of them is answered.
-fn ask_for_invite() -> Result<Invite> {
+fn ask_for_invite() -> Result<InviteWord> {
     let question = "Paste the invite that the archive has sent you, or the path of its file:";
     write!(io::stderr(), "{question}\n> ")?;
     let mut paste = Paste::default();

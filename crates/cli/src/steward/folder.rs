@@ -238,7 +238,7 @@ impl Steward {
     }
 
     /// Fails if what it issued would be void, now or once a gathered replacement is delivered.
-    fn ensure_may_issue(&self) -> Result<()> {
+    pub(super) fn ensure_may_issue(&self) -> Result<()> {
         let next = self.dir.join(NEXT_KEY_FILE);
         ensure!(
             !next.exists(),

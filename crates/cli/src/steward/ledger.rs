@@ -21,6 +21,7 @@ use sectionstore_protocol::{Address, Grant, Invite, Network, Zone};
 use serde::{Deserialize, Serialize};
 
 use crate::console::note;
+use crate::desk::claim::InviteWord;
 use crate::{secret, words};
 
 pub const FILE: &str = "ledger";
@@ -266,11 +267,11 @@ fn find(ledger: &[Issued], network: &Network, given: &str) -> Result<Vec<Issued>
     let entry = if let Ok(id) = given.parse::<Address>() {
         Issued { kind: "unknown".into(), id: id.to_string(), ..Issued::default() }
     } else if let Ok(grant) = words::parse::<Grant>("grant", given) {
-        let has_both = words::parse::<Invite>("invite", given).is_ok();
+        let has_both = words::parse::<InviteWord>("invite", given).is_ok();
         ensure!(!has_both, "that has both a grant and an invite: give one at a time");
         ensure!(grant.verify(network), "that grant {foreign}");
         Issued::of_grant(&grant, None)
-    } else if let Ok(invite) = words::parse::<Invite>("invite", given) {
+    } else if let Ok(InviteWord { invite, .. }) = words::parse("invite", given) {
         ensure!(invite.invitation().verify(network), "that invite {foreign}");
         Issued::of_invite(network, &invite, None)
     } else if Path::new(given).exists() {

@@ -5,6 +5,7 @@ mod adopt;
 mod announce;
 mod census;
 mod clear;
+mod desk;
 mod folder;
 mod home;
 mod kept;
@@ -51,6 +52,8 @@ pub enum Command {
     Init(Init),
     /// Print invites, one on each line. Each lets one node join
     Invite(Invites),
+    /// Stock a desk with invites, at which volunteers then enrol themselves
+    Desk(desk::Args),
     /// Print a grant, which lets a publisher write
     Grant(Grants),
     /// List the invites and grants that were issued, and whom each is for
@@ -178,6 +181,7 @@ impl Command {
 
     async fn carry_out(self, console: Console) -> Result<()> {
         match self {
+            Self::Desk(args) => args.run(console).await,
             Self::Sign(args) => args.run(console).await,
             Self::Home(args) => args.run(console).await,
             Self::PutVia(args) => args.run(console).await,

@@ -15,6 +15,7 @@ mod by_hand;
 mod checker;
 mod crafted;
 mod deny;
+mod desk;
 mod dev;
 // Only Linux gives loopback more than one address.
 #[cfg(target_os = "linux")]

@@ -8,6 +8,7 @@ mod alerts;
 mod browser;
 #[path = "../network/crafted.rs"]
 mod crafted;
+mod desk;
 mod guide;
 mod internet;
 mod joining;

@@ -19,18 +19,8 @@ use axum::response::{IntoResponse, Response};
 use subtle::ConstantTimeEq;
 
 use super::Url;
+use crate::metrics::PAGE_HEADERS;
 
-const HEADERS: [(&str, &str); 5] = [
-    (
-        "content-security-policy",
-        "default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; frame-ancestors 'none'",
-    ),
-    ("cross-origin-resource-policy", "same-origin"),
-    // With `no-referrer`, our own forms would have no origin.
-    ("referrer-policy", "same-origin"),
-    ("x-content-type-options", "nosniff"),
-    ("cache-control", "no-store"),
-];
 /// The one path that may be opened from elsewhere, as a file on the disk counts as another site. It needs
 /// the secret too, shows nothing, and leads to the front page.
 pub const ENTRANCE: &str = "open";
@@ -41,7 +31,7 @@ pub async fn guard(State(url): State<Arc<Url>>, request: Request, next: Next) ->
         true => next.run(request).await,
         false => (StatusCode::FORBIDDEN, REFUSAL).into_response(),
     };
-    for (name, value) in HEADERS {
+    for (name, value) in PAGE_HEADERS {
         response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
     response

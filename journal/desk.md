@@ -1,0 +1,51 @@
+# The desk
+
+Volunteers get their invites from a web page that holds a stock which the steward has drawn and signed, and no key. Each invite names its node's key, of which the volunteer's word has one half and
+the desk gives the other once. So nodes need no new rule, and a used invite is worth nothing to a thief.
+
+## The problem
+
+At 500 new volunteers an hour, staff would send a secret by hand every seven seconds. And a used invite let its thief take a sleeping volunteer's place (S20).
+
+## A stock, and no delegated key
+
+| option | why not |
+|---|---|
+| A key that signs invites | Its thief grinds addresses, and no section can count a quota across the network. |
+| A key for so many numbered addresses | Sound, but a new kind of invitation changes the encoding of entries, which takes two releases. |
+| **A stock of finished invites** | Chosen. It works in a network of 0.3.0 too, and `revoke` and `replace-key` need nothing new. |
+
+The price is that nodes read no clock, so only the desk enforces the expiry. A stolen stock is good until it is revoked.
+
+## Binding on first use
+
+| option | why not |
+|---|---|
+| Sections remember each address's key | Millions of keys a year in states of 376 KB. |
+| The visitor pastes `node key` into the page | Only the steward's key could sign that in. |
+| The desk keeps the invite's key, and signs each join | Every sleeper would need the desk every morning. |
+| The desk signs one lasting binding to the node's own key | The best, as no other machine ever has that key. It needs a new rule for joins and vouchers, and a new stored identity. |
+| **The steward draws the node's key too, in two halves** | Chosen. |
+
+The price: the steward's machine and the desk have seen the key that a volunteer votes with. A thief who copies the stock unseen can vote as those members, or get them banned. Those are the same seats that
+it could have taken outright. The halves need no cipher, so whoever reads a node's request over plain HTTP learns nothing without the word.
+
+## Attacks on the design
+
+| attack | answer |
+|---|---|
+| Ask until the address suits | Each try spends an invite and the visitor's daily share. At best it gets the whole stock, at addresses that it did not choose. |
+| Another site posts from its readers' browsers | Refused by `Sec-Fetch-Site`. Browsers send that only over HTTPS and to loopback. |
+| A botnet empties the stock | It can, and gains the quota. `--approval` stops it, though it can then fill the list of 5,000 applicants. |
+| Claim a dead disk, again and again | The desk cannot revoke, so a reissue may be a second seat. It is refused while the old node is a member, given once, and a replacement is replaced only after 30 days. |
+| Have a victim's invite "replaced" to evict it | The old invite is not revoked. Its key has died with the disk. |
+| A node loses its journal, fetches its key again, and votes twice | The folder's proof of being the first goes when the journal is made. |
+| A file of stock is copied in twice | An invite that has been handed out, or is a member's, is skipped. A desk that is restored whole can still give a sleeper's invite again. |
+| A thief stays on the desk, or a visitor comes daily, through many stocks | Not stopped. The quota bounds one stock, and the seats add up. |
+
+## The quota
+
+By default the stock is filled up to 2% of the members. With 5% of liars, a network of 256 sections of 43 elders has one captured less than once a century, and one of 400 sections of 19 about 20 times a year.
+At 25,000 members that is 500 invites, so a campaign that brings 500 an hour needs a larger `--quota` or hourly stocking. No design avoids that choice: whatever hands out 12,000 seats a day to strangers can hand them to one.
+
+@@500@@
