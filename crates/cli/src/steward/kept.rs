@@ -43,7 +43,8 @@ impl Kept {
                 all.insert(item, (rank, entry.kept_by()?));
             }
             if all.len() > room + room / 2 {
-                left_out += trim(&mut all, room);
+                // With some to spare, as later lines may revoke what is ahead now.
+                left_out += trim(&mut all, 2 * room);
             }
             Ok(())
         })?;
@@ -107,7 +108,7 @@ mod tests {
 
         let kept = Kept::choose(dir.path(), &in_use, 9).unwrap();
         let numbers = Vec::from_iter((1..=200).filter(|it| kept.items.contains(&[*it; 32])));
-        assert_eq!(numbers, [1, 3, 98, 99]);
-        assert_eq!((kept.items.len(), kept.entries, kept.left_out), (8, 4, 95));
+        assert_eq!(numbers, [1, 3, 97, 98, 99]);
+        assert_eq!((kept.items.len(), kept.entries, kept.left_out), (9, 5, 94));
     }
 }
