@@ -79,8 +79,8 @@ fn commands_overlap_and_nodes_disturbed_from_outside_stay_so() -> Result<()> {
     assert_eq!(BTreeSet::from_iter(after.iter().map(|node| node.address)).len(), 12);
     assert_eq!([killed, paused].map(|n| after[n.index].state.as_str()), ["killed", "paused"]);
     assert!(!exists(restarted.pid) && exists(after[restarted.index].pid));
-    // Eleven nodes, the gateway and the keeper.
-    assert_eq!(processes(network.dir()).len(), 13);
+    // Eleven nodes, the gateway, the desk and the keeper.
+    assert_eq!(processes(network.dir()).len(), 14);
 
     shell.run(&dev(&network, "down"))?;
     assert!(processes(network.dir()).is_empty() && !after.iter().any(|node| exists(node.pid)));
@@ -151,7 +151,7 @@ fn down_ends_what_a_killed_keeper_left_and_no_stranger_with_a_listed_pid() -> Re
     let network = start("--nodes 2");
     let keeper = processes(network.dir()).into_iter().find(|(_, line)| line.contains("dev keep"));
     kill_process(Pid::from_raw(keeper.unwrap().0).unwrap(), Signal::KILL)?;
-    wait_until("the keeper's end", || Ok(processes(network.dir()).len() == 3))?;
+    wait_until("the keeper's end", || Ok(processes(network.dir()).len() == 4))?;
 
     let (reused, path) = (&network.nodes()?[1], network.dir().join("dev.json"));
     network.kill(reused)?;
