@@ -48,4 +48,4 @@ it could have taken outright. The halves need no cipher, so whoever reads a node
 By default the stock is filled up to 2% of the members. With 5% of liars, a network of 256 sections of 43 elders has one captured less than once a century, and one of 400 sections of 19 about 20 times a year.
 At 25,000 members that is 500 invites, so a campaign that brings 500 an hour needs a larger `--quota` or hourly stocking. No design avoids that choice: whatever hands out 12,000 seats a day to strangers can hand them to one.
 
-@@500@@
+The rules are tried in `desk::tests`, and the whole in `desk` of the network and the system tests.
