@@ -7,7 +7,7 @@ use std::time::Duration;
 use sectionstore_protocol::{Invite, Ticket, custody};
 use tokio::sync::watch;
 
-use crate::Limit;
+use crate::{Errands, Limit};
 
 /// How to run a node.
 #[derive(Clone, Debug, Default)]
@@ -39,6 +39,10 @@ pub struct Config {
     pub refound_after: Option<Duration>,
     /// How many entries of its section's history it keeps, if not about a month's.
     pub keep_entries: Option<u32>,
+    /// Whether it may update itself. That is remembered, and none means the last answer, or else no.
+    pub updates: Option<bool>,
+    /// For its updater.
+    pub errands: Errands,
 }
 
 impl Config {

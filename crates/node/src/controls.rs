@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `capacity`, `monthly-traffic`, `upload-limit`, `download-limit` | A [`Limit`], as a number of bytes. |
 //! | `paused` | While it is there, the node keeps off the network. |
+//! | `updates` | `on` if the node may update itself, and `off` if its owner has declined. |
 //! | `leave` | The node removes it, and leaves. |
 
 use std::path::{Path, PathBuf};
@@ -23,6 +24,7 @@ use crate::disk::blocking;
 
 const PAUSED: &str = "paused";
 const LEAVE: &str = "leave";
+const UPDATES: &str = "updates";
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// As a [`Limit`], this takes away the one that was set.
@@ -100,6 +102,16 @@ pub fn ask_to_leave(dir: &Path) -> io::Result<()> {
     put(dir, LEAVE, "")
 }
 
+/// Says whether the node in `dir` may update itself.
+pub fn allow_updates(dir: &Path, is_allowed: bool) -> io::Result<()> {
+    put(dir, UPDATES, if is_allowed { "on\n" } else { "off\n" })
+}
+
+/// What its owner has said to that, if anything.
+pub fn updates_allowed(dir: &Path) -> Option<bool> {
+    sectionstore_os::text::read(&dir.join(UPDATES)).ok().map(|answer| answer.trim() == "on")
+}
+
 fn put(dir: &Path, name: &str, text: &str) -> io::Result<()> {
     sectionstore_store::replace(&dir.join("tmp").join(name), &dir.join(name), &[text.as_bytes()])
 }
@@ -135,6 +147,9 @@ impl Controls {
             if !limit.get(dir).is_ok_and(|had| had.unwrap_or(UNLIMITED) == given) {
                 limit.set(dir, given)?;
             }
+        }
+        if let Some(given) = config.updates.filter(|given| updates_allowed(dir) != Some(*given)) {
+            allow_updates(dir, given)?;
         }
         remove(dir, LEAVE)?;
         Self::read(dir)

@@ -24,6 +24,7 @@ use tracing::{error, info, warn};
 
 use crate::controls::Controls;
 use crate::disk::{Disk, blocking};
+use crate::errands::Runner;
 use crate::sockets::{bind, reach};
 use crate::status::{self, Rest, Status, Traffic};
 use crate::tap::Tap;
@@ -56,6 +57,7 @@ pub struct Driver<T> {
     asking: JoinSet<Directions>,
     directions: Option<watch::Sender<(String, Vec<u8>)>>,
     disk: Disk,
+    errands: Runner,
     status: watch::Sender<Status>,
     controls: watch::Receiver<Controls>,
     meter: Meter,
@@ -138,6 +140,7 @@ impl<T: Tap> Driver<T> {
         };
         let mut driver = Self {
             tap: tap(&boot),
+            errands: Runner::new(config.errands.clone(), boot.network.params().chunk_bytes()),
             node: Node::new(Time::default(), boot),
             address,
             notices: transport.notices(),
@@ -214,6 +217,10 @@ impl<T: Tap> Driver<T> {
                 Some(answer) = self.asking.join_next() => {
                     self.node.handle_directions(self.now(), answer.expect("asking does not panic"));
                 }
+                Some(errand) = self.errands.queue.recv() => {
+                    let node = (self.now(), &self.node, self.is_leaving);
+                    self.errands.start(errand, node, &mut self.transport);
+                }
                 _ = refresh.tick() => {
                     self.refresh(ticks.is_multiple_of(TICKS_PER_SWEEP));
                     ticks += 1;
@@ -257,6 +264,8 @@ impl<T: Tap> Driver<T> {
 
     fn receive(&mut self, incoming: Incoming) {
         let now = self.now();
+        let sifted = self.errands.sift(incoming, (now, &self.node), &mut self.transport);
+        let Some(incoming) = sifted else { return };
         match incoming {
             Incoming::Result(id, result) => self.node.handle_reply(now, id, result),
             Incoming::Request(id, from, call) => self.node.handle_request(now, id, from, call),
@@ -403,6 +412,7 @@ impl<T: Tap> Driver<T> {
     }
 
     fn follow_release(&mut self) {
+        self.errands.follow_release(&self.node);
         let Status { rules, health, standing, outdated: before, .. } = *self.status.borrow();
         let is_alone =
             health.is_cut_off || matches!(standing, Standing::Starting | Standing::Joining);

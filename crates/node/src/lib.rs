@@ -12,6 +12,7 @@ mod config;
 mod controls;
 mod disk;
 mod driver;
+mod errands;
 mod ledger;
 mod life;
 mod memory;
@@ -20,7 +21,11 @@ mod status;
 mod tap;
 
 pub use config::Config;
-pub use controls::{Limit, UNLIMITED, ask_to_leave, is_paused, set_capacity, set_paused};
+pub use controls::{
+    Limit, UNLIMITED, allow_updates, ask_to_leave, is_paused, set_capacity, set_paused,
+    updates_allowed,
+};
+pub use errands::{Errands, Excuse, Surroundings};
 pub use ledger::Month;
 pub use life::{Error, run, run_tapped};
 pub use memory::{give_back, keep_some_free};

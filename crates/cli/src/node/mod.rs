@@ -11,6 +11,7 @@ mod page;
 mod paste;
 mod service;
 mod status;
+mod update;
 pub mod welcome;
 
 use std::net::SocketAddr;
@@ -19,11 +20,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
-use sectionstore_node::{Config, Limit, Status, Store};
+use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
+use futures_util::FutureExt;
+use sectionstore_node::{Config, Errands, Limit, Status, Store, StoreError};
 use sectionstore_protocol::custody;
+use sectionstore_protocol::release::ReleaseNumber;
 use tokio::time::{Instant, sleep};
 
+use self::update::{Launch, Relaunch, Shelf, Updater};
+pub use self::update::{relaunch, sha256};
 use crate::console::{Console, note, program, quoted};
 use crate::desk::claim::InviteWord;
 use crate::limits::LimitFlags;
@@ -62,6 +67,10 @@ pub struct Args {
     /// Do not serve the page that `node page` opens
     #[arg(long)]
     no_page: bool,
+    /// Whether to install the releases that the archive signs, which runs its programs on this machine. It is
+    /// remembered [default: off]
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    updates: Option<bool>,
     #[command(flatten)]
     metrics: crate::metrics::Args,
     #[command(flatten)]
@@ -78,6 +87,14 @@ enum Command {
     Pause(NodeDir),
     /// End a pause
     Resume(NodeDir),
+    /// Say whether the node installs the releases that the archive signs, which runs its programs on this machine
+    Updates {
+        #[arg(value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+        #[arg(action = clap::ArgAction::Set)]
+        is_allowed: bool,
+        #[command(flatten)]
+        folder: NodeDir,
+    },
     /// Say that this folder is the node's latest, and no backup or snapshot, so that it votes without waiting
     Vouch(NodeDir),
     /// Before the first start, print the node's key, for an invite that no other node can use
@@ -126,6 +143,7 @@ impl Command {
             | Self::Vouch(folder)
             | Self::Leave(folder)
             | Self::Install { folder, .. }
+            | Self::Updates { folder, .. }
             | Self::Capacity { folder, .. }
             | Self::Limit { folder, .. } => Some(&folder.dir),
             Self::Key(_) | Self::Uninstall | Self::Service(_) => None,
@@ -159,6 +177,9 @@ impl Args {
             Some(Command::Limit { which, value, folder }) => {
                 return set_limit(&folder.dir, *which, value);
             }
+            Some(Command::Updates { is_allowed, folder }) => {
+                return allow_updates(&folder.dir, *is_allowed);
+            }
             Some(Command::Page(NodeDir { dir })) => return page::show(dir, console),
             Some(Command::Pause(NodeDir { dir })) => return pause(dir).await,
             Some(Command::Resume(NodeDir { dir })) => {
@@ -179,15 +200,31 @@ impl Args {
             Some(Command::Service(NodeDir { dir })) => return service::run(dir),
             None => {}
         }
+        self.serve().await
+    }
+
+    async fn serve(mut self) -> Result<()> {
+        let (dir, launch) = (self.dir.expect("clap requires it"), Launch::own());
+        if launch.is_none() && Shelf::of(&dir).newest(None).is_some() {
+            // Its failure to get the folder would count against the newer program.
+            let is_taken =
+                |it: Status| it.pid != std::process::id() && signals::runs_on(it.pid, &dir);
+            ensure!(!Status::read(&dir).is_ok_and(is_taken), StoreError::InUse(dir));
+            return Err(Relaunch { dir, has_run: false }.into());
+        } else if launch.is_some_and(|launch| launch.resumes) {
+            let LimitFlags { capacity, upload_limit, download_limit, monthly_traffic, .. } =
+                &mut self.limits;
+            [*capacity, *upload_limit, *download_limit, *monthly_traffic] = [None; 4];
+            (self.invite, self.ticket, self.updates) = (None, None, None);
+        }
         let LimitFlags { capacity, upload_limit: upload, download_limit: download, .. } =
             self.limits;
-        let dir = self.dir.expect("clap requires it");
         let invite = match self.invite {
             Some(given) => Some(words::parse::<InviteWord>("invite", &given)?.redeem(&dir).await?),
             None => None,
         };
         let config = Config {
-            dir,
+            dir: dir.clone(),
             invite,
             notes: Some(home::home().join("disks")).filter(|notes| notes.is_absolute()),
             ticket: self.ticket.map(|given| words::parse("ticket", &given)).transpose()?,
@@ -199,13 +236,38 @@ impl Args {
             monthly_traffic: self.limits.monthly_traffic,
             refound_after: self.limits.refound_after.map(Duration::from_secs),
             keep_entries: self.limits.keep_entries,
+            updates: self.updates,
+            errands: Errands::default(),
         };
         page::serve(&config, !self.no_page);
-        let dir = config.dir.clone();
+        let running = launch.map_or(ReleaseNumber::OWN, |launch| launch.number);
+        let updater = Updater { dir: dir.clone(), errands: config.errands.clone(), running };
         self.metrics.serve("node", move || Status::read(&dir), metrics::describe).await?;
         let (leave, mut stops) = (signals::asked_to_leave()?, Interrupts::catch()?);
-        Ok(sectionstore_node::run(config, leave, stops.next()).await?)
+        let mut excuse = None;
+        let stop = async {
+            tokio::select! {
+                () = stops.next() => {}
+                () = Launch::dismissal() => {}
+                given = updater.run() => excuse = Some(given),
+            }
+        };
+        sectionstore_node::run(config, leave, stop).await?;
+        let restarts = excuse.is_some() && stops.next().now_or_never().is_none();
+        ensure!(!restarts, Relaunch { dir: updater.dir, has_run: true });
+        Ok(())
     }
+}
+
+fn allow_updates(dir: &Path, is_allowed: bool) -> Result<()> {
+    ensure!(Store::is_set_up(dir), "there is no node in {}: check --dir", dir.display());
+    sectionstore_node::allow_updates(dir, is_allowed)
+        .with_context(|| format!("cannot write in {}", dir.display()))?;
+    note(match is_allowed {
+        true => "The node installs the archive's releases. `node updates off` ends that.",
+        false => "The node keeps the program that it has. `node status` tells you of new releases.",
+    });
+    Ok(())
 }
 
 fn set_capacity(dir: &Path, bytes: u64) -> Result<()> {

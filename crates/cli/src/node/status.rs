@@ -35,6 +35,7 @@ pub struct StatusReport {
     running: bool,
     reachable: bool,
     pub problems: Vec<NodeProblem>,
+    pub updates: String,
     #[serde(flatten)]
     pub status: Status,
 }
@@ -231,7 +232,8 @@ impl StatusReport {
         let problems = problems(dir, &status, running)?;
         let is_cut_off = !running || status.rest.is_some() || status.health.is_cut_off;
         let reachable = !is_cut_off && is_reachable(&status);
-        Ok(Self { healthy: problems.is_empty(), running, reachable, problems, status })
+        let updates = super::update::summary(dir);
+        Ok(Self { healthy: problems.is_empty(), running, reachable, problems, updates, status })
     }
 
     fn text(&self) -> Result<String> {
@@ -246,6 +248,7 @@ impl StatusReport {
             writeln!(text, "Role:       {}", self.role())?;
             writeln!(text, "Reachable:  {}", self.reach())?;
             writeln!(text, "Runs:       sectionstore {}", custody.release)?;
+            writeln!(text, "Updates:    {}", self.updates)?;
         }
         let (chunks, stored) = (count(custody.chunks, "chunk"), size(custody.bytes));
         let most = size(self.status.capacity);

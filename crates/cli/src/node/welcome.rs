@@ -31,6 +31,10 @@ Sectionstore keeps an archive on volunteers' computers. If you join:
 
 Nothing has been done yet. Press Ctrl-C to stop here, or Enter to take an answer in [brackets].
 ";
+pub const WHAT_UPDATES_MEAN: &str = "\
+The node can install the new releases that the archive signs with its offline key. The archive
+then chooses a program that runs on this computer, with the node's rights. Otherwise you must
+install them yourself. You can change your mind on the node's page.";
 /// In a volunteer's window, the usual lines of hashes would bury the page's address, and any warning.
 pub const LOG_FILTER: &str = "error,iroh::socket=off,sectionstore=warn";
 const SUGGESTED_DISK_GB: u64 = 100;
@@ -54,6 +58,7 @@ pub fn greet() -> Result<Option<Vec<OsString>>> {
             let (old, own) = (last.custody.release, Release::OWN);
             let question = format!("Your node runs {old}. Upgrade it to {own}?");
             if old < own && service::is_installed() && agrees(&question, "yes")? {
+                ask_about_updates(&dir)?;
                 return service::install(&dir).map(|()| None);
             }
             page::open_when_ready(&dir);
@@ -73,7 +78,9 @@ pub fn greet() -> Result<Option<Vec<OsString>>> {
         }
         _ => {}
     }
-    if agrees("Run it in the background, and start it with the computer?", "yes")? {
+    let installs = agrees("Run it in the background, and start it with the computer?", "yes")?;
+    ask_about_updates(&dir)?;
+    if installs {
         match service::install(&dir) {
             Ok(()) => {
                 page::open_when_ready(&dir);
@@ -86,6 +93,16 @@ pub fn greet() -> Result<Option<Vec<OsString>>> {
     let arguments = home::node_arguments(&dir);
     std::thread::spawn(move || page::open_when_ready(&dir));
     Ok(Some(arguments))
+}
+
+/// Asks an owner who has never said. One who gives no answer has not agreed.
+fn ask_about_updates(dir: &Path) -> Result<()> {
+    if sectionstore_node::updates_allowed(dir).is_some() {
+        return Ok(());
+    }
+    note(WHAT_UPDATES_MEAN);
+    let answer = agrees("Install updates automatically?", "yes");
+    answer.map_or(Ok(()), |is_allowed| super::allow_updates(dir, is_allowed))
 }
 
 /// After a double click, Windows closes the window as soon as the program ends.

@@ -13,6 +13,7 @@ mod ledger;
 mod purge;
 mod rebuild;
 mod refound;
+mod release;
 mod replace;
 mod require;
 mod resize;
@@ -86,6 +87,8 @@ pub enum Command {
     Purge(purge::Purge),
     /// List the records that 0.3.0 or the library has saved without a name
     Adopt(adopt::Adopt),
+    /// Sign a release, to which nodes then update themselves. This needs the root key
+    Release(release::Args),
     /// Ask all who run an older protocol to upgrade, and print a ticket that spreads the news
     RequireProtocol(require::Args),
     /// Change how many elders sections seat, and when they split. This needs the root key
@@ -194,6 +197,7 @@ impl Command {
             Self::Init(init) => init.run(console),
             Self::Invite(invites) => invites.run(console),
             Self::RequireProtocol(args) => args.run(console).await,
+            Self::Release(args) => args.run(console).await,
             Self::Resize(args) => args.run(console).await,
             Self::Relays(relays) => relays.run(console).await,
             Self::Ledger(ledger) => ledger.run(console),

@@ -44,6 +44,8 @@ mod settings;
 mod shell;
 mod slow_readers;
 mod transfer;
+#[cfg(target_os = "linux")]
+mod updates;
 mod via;
 mod writes;
 mod years;

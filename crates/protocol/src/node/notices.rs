@@ -4,7 +4,7 @@ use super::Node;
 use super::chain::Chain;
 use crate::disk::{DiskOp, Record};
 use crate::lookup::Directions;
-use crate::{Notices, Time};
+use crate::{Notices, Peer, Time};
 
 impl Node {
     /// Takes notices that the driver has come by. Only what is later and authentic counts.
@@ -70,6 +70,12 @@ impl Node {
         let others = section.adults().map(|(_, member)| member.key).filter(answers);
         let known = [own].into_iter().chain(others).filter_map(|key| resolver.book().get(&key));
         Directions::new(notices, known.map(|contact| contact.peer.clone()))
+    }
+
+    /// The other adults of the node's section.
+    pub fn other_adults(&self) -> impl Iterator<Item = Peer> {
+        let keys = self.chain.section.adults().map(|(_, member)| member.key);
+        keys.filter(|key| *key != self.chain.key()).map(|key| self.chain.resolver.book().peer(key))
     }
 
     /// Has the stable contacts and the ticket asked, if it is time. The probes wake the node for that.

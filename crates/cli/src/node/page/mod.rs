@@ -22,7 +22,7 @@ use axum::routing::{get, post};
 use axum::{Router, middleware};
 use data_encoding::HEXLOWER;
 use maud::Markup;
-use sectionstore_node::{Config, Limit, Status, ask_to_leave, set_paused};
+use sectionstore_node::{Config, Limit, Status, allow_updates, ask_to_leave, set_paused};
 use tokio::net::TcpListener;
 use tokio::task::spawn_blocking;
 use tracing::{info, warn};
@@ -147,6 +147,7 @@ async fn listen(site: NodeSite) -> Result<()> {
     };
     // Logs get passed around, so this one does not have the address.
     info!("to see how the node is: {} node page --dir {}", program(), quoted(&site.dir));
+    let updates = |to| post(move |site| set_control(site, move |dir| Ok(allow_updates(dir, to)?)));
     let routes = Router::new()
         .route("/{secret}/", get(|site| page(site, view::front)))
         .route(&format!("/{{secret}}/{}", guard::ENTRANCE), get(async || leads_to("./")))
@@ -156,6 +157,9 @@ async fn listen(site: NodeSite) -> Result<()> {
             "/{secret}/resume",
             post(|site| set_control(site, |dir| Ok(set_paused(dir, false)?))),
         )
+        .route("/{secret}/updates", get(|site| page(site, view::updates)))
+        .route("/{secret}/updates-on", updates(true))
+        .route("/{secret}/updates-off", updates(false))
         .route("/{secret}/leave", get(|site| page(site, view::leave)).post(leave))
         .with_state(Arc::new(site))
         .layer(DefaultBodyLimit::max(FORM_BYTES))

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use sectionstore_node::{Limit, Month, Rest, Status, Traffic, is_paused};
+use sectionstore_node::{Limit, Month, Rest, Status, Traffic, is_paused, updates_allowed};
 use sectionstore_protocol::Release;
 use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::node::Standing;
@@ -12,6 +12,7 @@ use super::NodeSite;
 use crate::console::count;
 use crate::limits::example;
 use crate::node::status::StatusReport;
+use crate::node::welcome::WHAT_UPDATES_MEAN;
 
 /// A node takes up a change within two seconds.
 const REFRESH: &str = "3; url=./";
@@ -81,6 +82,7 @@ pub fn front(site: &NodeSite) -> Result<Markup> {
         table {
             tr { th { "Role" } td { (report.role()) } }
             tr { th { "Reachable" } td { (report.reach()) } }
+            tr { th { "Updates" } td { (with_commands(&report.updates)) " " a href="updates" { "Choose…" } } }
             tr { th { "Folder" } td { (std::path::absolute(&site.dir)?.display()) } }
         }
         (earlier_months(site))
@@ -176,6 +178,21 @@ pub fn limits(site: &NodeSite) -> Result<Markup> {
         }
     };
     Ok(frame("Limits", false, &body))
+}
+
+pub fn updates(site: &NodeSite) -> Result<Markup> {
+    let body = html! {
+        p { (WHAT_UPDATES_MEAN) }
+        nav {
+            @if updates_allowed(&site.dir) == Some(true) {
+                form method="post" action="updates-off" { button { "Turn updates off" } }
+            } @else {
+                form method="post" action="updates-on" { button { "Turn updates on" } }
+            }
+            a.button href="./" { "Back" }
+        }
+    };
+    Ok(frame("Updates", false, &body))
 }
 
 pub fn leave(_: &NodeSite) -> Result<Markup> {

@@ -23,6 +23,7 @@ use windows_service::service_manager::{ServiceManager, ServiceManagerAccess};
 use windows_service::{Error, define_windows_service, service_dispatcher};
 
 use super::{NAME, RETRY, START, arguments};
+use crate::node::update::Shelf;
 
 const ACCOUNT: &str = r"NT AUTHORITY\LocalService";
 /// The same in any language.
@@ -49,10 +50,13 @@ pub fn log(dir: &Path) -> String {
 
 /// Installs the service, and starts it.
 pub fn add(program: &Path, dir: &Path) -> Result<()> {
+    // If the service made the shelf, it would be closed to the volunteer.
+    sectionstore_os::create_private_dir(&Shelf::of(dir).path())?;
     // Private files, as the journal is, inherit nothing.
     grant(dir, "(OI)(CI)M")?;
     fs::read_dir(dir)?.try_for_each(|entry| match entry?.path() {
         file if file.is_file() => grant(&file, "M"),
+        shelf if shelf == Shelf::of(dir).path() => grant(&shelf, "(OI)(CI)M"),
         _ => Ok(()),
     })?;
     let info = ServiceInfo {

@@ -1,0 +1,89 @@
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::time::SystemTime;
+
+use sectionstore_protocol::release::Published;
+use tempfile::TempDir;
+
+use super::*;
+
+const NEWER: ReleaseNumber = ReleaseNumber([99, 0, 0]);
+
+fn release(number: ReleaseNumber) -> Published {
+    Published { number, programs: vec![1], spread_seconds: 1_000_000, is_halted: false }
+}
+
+fn folder() -> TempDir {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("format"), "sectionstore 4").unwrap();
+    Shelf::of(dir.path()).prepare([NEWER; 2]).unwrap();
+    dir
+}
+
+fn chosen(dir: &TempDir, number: ReleaseNumber) -> Program {
+    let (shelf, before) = (Shelf::of(dir.path()), newest(dir));
+    let program = shelf.program(number);
+    program.due(&release(number)).unwrap();
+    // What a power cut has left of an earlier download.
+    std::mem::forget(program.draft().unwrap());
+    let mut draft = program.draft().unwrap();
+    draft.write_all(b"a program").unwrap();
+    assert_eq!(newest(dir), before);
+    program.finish(draft).unwrap();
+    assert_eq!(newest(dir), before);
+    program.choose().unwrap();
+    program
+}
+
+fn newest(dir: &TempDir) -> Option<ReleaseNumber> {
+    Shelf::of(dir.path()).newest(None).map(|it| it.number)
+}
+
+async fn end_of(script: &str, program: &Program, trial: Duration) -> End {
+    let mut child = Command::new("sh").args(["-c", script]).spawn().unwrap();
+    watch(&mut child, Some(program), trial).await.unwrap()
+}
+
+#[test]
+fn only_a_newer_whole_program_that_no_other_user_could_have_changed_is_run() {
+    let (dir, newest_of_all) = (folder(), ReleaseNumber([100, 0, 0]));
+    chosen(&dir, ReleaseNumber::OWN);
+    assert_eq!(newest(&dir), None);
+    let programs = [NEWER, newest_of_all].map(|number| chosen(&dir, number));
+    assert_eq!(newest(&dir), Some(newest_of_all));
+    fs::write(programs[1].path(), "a prXgram").unwrap();
+    assert_eq!(newest(&dir), Some(NEWER));
+    let shelf = Shelf::of(dir.path());
+    fs::set_permissions(shelf.path(), PermissionsExt::from_mode(0o777)).unwrap();
+    assert_eq!(newest(&dir), None);
+    assert!(shelf.prepare([NEWER; 2]).unwrap_err().to_string().contains("another user"));
+}
+
+#[test]
+fn a_turn_is_drawn_once_and_a_failure_is_tried_again_after_a_day() {
+    let dir = folder();
+    let program = chosen(&dir, NEWER);
+    assert_eq!(program.due(&release(NEWER)).unwrap(), program.due(&release(NEWER)).unwrap());
+    program.fail("it hangs").unwrap();
+    let (due, why) = program.due(&release(NEWER)).unwrap();
+    let hours = due.duration_since(SystemTime::now()).unwrap().as_secs().div_ceil(3600);
+    assert_eq!((newest(&dir), hours, why.as_deref()), (None, 24, Some("it hangs")));
+    program.due(&Published { programs: vec![2], ..release(NEWER) }).unwrap();
+    assert!(!program.is_sound());
+}
+
+#[tokio::test]
+async fn a_program_that_hangs_or_crashes_is_given_up_only_on_trial_and_while_there_is_a_way_back() {
+    let dir = folder();
+    let program = chosen(&dir, NEWER);
+    let hung = End::FailedTrial("it has not got to work in time".into());
+    assert_eq!(end_of("exec sleep 600", &program, Duration::ZERO).await, hung);
+    program.note_start().unwrap();
+    let crashed = End::FailedTrial("it has failed (exit status: 3)".into());
+    assert_eq!(end_of("exit 3", &program, TRIAL).await, crashed);
+    assert_eq!(end_of("exit 0", &program, TRIAL).await, End::Exited(Some(0)));
+    assert_eq!(end_of("exit 3", &program, Duration::ZERO).await, End::Exited(Some(3)));
+    fs::write(dir.path().join("format"), "sectionstore 5").unwrap();
+    assert_eq!(end_of("exit 3", &program, TRIAL).await, End::Exited(Some(3)));
+}
