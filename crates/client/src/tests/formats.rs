@@ -73,3 +73,32 @@ async fn a_registers_versions_and_lists_have_their_committed_bytes() {
     let chunks = Vec::from_iter(chunks.map(|chunk| memory.state().chunks[&chunk].to_vec()));
     Fixtures::default().check("registers", &chunks, Vec::clone, |chunk| Some(chunk.to_vec()));
 }
+
+#[test]
+fn what_a_publisher_and_its_gateway_send_has_its_committed_bytes() {
+    use sectionstore_protocol::client::Confirmed;
+    use sectionstore_protocol::history::Section;
+    use sectionstore_protocol::testing::Cast;
+    use sectionstore_protocol::{Address, Hash};
+
+    use crate::via::wire::{Answer, Batch, frame};
+
+    let (cast, mut fixtures) = (Cast::new(Default::default()), Fixtures::default());
+    let chunks = vec![(Address([1; 32]), Some(1000)), (Address([2; 32]), None)];
+    let head =
+        Batch { challenge: 300, nonce: Hash([3; 32]), chunks }.sign(&cast.network, &cast.grant());
+    let (section, signature) = (Section::genesis(&cast.network), head.pass.signature);
+    let signatures = section.authority.indexed().map(|(seat, _)| (seat, signature)).collect();
+    let answers = [
+        Answer::Round(Confirmed { section, covers: vec![Hash([4; 32])], signatures }.into()),
+        Answer::Saved { chunk: 2, round: 1, receipts: [(Address([5; 32]), signature)].into() },
+        Answer::Unsaved(3),
+    ];
+    fixtures.check("via-heads", &[head], |it| frame(it).into(), |it| codec::decode(&it[4..]).ok());
+    fixtures.check(
+        "via-answers",
+        &answers,
+        |it| frame(it).into(),
+        |it| codec::decode(&it[4..]).ok(),
+    );
+}

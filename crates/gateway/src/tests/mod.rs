@@ -11,6 +11,7 @@ mod read_ahead;
 mod slow;
 mod stop;
 mod upload;
+mod via;
 
 use std::fs;
 use std::future::pending;

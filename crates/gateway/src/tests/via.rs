@@ -1,0 +1,99 @@
+//! Whose chunks a gateway writes, and how many it holds meanwhile. Its client reaches no node.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures_util::{Stream, stream};
+use sectionstore_client::via::wire::{self, Batch, Head, frame};
+use sectionstore_protocol::notice::{List, Notices};
+use sectionstore_protocol::testing::{impostor, key};
+use sectionstore_protocol::{Grant, Hash};
+
+use super::*;
+
+/// Gives the status, the challenge, and how many bytes of the request the gateway has read.
+async fn post(site: &Site, head: &Head, rest: &[Bytes]) -> (u16, u64, usize) {
+    let read = Arc::new(AtomicUsize::new(0));
+    let counter = read.clone();
+    let pieces = stream::iter([&[frame(head)], rest].concat()).inspect(move |piece| {
+        counter.fetch_add(piece.len(), Relaxed);
+    });
+    let response = send(site.router.clone(), pieces).await;
+    let challenge = response.headers()[wire::CHALLENGE].to_str().unwrap().parse().unwrap();
+    (response.status().as_u16(), challenge, read.load(Relaxed))
+}
+
+async fn send(router: Router, pieces: impl Stream<Item = Bytes> + Send + 'static) -> Response {
+    let request = Request::post("/upload").header("content-type", wire::MEDIA_TYPE);
+    let body = Body::from_stream(pieces.map(Ok::<_, Infallible>));
+    router.oneshot(request.body(body).unwrap()).await.unwrap()
+}
+
+/// A chunk of a MiB under the site's challenge, and its stamp and bytes.
+async fn batch(site: &Site, cast: &Cast) -> (Batch, [Bytes; 2]) {
+    let (address, bytes) = (Address::of_chunk(&vec![0; MIB]), vec![0; MIB].into());
+    let chunks = vec![(address, Some(MIB as u32))];
+    let mut batch = Batch { challenge: 0, nonce: Hash([1; 32]), chunks };
+    batch.challenge = post(site, &batch.clone().sign(&cast.network, &cast.grant()), &[]).await.1;
+    (batch, [frame(&cast.grant().stamp(&cast.network, address)), bytes])
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_chunk_is_read_unless_a_grant_has_signed_this_very_request_lately() {
+    let (site, cast) = (Site::new(0, 64).await, Cast::new(Params::default()));
+    let (network, (batch, rest)) = (&cast.network, batch(&site, &cast).await);
+    let head = batch.clone().sign(network, &cast.grant());
+    let forged = Grant::issue(network, &impostor(network, &key("thief", 0)), key("thief", 0));
+    for stolen in [
+        batch.clone().sign(network, &forged),
+        Head { pass: cast.grant().stamp(network, batch.chunks[0].0), ..head.clone() },
+        Head { batch: Batch { nonce: Hash([2; 32]), ..batch }, ..head.clone() },
+    ] {
+        let (status, _, read) = post(&site, &stolen, &rest).await;
+        assert_eq!((status, read), (403, frame(&stolen).len()));
+    }
+    assert_eq!(post(&site, &head, &[rest[0].clone(), vec![9; MIB].into()]).await.0, 403);
+    assert_eq!(post(&site, &head, &[rest[0].clone(), rest[1].slice(1..)]).await.0, 400);
+    assert_eq!(post(&site, &head, &rest).await.0, 200);
+    sleep(Duration::from_secs(1200)).await;
+    let (status, _, read) = post(&site, &head, &rest).await;
+    assert_eq!((status, read), (401, frame(&head).len()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_more_chunks_are_read_than_the_budget_for_uploads_holds() {
+    let (site, cast) = (Site::new(0, 16).await, Cast::new(Params::default()));
+    let (batch, rest) = batch(&site, &cast).await;
+    let head = batch.sign(&cast.network, &cast.grant());
+    // Each of these holds a MiB of the four, as its chunk never comes.
+    let stalled = [(); 3].map(|()| {
+        let pieces = stream::iter([frame(&head), rest[0].clone()]).chain(stream::pending());
+        AbortOnDropHandle::new(tokio::spawn(send(site.router.clone(), pieces)))
+    });
+    sleep(Duration::from_secs(1)).await;
+    let (status, _, read) = post(&site, &head, &rest).await;
+    assert_eq!((status, read), (503, frame(&head).len() + rest[0].len()));
+    drop(stalled);
+    assert_eq!(post(&site, &head, &rest).await.0, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_grant_is_refused() {
+    let (site, cast) = (Site::new(0, 64).await, Cast::new(Params::default()));
+    let ((batch, rest), mut notices) = (batch(&site, &cast).await, Notices::default());
+    let head = batch.sign(&cast.network, &cast.grant());
+    let (list, pieces) = List::new([cast.grant().public().0]);
+    notices.amend_steward(&cast.network, &cast.steward().secret, |it| it.revoked = list).unwrap();
+    notices.add_pieces(&pieces);
+    site.monitor.client.announce(notices).await.expect_err("only the gateway hears of it");
+    let (status, _, read) = post(&site, &head, &rest).await;
+    assert_eq!((status, read), (403, frame(&head).len()));
+}
+
+#[test]
+fn the_head_of_the_largest_batch_is_taken() {
+    let (cast, chunk) = (Cast::new(Params::default()), (Address([1; 32]), Some(u32::MAX)));
+    let batch =
+        Batch { challenge: u64::MAX, nonce: Hash([1; 32]), chunks: vec![chunk; wire::MAX_CHUNKS] };
+    assert!(frame(&batch.sign(&cast.network, &cast.grant())).len() <= wire::MAX_HEAD_BYTES);
+}

@@ -1,0 +1,72 @@
+# Each byte once: `put --via`
+
+A publisher sends each chunk once, over HTTP, to a gateway that writes it with the publisher's nonce. The publisher believes only a proof that is under 5 s old and holds against its own map.
+Whatever the gateway does not prove is written directly.
+
+**The problem.** `put` sent each chunk to five holders: 5.3 bytes for each that it saved, or 1.9 MB/s of 100 Mbit/s. TCP carries 1,448 bytes in a frame of 1,514, so one copy can have 11.9 MB/s.
+
+## Attacking the design first
+
+The plan was one sentence: the publisher draws the nonce, and checks the proof against its own map. Reading the code against that found five holes.
+
+| hole | what was built |
+|---|---|
+| A proof is sound for ever. A gateway could hold it until the copies are gone, which undoes the [second look](write-path.md). | A proof counts for 5 s after its nonce was drawn. Later, the publisher asks again without the bytes. A second look by the publisher itself would need a connection to every holder. |
+| `WriteProof::verify` passes for a section that the gateway has invented. | The proof's elders must be the ones who sit in the publisher's map. Asking for the map's very generation would never end in a section that takes a version each second, so the proof brings its own state, which the quorum's signatures bind. |
+| A chunk's stamp proves no grant, as anyone can copy one from a node. | The grant signs each request's list of chunks, with a challenge of the gateway's. |
+| A gateway could end a `put` by saying "revoked" or "full". | It can say only "unsaved". The direct write that follows finds the true cause. |
+| A second `put` would send everything again. | Each chunk of a file is first asked for without its bytes. |
+
+## Choices, from reasoning
+
+- **HTTP, at `/upload`.** The nginx settings that 0.3.0's guide gave allow 1 MiB at every other path, which is less than a chunk with its stamp.
+- **Batches.** Those settings also allow an address 32 connections. One chunk a request would be 20 MB/s, or 200 small files a second. So a request takes whatever has gathered while it waited for one of 16 connections.
+- **A response ends after 3 s,** and the write goes on. Otherwise a section that is stalled would soon hold every connection. The question that follows is the one for an old proof and for resuming, so there is one mechanism for three needs.
+- **The gateway's challenge, and no clock.** It also makes the first request a small one, so no bytes go to something that is no gateway.
+
+## What it gains
+
+`testing/lab/put-via.sh`, through the guide's nginx, in the development build on a busy machine. One run each. Sent is all that left the publisher, with the packets' headers.
+
+| uplink | file | MB/s | bytes sent for each saved |
+|---|---|---|---|
+| 100 Mbit/s | 100 MB | 11.1 | 1.05 |
+| 1 Mbit/s | 7 MB | 0.117 | 1.08 |
+
+Small files gain no time on loopback: 3,072 of 16 KiB took 17 s, and 18 s directly, on four crowded cores. Putting them again took 9 s, and 5 s directly.
+
+## One gateway to 600 homes: missed
+
+The aims were 50 MB/s, and a readers' p99 within 1.25 times the calm one beside 23 MB/s.
+
+**The limits.** A write takes one to two seconds, so an upload's window of 8 MiB allowed 6 MB/s. An upload now borrows up to 96 MiB more, and `put --via` keeps 128 MiB under way. At 50 MB/s the gateway sends 2.1 Gbit/s.
+Each of 600 homes then takes in 7.3 Mbit/s, and sends 4 for the six spares, where three in ten have an uplink of 5 or less.
+
+One run of `lab reads --mixed --records 200` at bae1d07e, on 32 cores. They waited for their host for a third as long as they ran. **Every row with a writer is void**, as 2 to 9% of its packets were late.
+
+| row | MB/s | readers' p50, p99 | misses |
+|---|---|---|---|
+| `calm,rate=24,seconds=35` | | 146, 249 | 0 of 854 |
+| `publish,way=via,pace=23,rate=24,seconds=35` | 19 | 376, a miss | **42 of 1,029** |
+| `publish,way=via,rate=2,seconds=60` | 14; about 25 for 30 s | 340, 911 | 0 of 202 |
+| `publish,way=upload,rate=2,seconds=45` | 14 | 443, 2,080 | 0 of 151 |
+| the third again, cut off after 90 s | 12 | | |
+
+In both unpaced `put`s a few chunks had no proof within 20 s, and went directly, where they found only two or three holders willing. The kind of the 42 misses was not kept.
+
+**We had guessed that the window was the only limit.** But the nodes together took about 750 processor seconds for each GB, so 50 MB/s would need some 40 cores for them alone: this machine cannot show the aim.
+The gateway took 60 to 70 s for each GB, or 3.5 cores at the aim, and 440 MiB. Its profile among 100 homes was flat: 37% in the kernel, and no function of ours or of QUIC's above 3%.
+How much of the readers' loss is the machine's, and how much the homes' uplinks', is open. Making the spares later, or only from fast uplinks, has not been tried.
+
+## Tests
+
+`no_gateway_makes_a_put_take_its_word` has twelve kinds of gateway, among them one with a section of its own and one that holds true proofs back. The gateway's `tests/via.rs` has forged, copied and revoked grants, and the budget.
+By hand, a gateway was killed for 2 s in a `put` of 80 MiB, which then sent 98 MiB and never went directly. One with `--buffer-mib 16` took 100 MiB, at a peak of 63 MiB for the whole process.
+
+## Limits
+
+- A gateway that takes the bytes slowly looks like a slow link, and is not left. `--direct` is the way out.
+- A lying gateway can pass a request on to another gateway, and repeat it there for up to twenty minutes, if it shows the publisher that gateway's challenge. A gateway does not know its own name, so nothing binds a request to one.
+- Each confirmation comes with its section's state, about 15 KB. That is little beside a chunk, but small files over hundreds of sections each bring their own. It has not been measured.
+- A second `put` through a gateway ends at four copies, and leaves a missing fifth to repair.
+- The simulator does not run the HTTP exchange, so no sweep covers it.
