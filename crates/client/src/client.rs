@@ -83,6 +83,8 @@ pub struct Client {
     map_file: Option<Arc<MapFile>>,
     pub(crate) scanning: Scanning,
     publishing: Publishing,
+    /// What its readers ask, if not the client itself.
+    source: Option<Arc<dyn ChunkSource>>,
 }
 
 impl Client {
@@ -148,6 +150,7 @@ impl Client {
             map_file: map_file.map(Arc::new),
             scanning,
             publishing,
+            source: None,
         })
     }
 
@@ -204,7 +207,13 @@ impl Client {
 
     /// Reads files and folders.
     pub fn reader(&self) -> Reader {
-        Reader::new(Arc::new(self.clone()))
+        Reader::new(self.source.clone().unwrap_or_else(|| Arc::new(self.clone())))
+    }
+
+    /// A clone whose readers ask `source`, which is a cache in front of this client.
+    #[must_use]
+    pub fn reading_from(&self, source: Arc<dyn ChunkSource>) -> Self {
+        Self { source: Some(source), ..self.clone() }
     }
 
     /// Saves files and folders, if `grant` is from this network's steward. Once this client has heard

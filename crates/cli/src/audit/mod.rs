@@ -1,13 +1,18 @@
 //! The command that checks the promises from outside.
 
 mod fixity;
+mod record;
 
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
+use jiff::Timestamp;
 use sectionstore_client::audit::{
-    self, Copies, CountScope, Gap, Histories, Inventory, Records, UnderReplicated,
+    self, Copies, CountScope, Gap, Histories, Inventory, Records, Round, UnderReplicated,
 };
+use sectionstore_client::cover::KeptManifests;
 use sectionstore_client::{Client, Link, Reference};
 use sectionstore_protocol::history::Refounding;
 use sectionstore_protocol::{Address, Prefix};
@@ -15,6 +20,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use self::fixity::FixityReport;
+use self::record::{Record, date};
 use crate::access::{Access, Unconfirmed, raise_alarm};
 use crate::console::{self, Console, count};
 use crate::transfer::{FileLimit, resolve};
@@ -36,6 +42,12 @@ pub struct Args {
     /// Keep every entry of the histories in this folder, as nodes drop them after about a month
     #[arg(long, value_name = "DIR", conflicts_with = "link")]
     keep: Option<PathBuf>,
+    /// Keep a dated record of fixity in this folder, and resume the round that is under way there
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["link", "histories_only", "quick"])]
+    record: Option<PathBuf>,
+    /// With --record, count what is short again until repair has stood still for so long
+    #[arg(long, value_name = "SECONDS", default_value_t = 180, requires = "record")]
+    patience: u32,
     /// Do not go on from the last audit. With --keep, replay all kept entries first
     #[arg(long, conflicts_with = "link")]
     from_start: bool,
@@ -55,6 +67,10 @@ pub struct Args {
 #[derive(Serialize)]
 struct Json<'a> {
     sound: bool,
+    network: String,
+    /// For a round that has resumed, that of its first run.
+    began: String,
+    ended: String,
     /// Whether copies were counted on their nodes' word.
     quick: bool,
     unconfirmed: &'a Unconfirmed,
@@ -78,6 +94,9 @@ impl Args {
     }
 
     async fn audit(&self, client: &Client, link: Option<Link>, console: Console) -> Result<()> {
+        let record = self.record.as_ref().map(|dir| Record::open(dir, client.network()));
+        let record = record.transpose()?;
+        let began = record.as_ref().map_or_else(Timestamp::now, |record| record.began);
         let bar =
             console::progress("{spinner} {msg} {elapsed}").with_message("replaying histories");
         let mut unconfirmed = client.scan_and_confirm().await?.complete()?.unconfirmed;
@@ -97,8 +116,11 @@ impl Args {
             chunks: inventory.as_ref().map(Inventory::chunks).cloned(),
             proved: !self.quick,
         };
-        let copies =
-            if self.histories_only { None } else { Some(audit::copies(client, &scope).await?) };
+        let copies = match &record {
+            _ if self.histories_only => None,
+            Some(record) => Some(self.go_round(client, record).await?),
+            None => Some(audit::copies(client, &scope).await?),
+        };
         // Only now, as records may have been withdrawn during the count.
         let inventory = match inventory {
             Some(inventory) => Some(inventory.with_takedowns(client.fresh_takedowns().await?)),
@@ -128,6 +150,9 @@ impl Args {
         }
         let json = Json {
             sound: verdict.is_ok(),
+            network: client.network().id().to_string(),
+            began: date(began),
+            ended: date(Timestamp::now()),
             quick: self.quick,
             unconfirmed: &unconfirmed,
             histories: histories.as_ref().map(histories_json),
@@ -147,7 +172,18 @@ impl Args {
             text = format!("UNCONFIRMED: {warning}\n{text}");
         }
         unconfirmed.warn();
-        console.report(&json, text).and(verdict)
+        let kept =
+            record.zip(copies.as_ref()).map_or(Ok(()), |(it, copies)| it.finish(&json, copies));
+        console.report(&json, text).and(verdict).and(kept)
+    }
+
+    async fn go_round(&self, client: &Client, record: &Record) -> Result<Copies> {
+        let note = |prefix, copies: &Copies| record.note(prefix, copies);
+        let round = Round::new(&note, Duration::from_secs(self.patience.into()));
+        record.resume(&round)?;
+        let takedowns = client.fresh_takedowns().await?;
+        let kept = KeptManifests::open(&record.manifests(), Arc::new(client.clone()), &takedowns)?;
+        Ok(audit::go_round(&client.reading_from(kept), round).await?)
     }
 }
 

@@ -14,7 +14,7 @@ pub struct SharedFlags {
     #[command(flatten)]
     pub folder: StewardDir,
     #[command(flatten)]
-    access: Access,
+    pub access: Access,
     #[command(flatten)]
     pub patience: Patience,
     /// Do not ask before it acts

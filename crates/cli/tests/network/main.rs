@@ -39,6 +39,7 @@ mod repair;
 mod repetitive;
 mod rescue;
 mod root_key;
+mod rounds;
 mod settings;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 mod shell;

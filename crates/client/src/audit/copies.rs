@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use super::member::Member;
 use super::pace::Pace;
 use super::published::Published;
+use super::round::{Counted, Round};
 use super::slice::{SLICE_CHUNKS, Slice, is_unheard};
 use super::{LackingAbroad, Nodes, SECTIONS_AT_ONCE};
 use crate::Error;
@@ -26,6 +27,8 @@ use crate::Error;
 const LOOKS: usize = 5;
 /// A slice is not begun with a section that is older than this.
 const STALE: Duration = Duration::from_secs(60);
+/// Between two counts of the slices that wait for repair.
+const RECOUNT_AFTER: Duration = Duration::from_secs(20);
 /// Some 10 MB. During an outage nearly every chunk is short.
 const MOST_SHORT: usize = if cfg!(test) { 1 << 10 } else { 1 << 16 };
 
@@ -84,8 +87,12 @@ impl Copies {
         self.short.len() + self.more_short
     }
 
+    fn is_sound(&self) -> bool {
+        self.short.is_empty() && self.unheard.is_empty()
+    }
+
     /// Adds the count of other addresses.
-    fn add(&mut self, other: Self, scope: &CountScope) {
+    pub(super) fn add(&mut self, other: Self) {
         fn join<T: Ord>(own: &mut Vec<T>, other: Vec<T>) {
             own.extend(other);
             own.sort();
@@ -104,6 +111,12 @@ impl Copies {
         join(&mut self.full, other.full);
         self.more_short += other.more_short;
         self.short.extend(other.short);
+        join(&mut self.unwalked, other.unwalked);
+    }
+
+    /// The same, with no more in `short` than `scope` allows.
+    fn add_within(&mut self, other: Self, scope: &CountScope) {
+        self.add(other);
         if scope.chunks.is_none() && self.short.len() > MOST_SHORT {
             self.short.select_nth_unstable_by_key(MOST_SHORT, |it| (it.copies, it.chunk));
             self.more_short += self.short.drain(MOST_SHORT..).count();
@@ -121,17 +134,34 @@ pub(super) async fn count(
     sections: &[Section],
     (scope, published, takedowns): (&CountScope, &Published, &Takedowns),
 ) -> Result<Copies, Error> {
-    let count = Count { nodes, network, scope, published, takedowns, began: Instant::now() };
-    let mut guests = count.guests(sections).await;
-    let mut counts = stream::iter(sections)
-        .map(|section| count.section(section, guests.remove(&section.prefix()).unwrap_or_default()))
-        .buffer_unordered(SECTIONS_AT_ONCE);
-    let mut found = Copies::default();
-    while let Some(of_section) = counts.try_next().await? {
-        found.add(of_section, scope);
+    let (began, round) = (Instant::now(), None);
+    let count = Count { nodes, network, scope, published, takedowns, began, round };
+    count.all(sections, &count.guests(sections).await).await
+}
+
+/// The same for what `round` lacks, until all is sound or repair has stood still.
+pub(super) async fn go_round(
+    nodes: &impl Nodes,
+    network: &Network,
+    sections: &[Section],
+    (scope, published, takedowns): (&CountScope, &Published, &Takedowns),
+    round: &Round<'_>,
+) -> Result<Copies, Error> {
+    let began = Instant::now();
+    let count = Count { nodes, network, scope, published, takedowns, began, round: Some(round) };
+    let guests = count.guests(sections).await;
+    let mut unsound = count.all(sections, &guests).await?;
+    let mut deadline = Instant::now() + round.patience;
+    while !unsound.is_sound() && Instant::now() < deadline {
+        tokio::time::sleep_until(deadline.min(Instant::now() + RECOUNT_AFTER)).await;
+        let before = round.slices();
+        unsound = count.all(sections, &guests).await?;
+        if round.slices() > before {
+            deadline = Instant::now() + round.patience;
+        }
     }
-    found.short.sort_unstable_by_key(|short| short.chunk);
-    Ok(found)
+    unsound.add(round.total());
+    Ok(unsound)
 }
 
 /// Every chunk of `section` that some member says it has, and whether so many are silent that some may be missing.
@@ -159,6 +189,7 @@ struct Count<'a, N> {
     /// As they were when the count `began`.
     takedowns: &'a Takedowns,
     began: Instant,
+    round: Option<&'a Round<'a>>,
 }
 
 /// What the count of one section carries from slice to slice.
@@ -174,6 +205,23 @@ struct Sweep<'a> {
 }
 
 impl<N: Nodes> Count<'_, N> {
+    /// In a round, this leaves out the sound slices.
+    async fn all(
+        &self,
+        sections: &[Section],
+        guests: &BTreeMap<Prefix, Vec<Guest<'_>>>,
+    ) -> Result<Copies, Error> {
+        let mut counts = stream::iter(sections)
+            .map(|it| self.section(it, guests.get(&it.prefix()).cloned().unwrap_or_default()))
+            .buffer_unordered(SECTIONS_AT_ONCE);
+        let mut found = Copies::default();
+        while let Some(of_section) = counts.try_next().await? {
+            found.add_within(of_section, self.scope);
+        }
+        found.short.sort_unstable_by_key(|short| short.chunk);
+        Ok(found)
+    }
+
     /// The guests of each section. A count of named chunks has none, as no reader would ask them.
     async fn guests<'a>(&self, sections: &'a [Section]) -> BTreeMap<Prefix, Vec<Guest<'a>>> {
         let Self { nodes, network, takedowns, .. } = *self;
@@ -206,8 +254,19 @@ impl<N: Nodes> Count<'_, N> {
             Sweep { first, guests, pace: Pace::default(), section, takedowns, at: self.began };
         let (mut found, mut left) = (Copies::default(), vec![first.prefix()]);
         while let Some(prefix) = left.pop() {
+            match self.round.map_or(Counted::Not, |round| round.counted(prefix)) {
+                Counted::Not => {}
+                Counted::Partly => {
+                    left.extend(halves(prefix).rev());
+                    continue;
+                }
+                Counted::Wholly => continue,
+            }
             match self.slice(prefix, &mut sweep).await? {
-                Some(of_slice) => found.add(of_slice, self.scope),
+                Some(of_slice) => match self.round.filter(|_| of_slice.is_sound()) {
+                    Some(round) => round.add(prefix, of_slice)?,
+                    None => found.add_within(of_slice, self.scope),
+                },
                 // Into four, as the lists that showed it to be too full were fetched in vain.
                 None => left.extend(halves(prefix).flat_map(halves).rev()),
             }
@@ -246,7 +305,7 @@ impl<N: Nodes> Count<'_, N> {
             let abroad = nodes.abroad(section).await;
             found =
                 slice.tally(network.params(), (section, takedowns, abroad.as_ref()), &published);
-            if found.short.is_empty() && found.unheard.is_empty() {
+            if found.is_sound() {
                 break;
             }
             let lacking = BTreeSet::from_iter(found.short.iter().flat_map(|it| &it.lacking));

@@ -17,6 +17,7 @@ mod pace;
 mod published;
 mod records;
 mod replay;
+mod round;
 mod slice;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,7 @@ pub(crate) use member::read_list;
 use published::Published;
 pub use records::Records;
 pub use replay::{Gap, Histories, HistoryFault};
+pub use round::Round;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
@@ -66,6 +68,19 @@ pub async fn histories(client: &Client, records: &Records) -> Result<Histories, 
 
 /// Counts the copies of the chunks in `scope`, and compares them with where they should be.
 pub async fn copies(client: &Client, scope: &CountScope) -> Result<Copies, Error> {
+    count(client, scope, None).await
+}
+
+/// The same for all chunks, with proofs. It leaves out what `round` has found sound, and adds that to the result.
+pub async fn go_round(client: &Client, round: Round<'_>) -> Result<Copies, Error> {
+    count(client, &CountScope { chunks: None, proved: true }, Some(round)).await
+}
+
+async fn count(
+    client: &Client,
+    scope: &CountScope,
+    round: Option<Round<'_>>,
+) -> Result<Copies, Error> {
     let sections = client.sections().await?;
     let (published, unwalked) = match scope.chunks {
         Some(_) => Default::default(),
@@ -78,6 +93,10 @@ pub async fn copies(client: &Client, scope: &CountScope) -> Result<Copies, Error
                 break;
             }
         }
+    }
+    if let Some(mut round) = round {
+        round.unwalked = unwalked;
+        return copies::go_round(client, client.network(), &sections, context, &round).await;
     }
     Ok(Copies { unwalked, ..copies::count(client, client.network(), &sections, context).await? })
 }

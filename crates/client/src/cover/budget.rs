@@ -1,7 +1,7 @@
 //! The bounds of one walk through manifests that anyone may have written.
 //!
 //! A fixed number of reads would be too few for a large archive, or days of work for a crafted folder.
-//! So a walk remembers every manifest, and may open as many as have really been stored. What a few
+//! So a walk remembers its manifests, and may open as many as have really been stored. What a few
 //! chunks can multiply is bounded apart from that: repeats, failures, and what waits to be opened.
 
 use std::collections::HashSet;
@@ -12,10 +12,13 @@ use super::PathCursor;
 use crate::Error;
 use crate::tree::Branch;
 
-/// Enough for 60 TB in the smallest files that have a manifest. Their table then takes 272 MiB.
+/// Those that name other manifests, as a folder's pages do. Their table then takes 272 MiB.
 const MOST_MANIFESTS: usize = 14_600_000;
+/// Those that name only a file's data may be 50 million in 250 TB. To open one again costs one read, and
+/// its chunks count again, so they are forgotten whenever they are so many: 68 MiB.
+const MOST_LOWEST: usize = 3_600_000;
 /// The chunks that the manifests name. Each may take 36 bytes of the temporary file.
-const MOST_CHUNKS: usize = 1 << 28;
+const MOST_CHUNKS: usize = 1 << 29;
 /// Each has the whole section searched, and the outcome is incomplete after the first.
 const MOST_FAILURES: usize = 2_000;
 /// Manifests that are flawed or purged, and pages that are opened again under another description.
@@ -30,6 +33,7 @@ pub(super) const SHALLOW: u32 = 16;
 #[derive(Default)]
 pub(crate) struct Budget {
     seen: HashSet<[u8; 16]>,
+    lowest: HashSet<[u8; 16]>,
     /// The pages that have been read. A collision only counts as a repeat.
     pages: HashSet<[u8; 8]>,
     chunks: usize,
@@ -56,8 +60,13 @@ impl Budget {
     ) -> bool {
         self.chunks += 1;
         let at = (position, depth.max(SHALLOW));
-        let is_new = !branch.is_data()
-            && self.seen.insert(start(&Hash::of("visit", &(branch.identity(), at)).0));
+        if self.lowest.len() >= MOST_LOWEST {
+            self.lowest.clear();
+        }
+        let is_lowest = matches!(branch, Branch::Span(span) if span.height == 1);
+        let seen = if is_lowest { &mut self.lowest } else { &mut self.seen };
+        let is_new =
+            !branch.is_data() && seen.insert(start(&Hash::of("visit", &(branch.identity(), at)).0));
         self.waiting_bytes += if is_new { size(branch) + other_bytes } else { 0 };
         is_new
     }

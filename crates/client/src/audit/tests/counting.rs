@@ -1,6 +1,7 @@
 //! Counts of more chunks than one slice holds, in a network that changes meanwhile.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Mutex;
 
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::{Stamp, wire};
@@ -223,4 +224,61 @@ async fn of_very_many_short_chunks_all_are_counted_and_the_worst_are_named() {
     let found = archive.count(&archive.now, false, &published).await;
     assert_eq!((found.all_short(), found.short.len()), (1200, 1024));
     assert_eq!(short(&found).last(), Some(&(gone, 0)));
+}
+
+impl Archive {
+    async fn round(&self, nodes: &impl Nodes, round: &Round<'_>) -> Result<Copies, Error> {
+        let context =
+            (&CountScope { chunks: None, proved: true }, &<_>::default(), &<_>::default());
+        copies::go_round(nodes, &self.story.cast.network, &self.now, context, round).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_round_that_is_cut_short_again_and_again_counts_each_chunk_once() {
+    let (story, heads) = Story::eventful();
+    let (archive, noted) = (Archive::new(story, heads, 1500), Mutex::new(Vec::new()));
+    let note = |prefix, copies: &Copies| {
+        let mut noted = noted.lock().unwrap();
+        noted.push((prefix, copies.clone()));
+        if noted.len() % 10 == 0 { Err(Error::Closed) } else { Ok(()) }
+    };
+    for run in 0..100 {
+        let (round, before) = (Round::new(&note, Duration::ZERO), noted.lock().unwrap().clone());
+        before.iter().for_each(|(prefix, copies)| round.recall(*prefix, copies.clone()));
+        let outcome = archive.round(&archive, &round).await;
+        for (_, chunk) in archive.proofs.take() {
+            assert!(!before.iter().any(|(prefix, _)| prefix.covers(&chunk)));
+        }
+        if let Ok(copies) = outcome {
+            return assert_eq!((copies, run > 1), (sound(1500), true));
+        }
+    }
+    panic!("it never ends");
+}
+
+/// One member is away until then.
+struct Away<'a>(&'a Archive, PublicKey, tokio::time::Instant);
+
+impl Nodes for Away<'_> {
+    async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
+        let Self(archive, away, until) = self;
+        if node == *away && tokio::time::Instant::now() < *until {
+            return None;
+        }
+        archive.call(section, node, request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_round_waits_for_repair_and_reports_what_outlasts_that() {
+    let (story, heads) = Story::eventful();
+    let archive = Archive::new(story, heads, 300);
+    let (away, held) = archive.held.iter().max_by_key(|(_, held)| held.len()).unwrap();
+    for (seconds, short) in [(170, 0), (1000, held.len())] {
+        let until = tokio::time::Instant::now() + Duration::from_secs(seconds);
+        let round = Round::new(&|_, _| Ok(()), Duration::from_secs(180));
+        let copies = archive.round(&Away(&archive, *away, until), &round).await.unwrap();
+        assert_eq!((copies.chunks, copies.all_short()), (300, short));
+    }
 }

@@ -1,0 +1,147 @@
+//! The folder of `audit --record`: a dated record of fixity, from which a round also resumes.
+//!
+//! | file | holds |
+//! |---|---|
+//! | `under-way.jsonl` | a line for the round's beginning, and one for each slice of addresses that was found sound |
+//! | `DATE.json`, `DATE.slices.jsonl` | the report of a round that has ended, and those lines |
+//! | `manifests` | the manifests that rounds have read |
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use jiff::{SignedDuration, Timestamp};
+use sectionstore_client::audit::{Copies, LackingAbroad, Round};
+use sectionstore_client::{Error, Name, text};
+use sectionstore_protocol::{Network, Prefix};
+use serde::{Deserialize, Serialize};
+
+use crate::console::{count, note};
+
+const UNDER_WAY: &str = "under-way.jsonl";
+/// A section that stays out of reach must not keep the others from being counted again.
+const LONGEST_WAIT: SignedDuration = SignedDuration::from_hours(30 * 24);
+
+pub struct Record {
+    dir: PathBuf,
+    lines: File,
+    pub began: Timestamp,
+    _lock: File,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Beginning {
+    network: String,
+    began: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SoundSlice {
+    prefix: String,
+    checked: String,
+    chunks_by_copies: BTreeMap<usize, usize>,
+    missing_spares: usize,
+    surplus: usize,
+    short_abroad: Option<usize>,
+    none_abroad: Option<usize>,
+    unwalked: Vec<Name>,
+}
+
+impl Record {
+    /// Begins a round in `dir`, unless one is under way.
+    pub fn open(dir: &Path, network: &Network) -> Result<Self> {
+        let lock = fs::create_dir_all(dir).and_then(|()| File::create(dir.join("lock")));
+        let lock = lock.with_context(|| format!("cannot write in {}", dir.display()))?;
+        lock.try_lock().map_err(|_| anyhow!("another audit is using {}", dir.display()))?;
+        let (path, network) = (dir.join(UNDER_WAY), network.id().to_string());
+        if !path.try_exists()? {
+            let first = Beginning { network: network.clone(), began: date(Timestamp::now()) };
+            replace(&path, &serde_json::to_string(&first)?)?;
+        }
+        let (text, name) = (text::read(&path)?, path.display());
+        let first: Beginning = serde_json::from_str(text.lines().next().unwrap_or_default())
+            .with_context(|| format!("{name} is damaged, so delete it to begin a new round"))?;
+        ensure!(first.network == network, "{name} is another network's: name another folder");
+        let mut lines = File::options().append(true).open(&path)?;
+        if !text.ends_with('\n') {
+            lines.write_all(b"\n")?;
+        }
+        Ok(Self { dir: dir.into(), lines, began: first.began.parse()?, _lock: lock })
+    }
+
+    pub fn manifests(&self) -> PathBuf {
+        self.dir.join("manifests")
+    }
+
+    /// Tells `round` what earlier runs have found. A line that a power cut has torn is counted again.
+    pub fn resume(&self, round: &Round) -> Result<()> {
+        let mut in_all = 0;
+        for line in text::read(&self.dir.join(UNDER_WAY))?.lines() {
+            let Ok(slice) = serde_json::from_str::<SoundSlice>(line) else { continue };
+            let SoundSlice { chunks_by_copies, missing_spares, surplus, unwalked, .. } = slice;
+            let abroad = slice.short_abroad.zip(slice.none_abroad);
+            let copies = Copies {
+                chunks: chunks_by_copies.values().sum(),
+                chunks_by_copies,
+                missing_spares,
+                surplus,
+                lacking_abroad: abroad.map(|(short, none)| LackingAbroad { short, none }),
+                unwalked,
+                ..Copies::default()
+            };
+            let Ok(prefix) = slice.prefix.parse() else { continue };
+            in_all += copies.chunks;
+            round.recall(prefix, copies);
+        }
+        if in_all > 0 {
+            let (began, chunks) = (date(self.began), count(in_all, "chunk"));
+            note(format_args!("Resuming the round of {began}, which has checked {chunks}."));
+        }
+        Ok(())
+    }
+
+    /// It is not synced, as a lost line only costs its slice's time again.
+    pub fn note(&self, prefix: Prefix, copies: &Copies) -> Result<(), Error> {
+        let slice = SoundSlice {
+            prefix: prefix.to_string(),
+            checked: date(Timestamp::now()),
+            chunks_by_copies: copies.chunks_by_copies.clone(),
+            missing_spares: copies.missing_spares,
+            surplus: copies.surplus,
+            short_abroad: copies.lacking_abroad.map(|it| it.short),
+            none_abroad: copies.lacking_abroad.map(|it| it.none),
+            unwalked: copies.unwalked.clone(),
+        };
+        let line = serde_json::to_string(&slice).expect("it is plain data") + "\n";
+        let written = (&self.lines).write_all(line.as_bytes());
+        written.map_err(|cause| Error::Io { path: self.dir.join(UNDER_WAY), cause: cause.into() })
+    }
+
+    /// Keeps the `report`, and ends the round. It stays open if sections were out of reach, as this machine's own
+    /// link may have been down.
+    pub fn finish(&self, report: &impl Serialize, copies: &Copies) -> Result<()> {
+        let now = Timestamp::now();
+        let stem = self.dir.join(now.strftime("%Y-%m-%dT%H%M%S%.3fZ").to_string());
+        let path = stem.with_added_extension("json");
+        replace(&path, &serde_json::to_string_pretty(report)?)?;
+        note(format_args!("The report is kept in {}", path.display()));
+        if copies.unheard.is_empty() || now.duration_since(self.began) > LONGEST_WAIT {
+            self.lines.sync_all()?;
+            let slices = stem.with_added_extension("slices.jsonl");
+            sectionstore_os::rename(&self.dir.join(UNDER_WAY), &slices)?;
+        }
+        Ok(())
+    }
+}
+
+/// As in `2027-01-08T19:30:00Z`.
+pub fn date(time: Timestamp) -> String {
+    format!("{time:.0}")
+}
+
+fn replace(path: &Path, line: &str) -> Result<()> {
+    sectionstore_store::replace(&path.with_extension("new"), path, &[line.as_bytes(), b"\n"])
+        .with_context(|| format!("cannot write {}", path.display()))
+}
