@@ -39,6 +39,18 @@ Only the chosen options were built.
 | The new program converts the folder, and then fails | No older program could open it, so the launcher stays with the new one. |
 | A power cut | Six files each appear whole and in order, and the launcher checks the program's checksum at each start. |
 
+## Measured
+
+On loopback, one run each, in the default build.
+
+| | |
+|---|---|
+| 40 nodes with seven elders to a section, of which 38 agreed, and no spread. The release was a script around the same program. | Each of the 38 started it once. The run took 24 s with the founding. 230 records were saved and read back meanwhile, and none failed. |
+| A real program of 65 MB, with its number patched | A node was off the network for 0.1 to 0.2 s. One with a limit of 20 Mbit/s came 23 s after one without, where the bytes alone take 26 s. |
+| The launcher's own memory | 4 MB |
+
+**A wrong guess:** that the test could freeze half of a section first, and still have the program fetched. No node gave it, probably as they all took themselves for cut off.
+
 ## What is left
 
 - **Liars can hold an update up,** if they and the absent are a sixth of a section's adults or elders. Liars who claim to be at work use up the other half of the slack, like any faulty elder.
@@ -46,4 +58,5 @@ Only the chosen options were built.
 - **A release that hangs, with a spread of minutes, can thin a section out.** The others remove each absent node, and can then spare the next, until the first come back after ten minutes. At 72 hours, 0.2% are out at once (calculated).
 - **A release that starts well and does harm later** is not undone. That is what the spread and `--halt` are for.
 - **The thief of the steward's key can withdraw the programs,** which stops an update until that key is replaced.
-- No systemd has run the units. `ExecPaths=` is there because newer releases of systemd are remembered to mount a dynamic user's folder without programs. Nothing of this has run on Windows.
+- **A node that runs from an unplugged disk may end,** where the installed program would wait. A service is started again, and a terminal's is not.
+- No power was really cut. No systemd has run the units. `ExecPaths=` is there because newer releases of systemd are remembered to mount a dynamic user's folder without programs. Nothing of this has run on Windows.

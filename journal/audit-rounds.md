@@ -1,0 +1,49 @@
+# An audit goes round in resumable rounds
+
+`audit --record` notes each slice of addresses that it has found sound, with the date, and resumes from those lines. It counts every other slice again at the end, until repair stands still.
+Audits and withdrawals keep the manifests that they have read in a file, and fetch only new ones.
+
+## The problem
+
+250 million chunks in eleven copies are 1,060 proved copies a second for a month. By reading, four things stood in the way. An interrupted count lost everything. Some slice is always waiting for repair,
+so a count of weeks would always fail. A walk gave up at 14.6 million manifests, where 250 TB can have 50 million. And the report had no date. A withdrawal fetched every manifest twice.
+
+| question | option | verdict |
+|---|---|---|
+| What to note | Every slice's result | In an outage the lists of short chunks would be tens of GB, and stale by the next run. |
+| | **Only sound slices** | About 170 bytes each, and 11 MB for the target. Resuming and counting again are then the same code. |
+| When to resume | In every `audit` | A script that audits after a fault would be told of last week. |
+| | **With `--record`** | |
+| The walk | Store its frontier, and what it has seen | Two more stored formats, of no use to a withdrawal. |
+| | An index from each chunk to its parents | A withdrawal would open only the ancestors of what it covers. But its search for unlisted records marks all that is reached, and fetches every member's list first. Not built. |
+| | **Keep the manifests** | No rule changes, as each is checked against its hash. A resumed run walks again, from its own disk. |
+| Its memory | A table of all manifests on disk | 50 million random writes for each run. |
+| | **Forget files' lowest manifests, 3.6 million at a time** | Only pages can multiply a walk, and those are still all remembered. |
+
+The attack, by reasoning:
+
+- *The auditor's link fails on day 20.* Every remaining slice is unheard at once, and the round would end with them. So such a round stays open.
+- *One run cannot walk a name, and the next can.* The first run's slices were judged without that name's chunks. So each line has what was unwalked, and the round fails.
+- *A kept manifest is lost from the network.* It is still due, and so counted as short.
+- *The file keeps the names in a withdrawn folder.* What is taken down is removed from it, but freed pages are not overwritten.
+
+## Measured
+
+Eight nodes and the audit shared four cores, on loopback, in the default build. Chunks had 1 KiB and six copies. One node was killed and started again about every ten seconds. One run each.
+
+| chunks | time | copies a second | processor time for a copy | peak memory | verdict |
+|---|---|---|---|---|---|
+| 20,113 | 61 s | 1,980 | 0.33 ms | 51 MiB | sound |
+| 80,222 | 60 s until it was killed, and 109 s from chunk 30,169 on | 2,850 | 0.32 ms | 58 MiB in the second run | sound |
+
+**The target is 3,000 times larger, and the rest is calculated.** Its 2,750 million copies take 10 days of one core, and 11 to 16 days at the rates above. On home links the round trips decide: eight sections at once,
+some eleven members in a slice, and four copies at each in 150 ms, make 2,300 a second, or 14 days. Members that are twice as slow use the whole month up, as a slice waits for its slowest.
+Memory is bounded by eight slices (400 MB at worst), or before them by the walks (68 MiB for each of four names, and 20 bytes for each page), and 130 MB beside that. So 1 GB holds up to about 20 million folders.
+
+A first withdrawal from the two archives took 1.3 and 1.8 s, and a second 0.8 and 1.8 s. So on loopback, with one manifest to 25 chunks, the kept file gains nothing that one run can show. Its gain is in round trips and traffic.
+The files took 1.1 and 4.5 MB.
+
+## What is left
+
+- **A withdrawal still goes through every manifest,** from its own disk, and **still fetches every member's list:** 24 GB at 60 TB ([calculated](adoption.md#cost)), which is more than the manifests were. `--force` cuts the lists short.
+- The members of other sections that have strays are found once in each run, so a long run misses later ones.
