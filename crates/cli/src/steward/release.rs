@@ -14,10 +14,11 @@ use futures_util::future::BoxFuture;
 use sectionstore_client::{Client, Error, Link, Publisher, Sink};
 use sectionstore_protocol::client::{WriteError, WriteOptions};
 use sectionstore_protocol::release::{Published, ReleaseNumber};
-use sectionstore_protocol::{Address, Notices, Prefix, codec};
+use sectionstore_protocol::{Address, Network, Notices, Prefix, codec};
 
 use super::announce::Announcement;
-use super::folder::{RootKey, Steward};
+use super::folder::Steward;
+use super::steps::RootSteps;
 use crate::console::{Console, confirm, note, program, quoted};
 use crate::node::sha256;
 
@@ -29,7 +30,7 @@ pub struct Args {
     #[command(flatten)]
     announcement: Announcement,
     #[command(flatten)]
-    root_key: RootKey,
+    root: RootSteps,
     /// The release's number, as its `--version` shows it
     #[arg(required_unless_present = "halt", requires = "programs")]
     number: Option<ReleaseNumber>,
@@ -62,18 +63,15 @@ impl Args {
                 true => format!("No further node takes release {number}"),
                 false => format!("Nodes that allow updates take {number} over {hours} hours"),
             };
-            let key = self.root_key.read(dir, network)?;
-            Ok(notices.amend_root(network, &key, |root| root.release = Some(release))?)
+            self.root.open(dir, network)?.amend(notices, |root| root.release = Some(release))
         };
         self.announcement.sign(sign).await?.report(console, done)
     }
 
     async fn examine(&self, number: ReleaseNumber, folder: &Path) -> Result<Published> {
         let mut steward = Steward::open(&self.announcement.dir)?;
-        self.root_key.read(&steward.dir, &steward.network)?;
-        let systems = systems(folder)?;
-        let nowhere = Nowhere(steward.network.params().chunk_bytes());
-        let link = Publisher::new(Arc::new(nowhere)).put(folder, |_| {}).await?;
+        self.root.open(&steward.dir, &steward.network)?;
+        let (systems, link) = (systems(folder)?, link_of(folder, &steward.network).await?);
         let (programs, spread_seconds) = (codec::encode(&link), self.spread_hours * 3600);
         let release = Published { number, programs, spread_seconds, is_halted: false };
         successor(steward.notices.root().release.clone(), Some(release.clone()))?;
@@ -83,13 +81,25 @@ impl Args {
             read.with_context(|| format!("nothing is signed: first save the programs with `{put}`"))
         };
         self.announcement.look(&mut steward, is_saved).await?;
-        for system in &systems {
-            note(format_args!("{}  {system}", sha256(&folder.join(system))?));
-        }
+        show_checksums(folder)?;
         note(format_args!("Nodes fetch these from {link}, which `{put}` saves."));
-        confirm(self.yes, "volunteers' machines will run these programs").await?;
+        confirm(self.yes || self.root.are_apart(), "volunteers' machines will run these programs")
+            .await?;
         Ok(release)
     }
+}
+
+/// The link that `put` would give for `folder`.
+pub async fn link_of(folder: &Path, network: &Network) -> Result<Link> {
+    let nowhere = Nowhere(network.params().chunk_bytes());
+    Ok(Publisher::new(Arc::new(nowhere)).put(folder, |_| {}).await?)
+}
+
+pub fn show_checksums(folder: &Path) -> Result<()> {
+    for system in systems(folder)? {
+        note(format_args!("{}  {system}", sha256(&folder.join(&system))?));
+    }
+    Ok(())
 }
 
 /// What follows the `last` release: a `new` one, or else its halt.

@@ -12,6 +12,7 @@ use sectionstore_protocol::{Network, Notices, codec};
 use serde_json::json;
 
 use super::folder::{RootKey, StewardDir};
+use super::release;
 use super::steps::{self, Draft, GATHERED, SIGNED};
 use crate::console::{self, Console, count, note, quoted};
 use crate::secret;
@@ -24,6 +25,9 @@ pub struct Sign {
     pub root: RootKey,
     #[command(flatten)]
     pub folder: StewardDir,
+    /// For a new release: the folder with its programs
+    #[arg(long, value_name = "FOLDER")]
+    programs: Option<PathBuf>,
     /// Do not ask before it signs
     #[arg(long)]
     pub yes: bool,
@@ -37,6 +41,19 @@ impl Sign {
         let draft: Draft = steps::read(GATHERED, &self.file)?;
         let network = Network::new(draft.genesis.clone())?;
         let key = self.root.read(&self.folder.dir, &network)?;
+        let [old, new] =
+            [draft.last.root(), &draft.next].map(|it| it.release.as_ref().map(|it| &it.programs));
+        if let Some(programs) = new.filter(|_| new != old) {
+            let folder = self
+                .programs
+                .context("that file names a release: give its folder with --programs")?;
+            ensure!(
+                codec::encode(&release::link_of(&folder, &network).await?) == *programs,
+                "that file names other programs than those in {}: gather again, on a machine that you trust",
+                folder.display()
+            );
+            release::show_checksums(&folder)?;
+        }
         let (changes, fingerprint) = (changes(&draft, &network)?, draft.fingerprint());
         note(format_args!(
             "The file has the fingerprint {fingerprint}.\n  {}",
@@ -101,8 +118,6 @@ fn changes(draft: &Draft, network: &Network) -> Result<Vec<String>> {
     }
     if *release != old.release {
         let new = release.as_ref().context("that file would forget a release: gather again")?;
-        let is_known = old.release.as_ref().is_some_and(|old| old.programs == new.programs);
-        ensure!(is_known, "that file names programs which this machine has not seen");
         lines.push(match new.is_halted {
             true => format!("No further node takes release {}.", new.number),
             false => format!("Nodes RUN release {}, within {} s.", new.number, new.spread_seconds),

@@ -198,3 +198,21 @@ fn a_ledger_too_long_for_the_roots_list_costs_no_member_or_sleeper_its_place() -
     staff.await_adults(7)?;
     office.run("put steward/ticket").map(drop)
 }
+
+#[test]
+fn a_release_is_signed_only_for_the_programs_that_lie_beside_the_root_key() -> Result<()> {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    shell.script("for it in good evil; do mkdir $it; echo $it > $it/linux-x86_64; done")?;
+    shell.run("steward release 9.0.0 evil --gather draft")?;
+    shell.refuses("steward sign draft --yes", "give its folder with --programs");
+    shell.refuses("steward sign draft --programs good --yes", "names other programs");
+    shell.run("steward release 9.0.0 good --gather draft")?;
+    let shown = shell
+        .script("cp -r good copy; sectionstore steward sign draft --programs copy --yes 2>&1")?;
+    assert!(shown.contains(&shell.script("cd good; sha256sum linux-x86_64")?), "{shown}");
+    shell.run("steward release 9.0.0 good --deliver draft")?;
+    let notices: Notices = codec::from_word("notice", &shell.script("cat steward/notice")?)?;
+    assert_eq!(notices.root().release.as_ref().unwrap().number.to_string(), "9.0.0");
+    Ok(())
+}

@@ -110,7 +110,7 @@ pub fn has_gathered(file: &Path) -> bool {
 }
 
 impl From<Sign> for Args {
-    fn from(Sign { file, root, folder, yes }: Sign) -> Self {
+    fn from(Sign { file, root, folder, yes, .. }: Sign) -> Self {
         let (sections, fresh, sign) = (Vec::new(), Vec::new(), Some(file));
         let (all, force, unmerged, ticket, gather, deliver) = <_>::default();
         Self {
