@@ -48,4 +48,10 @@ it could have taken outright. The halves need no cipher, so whoever reads a node
 By default the stock is filled up to 2% of the members. With 5% of liars, a network of 256 sections of 43 elders has one captured less than once a century, and one of 400 sections of 19 about 20 times a year.
 At 25,000 members that is 500 invites, so a campaign that brings 500 an hour needs a larger `--quota` or hourly stocking. No design avoids that choice: whatever hands out 12,000 seats a day to strangers can hand them to one.
 
+## Runs
+
+One run of `dev --nodes 16 --elders 7 --split-at 20`, on four cores in the default build, with the steward's folder deleted: a script asked the desk 500 times, and started a node with each answer.
+After 192 s all 516 were adults, in 16 sections, and no request or node had failed. Half of the answers took under 13 ms, and the slowest 1.8 s. One more node fetched its half through nginx over HTTPS,
+and refused to while the certificate was untrusted.
+
 The rules are tried in `desk::tests`, and the whole in `desk` of the network and the system tests.
