@@ -111,7 +111,14 @@ pub struct Counter {
     network: Network,
     rules: Rules,
     visits: Visits,
-    _lock: File,
+    lock: File,
+}
+
+/// Closing the file is not enough, as a child that another thread is starting shares it for a moment.
+impl Drop for Counter {
+    fn drop(&mut self) {
+        self.lock.unlock().ok();
+    }
 }
 
 impl Counter {
@@ -120,7 +127,7 @@ impl Counter {
         let lock = File::create(dir.join("lock")).context("cannot lock the desk's folder")?;
         lock.try_lock().map_err(|_| anyhow!("another desk is using {}: stop it", dir.display()))?;
         let visits = load(&dir.join(VISITS))?.unwrap_or_default();
-        Ok(Self { dir: dir.into(), network, rules, visits, _lock: lock })
+        Ok(Self { dir: dir.into(), network, rules, visits, lock })
     }
 
     /// A new volunteer, who says `who` it is.
