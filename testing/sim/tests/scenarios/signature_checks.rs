@@ -15,7 +15,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use sectionstore_protocol::chunk::{BadChunk, Chunk};
-use sectionstore_protocol::client::BadProof;
+use sectionstore_protocol::client::{BadProof, Untrusted};
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::disk::DiskOp;
 use sectionstore_protocol::history::{
@@ -266,9 +266,13 @@ fn forge_a_proof() {
     forged.holders.values_mut().for_each(|receipt| *receipt = noise);
     assert_eq!(forged.verify(world.network()), Err(BadProof::Receipts));
 
-    let mut forged = genuine;
+    let mut forged = genuine.clone();
     Arc::make_mut(&mut forged.confirmed).signatures.insert(0, noise);
     assert!(matches!(forged.verify(world.network()), Err(BadProof::Confirmation(_))));
+    for (proof, verdict) in [(genuine, Ok(())), (forged, Err(Untrusted::Forged))] {
+        let map = world.client(client).map().clone();
+        assert_eq!(proof.confirmed.check(world.network(), map), verdict);
+    }
 }
 
 /// No liar gets past the steward's signature to what a re-founding has under it. And notices
