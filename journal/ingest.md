@@ -61,6 +61,17 @@ We had profiled all processes together, but the nodes have cores to spare; we di
 - The likely limit is the client's one driver, which checks five receipts for each chunk: with nothing to send or store,
   `put` is only 1.2 to 2 times as fast.
 
+## Towards 3,000 small files a second
+
+10,000 files of 16 KiB, on 16 nodes in memory and eight cores, under the profiler: 653 a second, at 6.4 ms of the nodes' processor time for each, and 2.2 ms of `put`'s.
+So eight cores allow 930, and 3,000 would need 26. Signatures alone, twelve checks and six signings for seven copies, are 0.75 ms (calculated), which would allow 10,000.
+The nodes' profile is flat: 32% kernel, 16% signatures, 12% QUIC.
+
+Two things changed in `put`. Receipts are checked on other threads than the driver's, through the cache of true signatures. And writes of small chunks that begin together ask each holder
+in one call what it lacks, which leaves five calls of ten for a new file. To skip the offers without asking would be simpler, but a resumed `put` would then send chunks twice.
+
+What each gains has not been measured. Neither touches the nodes' cost of a call and a file for each copy, so we do not expect 3,000. That needs many chunks in one call, under one receipt.
+
 ## Writes that wait for seconds
 
 [v0.1.0.md](v0.1.0.md) found writes of 5 to 9 s when nodes failed, and no cause. It is promise 1. Those runs took *two*
