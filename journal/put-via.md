@@ -56,7 +56,16 @@ In both unpaced `put`s a few chunks had no proof within 20 s, and went directly,
 
 **We had guessed that the window was the only limit.** But the nodes together took about 750 processor seconds for each GB, so 50 MB/s would need some 40 cores for them alone: this machine cannot show the aim.
 The gateway took 60 to 70 s for each GB, or 3.5 cores at the aim, and 440 MiB. Its profile among 100 homes was flat: 37% in the kernel, and no function of ours or of QUIC's above 3%.
-How much of the readers' loss is the machine's, and how much the homes' uplinks', is open. Making the spares later, or only from fast uplinks, has not been tried.
+
+To tell the machine from the links, we ran 100 mixed homes on eight cores, where 4 MB/s is the same load for each home. These rows are sound, but each is one run of 500 to 600 reads. None failed.
+
+| `lab reads --mixed --nodes 100 --records 40` | p50 | p99 | times calm |
+|---|---|---|---|
+| `calm,seconds=40` | 144 | 242 | |
+| `publish,way=via,pace=1,seconds=2` | 146 | 362 | 1.5 |
+| `publish,way=via,pace=4,seconds=7` | 163 | 386 | 1.6 |
+
+So the failed reads were probably the machine's, and the aim is missed even without them. Making the spares later, or only from fast uplinks, has not been tried.
 
 ## Tests
 
@@ -69,4 +78,5 @@ By hand, a gateway was killed for 2 s in a `put` of 80 MiB, which then sent 98 M
 - A lying gateway can pass a request on to another gateway, and repeat it there for up to twenty minutes, if it shows the publisher that gateway's challenge. A gateway does not know its own name, so nothing binds a request to one.
 - Each confirmation comes with its section's state, about 15 KB. That is little beside a chunk, but small files over hundreds of sections each bring their own. It has not been measured.
 - A second `put` through a gateway ends at four copies, and leaves a missing fifth to repair.
+- Listing a link is a direct write, over connections that are then still to be made. Among mixed homes it twice missed its 3 s, and `put` warned.
 - The simulator does not run the HTTP exchange, so no sweep covers it.
