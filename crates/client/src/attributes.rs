@@ -150,3 +150,21 @@ fn cipher(path: &str, link: &Link, nonce: u64, text: &[u8]) -> Bytes {
 fn hex(id: &Id) -> String {
     id.map(|byte| format!("{byte:02x}")).concat()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Memory;
+
+    #[tokio::test]
+    async fn the_formats_of_a_row_its_tree_and_its_version_are_the_committed_ones() {
+        let reader = Memory::new(1024).reader();
+        let (mut edit, mut attributes) = (Edit::new(&reader, None), Attributes::of(&reader, None));
+        let (path, file) = ("box/page-001.tif", edit.keep_file(b"scan"));
+        attributes.changes.insert(id(path, &file), Some((7, cipher(path, &file, 7, &[1; 40]))));
+        attributes.attach_to(&mut edit).await.unwrap();
+        let field =
+            String::from_iter(versions::field(&edit, None).iter().map(|it| format!("{it:02x}")));
+        sectionstore_fixtures::assert_lines("attributes", [("a version's link".into(), field)]);
+    }
+}

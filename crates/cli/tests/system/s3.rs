@@ -39,7 +39,7 @@ fn aws_and_rclone_sync_check_move_and_delete_and_the_link_is_that_of_put() -> Re
     let run = |lines: &str| script(&network, &shell, lines);
     run("mkdir -p 'box/Öl & <b>50% +1' box/a; touch box/empty
          for name in a.txt a-b a/1 a/2 'Öl & <b>50% +1/x y'; do echo \"$name\" > \"box/$name\"; done
-         head -c 5000000 /dev/urandom > box/a/scan.tiff
+         head -c 9000000 /dev/urandom > box/a/scan.tiff
          aws s3 sync box s3://sample --delete")?;
     assert_eq!(run("aws s3 sync box s3://sample --delete")?, "");
     let link = shell.run("put box")?;

@@ -19,6 +19,7 @@ mod refusal;
 mod snapshot;
 mod spool;
 mod unfinished;
+mod whole;
 mod write;
 
 use std::collections::{BTreeMap, HashMap};
@@ -88,6 +89,7 @@ struct Store {
     /// By access key.
     accounts: HashMap<String, Account>,
     rounds: Rounds,
+    hashes: whole::Hashes,
     /// For bodies on their way in, so that those cannot shut readers out.
     budget: Budget,
     spool: PathBuf,
@@ -148,6 +150,7 @@ pub(crate) fn add(
         reader,
         accounts,
         rounds: Rounds::new(),
+        hashes: whole::Hashes::new(),
         budget: Budget::new(config.buffer_mib.div_ceil(4)),
         spool,
     });

@@ -13,7 +13,7 @@ use md5::{Digest, Md5};
 use s3s::auth::Credentials;
 use s3s::dto::{self, *};
 use s3s::{S3ErrorCode, S3Request, S3Response};
-use sectionstore_client::{ChunkSource, Link};
+use sectionstore_client::{ChunkSource, Client, Link};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::time::timeout;
 use tokio_util::io::ReaderStream;
@@ -33,6 +33,8 @@ const MOST_PARTS: i32 = 10_000;
 const LEAST_PART_BYTES: u64 = 5 << 20;
 /// A completion that takes longer gets its 200 and then spaces, as from S3, so that its asker goes on waiting.
 const SILENT_FOR: Duration = Duration::from_secs(55);
+/// The chunks of a part that are read from the network at once.
+pub(super) const READ_AT_ONCE: usize = 4;
 /// For reading and writing the spool.
 const BUFFER_BYTES: usize = 256 * 1024;
 
@@ -86,7 +88,7 @@ impl Store {
     }
 
     pub(super) async fn put_part(
-        &self,
+        self: &Arc<Self>,
         mut request: S3Request<UploadPartInput>,
     ) -> Answer<S3Response<UploadPartOutput>> {
         let body = intake::pieces(request.input.body.take());
@@ -101,7 +103,7 @@ impl Store {
     }
 
     pub(super) async fn copy_part(
-        &self,
+        self: &Arc<Self>,
         request: S3Request<UploadPartCopyInput>,
     ) -> Answer<S3Response<UploadPartCopyOutput>> {
         let UploadPartCopyInput {
@@ -132,7 +134,7 @@ impl Store {
         let body = match &source.link {
             Link::File(file) => source
                 .reader
-                .with_window(4 * self.chunk_bytes())
+                .with_window(READ_AT_ONCE * self.chunk_bytes())
                 .read(file, range)
                 .err_into()
                 .boxed(),
@@ -149,7 +151,7 @@ impl Store {
     }
 
     async fn keep_part(
-        &self,
+        self: &Arc<Self>,
         Open { writer, folder, .. }: Open<'_>,
         number: i32,
         claims: Claims,
@@ -174,7 +176,8 @@ impl Store {
         }
         let summary = intake.summary();
         let part = Part { summary: summary.clone(), time: object::now(), chunks };
-        blocking(move || folder.keep(draft, &number.to_string(), &part)).await?;
+        let keep = move || folder.keep(draft, &number.to_string(), &part).map(|()| folder);
+        tokio::spawn(self.clone().hash_ahead(blocking(keep).await?));
         self.shared.metrics.uploaded_bytes.inc_by(summary.bytes);
         Ok(summary)
     }
@@ -263,7 +266,8 @@ impl Store {
         }
         let etag = format!("{}-{}", HEXLOWER.encode(&md5), parts.len());
         let record = Record::new(etag, upload.headers, Checksum::joined(&sums, upload.sums_whole));
-        let record = Record { upload: Some(upload_id), ..record };
+        let md5 = Some(self.whole_md5(&folder, &parts).await?);
+        let record = Record { upload: Some(upload_id), md5, ..record };
 
         let object = Some((self.join(writer, &folder, parts, bytes).await?, record.clone()));
         writer
@@ -285,9 +289,9 @@ impl Store {
         let rest =
             parts.split_off(parts.iter().take_while(|(_, it)| !it.chunks.is_empty()).count());
         let mut chunks = Vec::from_iter(parts.into_iter().flat_map(|(_, part)| part.chunks));
-        let (folder, cache) = (folder.clone(), self.shared.cache.clone());
+        let (folder, client) = (folder.clone(), self.client.clone());
         let rest = stream::iter(rest)
-            .then(move |(number, part)| read_part(folder.clone(), cache.clone(), number, part));
+            .then(move |(number, part)| read_part(folder.clone(), client.clone(), number, part));
         let publisher = writer.publisher.clone().refusing(self.shared.deny.takedowns());
         let rest = intake::reader(rest.try_flatten().boxed());
         chunks.extend(publisher.put_part(rest, self.chunk_bytes()).await?);
@@ -321,18 +325,20 @@ async fn listed_parts(folder: &Folder, listed: Vec<CompletedPart>) -> Answer<Vec
     Ok(parts)
 }
 
-async fn read_part(
+pub(super) async fn read_part(
     folder: Folder,
-    network: Arc<dyn ChunkSource>,
+    network: Client,
     number: i32,
     part: Part,
 ) -> Answer<Pieces> {
     if !part.chunks.is_empty() {
         let read = move |chunk| {
             let network = network.clone();
-            async move { Ok(network.read(chunk, None, network.chunk_bytes() as u32).await?) }
+            async move {
+                Ok(ChunkSource::read(&network, chunk, None, network.chunk_bytes() as u32).await?)
+            }
         };
-        return Ok(stream::iter(part.chunks).map(read).buffered(4).boxed());
+        return Ok(stream::iter(part.chunks).map(read).buffered(READ_AT_ONCE).boxed());
     }
     let found = blocking(move || folder.part(number)).await?.filter(|(now, _)| *now == part);
     let (_, file) =

@@ -96,13 +96,15 @@ pub(super) struct Record {
     pub checksum: Option<Checksum>,
     /// The multipart upload that has made it, whose completion may be asked for again.
     pub upload: Option<String>,
+    /// Of all the bytes of such an upload, as its ETag is not that.
+    pub md5: Option<[u8; 16]>,
 }
 
 pub(super) type Headers = BTreeMap<String, Vec<u8>>;
 
 impl Record {
     pub fn new(etag: String, headers: Headers, checksum: Option<Checksum>) -> Self {
-        Self { etag, time: now(), headers, checksum, upload: None }
+        Self { etag, time: now(), headers, checksum, upload: None, md5: None }
     }
 
     /// For what did not come through S3. Nobody has its MD5, and the dash tells programs that the ETag is none.

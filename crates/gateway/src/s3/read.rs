@@ -103,6 +103,15 @@ impl Store {
         let mime = media::by_name(key).unwrap_or("application/octet-stream");
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(mime));
         headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+        // Other programs would take this for metadata that somebody has set.
+        if let Some(md5) = record.md5
+            && request
+                .get(header::USER_AGENT)
+                .is_some_and(|it| it.as_bytes().starts_with(b"rclone"))
+        {
+            let md5 = data_encoding::BASE64.encode(&md5).parse().expect("base64 fits a header");
+            headers.insert("x-amz-meta-md5chksum", md5);
+        }
         // Any publisher can write a record, and must not get to set just any header.
         for (name, value) in &record.headers {
             if let (Ok(name), Ok(value)) =

@@ -35,7 +35,7 @@ pub(super) struct Upload {
     pub sums_whole: bool,
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Part {
     pub summary: Summary,
     pub time: u64,
@@ -44,7 +44,7 @@ pub(super) struct Part {
 }
 
 /// One upload's folder.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct Folder(PathBuf);
 
 /// Runs disk work off the runtime's threads.
