@@ -9,6 +9,7 @@ mod backlog;
 mod confirm;
 mod credit;
 mod cx;
+mod delay;
 mod delegated;
 mod holder;
 mod link;
@@ -268,6 +269,11 @@ impl Client {
     /// Whether some who are being greeted have yet to answer or fail.
     pub fn is_greeting(&self) -> bool {
         self.shared.probes.is_greeting()
+    }
+
+    /// How long replies have lately waited for this client's own link or processor.
+    pub fn delay(&self) -> std::time::Duration {
+        self.shared.speeds.delay(self.shared.now)
     }
 
     /// What to give the next run's [`Self::restore_speeds`].

@@ -13,6 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::backlog::{Backlog, LEAST_KIB};
+use super::delay::{LeastTrip, SharedDelay};
 use super::link::LinkEstimate;
 use crate::io::{CallId, Progress, back_off};
 use crate::{PublicKey, Time};
@@ -90,6 +91,7 @@ pub(super) struct CallCost {
     /// Whether the node owed us nothing else, so that the reply's first byte shows the round trip.
     is_first: bool,
     had_connection: bool,
+    least_trip: LeastTrip,
     /// The last report on the call, once it has ended.
     progress: Progress,
     /// What the node sent first for later calls.
@@ -139,6 +141,7 @@ struct NodeSpeed {
     delivered_kib: u32,
     link: Option<LinkEstimate>,
     measured: Time,
+    least_trip: LeastTrip,
     asked_at: Option<Time>,
     /// Its recent copies less its recent misses, as a spare and beyond.
     hits: [i8; 2],
@@ -165,6 +168,7 @@ pub(super) struct Speeds {
     deviation: Duration,
     credit: u32,
     lateness: f64,
+    delay: SharedDelay,
 }
 
 impl Default for Speeds {
@@ -179,6 +183,7 @@ impl Default for Speeds {
             deviation: FIRST_LATENCY / 4,
             credit: MAX_CREDIT,
             lateness: LATENESS.0,
+            delay: SharedDelay::default(),
         }
     }
 }
@@ -191,6 +196,11 @@ impl Speeds {
 
     pub fn has_reports(&self) -> bool {
         self.has_reports
+    }
+
+    /// See [`SharedDelay`].
+    pub fn delay(&self, now: Time) -> Duration {
+        self.delay.at(now)
     }
 
     /// A node that is overdue is taken to be far off.
@@ -359,6 +369,7 @@ impl Speeds {
     }
 
     pub fn learn_trip(&mut self, now: Time, key: PublicKey, trip: Duration) {
+        self.node(key).least_trip.note(now, trip);
         self.revise_typical(|link| link.learn_trip(trip));
         self.revise(now, key, |link| link.learn_trip(trip));
     }
@@ -405,6 +416,9 @@ impl Speeds {
         if load.progress.bytes == 0 {
             self.learn(now, key, kib, took);
             self.revise_typical(|link| link.learn(kib, took));
+        } else if let Some(trip) = load.least_trip.get() {
+            let behind = self.link(now, &key).per_kib() * (kib - own);
+            self.delay.note(now, key, took.saturating_sub(trip + behind + load.progress.spread));
         }
         self.credit = (self.credit + counted(bytes as u32)).min(MAX_CREDIT);
     }
@@ -540,6 +554,7 @@ impl Speeds {
             delivered_kib,
             is_first,
             had_connection,
+            least_trip: self.nodes.get(key).map(|node| node.least_trip).unwrap_or_default(),
             progress,
             overtaken_kib,
         }

@@ -5,7 +5,7 @@
 //! stripe, and a slow or far one gets none.
 //!
 //! The plan is then corrected by one rule, every few milliseconds: **the stripe that is expected last is asked of
-//! others, if they would deliver it sooner.** That is a *hedged request*, and the loser is cancelled. A source that is
+//! others, if they would deliver it clearly sooner.** That is a *hedged request*, and the loser is cancelled. A source that is
 //! sending is judged by the rate of that very reply, and one that is silent seems slower the longer it is. When all
 //! are slow together, or the reader's own link or processor is full, nobody would be sooner, and nothing is fetched twice.
 //!
@@ -41,6 +41,9 @@ const FEW_STRIPES: usize = 4;
 /// Until some source has sent bytes, the chunk may not exist. So many calls may go to sources that
 /// have had one before that, which keeps a made-up link cheap.
 const BLIND_CALLS: usize = 3;
+/// Once so many have said "not here" and none has sent bytes, the link is probably made up. The others then count as
+/// silent only after this long, in which a far home makes up for a lost handshake. Replacing one costs two calls.
+const PROBABLY_MADE_UP: (usize, Duration) = (3, Duration::from_secs(1));
 /// If no source sends anything for this long beyond what was expected, those that were asked are taken to be gone.
 const GIVE_UP: Duration = Duration::from_secs(4);
 /// Sources that are sending, if only for other reads, keep a read from giving up until it is this old.
@@ -51,6 +54,11 @@ const UNHEARD: f64 = 1.25;
 const SILENT: u32 = 4;
 /// The plan is looked at this often, or after this part of the read's time so far. A hedge must save as much.
 const LOOK_EVERY: (Duration, u32) = (Duration::from_millis(10), 16);
+/// A stripe that will take less than so many times its planned time is hedged only if others would be so many times
+/// as fast. Smaller gains are mostly noise.
+const ON_PLAN: (f64, f64) = (1.5, 2.0);
+/// One reply may wait this many times as long in our own queues as [most do](super::delay).
+const DOUBT: u32 = 3;
 
 /// A call for a stripe.
 #[derive(Debug)]
@@ -143,7 +151,10 @@ impl Stripes {
         if has_news {
             self.give_trials(cx, usize::from(is_start));
         }
-        if self.is_idle() || self.gives_up_at <= cx.shared.now {
+        // A plain read would ask those again whose trials are still out.
+        let awaits_denial =
+            self.seems_made_up(cx) && self.asks.values().any(|ask| ask.silent_after.is_some());
+        if self.is_idle() && !awaits_denial || self.gives_up_at <= cx.shared.now {
             return ControlFlow::Break(None);
         }
         let mut pause = LOOK_EVERY.0.max(cx.age() / LOOK_EVERY.1);
@@ -177,6 +188,10 @@ impl Stripes {
     fn is_blind(&self, cx: &Cx) -> bool {
         let is_sending = |ask: &StripeCall| cx.shared.speeds.is_sending(&ask.source.0);
         self.proved.is_empty() && !self.asks.values().any(is_sending)
+    }
+
+    fn seems_made_up(&self, cx: &Cx) -> bool {
+        self.lacking.len() >= PROBABLY_MADE_UP.0 && !self.is_saved && self.is_blind(cx)
     }
 
     /// The sources that have let neither this read down, nor lied to another.
@@ -250,7 +265,7 @@ impl Stripes {
         let outlook = cx.shared.speeds.outlook(cx.shared.now, &source.0);
         let expected = outlook.time(bytes);
         let first_word = if cx.shared.speeds.has_reports() { outlook.start } else { expected };
-        let silent_after = Some(2 * first_word + MIN_HEDGE);
+        let silent_after = Some(2 * first_word + MIN_HEDGE + doubt(cx));
         let id = cx.read(source.0, Some(self.bytes_of(&leaves)), bytes);
         self.asks.insert(id, StripeCall { leaves, source, expected, role, silent_after });
         if role == Role::ReliedOn {
@@ -283,6 +298,7 @@ impl Stripes {
     /// Marks the sources that have said nothing for twice as long as they should, so that others take their places.
     fn notice_silence(&mut self, cx: &mut Cx) {
         let now = cx.shared.now;
+        let least = if self.seems_made_up(cx) { PROBABLY_MADE_UP.1 } else { Duration::ZERO };
         for (id, ask) in &mut self.asks {
             let (sent, speeds) = (cx.op.calls[id], &mut cx.shared.speeds);
             let heard = speeds.heard(&sent.to);
@@ -290,7 +306,8 @@ impl Stripes {
                 self.gives_up_at =
                     self.gives_up_at.max((heard + GIVE_UP).min(cx.op.began + BEAR_WITH));
             }
-            let is_due = ask.silent_after.take_if(|after| now - sent.at >= *after).is_some();
+            let is_due =
+                ask.silent_after.take_if(|after| now - sent.at >= least.max(*after)).is_some();
             if is_due && heard <= sent.at && !speeds.is_silent(&sent.to) {
                 speeds.failed(now, sent.to);
             }
@@ -374,21 +391,26 @@ impl Stripes {
         let (ask, sent) = (&self.asks[&id], cx.op.calls[&id]);
         let missing = Vec::from_iter(ask.leaves.clone().filter(|it| self.leaves[*it].is_none()));
         let (margin, waited) = (speeds.lateness() * self.pace.unwrap_or(1.0), now - sent.at);
-        let patience = ask.expected.mul_f64(margin);
+        let patience = ask.expected.mul_f64(margin) + doubt(cx);
         if self.proved.is_empty() && waited > patience {
             // The map may be so old that all its sources have gone.
             cx.nudge();
         }
-        if remaining < MIN_HEDGE {
+        let worth = worth + doubt(cx);
+        if remaining < MIN_HEDGE.max(worth) {
             return None;
         }
         let sooner = self.best_cut(cx, missing.len(), Some(sent.to))?;
+        let is_on_plan = waited + remaining < ask.expected.mul_f64(ON_PLAN.0);
+        let margin = if is_on_plan { margin * ON_PLAN.1 } else { margin };
         if remaining < sooner.takes.mul_f64(margin) + worth {
             return None;
         }
         let bytes = missing.len() as u32 * LEAF_BYTES;
         let paid = cx.shared.speeds.take_hedge(bytes).then_some(bytes);
-        if paid.is_none() && waited < patience * UNPAID_DELAY {
+        // In our own overload every stripe has waited long, and a hedge would only add to it.
+        let is_full = cx.shared.speeds.delay(now) > MIN_HEDGE;
+        if paid.is_none() && (is_full || waited < patience * UNPAID_DELAY) {
             return None;
         }
         cx.shared.stats.hedges += 1;
@@ -399,6 +421,11 @@ impl Stripes {
             .for_each(|run| self.share_out(cx, run, Some(sent.to)));
         Some(())
     }
+}
+
+/// How much of any reply's lateness may be our own.
+fn doubt(cx: &Cx) -> Duration {
+    cx.shared.speeds.delay(cx.shared.now) * DOUBT
 }
 
 /// Joins rising numbers into runs without gaps.

@@ -59,9 +59,24 @@ fn reads_are_fast_as_soon_as_a_client_is_back_from_a_stall_or_from_being_cut_off
     }
 }
 
-/// Open: journal/slowest-reads.md. A home that is slow to answer is probed, and gives its place to another.
 #[test]
-#[should_panic(expected = "a made-up link has cost more")]
+fn a_client_knows_its_own_queue_from_slow_homes_and_hedges_less_in_it() {
+    let mut town = warm_town(1);
+    town.homes.values_mut().step_by(5).for_each(|home| home.trip += 300);
+    town.read(&town.chunks_with(1), 60, 50);
+    assert!(town.worst_delay.as_millis() < 30, "{:?}", town.worst_delay);
+
+    // It takes in ten records a second, and twenty are asked for.
+    let mut town = warm_town(1);
+    (town.capacity, town.sent_bytes) = (Some(20 * MIB / 1000), 0);
+    town.read(&town.chunks_with(1), 40, 50);
+    let (delay, sent) = (town.worst_delay, 50 * town.sent_bytes / u64::from(MIB) / 40);
+    println!("{delay:?}, and {sent} bytes for each hundred");
+    assert!(delay.as_millis() > 200 && sent <= 130);
+}
+
+/// A far home must not be taken for silent, or it is probed, and gives its place to another.
+#[test]
 fn a_made_up_link_costs_at_most_twenty_calls_among_mixed_homes() {
     let mut costs = Vec::new();
     for mut town in (0..3).flat_map(|seed| [Town::new(seed), warm_town(seed)]) {
@@ -72,6 +87,5 @@ fn a_made_up_link_costs_at_most_twenty_calls_among_mixed_homes() {
             costs.push(calls(&town) - before);
         }
     }
-    assert!(costs.iter().all(|cost| *cost <= 25), "{costs:?}");
     assert!(costs.iter().all(|cost| *cost <= 20), "a made-up link has cost more: {costs:?}");
 }

@@ -12,20 +12,26 @@ struct Figures {
     p999: u32,
     /// The bytes that homes have sent for each hundred that were read.
     sent: u64,
+    /// The hedges for each hundred records.
+    hedges: u64,
 }
 
 /// Measures `run` in several towns, each after `prepare`.
 fn measure(prepare: impl Fn(&mut Town), run: impl Fn(&mut Town) -> Vec<u32>) -> Figures {
-    let (mut times, mut sent) = (Vec::new(), 0);
+    let (mut times, mut sent, mut hedges) = (Vec::new(), 0, 0);
     for mut town in (0..10).map(Town::new) {
         prepare(&mut town);
         town.sent_bytes = 0;
+        let before = town.world.client.stats().hedges;
         times.extend(run(&mut town));
+        hedges += town.world.client.stats().hedges - before;
         sent += town.sent_bytes;
     }
     times.sort_unstable();
     let [p50, p99, p999] = [500, 990, 999].map(|rank| times[times.len() * rank / 1000]);
-    let figures = Figures { p50, p99, p999, sent: 50 * sent / u64::from(MIB) / times.len() as u64 };
+    let [sent, hedges] =
+        [50 * sent / u64::from(MIB), 100 * hedges].map(|it| it / times.len() as u64);
+    let figures = Figures { p50, p99, p999, sent, hedges };
     println!("{}: {figures:?}", std::thread::current().name().unwrap_or_default());
     figures
 }
@@ -75,6 +81,7 @@ fn under_faults_the_slowest_reads_are_near_the_links_limit() {
 fn a_new_client_soon_reads_fast_and_sooner_if_it_has_greeted_the_homes() {
     let [new, greeted] = [|_: &mut Town| {}, greet].map(|it| measure(it, |town| read(town, 20)));
     assert!(new.p99 <= 400 && new.sent <= 115, "{new:?}");
+    assert!(greeted.hedges <= 130, "{greeted:?}");
     assert!(greeted.p50 + 15 <= new.p50 && greeted.p99 <= 350, "{greeted:?}");
 }
 

@@ -25,7 +25,7 @@ const LINGER: u32 = 300_000;
 pub struct Home {
     /// In bytes a ms.
     pub rate: u32,
-    trip: u32,
+    pub trip: u32,
     is_lossy: bool,
     pub is_dark: bool,
     /// It answers pings, but sends only so many hundredths of a read's reply, and then a byte in so many ms.
@@ -63,6 +63,11 @@ pub struct Town {
     pub rng: fastrand::Rng,
     now: u32,
     stalled_until: u32,
+    /// The bytes that the client's own link or processor takes in a ms, if it has a limit.
+    pub capacity: Option<u32>,
+    queued_bytes: u32,
+    /// The most that the client has taken its own delay to be.
+    pub worst_delay: Duration,
     /// All that the homes have sent.
     pub sent_bytes: u64,
 }
@@ -95,8 +100,21 @@ impl Town {
             world.client.shared.resolver.book_mut().learn(network, contact);
         }
         world.client.locate(world.now, Address([0; 32]));
-        let mut town =
-            Self { world, homes, chunks, calls, rng, now: 0, stalled_until: 0, sent_bytes: 0 };
+        let (now, stalled_until, capacity, queued_bytes, worst_delay, sent_bytes) =
+            Default::default();
+        let mut town = Self {
+            world,
+            homes,
+            chunks,
+            calls,
+            rng,
+            now,
+            stalled_until,
+            capacity,
+            queued_bytes,
+            worst_delay,
+            sent_bytes,
+        };
         town.wait(1000);
         town
     }
@@ -159,10 +177,12 @@ impl Town {
             }
         }
         self.now += 1;
+        self.queued_bytes = self.queued_bytes.saturating_sub(self.capacity.unwrap_or(u32::MAX));
         self.world.now = Time(millis(self.now));
         let mut calls = std::mem::take(&mut self.calls);
         calls.retain(|id, call| self.advance(*id, call));
         self.calls = calls;
+        self.worst_delay = self.worst_delay.max(self.world.client.delay());
         if self.world.now.reached(self.world.client.poll_timeout()) {
             self.world.client.handle_timeout(self.world.now);
         }
@@ -241,7 +261,9 @@ impl Town {
             // Parity makes up for most losses. The others cost a round trip.
             let is_lost =
                 call.sent == call.len && rng.u32(..1000) < if home.is_lossy { 50 } else { 2 };
-            let at = now + one_way + u32::from(is_lost) * home.trip;
+            self.queued_bytes += bytes;
+            let queued = self.capacity.map_or(0, |rate| self.queued_bytes / rate);
+            let at = now + one_way + queued + u32::from(is_lost) * home.trip;
             call.on_the_way.extend((bytes > 0).then_some((at, bytes)));
         }
         if now < self.stalled_until {
