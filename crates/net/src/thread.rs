@@ -9,15 +9,16 @@
 //! pause is shorter where the system grants it little room.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::quic::buffer;
+use crate::sync::lock;
 
 /// What batching may add to a round trip, each way.
 const LONGEST_PAUSE: Duration = Duration::from_millis(4);
@@ -62,6 +63,8 @@ fn pause_for(calls: usize, buffer_bytes: usize) -> Duration {
 /// A runtime with one thread, which ends when this is dropped.
 pub struct Thread {
     pub handle: Handle,
+    /// None while it is idle.
+    busy_since: Arc<Mutex<Option<Instant>>>,
     _alive: oneshot::Sender<()>,
 }
 
@@ -69,7 +72,13 @@ impl Thread {
     pub async fn start(batching: Batching) -> io::Result<Self> {
         let ((alive, dropped), (report, started)) = (oneshot::channel(), oneshot::channel());
         let mut builder = Builder::new_current_thread();
-        builder.enable_all().on_thread_park(move || batching.pause());
+        let busy_since = Arc::new(Mutex::new(Some(Instant::now())));
+        let (parks, unparks) = (busy_since.clone(), busy_since.clone());
+        builder.enable_all().on_thread_unpark(move || *lock(&unparks) = Some(Instant::now()));
+        builder.on_thread_park(move || {
+            *lock(&parks) = None;
+            batching.pause();
+        });
         // A runtime may not be dropped inside another, so it is made where it is dropped.
         let run = move || match builder.build() {
             Ok(runtime) => {
@@ -79,7 +88,12 @@ impl Thread {
             Err(error) => drop(report.send(Err(error))),
         };
         std::thread::Builder::new().name("transport".into()).spawn(run)?;
-        Ok(Self { handle: started.await.map_err(io::Error::other)??, _alive: alive })
+        Ok(Self { handle: started.await.map_err(io::Error::other)??, busy_since, _alive: alive })
+    }
+
+    /// How long ago it last had nothing to do. Packets may have waited so long.
+    pub fn lag(&self) -> Duration {
+        lock(&self.busy_since).map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// How long it has worked, or waited for a core.
@@ -98,6 +112,23 @@ mod tests {
         assert_eq!(pause_for(4, 425_984), LONGEST_PAUSE);
         assert_eq!(pause_for(1, 8 << 20), Duration::from_millis(1));
         assert_eq!(pause_for(60, 425_984).as_micros(), 283);
+    }
+
+    #[tokio::test]
+    async fn a_thread_lags_for_as_long_as_it_has_not_been_idle() {
+        let thread = Thread::start(Batching::default()).await.unwrap();
+        let (end, ended) = std::sync::mpsc::channel::<()>();
+        thread.handle.spawn(async move { ended.recv() });
+        let until = async |holds: fn(Duration) -> bool| {
+            let began = Instant::now();
+            while !holds(thread.lag()) {
+                assert!(began.elapsed() < Duration::from_secs(60), "{:?}", thread.lag());
+                tokio::time::sleep(LONGEST_PAUSE).await;
+            }
+        };
+        until(|lag| lag > Duration::from_millis(200)).await;
+        drop(end);
+        until(|lag| lag.is_zero()).await;
     }
 
     #[tokio::test]

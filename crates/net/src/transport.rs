@@ -11,7 +11,7 @@ use sectionstore_protocol::io::{CallError, CallId, CallResult, NetOp, Origin, Re
 use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::wire::{Call, Note, Reply, Response};
 use sectionstore_protocol::{Notices, Peer, PublicKey, SecretKey};
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -49,8 +49,8 @@ pub enum Incoming {
     Note(PublicKey, Note),
 }
 
-/// One party's socket and connections. It must be used inside a tokio runtime. If that has
-/// several threads, a client's packets are handled on a further one of its own.
+/// One party's socket and connections. It must be used inside a tokio runtime. If that is
+/// multi-threaded, a client's packets are handled on a further one of its own.
 pub struct Transport {
     shared: Arc<Shared>,
     queues: Queues,
@@ -79,7 +79,9 @@ impl Transport {
     async fn bind_knowing(config: Config, relays: KnownRelays) -> Result<Self, BindError> {
         let (listen, here) = (config.listen, Handle::current());
         let batching = Batching::default();
-        let thread = if config.role == PartyRole::Client && here.metrics().num_workers() > 1 {
+        let thread = if config.role == PartyRole::Client
+            && here.runtime_flavor() == RuntimeFlavor::MultiThread
+        {
             Some(
                 Thread::start(batching.clone())
                     .await
@@ -107,6 +109,11 @@ impl Transport {
     /// How long its own thread has worked, or waited for a core. Zero if it has none.
     pub fn busy_time(&self) -> Duration {
         self.thread.as_ref().map_or(Duration::ZERO, Thread::busy_time)
+    }
+
+    /// How long ago that thread last had nothing to do.
+    pub fn lag(&self) -> Duration {
+        self.thread.as_ref().map_or(Duration::ZERO, Thread::lag)
     }
 
     /// The port that was bound.

@@ -64,6 +64,7 @@ pub struct Conn {
     metered: [AtomicU64; 4],
     /// The bytes that the peer has been charged for, as they may have arrived unread.
     unread: AtomicU64,
+    least_rtt_micros: AtomicU64,
     /// Of a peer's connections, the one with the latest rank is used.
     pub rank: Instant,
     /// The exchanges on it now, and when the last one ended.
@@ -115,6 +116,7 @@ impl Conn {
             failed_calls: 0.into(),
             metered: Default::default(),
             unread: 0.into(),
+            least_rtt_micros: u64::MAX.into(),
             rank,
             usage,
         }
@@ -160,6 +162,12 @@ impl Conn {
         let (Ok(taken) | Err(taken)) =
             self.unread.fetch_update(Relaxed, Relaxed, |taken| Some(taken + share(taken)));
         share(taken) as usize
+    }
+
+    /// The least that [`Self::rtt`] has been at any call of this. The usual one includes a slow uplink's queue.
+    pub fn least_rtt(&self) -> Duration {
+        let now = self.rtt().as_micros() as u64;
+        Duration::from_micros(self.least_rtt_micros.fetch_min(now, Relaxed).min(now))
     }
 
     pub fn is_wide(&self) -> bool {

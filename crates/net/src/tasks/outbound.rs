@@ -152,7 +152,7 @@ async fn ask(
     }
     let _batching = is_far_reader.then(|| shared.batching.begin());
     let reply = from.reply(conn.protocol, priority, shared.max_message_bytes, &shared.download, us);
-    let followed = OptionFuture::from(watch.map(|watch| watch.follow(conn.rtt())));
+    let followed = OptionFuture::from(watch.map(|watch| watch.follow(conn.least_rtt())));
     let reply = tokio::select! {
         biased;
         reply = reply => reply?,
