@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::ops::Range;
 use std::path::Path;
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -80,6 +81,7 @@ pub struct Client {
     first_peers: Option<Arc<[Peer]>>,
     has_asked: Arc<OnceCell<()>>,
     had_roots_notice: bool,
+    delay_micros: Arc<AtomicU64>,
     map_file: Option<Arc<MapFile>>,
     pub(crate) scanning: Scanning,
     publishing: Publishing,
@@ -140,13 +142,16 @@ impl Client {
         let had_roots_notice = machine.notices().versions().root != Default::default();
         let (commands, queue) = mpsc::unbounded_channel();
         let (endpoints, proofs) = (Endpoints::new(transports), ProofLog::new(network.clone()));
-        tokio::spawn(Driver::new(machine, endpoints, proofs, map_file.clone()).run(queue));
+        let driver = Driver::new(machine, endpoints, proofs, map_file.clone());
+        let delay_micros = driver.delay_micros.clone();
+        tokio::spawn(driver.run(queue));
         Ok(Self {
             network,
             commands,
             first_peers,
             has_asked: Arc::default(),
             had_roots_notice,
+            delay_micros,
             map_file: map_file.map(Arc::new),
             scanning,
             publishing,
@@ -590,6 +595,10 @@ impl Drop for CancelOnDrop<'_> {
 impl ChunkSource for Client {
     fn chunk_bytes(&self) -> usize {
         self.network.params().chunk_bytes()
+    }
+
+    fn delay(&self) -> Option<Duration> {
+        Some(Duration::from_micros(self.delay_micros.load(Relaxed)))
     }
 
     fn read(

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use sectionstore_net::{Incoming, Reports};
@@ -43,6 +45,8 @@ pub(crate) enum CancellableWork {
 pub(crate) struct Driver {
     pub machine: Machine,
     pub endpoints: Endpoints,
+    /// The latest [`ChunkSource::delay`](crate::ChunkSource::delay), for those who cannot wait for this task.
+    pub delay_micros: Arc<AtomicU64>,
     notices: watch::Receiver<Notices>,
     takedowns: Takedowns,
     /// The questions to stable contacts that are under way.
@@ -77,6 +81,7 @@ impl Driver {
             takedowns: Takedowns::default(),
             asking: JoinSet::new(),
             endpoints,
+            delay_micros: Arc::default(),
             proofs,
             epoch: Instant::now(),
             ops: HashMap::new(),
@@ -267,6 +272,9 @@ impl Driver {
             }
         }
         while let Some((id, outcome)) = self.machine.poll_done() {
+            // What the machine sees may be the nodes' delay too, and so counts half.
+            let delay = self.endpoints.lag().max(self.machine.delay() / 2);
+            self.delay_micros.store(delay.as_micros() as u64, Relaxed);
             if let Some(done) = self.ops.remove(&id) {
                 answer(done, outcome);
             }

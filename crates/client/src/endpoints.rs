@@ -15,9 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tracing::{info, warn};
 
-/// An endpoint fills its own thread. Hashing and passing on what it receives takes about one more.
-const THREADS_EACH: usize = 2;
-/// A client begins with at most so many, which carry about 300 reads of 2 MiB a second from homes.
+/// A client begins with at most so many, which carry about 180 reads of 2 MiB a second from homes.
 const MOST_AT_FIRST: usize = 4;
 /// Threads that work for more than this share of their time keep packets waiting.
 const BUSY: f64 = 0.6;
@@ -40,11 +38,12 @@ impl Endpoints {
 
     /// How many to begin with on this runtime.
     pub fn wanted() -> usize {
-        Self::most().min(MOST_AT_FIRST)
+        Self::most().div_ceil(2).min(MOST_AT_FIRST)
     }
 
+    /// One for each core, as packets from homes are three quarters of a gateway's work.
     fn most() -> usize {
-        Handle::current().metrics().num_workers().div_ceil(THREADS_EACH)
+        Handle::current().metrics().num_workers()
     }
 
     /// Begins to bind another if they are busy, and takes it into use once it is bound.
@@ -73,6 +72,11 @@ impl Endpoints {
         {
             self.binding.spawn(self.any().sibling(key));
         }
+    }
+
+    /// The [`Transport::lag`] of the one that is furthest behind.
+    pub fn lag(&self) -> Duration {
+        self.all.iter().map(Transport::lag).max().unwrap_or_default()
     }
 
     /// Any one of them. They share the notices that they learn.
@@ -138,8 +142,8 @@ mod tests {
         }
     }
 
-    #[tokio::test(flavor = "multi_thread", worker_threads = 12)]
-    async fn busy_endpoints_get_help_until_half_of_the_cores_read_packets_and_idle_ones_get_none() {
+    #[tokio::test(flavor = "multi_thread", worker_threads = 6)]
+    async fn busy_endpoints_get_help_until_all_cores_read_packets_and_idle_ones_get_none() {
         let config = Config::client(Cast::new(Params::default()).network, key("client", 0), &[]);
         let first = Transport::bind(config).await.unwrap();
         let second = first.sibling(key("client", 1)).await.unwrap();

@@ -51,6 +51,12 @@ pub trait ChunkSource: Send + Sync {
         self.read(address, Some(0..manifest::MAX_BYTES as u32 + 1), 0)
     }
 
+    /// How long replies have lately waited for this machine's own link or processor. Asking for more
+    /// at once would only add to that. None if it cannot tell.
+    fn delay(&self) -> Option<std::time::Duration> {
+        None
+    }
+
     /// Fails if a file with this chunk must not count as fetched, although it is on the disk already.
     fn may_keep(&self, _address: Address) -> Result<(), Error> {
         Ok(())

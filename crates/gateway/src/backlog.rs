@@ -1,11 +1,8 @@
-//! Noticing that the nodes' links are overloaded, or the gateway's own link or processor.
+//! Noticing that the nodes' links are overloaded.
 //!
 //! A fetch that is late gives its turn up, so in such an overload nobody waits for one. It shows in what
 //! is under way instead. But a chunk that is missing is late too, and anyone can make up a link to one. So
 //! the low bound holds only on the evidence of chunks that have *arrived* late, which no reader can fake.
-//!
-//! Among many nodes, slow homes delay only some chunks. If every chunk is slow while many arrive, the queue is
-//! at the gateway. That queue must stay short: it overflows the socket, and then less arrives than before.
 //!
 //! One address's downloads read ahead, and that alone can look like a backlog on slow links. Refusing others
 //! would not shorten it. So the low bound leaves out the address that has the most that cannot be shed.
@@ -34,13 +31,6 @@ const WITNESSES: usize = 9;
 const REMEMBERED: (usize, Duration) = (64, Duration::from_secs(10));
 /// Fewer arrivals say nothing of the speed until this time has passed.
 const SHORTEST_MEASURE: Duration = Duration::from_secs(1);
-/// With fewer nodes, their links are full before a gateway is.
-const MANY_NODES: usize = 100;
-/// The gateway is full if each of so many latest arrivals has taken this long, which is three times as long as
-/// usual. It may then have as much under way as it takes in within that time.
-const QUEUED: (usize, Duration) = (16, Duration::from_millis(400));
-/// In bytes a second, as they count here: twenty chunks. A gateway that takes in less is not full, even on one core.
-const LEAST_CAPACITY: f64 = 1e7;
 
 tokio::task_local! {
     /// Whom the fetches that begin here are for, if they follow the first of a download.
@@ -113,7 +103,6 @@ impl Backlog {
     pub fn is_too_long(&self, nodes: usize) -> bool {
         let state = self.state();
         state.bytes > nodes * MOST_BYTES_PER_NODE
-            || nodes >= MANY_NODES && state.is_gateway_full()
             || state.bytes > nodes * BUSY_BYTES_PER_NODE
                 && state.slow_rate().is_some_and(|rate| {
                     let largest = state.shares.values().map(Share::unsheddable_bytes).max();
@@ -142,18 +131,6 @@ impl State {
         if share.bytes == 0 {
             self.shares.remove(&source);
         }
-    }
-
-    fn is_gateway_full(&self) -> bool {
-        let queued = self.arrivals.iter().take_while(|it| it.took > QUEUED.1).count();
-        let Some(oldest) = self.arrivals.back().filter(|_| queued >= QUEUED.0) else {
-            return false;
-        };
-        let bytes: usize = self.arrivals.iter().map(|it| it.bytes).sum();
-        let rate = bytes as f64 / oldest.at.elapsed().as_secs_f64();
-        // Large downloads fill any link, and refusing others would not shorten their queue.
-        let bodies: usize = self.shares.values().map(|it| it.bytes_after_headers).sum();
-        rate >= LEAST_CAPACITY && (self.bytes - bodies) as f64 > rate * QUEUED.1.as_secs_f64()
     }
 
     /// The bytes that arrive each second, if they arrive late.

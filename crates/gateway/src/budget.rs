@@ -3,12 +3,14 @@
 //! Both are queues, so a short burst only has to wait. If someone has waited for long, the gateway
 //! is overloaded, and sheds load: new requests are refused at once and do not join the queue. So
 //! the network gets no more work than it can do, and the refusals end as soon as the queue has
-//! drained. It is overloaded too while the nodes have too long a [`Backlog`].
+//! drained. It is overloaded too while the nodes have too long a [`Backlog`], or its own [`Intake`] has.
 //!
 //! Memory is given out in two ways. A [`Lease`] is the little that a response cannot do without,
 //! and it waits for that. A [`Loan`] is for reading ahead, and is granted at once or not at all.
 //! Loans take at most half of what leases leave. So however many requests wait for the network or
 //! for their readers, there is memory for one that the cache can answer.
+
+mod intake;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -17,7 +19,8 @@ use std::time::Duration;
 use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::backlog::{Backlog, LATE};
+use self::intake::Intake;
+use crate::backlog::{Backlog, LATE, Stage, owner};
 use crate::problem::Problem;
 
 /// The longest wait for memory: enough to ride out a burst.
@@ -70,6 +73,7 @@ pub(crate) struct Budget {
     large: Semaphore,
     nodes: AtomicUsize,
     backlog: Backlog,
+    intake: Intake,
     /// Whoever has waited for too long holds a clone.
     overdue: Arc<()>,
     /// When such a wait last ended.
@@ -104,6 +108,7 @@ impl Budget {
             large,
             nodes,
             backlog: Backlog::default(),
+            intake: Intake::new(),
             overdue,
             last_overload: Mutex::default(),
         }
@@ -120,6 +125,7 @@ impl Budget {
     /// Waits until the network has little else to do for us. Reads that nobody waits for begin only then.
     pub async fn until_quiet(&self) {
         while self.is_overloaded()
+            || self.intake.is_full()
             || self.turns.available_permits() < BYTES_PER_NODE - QUIET_BYTES_PER_NODE
         {
             sleep(LOOK_FOR_QUIET_EVERY).await;
@@ -133,7 +139,12 @@ impl Budget {
 
     /// Whether that is because someone has waited too long for memory or for a turn.
     pub fn is_overdue(&self) -> bool {
-        Arc::strong_count(&self.overdue) > 1
+        Arc::strong_count(&self.overdue) > 1 || self.intake.is_overloaded()
+    }
+
+    /// Replies now wait so long for the gateway's own link or processor.
+    pub fn note_delay(&self, delay: Option<Duration>) {
+        delay.inspect(|delay| self.intake.note_delay(*delay));
     }
 
     /// Reserves `bytes`, or the whole budget if that is less.
@@ -209,7 +220,11 @@ impl Budget {
 
     /// Runs a `fetch` of about `len` bytes in its turn.
     pub async fn in_turn<T>(&self, len: u32, fetch: impl Future<Output = T>) -> T {
-        let share = LEAST_FETCH_BYTES.max(len as usize).div_ceil(self.nodes.load(Relaxed));
+        let bytes = LEAST_FETCH_BYTES.max(len as usize);
+        let is_large = bytes > LEAST_FETCH_BYTES;
+        let has_headers = owner().is_some_and(|(_, stage)| stage == Stage::Body);
+        let room = self.intake.enter(bytes, is_large && has_headers).await;
+        let share = bytes.div_ceil(self.nodes.load(Relaxed));
         let too_long = async {
             sleep(CROWDED_OVERLOAD).await;
             if !self.is_crowded() {
@@ -217,7 +232,6 @@ impl Budget {
             }
         };
         let granted = async {
-            let is_large = len as usize > LEAST_FETCH_BYTES;
             let place = if is_large { share.min(LARGE_QUEUED_BYTES) } else { 0 };
             let _place = self.large.acquire_many(place as u32).await?;
             self.turns.clone().acquire_many_owned(share.min(BYTES_PER_NODE) as u32).await
@@ -225,7 +239,7 @@ impl Budget {
         let turn = self.queue(granted, too_long).await;
         let mut fetch = std::pin::pin!(fetch);
         let early = timeout(LATE, &mut fetch).await;
-        drop(turn);
+        drop((turn, room));
         match early {
             Ok(fetched) => fetched,
             Err(_) => fetch.await,

@@ -102,6 +102,7 @@ impl Cache {
         let is_on = config.cache_mib > 0 && config.disk_cache_mib > 0;
         let dir = config.cache_dir.as_deref().filter(|_| is_on);
         let disk = DiskCache::open(dir, bytes(config.disk_cache_mib), &metrics);
+        budget.note_delay(network.delay());
         let allowances = Allowances::new();
         let tiers = Arc::new(Tiers { memory, disk, network, allowances, budget, metrics });
         Self { tiers, fetches: Mutex::default() }
@@ -227,6 +228,7 @@ impl Tiers {
             }
             .await
         };
+        let read = read.inspect(|_| self.budget.note_delay(self.network.delay()));
         let bytes = self.budget.fetch(len, read).await?;
         self.metrics.fetched_bytes.inc_by(bytes.len() as u64);
         match cause {

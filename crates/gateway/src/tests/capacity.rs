@@ -82,17 +82,15 @@ async fn offer(
     seconds: u32,
     fetch: impl AsyncFn(u32) -> Result<(), ()>,
 ) -> (Vec<Duration>, usize) {
-    offer_among(0, per_second, seconds, fetch).await
+    offer_to(&Budget::new(1024), per_second, seconds, fetch).await
 }
 
-async fn offer_among(
-    nodes: usize,
+async fn offer_to(
+    budget: &Budget,
     per_second: u32,
     seconds: u32,
     fetch: impl AsyncFn(u32) -> Result<(), ()>,
 ) -> (Vec<Duration>, usize) {
-    let budget = Budget::new(1024);
-    budget.set_nodes(nodes);
     let times = join_all((0..per_second * seconds).map(async |number| {
         tokio::time::sleep(Duration::from_secs(1) * number / per_second).await;
         let asked = tokio::time::Instant::now();
@@ -370,19 +368,49 @@ async fn among_many_nodes_a_gateway_that_is_itself_full_keeps_its_queue_short() 
     let processor = tokio::sync::Mutex::new(());
     let after = async |millis| {
         tokio::time::sleep(Duration::from_millis(millis)).await;
-        Ok(())
+        Ok::<(), ()>(())
     };
-    let fetch = async |_| {
-        after(120).await?;
-        let _busy = processor.lock().await;
-        after(10).await
-    };
-    let (times, _) = offer_among(600, 250, 20, fetch).await;
+    let budget = among_many();
+    let (times, _) = offer_to(&budget, 250, 20, async |_| process(&budget, &processor).await).await;
     assert!(times.len() >= 1950, "only {} were let in", times.len());
     assert!(times.iter().all(|time| *time < Duration::from_millis(1500)));
     // In a blackout half of the chunks are slow, and that is no overload.
-    let mixed = async |number| after(if number % 2 == 0 { 1500 } else { 200 }).await;
-    assert_eq!(offer_among(600, 100, 20, mixed).await.1, 0);
+    let budget = among_many();
+    let mixed = async |number| {
+        after(if number % 2 == 0 { 1500 } else { 200 }).await?;
+        budget.note_delay(Some(Duration::ZERO));
+        Ok(())
+    };
+    assert_eq!(offer_to(&budget, 100, 20, mixed).await.1, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_been_stalled_catches_up_and_refuses_nobody() {
+    let (budget, processor) = (among_many(), tokio::sync::Mutex::new(()));
+    // 60 fetches a second, but those of the first two seconds all come at their end.
+    join_all((0..600).map(async |number| {
+        tokio::time::sleep(Duration::from_secs(1) * number.max(120) / 60).await;
+        assert!(!budget.is_overloaded(), "fetch {number} is refused");
+        budget.fetch(MIB as u32, process(&budget, &processor)).await.unwrap();
+    }))
+    .await;
+}
+
+fn among_many() -> Budget {
+    let budget = Budget::new(1024);
+    budget.set_nodes(600);
+    budget.note_delay(Some(Duration::ZERO));
+    budget
+}
+
+/// A fetch by a gateway whose `processor` can take in 100 a second.
+async fn process(budget: &Budget, processor: &tokio::sync::Mutex<()>) -> Result<(), ()> {
+    tokio::time::sleep(Duration::from_millis(120)).await;
+    let came = tokio::time::Instant::now();
+    let _busy = processor.lock().await;
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    budget.note_delay(Some(came.elapsed()));
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]
