@@ -99,3 +99,52 @@ ran nothing else. The `lab` of `3516329` drove both, and each run drew a new lay
 - **The code and the sections' size changed together.** A run with `--build 'BUILD --elders 19 --split-at 45'`, or one with `--same-nodes`, would tell the larger sections from the new reader.
   Neither was part of this comparison.
 - **The nodes' figure is unsound at 12 reads a second.** It is negative in old 2, whose idling was measured at about twice that of the other old runs.
+
+## Both gateways on both builds' nodes
+
+    lab reads --mixed --same-nodes --records 250 --nodes 600 --build NODES_BUILD --build OTHER_BUILD faults,rate=48,seconds=25
+
+*Old* is 0.3.0, and *new* is `ed12af6`, on an idle machine of 32 cores. All rows are here, in the order in which they ran, and none is void.
+
+    run nodes gateway reads miss p50 p99 p99.9 max   gw nodes fetch wire hedge n2n busy late five_holders_s
+    1   old   old      1204    0 152 287     - 338 21.3  59.9  0.97 1.09    23 3.8   35 0.00 1
+    1   old   new      1204    0 144 279     - 370 14.3  50.4  0.97 1.11  1129 4.8   29 0.00 0.9
+    2   new   new      1228    0 150 317     - 497 16.0  56.7  0.97 1.11   908 7.0   36 0.03 0.9
+    2   new   old      1204    0 149 376     - 638 22.5  65.0  0.97 1.10   195 6.3   38 0.00 1.2
+    3   old   old      1204    0 146 243     - 286 20.6  61.9  0.98 1.09    53 4.2   34 0.00 0.9
+    3   old   new      1204    0 140 222     - 360 15.0  54.8  0.98 1.11  1025 4.5   30 0.00 1
+    4   new   new      1204    0 143 227     - 349 13.9  49.8  0.97 1.11   822 7.1   29 0.00 0.9
+    4   new   old      1204    0 146 231     - 304 22.9  62.6  0.97 1.09    21 5.6   38 0.00 1.2
+    5   old   old      1204    0 147 260     - 318 20.8  55.7  0.97 1.09    40 3.9   35 0.00 1
+    5   old   new      1204    0 143 246     - 310 14.0  49.4  0.97 1.11   974 4.4   30 0.00 1.2
+    6   new   new      1204    0 154 276     - 374 14.6  49.7  0.97 1.11   904 7.7   34 0.00 1.2
+    6   new   old      1204    0 152 271     - 302 20.9  49.7  0.97 1.09    19 4.3   36 0.00 0.9
+
+Failed reads by kind (the field `failure` of each reads.jsonl): none, 0 of 14,472. No read took over a second.
+
+| run | nodes | wall s | host's processor s | waited for the host, s |
+|---|---|---|---|---|
+| 1 | old | 168.5 | 1947.90 | 9.29 |
+| 2 | new | 177.5 | 2508.66 | 54.80 |
+| 3 | old | 146.2 | 1722.64 | 12.36 |
+| 4 | new | 183.1 | 2529.32 | 15.37 |
+| 5 | old | 164.8 | 1793.57 | 4.56 |
+| 6 | new | 176.1 | 2487.17 | 15.94 |
+
+What it shows:
+
+- The failures did not recur in any pairing.
+- The hedges follow the gateway: 822 to 1,129 against 19 to 195, for about 2% more bytes on the wire.
+- The new gateway takes about 30% less processor time a GiB, and in each run its row kept fewer cores busy.
+- With the same gateway, new nodes send each other more. On the same nodes, the new gateway raises that traffic too.
+- Whole runs with new nodes cost 40% more processor time (medians 2,509 and 1,794 s). The rows' `busy` explains
+  little of that, so most seems to lie outside the measured reads (set-up, gateways' starts, warming). It was not traced.
+
+What it does not show:
+
+- Which side caused the earlier failures. The two failing runs waited 617 and 1,667 s for the host, these 5 to 55.
+  That fits the host as the trigger, but the old build failed no read with 698 s. The new one may be more fragile when
+  short of processor time, perhaps because hedges feed an overload. That was not tested.
+- That anything was fixed. The earlier benchmark had `3516329`, 400 records, 30 seconds, and two rows before this one.
+- The nodes' code apart from the size of their sections: each build had its own defaults.
+- The effect of order: the nodes' own gateway always went first. Each pairing has only three rows of 25 s.
