@@ -4,7 +4,7 @@ Nodes use BBR3 for congestion control, and not Cubic. In a repair storm on emula
 none. We also limit BBR3's starting pace, which overflowed the routers' queues.
 
 Figures are from `testing/lab/home-links.sh`, with 16 stripes and 10 reads a second, one run each, and were recorded in df1a6c3.
-[docs/performance.md](../docs/performance.md) has the set-up, and [transport.md](transport.md) the earlier trials.
+[measurements.md](measurements.md) has the set-up, and [transport.md](transport.md) the earlier trials.
 
 ## BBR3 against Cubic, in a repair storm
 

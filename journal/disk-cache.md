@@ -40,7 +40,7 @@ What is left to write is small, as libraries do the parts that are hard: `quick_
 - **In an overload** a request used to be served only if it needed no wait at all. It may now wait for the disk.
 - **The default** is 16 GiB beside the saved map, of which a quarter holds the folders of 30 million files. It never takes the last tenth of the disk that was free at its start.
 
-[performance.md](../docs/performance.md#caches-and-reading-ahead) has the measurements.
+[measurements.md](measurements.md#caches-and-reading-ahead) has the measurements.
 
 ## A wrong guess
 

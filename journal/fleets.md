@@ -4,7 +4,7 @@ To run thousands of real processes, each machine works out the same plan from on
 the others, and their records are gathered and judged whole afterwards. The price is that a phase cannot wait for the one before it to
 succeed.
 
-The latest results are in [scale.md](../docs/scale.md), the earlier ones [below](#the-earlier-runs), and those on home links in [performance.md](../docs/performance.md). This is how the runs came to be as they are, and what they made us change.
+The latest results are in [scale.md](../docs/scale.md), the earlier ones [below](#the-earlier-runs), and those on home links in [measurements.md](measurements.md). This is how the runs came to be as they are, and what they made us change.
 
 ## A plan instead of a conductor
 
@@ -96,7 +96,7 @@ too](starved.md), so we cannot say how much of that is the slack. Each record wa
 
 ## Two versions on one fleet
 
-The figures are in [performance.md](../docs/performance.md#on-home-links). Earlier comparisons showed nothing, as two networks of one build differed by as much as two builds.
+The figures are in [measurements.md](measurements.md#on-home-links). Earlier comparisons showed nothing, as two networks of one build differed by as much as two builds.
 So the versions now share the machines, the clock, the records and the faults, and `found-like` draws invites until each node's address has the leading bits of its twin's.
 The median then improved in all 15 pairs, and p99 in 14. What still differs is the gateway's machine: one build took 13 processor seconds for a GiB on one, and 21 on another.
 Next time the versions should swap those halfway.

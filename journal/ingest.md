@@ -6,7 +6,7 @@ holders are dead, as going round them would break promise 1.
 
 **The aims**, on 16 nodes and a gateway on 12 cores: 190 MB/s acknowledged for a minute; 1,000 files of 16 KiB a second; and
 with a holder frozen, a p99 of at most twice the calm one. The final figures are in
-[performance.md](../docs/performance.md#on-loopback). Those here are single runs of `lab loopback` on an otherwise idle
+[measurements.md](measurements.md#on-loopback). Those here are single runs of `lab loopback` on an otherwise idle
 virtual machine, unless they say otherwise.
 
 The TCP between near machines that is mentioned below has since been [removed](lanes.md).

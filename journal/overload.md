@@ -36,7 +36,7 @@ Queued reads also took all the memory, so that cached records could be refused. 
 once three quarters are taken (28a97b4). Test: `reads_that_queue_for_the_network_leave_memory_for_what_is_cached`.
 In two runs on a busy machine (`CPUS` of two cores, `RECORDS=600 RATE=2000`), three quarters of the flood were refused, all
 within 16 ms, and none of the 411 reads of favourites beside it. The change itself was not timed against the version before.
-Later runs on quiet machines [did lose up to half of those reads](../docs/performance.md#past-a-gateways-capacity).
+Later runs on quiet machines [did lose up to half of those reads](measurements.md#past-a-gateways-capacity).
 [slow-readers.md](slow-readers.md) traces and mends that, and the stalled readers.
 
 ## Not built

@@ -4,7 +4,7 @@ A reader now hears how each far reply is arriving, so one stripe shows a source'
 That about halves the hedges, and takes a fifth off the slowest reads of a gateway without connections. Most of the long tails that we had set out
 to cure were the emulator's own, so it now gets its cores before the nodes.
 
-The figures of what was kept are in [performance.md](../docs/performance.md#with-an-emulator-that-keeps-time). Those here are from copies of one network of 60 that ran side by
+The figures of what was kept are in [measurements.md](measurements.md#with-an-emulator-that-keeps-time). Those here are from copies of one network of 60 that ran side by
 side on 32 cores, with switches in a scratch build. Three figures are three layouts. A run under `faults` has about 700 reads, so its p99 is the seventh slowest.
 
 ## The wrong guess: that faults made the tail

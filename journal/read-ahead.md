@@ -3,7 +3,7 @@
 A gateway fetches the collection's folders when it starts, and the next page once a reader has had the last. What it may fetch in vain
 is paid from token buckets that real reads fill, so short runs cost a fifth more bytes, beyond a first 48 MiB. A fast reader of a large file gets 32 chunks under way instead of four.
 
-The figures are in [performance.md](../docs/performance.md#caches-and-reading-ahead).
+The figures are in [measurements.md](measurements.md#caches-and-reading-ahead).
 
 ## Paths
 

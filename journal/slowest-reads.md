@@ -111,11 +111,11 @@ These are single runs of `lab reads --mixed --nodes 120 --records 80 --same-node
 | | as it was, with the cores 81% busy against 51% | 258 | 1,566; 9,444 | 1,370 |
 
 We had guessed that hedges multiply because each read must find out alone that the delay is the gateway's. Sharing that finding saved only a seventh of them, which single runs cannot tell from noise.
-**The overload is still not cured.**
+**The overload was cured only later,** by [a window](intake.md).
 
 **Large downloads counted as an overload.** Four that read far ahead kept the gateway "full" all the time, so others were refused once 32 waited. Fetches that follow a response's headers no longer count towards that bound.
 
-**Open: a made-up link can cost more than 20 calls.** Among mixed homes, 8 of 180 cost 21 to 24. A home that is slow with its first word is probed, and gives its place to a further member.
+**A made-up link could cost more than 20 calls** ([since mended](intake.md#a-made-up-link)). Among mixed homes, 8 of 180 cost 21 to 24. A home that is slow with its first word is probed, and gives its place to a further member.
 With one blind call in place of three, 4 of 180 still cost too much.
 
 **What held.** After a stall of the transport of up to 3 s, or up to two minutes cut off, no later read failed, and the slowest took 789 ms. With a tenth of the homes withholding, p50 was 173 ms at most, and the slowest read 1.3 s.

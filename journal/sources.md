@@ -12,7 +12,7 @@ homes its p99 was 612 ms, against 343 on equal ones.
 
 All figures are p50; p99 in ms for uncached records of 2 MiB, at 10 a second, from `[LINKS=--mixed] testing/lab/home-links.sh calm`. They are single runs of
 450 to 1,200 reads, so 5 to 12 lie beyond a p99. Other work kept the machine busy, and 2 to 10% of the packets were late unless noted. Compare only within a table.
-[performance.md](../docs/performance.md) has repeated runs.
+[measurements.md](measurements.md) has repeated runs.
 
 **1. One call for each source (032ece6), with one number for a node's speed.** That number was a time for each KiB, with the round trip counted as 150 KiB.
 It makes about 12 calls for a record. On mixed homes it was worse than what it replaced:

@@ -98,7 +98,7 @@ The third, 150 ms for any copy, is `fe5f6aa` above. It may be why that version d
 
 ## Side by side on 60 machines
 
-On [60 real machines](../docs/performance.md) `cbca4de` had a p99 of 529 ms when calm, where `3f693fa` had had 361, and its repair took 101 s for 44. But
+On [60 real machines](measurements.md) `cbca4de` had a p99 of 529 ms when calm, where `3f693fa` had had 361, and its repair took 101 s for 44. But
 the gateway's machine was then losing a third of its time to other guests. So `0e7aeed` and `3f693fa` ran there at the same time, as two networks with
 their own ports and links, and the same seeds. One's machines were numbered from the middle, so that the two newcomers of a round did not share a core.
 

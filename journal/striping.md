@@ -7,7 +7,7 @@ This is how stripes came to be, up to 0.2.0. How they are cut and hedged today i
 
 A home uplink needs 480 ms for one chunk, so no choice of holder could bring the slowest 1% of 2 MiB records under 500 ms.
 Whole chunks with hedges gave 1,319 ms. Figures are from `testing/lab/home-links.sh calm`, at 10 reads a second, one run
-each; [docs/performance.md](../docs/performance.md) has the set-up and the other cases. The variants were switches in a
+each; [measurements.md](measurements.md) has the set-up and the other cases. The variants were switches in a
 scratch build.
 
 | | reads | p50 ms | p99 | p99.9 | hedges for a read | bytes on the wire |

@@ -7,7 +7,7 @@ whole records.
 Long replies now have [parity](parity.md) and short requests have copies. The datagram described here follows only the other frames.
 
 **The problem.** On 60 machines a 64 KiB range took 144 ms at the median and 298 at p99, against an aim of 300. It also fetched 1.17 times
-the bytes that it served, against 1.15. [docs/performance.md](../docs/performance.md) has the set-up. The traces came from print statements
+the bytes that it served, against 1.15. [measurements.md](measurements.md) has the set-up. The traces came from print statements
 that were never committed, and each figure is one run of about 3,000 reads.
 
 **First guess: hedges come too early.** In a trace most of them lost. But with `RESEND_KIB` at 270 for 200, p99 was 300 ms for 302, and

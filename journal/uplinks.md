@@ -8,7 +8,7 @@ wrong one cannot hold them back. Repair is slower for it, and still fills an upl
 
 "Emulator" is `testing/lab/home-links.sh`, on a machine that other work kept busy. "27 machines" is `testing/lab/home-fleet.sh` with
 one node on each, `MACHINES=27 RECORDS=135 RATE=5`. Each figure is one run. The traces came from print statements that were never
-committed. [docs/performance.md](../docs/performance.md) has the final figures. Those here were recorded in 5d48b71 and 667d8fc.
+committed. [measurements.md](measurements.md) has the final figures. Those here were recorded in 5d48b71 and 667d8fc.
 
 ## Why reads failed
 

@@ -1,0 +1,74 @@
+# A congestion window for a gateway
+
+All of a gateway's fetches pass one window, which shrinks while its own threads lag. Only a queue in front of that window that keeps growing gets requests refused.
+Far past capacity, admitted reads now take a quarter of a second, where they took three to seven.
+
+## The problem
+
+With `lab reads --mixed --nodes 120 --records 120 --same-nodes calm,rate=100,cores=1,seconds=10,warm=2`, in single runs on 8 cores of a busy machine:
+
+| | served of 1,009 | their p50; p99, ms | processor s for each GiB fetched |
+|---|---|---|---|
+| 0.3.0 | 621 | 6,834; 16,033 | 32 |
+| `38e208c` | 426 | 2,938; 9,901 | 26, against 17 when calm |
+
+Over 150 MiB were asked for at once, where one core takes in about 12 during a read. We infer that the socket overflowed, as we did not count its drops.
+`38e208c` refused requests as soon as 16 chunks in a row had taken 400 ms. That is too late for a flood, and a mere stall of the machine meets it too.
+
+## What failed: the replies' own delay
+
+Our first signal was LEDBAT's: the median, over 32 nodes, of how late a reply was beyond its transfer and the least round trip. We counted only nodes that owed nothing else.
+**In an overload there are none,** so the signal went stale or to zero just when it mattered. With targets of 50 and 80 ms, the run above gave a p50 of 6,120 and 3,780 ms.
+The window also began without a limit, so the harm was done before it shrank.
+
+## What was kept
+
+- **The signal is the time since a transport's thread was last idle.** It needs no reply, and no node can fake it. A gateway with one core now has such a thread too.
+  The replies' delay, now from all replies, still counts half, as only it shows a full link.
+- **The window begins at 16 MiB for each core,** and grows only while it is used (`gateway/budget/intake.rs`).
+- **Requests are refused** once the queue is longer than half the window, and still growing after 350 ms.
+
+`lab reads --mixed --same-nodes --nodes 500 --records 400`, on an idle machine of 32 cores. Each figure is one run of 8 to 10 s, in the order A to D, with no late packets. The patience was still 500 ms.
+
+| | A: the window | B: and noq reads for 1 ms | C: and LTO, with a target of 25 ms | D: LTO, 3 ms, stricter hedges, 3 threads and 12 MiB a core at first |
+|---|---|---|---|---|
+| 48 a second: p50; p99 ms | 149; 252 | 140; 242 | 140; 240 | 138; 236 |
+| hedges in 438 reads | 186 | 139 | 86 | 21 |
+| gateway; nodes, s a GiB | 12.5; 25.6 | 11.7; 26.1 | 12.1; 26.9 | 11.0; 25.1 |
+| 100 a second on one core: served of 1,009 | 402 | 442 | 472 | 564 |
+| their p50; p99 | 235; 389 | 244; 432 | 226; 352 | 268; 481 |
+| gateway, s a GiB | 11.5 | 10.4 | 9.3 | 8.0 |
+| 300 a second on 8 cores: served of 2,341 | 1,466 | 1,819 | 1,771 | 1,948 |
+| their p50; p99 | 234; 777 | 236; 924 | 234; 913 | 237; 775 |
+| gateway, s a GiB | 11.7 | 10.2 | 9.9 | 9.6 |
+
+**We had guessed that the client's single task limits 8 cores.** But planning stripes is under 3% of a profile. The transports' threads are 72%, and could have only half of the cores.
+A used about four of its eight. They may now grow to one for each core, by one every 3 s.
+
+## Hedges
+
+We logged each hedge. Most were of two to four leaves that were still near their planned time, with no report yet after 110 ms, to save 30 to 50 ms.
+
+| change | by itself |
+|---|---|
+| A hedge must also save three times the replies' shared delay. | 283 to 72 hedges in 273 reads, and p99 from 319 to 280 ms. That is one pair on 120 homes, where 0.3.0 had 6 and 278. |
+| The first report comes after the least round trip. It came after the smoothed one, which includes a slow uplink's queue. | Found by reading, and not measured alone. |
+| No hedge of a stripe within 1.5 times its plan. | In the model, a new client's hedges fell from 189 to 100 for each hundred records. **But a bad plan was then never corrected:** a read took 1,942 ms after an outage. Such a stripe is now hedged if others would be twice as fast. |
+| A hedge must save a further 20 ms (dropped). | From 189 to 157. With the row above, a source that trickles held a read up for 452 ms. |
+| No hedge without credit while the shared delay is over 30 ms. | Not measured alone. |
+
+## A made-up link
+
+It cost up to 24 calls among mixed homes, for two reasons. A far home whose round trip had never been measured was taken for silent, and so was probed and replaced. And trials that were still out
+were cancelled, and asked again by the plain read. Once three sources have denied a chunk and none has sent bytes, a read now gives the others a second to answer.
+
+## Not kept
+
+- **noq reading its socket for 1 to 3 ms at a time,** and not 50 µs (B and D). A connection then gets several packets for each wake-up. It saves 6 to 13% at 1 ms, and is the best lead that is left.
+  It needs a vendored copy of `noq` with another `RECV_TIME_BOUND`, and changes nodes too, which we had no time to test.
+- **Thin LTO with one codegen unit** (C against B): 3% worse to 11% better, for a build of 416 s in place of 160.
+
+## Cached reads of 16 KiB have not become slower
+
+With `wrk -t2 -c64` on two cores, in turn, `38e208c` served 49,600 and 48,700 a second, and 0.3.0 41,500 and 47,000. The aim of 80,000 allows 25 µs for each. Here the kernel alone takes 18 of the 41, libc 6,
+and no function of ours over 0.7. We changed nothing.
