@@ -55,7 +55,7 @@ We logged each hedge. Most were of two to four leaves that were still near their
 | The first report comes after the least round trip. It came after the smoothed one, which includes a slow uplink's queue. | Found by reading, and not measured alone. |
 | No hedge of a stripe within 1.5 times its plan. | In the model, a new client's hedges fell from 189 to 100 for each hundred records. **But a bad plan was then never corrected:** a read took 1,942 ms after an outage. Such a stripe is now hedged if others would be twice as fast. |
 | A hedge must save a further 20 ms (dropped). | From 189 to 157. With the row above, a source that trickles held a read up for 452 ms. |
-| No hedge without credit while the shared delay is over 30 ms. | Not measured alone. |
+| No hedge without credit while the shared delay is over 30 ms (dropped). | Nothing. In the model, a client without a window that asks for twice what it can take in is sent 1.36 times the bytes, with or without it. |
 
 ## A made-up link
 

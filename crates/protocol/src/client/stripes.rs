@@ -408,9 +408,7 @@ impl Stripes {
         }
         let bytes = missing.len() as u32 * LEAF_BYTES;
         let paid = cx.shared.speeds.take_hedge(bytes).then_some(bytes);
-        // In our own overload every stripe has waited long, and a hedge would only add to it.
-        let is_full = cx.shared.speeds.delay(now) > MIN_HEDGE;
-        if paid.is_none() && (is_full || waited < patience * UNPAID_DELAY) {
+        if paid.is_none() && waited < patience * UNPAID_DELAY {
             return None;
         }
         cx.shared.stats.hedges += 1;
