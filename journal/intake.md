@@ -26,7 +26,7 @@ The window also began without a limit, so the harm was done before it shrank.
 - **The signal is the time since a transport's thread was last idle.** It needs no reply, and no node can fake it. A gateway with one core now has such a thread too.
   The replies' delay, now from all replies, still counts half, as only it shows a full link.
 - **The window begins at 16 MiB for each core,** and grows only while it is used (`gateway/budget/intake.rs`).
-- **Requests are refused** once the queue is longer than half the window, and still growing after 350 ms.
+- **Requests are refused** once the queue is longer than half the window, and still growing after fetches have waited in it for 350 ms.
 
 `lab reads --mixed --same-nodes --nodes 500 --records 400`, on an idle machine of 32 cores. Each figure is one run of 8 to 10 s, in the order A to D, with no late packets. The patience was still 500 ms.
 

@@ -49,6 +49,8 @@ struct State {
     under_way: usize,
     /// What waits, but for reading ahead. Refusing others would not shorten that.
     queued: usize,
+    /// How long the fetch that last left the queue had waited.
+    waited: Duration,
     /// Since when the queue has been long, and the longest that it has been.
     long: Option<(Instant, usize)>,
     /// When it was last long in an overload.
@@ -66,10 +68,11 @@ pub(super) struct Place<'a> {
 
 impl Intake {
     pub fn new() -> Self {
-        let (under_way, queued, long, overloaded, congested) = Default::default();
+        let (under_way, queued, waited, long, overloaded, congested) = Default::default();
         let (window, adjusted) = (f64::INFINITY, Instant::now());
         let state =
-            State { window, adjusted, under_way, queued, long, overloaded, congested }.into();
+            State { window, adjusted, under_way, queued, waited, long, overloaded, congested }
+                .into();
         Self {
             state,
             lines: Default::default(),
@@ -82,12 +85,13 @@ impl Intake {
     /// Waits until the window has room.
     pub async fn enter(&self, bytes: usize, is_reading_ahead: bool) -> Place<'_> {
         let queued = if is_reading_ahead { 0 } else { bytes };
-        let _waiting = self.place(queued, 0);
+        let (_waiting, came) = (self.place(queued, 0), Instant::now());
         let _line = self.lines[usize::from(is_reading_ahead)].lock().await;
         let _door = self.door.lock().await;
         while self.is_full() {
             self.room.notified().await;
         }
+        self.state().waited = came.elapsed();
         self.place(0, bytes)
     }
 
@@ -114,7 +118,7 @@ impl Intake {
     /// Whether new requests should be refused.
     pub fn is_overloaded(&self) -> bool {
         let state = self.state();
-        state.long.is_some() && state.overloaded.is_some()
+        state.long.is_some() && state.overloaded.is_some() && state.waited >= TARGET
     }
 
     fn place(&self, queued: usize, under_way: usize) -> Place<'_> {
@@ -138,7 +142,8 @@ impl State {
         }
         let now = Instant::now();
         let (since, most) = self.long.get_or_insert((now, 0));
-        let keeps_growing = self.queued > *most && now - *since >= PATIENCE;
+        // Among near nodes, even a long queue is soon served.
+        let keeps_growing = self.queued > *most && self.waited.min(now - *since) >= PATIENCE;
         *most = self.queued.max(*most);
         let goes_on = is_recent(self.overloaded);
         self.overloaded = (keeps_growing && is_recent(self.congested) || goes_on).then_some(now);
