@@ -38,7 +38,7 @@ impl Endpoints {
 
     /// How many to begin with on this runtime.
     pub fn wanted() -> usize {
-        Self::most().div_ceil(2).min(MOST_AT_FIRST)
+        Self::most().div_ceil(2).clamp(2, MOST_AT_FIRST).min(Self::most())
     }
 
     /// One for each core, as packets from homes are three quarters of a gateway's work.
