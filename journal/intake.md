@@ -62,6 +62,37 @@ We logged each hedge. Most were of two to four leaves that were still near their
 It cost up to 24 calls among mixed homes, for two reasons. A far home whose round trip had never been measured was taken for silent, and so was probed and replaced. And trials that were still out
 were cancelled, and asked again by the plain read. Once three sources have denied a chunk and none has sent bytes, a read now gives the others a second to answer.
 
+## Beside 0.3.0
+
+All changes together, by [these commands](../docs/performance.md#among-many-homes), on one network of 600 new nodes. The rows are in their order, and none is void. A second run of the last ran out of time.
+
+                           reads miss p50  p99 max   gw nodes wire hedge n2n busy late
+    new faults, 48/s        1045    0 150  297 378 15.7  55.0 1.11    92 6.5   38 0.10
+    old                      974    0 148  284 308 22.1  72.9 1.11    72 6.8   44 0.05
+    new                      974    0 140  240 316 14.5  62.5 1.11    27 8.3   38 0.00
+    old                      974    0 145  265 313 20.8  62.5 1.11    28 6.5   40 0.00
+    new                      974    0 138  234 295 13.5  55.5 1.11    31 8.4   35 0.00
+    old                      974    0 144  263 437 20.4  75.5 1.11    48 9.7   44 0.00
+    new faults, 12/s         309    0 137  234 258 18.3 125.0 1.15    13 6.6   23 0.00
+    old                      309    0 143  382 512 28.1 157.6 1.16    26 7.8   26 0.00
+    new 300/s on 8 cores    2341  240 240 miss     10.7  23.8 0.98   599 3.1   75 0.00
+    new                     2341  214 237 miss     11.0  22.5 0.98   516 2.5   75 0.36
+    new 100/s on one core    813  514 miss         12.6  24.6 1.11    95 1.5   20 0.00
+
+At 300 a second, readers of one record shared 14% of the fetches, which flatters those rows. Every miss was a refusal.
+
+## What it costs: more refusals near capacity
+
+**In a short overload 0.3.0 refuses fewer requests, as it lets them wait for seconds.** These are single runs of column A on 120 homes, with 36 reads a second of 120 records, in this order.
+The gateway shared its cores with the emulator, and its thread lagged even with 10 MiB under way.
+
+| refused; p50 and p99 of the others, ms | the window | 0.3.0 | `38e208c` |
+|---|---|---|---|
+| one core: 438 reads | 72; 222 and 369 | 23; 4,481 and 13,055 | 129; 1,673 and 5,073 |
+| two cores, stopped six times for 0.6 s in every 1.8: 528 reads | 311; 444 and 2,126 (void) | 72; 3,672 and 13,712 | 206; 2,225 and 12,843 |
+
+0.3.0 fetched only 55% of what it served, as readers who wait so long share their fetches. After these runs, two cores got a second thread for packets, and a queue that is soon served stopped counting as an overload. **Neither was measured in this way.**
+
 ## Not kept
 
 - **noq reading its socket for 1 to 3 ms at a time,** and not 50 µs (B and D). A connection then gets several packets for each wake-up. It saves 6 to 13% at 1 ms, and is the best lead that is left.
