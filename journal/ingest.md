@@ -70,7 +70,16 @@ The nodes' profile is flat: 32% kernel, 16% signatures, 12% QUIC.
 Two things changed in `put`. Receipts are checked on other threads than the driver's, through the cache of true signatures. And writes of small chunks that begin together ask each holder
 in one call what it lacks, which leaves five calls of ten for a new file. To skip the offers without asking would be simpler, but a resumed `put` would then send chunks twice.
 
-What each gains has not been measured. Neither touches the nodes' cost of a call and a file for each copy, so we do not expect 3,000. That needs many chunks in one call, under one receipt.
+Three rounds in turn, with one release build, on the same eight cores without the profiler:
+
+| | files a second | ms of processor for each: nodes | `put` |
+|---|---|---|---|
+| neither | 987, 945, 1,037 | 5.3 to 6.0 | 1.8 to 1.9 |
+| receipts on other threads | 878, 941, 944 | 5.9 to 6.6 | 1.9 to 2.1 |
+| **and asking in bulk** | 1,257, 1,368, 1,206 | 4.2 to 4.7 | 1.2 to 1.5 |
+
+The first change loses 7% here, as all cores are busy anyway. It stays because five checks would take four fifths of the driver's time at 3,000 a second (calculated). Its gain with cores to spare is unmeasured.
+**The aim is missed:** at this cost it takes 18 cores, and no run had so many. On fewer it needs many chunks in one call, under one receipt.
 
 ## Writes that wait for seconds
 
