@@ -17,10 +17,10 @@ use crate::{Address, Peer, Time};
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
 /// The same in round trips.
 const ROUND_TRIPS: u32 = 8;
-/// Lets a page of proof through a busy home uplink. Nobody waits for it, thanks to the hedge.
+/// A node that is silent for this long is given up. Nobody waits for that, thanks to the hedge.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for two or three paths of liars who answer just before each hedge.
-const MAX_TIME: Duration = Duration::from_secs(20);
+pub const MAX_TIME: Duration = Duration::from_secs(20);
 /// Each honest hop gains at least one bit, and 400 sections have nine or ten.
 const ASKS_PER_PATH: usize = 12;
 /// Enough for four wasted paths and a good one.
@@ -160,7 +160,7 @@ impl Walk {
     /// `hop` has brought verified progress, which earns it and the walk a fresh start.
     pub fn renew(&mut self, now: Time, hop: &Hop) {
         self.paths[hop.path].asks = 0;
-        (self.hedge_at, self.deadline) = (now + HEDGE_AFTER, now + MAX_TIME);
+        (self.asked_at, self.hedge_at, self.deadline) = (now, now + HEDGE_AFTER, now + MAX_TIME);
     }
 
     /// When to call [`Self::hedge`], unless the walk [`Self::is_over`] by then.

@@ -44,6 +44,7 @@ mod seating;
 mod seats;
 mod signature_checks;
 mod sizes;
+mod slow_links;
 mod splits;
 mod stale;
 mod starved;

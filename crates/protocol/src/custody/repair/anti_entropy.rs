@@ -87,7 +87,7 @@ fn due_for_challenge(
                 other != subject && other.distance(subject) < cx.address.distance(subject);
             is_nearer && n.copies_count() && partners.has(n.flag)
         });
-        !partners.is_empty() && nearer.count() < RECEIPTS
+        neighbours.is_adult() && !partners.is_empty() && nearer.count() < RECEIPTS
     };
     let due =
         neighbours.iter().filter(|(_, n)| n.copies_count() && cx.now - n.proved_at >= PROOF_LASTS);

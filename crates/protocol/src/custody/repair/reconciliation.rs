@@ -4,6 +4,9 @@
 //! guesses: that the neighbour has what it had last time, and that it has every known chunk of
 //! which it is a keeper. Where neither fits, a large range is divided again and a small one is
 //! listed. So the traffic depends on how much has changed, and not on how much is stored.
+//!
+//! Neighbours have the same chunks, so after one list the others' digests mostly fit. A node that hears
+//! them all anew therefore takes one list at a time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +29,8 @@ const MAX_STEPS: u32 = 1024;
 /// The time for an answer. It grows with each failure, up to `MAX_PATIENCE` times as much.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PATIENCE: u32 = 6;
+/// A pass gives way to another's list so many times, and each time for so long at most, as that may be a liar's.
+const YIELDS: (u32, Duration) = (3, Duration::from_secs(3));
 /// The first wait before another try, and the longest. Most failures are a neighbour that has
 /// not yet had the latest entry.
 const RETRY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(16));
@@ -51,6 +56,7 @@ struct Pass {
     taken: u32,
     /// Passes that have failed since one succeeded.
     failures: u32,
+    yields: u32,
     /// When the open call was made.
     asked_at: Time,
     /// [`Neighbours::hearings`] when it began.
@@ -62,7 +68,7 @@ struct Pass {
 
 #[derive(Clone, Debug)]
 enum Reconciliation {
-    Due { at: Time, failures: u32 },
+    Due { at: Time, failures: u32, yields: u32 },
     Running { call: CallId, pass: Box<Pass> },
 }
 
@@ -83,7 +89,11 @@ pub struct Reconciliations(BTreeMap<Address, Reconciliation>);
 impl Reconciliations {
     /// Asks for a reconciliation with `neighbour` that begins no sooner than now.
     pub fn request(&mut self, now: Time, neighbour: Address) {
-        match self.0.entry(neighbour).or_insert(Reconciliation::Due { at: now, failures: 0 }) {
+        match self.0.entry(neighbour).or_insert(Reconciliation::Due {
+            at: now,
+            failures: 0,
+            yields: 0,
+        }) {
             Reconciliation::Due { at, .. } => *at = now.min(*at),
             Reconciliation::Running { pass, .. } => pass.outdated = true,
         }
@@ -91,7 +101,7 @@ impl Reconciliations {
 
     /// The same, unless one is due or under way.
     pub fn ensure(&mut self, now: Time, neighbour: Address) {
-        self.0.entry(neighbour).or_insert(Reconciliation::Due { at: now, failures: 0 });
+        self.0.entry(neighbour).or_insert(Reconciliation::Due { at: now, failures: 0, yields: 0 });
     }
 
     pub fn is_pending(&self, neighbour: &Address) -> bool {
@@ -101,7 +111,11 @@ impl Reconciliations {
     /// Whether `neighbour` has begun to answer, and has not been failing.
     pub fn is_advancing(&self, neighbour: &Address) -> bool {
         matches!(self.0.get(neighbour),
-            Some(Reconciliation::Running { pass, .. }) if pass.failures == 0 && pass.taken > 1)
+            Some(Reconciliation::Running { pass, .. }) if pass.failures == 0 && pass.taken + pass.yields > 1)
+            || matches!(
+                self.0.get(neighbour),
+                Some(Reconciliation::Due { failures: 0, yields: 1.., .. })
+            )
     }
 
     pub fn any_running(&self) -> bool {
@@ -136,7 +150,7 @@ impl Reconciliations {
 
     pub fn start_due(&mut self, cx: &mut Context, neighbours: &Neighbours, nonces: &mut Nonces) {
         for (address, reconciliation) in &mut self.0 {
-            if let Reconciliation::Due { at, failures } = *reconciliation
+            if let Reconciliation::Due { at, failures, yields } = *reconciliation
                 && at <= cx.now
             {
                 let share = neighbours.share().clone();
@@ -146,6 +160,7 @@ impl Reconciliations {
                     salt: nonces.draw(),
                     taken: 0,
                     failures,
+                    yields,
                     asked_at: cx.now,
                     hearing: neighbours.hearings,
                     outdated: false,
@@ -186,14 +201,26 @@ impl Reconciliations {
         if taken.is_none() {
             let wait = back_off(RETRY, pass.failures);
             let failures = pass.failures.saturating_add(1);
-            self.0.insert(from, Reconciliation::Due { at: cx.now + wait, failures });
+            self.0.insert(from, Reconciliation::Due { at: cx.now + wait, failures, yields: 0 });
             return ReplyEffect::Failed;
         } else if !pass.steps.is_empty() {
+            let lists = |it: &Reconciliation| matches!(it, Reconciliation::Running { pass, .. } if pass.taken > 1);
+            let is_new = pass.taken == 1 && neighbours.get(&from).is_some_and(|it| !it.heard);
+            if is_new && pass.yields < YIELDS.0 && self.0.values().any(lists) {
+                let (at, failures, yields) = (cx.now + YIELDS.1, pass.failures, pass.yields + 1);
+                self.0.insert(from, Reconciliation::Due { at, failures, yields });
+                return ReplyEffect::Going;
+            }
             let call = pass.ask(cx, neighbours, &from);
             self.0.insert(from, Reconciliation::Running { call, pass });
             return ReplyEffect::Going;
         } else if pass.outdated {
             self.request(cx.now, from);
+        }
+        for other in self.0.values_mut() {
+            if let Reconciliation::Due { at, yields: 1.., .. } = other {
+                *at = cx.now;
+            }
         }
         let is_current = pass.hearing == neighbours.hearings;
         neighbours.note(&from, |neighbour| neighbour.heard |= is_current);

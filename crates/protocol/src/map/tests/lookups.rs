@@ -57,6 +57,10 @@ impl Bench {
         while let Some(due) = self.resolver.poll_timeout() {
             while let Some(op) = self.out.poll_net() {
                 let NetOp::Call { id, to, call, .. } = op else { continue };
+                // Only those that hang are late, and so pinged.
+                if call.request == Request::Ping {
+                    continue;
+                }
                 let Request::Map { address, since } = call.request else { panic!("{call:?}") };
                 self.asks += 1;
                 replies

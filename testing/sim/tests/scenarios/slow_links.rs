@@ -1,0 +1,87 @@
+//! On full links, an answer that is late must not cause more load.
+
+use sectionstore_protocol::wire::{Response, custody};
+use sectionstore_protocol::{Address, Params};
+use sectionstore_sim::{Bandwidth, Fate, HostId, Kind, Setup, World, secs};
+
+/// Thirty adults on uplinks of so many bytes a second. Their state and contacts take 8 KB.
+fn section(up: u64, chunks: usize) -> World {
+    let mut setup = Setup::new(1).one_section(13);
+    setup.params.spares = Params::default().spares;
+    let mut world = World::grown(setup, 30);
+    world.stock(chunks, 16);
+    for node in world.nodes() {
+        world.set_bandwidth(node, Bandwidth { up, ..Bandwidth::HOME });
+    }
+    world
+}
+
+fn add_adult(world: &mut World) -> HostId {
+    let node = world.add_node();
+    world.run_until("it is promoted", secs(120), |world| world.is_adult(node));
+    node
+}
+
+#[test]
+fn a_client_gets_a_proof_that_takes_ten_seconds_and_asks_few_nodes_for_it() {
+    let mut world = section(1000, 0);
+    let client = world.add_client();
+    let found = world.locate(client, Address([0; 32]));
+    assert_eq!(found.as_ref(), Ok(&world.sections()[0]));
+    let asked = world.sent_by(client).of(Kind::Map).messages;
+    assert!(asked <= 5, "{asked}");
+}
+
+#[test]
+fn a_node_does_not_hedge_a_proof_that_takes_a_live_node_a_second() {
+    let mut world = section(10_000, 0);
+    let node = world.add_node();
+    world.step_until("it knows its section", secs(5), |world| {
+        world.node(node).is_some_and(|it| it.section().is_some())
+    });
+    assert_eq!(world.sent_by(node).of(Kind::Map).messages, 1);
+}
+
+#[test]
+fn three_nodes_that_answer_only_pings_delay_a_lookup_by_seconds() {
+    let mut world = section(Bandwidth::HOME.up, 0);
+    let (client, mut asked, start) = (world.add_client(), 0, world.now());
+    world.filter(move |e| {
+        let is_ask = e.from == client && e.kind == Kind::Map;
+        asked += u32::from(is_ask);
+        if is_ask && asked <= 3 { Fate::Drop } else { Fate::Deliver }
+    });
+    world.locate(client, Address([0; 32])).unwrap();
+    assert!(world.now() - start < secs(7));
+}
+
+/// Each chunk has eleven keepers, and each of those used to list it.
+#[test]
+fn a_newcomer_is_not_told_of_each_chunk_by_every_keeper() {
+    let mut world = section(Bandwidth::HOME.up, 1200);
+    world.run_for(secs(120));
+    let replies = world.record(|e| e.kind == Kind::Custody);
+    let node = add_adult(&mut world);
+    let mut listed = Vec::new();
+    for reply in replies.take().iter().filter(|e| e.to == node) {
+        if let Some(Response::Custody(custody::Response::List { chunks, .. })) =
+            reply.message.response()
+        {
+            listed.extend(chunks.iter().map(|(chunk, _)| *chunk));
+        }
+    }
+    let kept = world.disk(node).files().count();
+    assert!(kept > 200 && listed.len() <= 4 * kept, "{} for {kept}", listed.len());
+}
+
+/// A newcomer stands in for nobody. Each of a crowd would take itself for one of the four nearest.
+#[test]
+fn a_newcomer_challenges_only_one_neighbour_in_each_round() {
+    let mut world = section(Bandwidth::HOME.up, 300);
+    let node = world.add_node();
+    world.drop_messages(move |e| e.from == node && e.is_member_request());
+    world.run_for(secs(600));
+    assert!(world.is_member(node) && !world.is_adult(node));
+    let challenges = world.sent_by(node).of(Kind::Read).messages;
+    assert!((25..=30).contains(&challenges), "{challenges}");
+}
