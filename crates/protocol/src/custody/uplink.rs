@@ -101,7 +101,8 @@ impl Uplink {
         let is_spare = self.waiting[at].is_spare() && waiting().all(|(_, it)| it.is_spare());
         let ahead = self.sent.iter().filter(|sent| sent.is_spare <= is_spare);
         let queued: Duration = ahead.clone().map(|sent| sent.takes).sum();
-        if ahead.count() > 1 && queued >= WINDOW
+        // A guess at the link's speed must not slow a holder's copy.
+        if ahead.count() > 1 && queued >= WINDOW && (is_spare || self.limit.is_some())
             || self.backlog_ends[usize::from(is_spare)] > now + WINDOW
         {
             return None;

@@ -554,8 +554,7 @@ fn an_adult_that_is_alone_in_its_half_gets_chunks_that_only_far_adults_have() {
 }
 
 /// A source goes by a chunk's real length, so small chunks with a weight never fill its window.
-#[test]
-fn the_order_at_a_source_does_not_slow_the_repair_of_full_chunks() {
+fn assert_full_chunks_are_repaired(link: Bandwidth, within_secs: u64) {
     let mut setup = Setup::new(1).one_section(7);
     setup.params.spares = 6;
     let mut world = World::grown(setup, 40);
@@ -563,10 +562,22 @@ fn the_order_at_a_source_does_not_slow_the_repair_of_full_chunks() {
     world.run_for(secs(60));
     let mut lost = adults(&world);
     lost.sort_by_key(|node| world.address(*node).distance(&chunks[0]));
+    world.nodes().into_iter().for_each(|node| world.set_bandwidth(node, link));
     remove(&mut world, &lost[..9]);
-    // Sources that send all that they are asked for at once take 11 s.
-    world.run_until("every holder has its chunks", secs(15), |world| {
+    world.run_until("every holder has its chunks", secs(within_secs), |world| {
         let has = |chunk| world.holders(chunk).iter().all(|node| world.disk(*node).has(chunk));
         chunks.iter().all(has)
     });
+}
+
+/// Sources that send all that they are asked for at once take 11 s.
+#[test]
+fn the_order_at_a_source_does_not_slow_the_repair_of_full_chunks() {
+    assert_full_chunks_are_repaired(Bandwidth::HOME, 15);
+}
+
+/// Without a limit, a source does not know how fast its link is.
+#[test]
+fn nor_does_it_on_links_of_320_mbit() {
+    assert_full_chunks_are_repaired(Bandwidth { up: 40_000_000, down: 40_000_000 }, 4);
 }
