@@ -912,9 +912,8 @@ fn many_newcomers_take_over_from_leavers_on_fast_links() {
     replace_most_of_a_section(Bandwidth::HOME.up);
 }
 
-/// Open: journal/bug-newcomers-hold-each-other-up.md.
+/// Each promotion makes extra copies of the leavers' chunks. To send those would fill the links.
 #[test]
-#[should_panic(expected = "leavers still wait")]
 fn many_newcomers_take_over_from_leavers_on_slow_links() {
     replace_most_of_a_section(30_000);
 }

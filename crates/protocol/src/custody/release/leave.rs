@@ -368,6 +368,9 @@ impl Leave {
             }
             provers.retain(|prover| *prover != key || self.stays(neighbours, &(address, key)));
         }
+        // Holders do not look for extra copies. But once one has the chunk, its neighbours fetch it.
+        let is_unknown = !neighbours.is_keeper(&chunk)
+            && (provers.is_empty() || !cx.section.prefix().covers(&chunk));
         self.proved.insert(chunk, provers);
         let is_stuck = self.progress.1 <= cx.now;
         if self.is_proved(&chunk) {
@@ -383,7 +386,7 @@ impl Leave {
         self.failures += 1;
         self.look_for_room(poll);
         for (_, &Adult { key, .. }) in poll.places().filter(|(_, it)| it.answer == Answer::Lacks) {
-            if (is_stuck || !neighbours.is_keeper(&chunk))
+            if (is_stuck || is_unknown)
                 && !self.sent.contains_key(&(chunk, key))
                 && courier.send(chunk, (key, poll.tip))
             {
