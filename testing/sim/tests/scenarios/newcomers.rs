@@ -68,9 +68,8 @@ fn link_time(world: &World, chunks: &[Address], newcomers: &[HostId], links: u64
     secs((keepers.filter(|node| newcomers.contains(node)).count() * LEN) as u64 / links)
 }
 
-/// They take about twice that time.
 #[test]
-fn fifty_newcomers_are_adults_within_three_times_the_time_that_the_links_need() {
+fn fifty_newcomers_are_adults_within_twice_the_time_that_the_links_need() {
     let (mut world, chunks, newcomers) = crowd(1);
     lose_seven(&mut world, &chunks);
     let repair = world.await_repair();
@@ -79,7 +78,7 @@ fn fifty_newcomers_are_adults_within_three_times_the_time_that_the_links_need() 
         secs(25) + repair + promotions(&mut world, &chunks, waiting).pop().unwrap_or_default();
     let needed = link_time(&world, &chunks, &newcomers, 30 * LINK.up);
     println!("repair took {repair:?}, the last promotion {last:?}, and the links need {needed:?}");
-    assert!(last < 3 * needed);
+    assert!(last < 2 * needed);
     world.run_until("every keeper has its copies", secs(180), |world| {
         let has = |chunk| nearest(world, chunk, 11).iter().all(|node| world.disk(*node).has(chunk));
         chunks.iter().all(has)
@@ -151,4 +150,5 @@ fn fifty_who_ask_to_join_over_slow_links_do_not_keep_the_dead_in() {
     world.run_until("the dead are removed", secs(170), |world| {
         old.iter().filter(|node| world.is_member(**node)).count() == 23
     });
+    world.await_repair();
 }

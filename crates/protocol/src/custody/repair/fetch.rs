@@ -138,6 +138,8 @@ pub struct Fetcher {
     /// When a transfer may next be hedged, and whom the last hedged request went to.
     next_hedge: Time,
     hedged_with: Option<Address>,
+    /// The sources that have just delivered to a newcomer. Each keeps a place for it until it asks again.
+    unacknowledged: BTreeSet<Address>,
 }
 
 impl Fetcher {
@@ -159,6 +161,7 @@ impl Fetcher {
             pauses: 0,
             next_hedge: Time::default(),
             hedged_with: None,
+            unacknowledged: BTreeSet::new(),
         }
     }
 
@@ -313,6 +316,7 @@ impl Fetcher {
         let need = if group.passing { Need::Passing } else { need };
         self.sources.entry(source).or_default().owes_since.get_or_insert(cx.now);
         let call = to.call(cx, Request::Fetch { address, need }, timeout + LONGEST_HOLD);
+        self.unacknowledged.remove(&source);
         self.transfers.insert(call, transfer);
     }
 
@@ -363,7 +367,10 @@ impl Fetcher {
             (0, true) => in_flight < self.max_transfers * 2 / 3 || !has_spare,
             (0, false) => in_flight < self.max_transfers,
         };
-        self.queue.keys().filter(affordable).find_map(|group| {
+        let groups = |only| self.queue.keys().filter(affordable).map(move |group| (only, group));
+        let first =
+            (!self.unacknowledged.is_empty() && !neighbours.is_adult()).then(|| groups(true));
+        first.into_iter().flatten().chain(groups(false)).find_map(|(only, group)| {
             let load = |source: &Address| {
                 let from = self.transfers.values().filter(|transfer| transfer.source == *source);
                 from.filter(|transfer| transfer.group.spare <= group.spare).count()
@@ -376,6 +383,7 @@ impl Fetcher {
             };
             let sources = neighbours.iter().filter(|(address, neighbour)| {
                 group.sources.has(neighbour.flag)
+                    && (!only || self.unacknowledged.contains(address))
                     && !rests(address)
                     && !(group.spare && pressed.has(neighbour.flag))
             });
@@ -411,6 +419,7 @@ impl Fetcher {
             {
                 self.usual = (self.usual * 7 + took) / 8;
                 (record.owes_since, record.denials) = (None, record.denials.saturating_sub(1));
+                self.unacknowledged.extend((!neighbours.is_adult()).then_some(source));
                 if group.spare {
                     (record.spare_rest, record.rests_until[1]) = Default::default();
                 }
