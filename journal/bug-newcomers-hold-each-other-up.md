@@ -1,10 +1,10 @@
 # Many newcomers on slow links hold each other up, and the leavers too
 
-**P38. Partly fixed.** When most of a section leaves on slow uplinks while many nodes join, hardly a newcomer becomes an adult for minutes. The leavers need those adults, so none goes.
+**P38. Fixed in the simulator.** When most of a section leaves on slow uplinks while many nodes join, hardly a newcomer becomes an adult for minutes. The leavers need those adults, so none goes.
 
 **Fix.** Sources serve the oldest newcomer first, and nobody hurries for what newcomers are about to take ([the measurements](one-verdict.md)). The sections below are from before that.
 
-Still open: on uplinks of about 30 KB/s, 11 of 24 nodes that join a section which most adults are leaving are still newcomers after 200 s, where all 24 were, and some leavers wait for them. Expected to fail: `many_newcomers_take_over_from_leavers_on_slow_links`.
+That left 11 of 24 newcomers after 200 s. The rest came of leavers that sent their extra copies to holders which were fetching them anyway ([slow links](slow-links.md)). `many_newcomers_take_over_from_leavers_on_slow_links` now passes. `slow-wild` has not been run again.
 
 **How it showed.** In the outside check's `slow-wild` at seed 1002, on 683cf66, which broke D1 and D6. Uplinks were limited to 30 to 200 KB/s, and all sections had merged into one of 101 nodes.
 68 leavers waited, and none went for 410 s. 320 s after the last fault, 24 nodes that stay were no adults, five of them because they had been demoted.

@@ -99,7 +99,7 @@ sets the storm off is not traced. In the simulator, a crowd that asks to join ov
 
 **Slower hedges** in a node's lookups, two seconds for each further open question, left no chunk short after 123 s. That is one run, on quieter cores than those above, and still no newcomer was promoted.
 It made `nodes_that_return_together_find_the_one_member_that_they_knew_in_the_other_half` fail, as such a lookup tries too few nodes in its 20 s. So it is only [a patch](patches/slower-hedges-in-lookups.patch).
-To try next: slow hedges only while the node is not cut off, and let a member that is a few entries behind fetch those, and not the whole state.
+[slow-links.md](slow-links.md) has what was counted and mended afterwards.
 
 **With 43 elders on uplinks of 10 KB/s, no dead node was removed.** Eight of 150 real nodes went at once, and later 30 within a minute. No chunk was short for over 29 s, but all the dead were still members minutes later.
 The machine's load was over 100. That is one run, and it is not traced.

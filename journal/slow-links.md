@@ -1,0 +1,59 @@
+# A crowd on slow links
+
+A lookup now pings a late node, and waits for it if it answers. A node that hears its neighbours anew takes one list at a time, and a leaver
+no longer sends what the holders are fetching anyway. A newcomer asks first the source that keeps a place for it.
+
+The case is `joiners`: 50 nodes join 30 adults with 1,200 chunks of 16 KiB, at an upload limit of 30 KB/s, and seven neighbours go 25 s later.
+Every figure is one run. Those on real processes are of lightly optimised builds on four busy cores, and their keys differ from run to run.
+
+## What filled the links
+
+A build that counts messages by kind showed it. While the crowd joined, an adult was asked for 10 to 17 KB/s of states, and sent 4 to 6 of lists.
+Later, 50 newcomers drew 3 KB/s of challenges. And some links were half idle, at 9 KB/s of chunks: a source keeps a place for a newcomer until that asks again, and it asked another.
+
+| real processes | chunks short at first | none short after | newcomers promoted by 331 s |
+|---|---|---|---|
+| before | 243 | 232 were at 71 s, when the run ended | not run |
+| catching up by entries (rejected) | 195 | 285 s | 13 |
+| now, but for the leavers' rule | 160 | 114 s | 19 |
+
+## What each change gave
+
+These are from the simulator, with all other changes in place. One of those was not kept: with a second for each KB of a note, and not for each five, the crowd was admitted within 55 s,
+and without it not in 625. Elders have since come to pass a late proposal on, which ends that stall too. Only the fifty that are admitted on fast links were timed again: 286 s.
+
+| change | measure | without | with |
+|---|---|---|---|
+| A late node is pinged. | lookups' bytes in `joiners`; repair | 77 MB; 70 s | 25 MB; 60 s |
+| | a client whose proof takes 10 s | fails | succeeds |
+| One list at a time | addresses listed to a newcomer that keeps 351 | 3,861 | 419 |
+| | all are adults in `joiners` | 350 s | 345 s |
+| A newcomer first asks the source that has just delivered. | the same | 395 s | 345 s |
+| | the same, if admitted on fast links (the links need 167 s) | 312 s | 278 s |
+| Only adults make the routine challenges. | one newcomer's in ten minutes | 38 | 30 |
+| A leaver sends an extra copy at once only if no next holder has proved it. | P38: of 24, newcomers after 200 s | 7 | none after 180 s |
+| Without a limit, a holder's copy waits for no place. | repair of full chunks at 320 Mbit/s | 6 to 10 s | 1.3 s |
+
+**Costs.** A node that answers pings and gives no proof delays a node's next hedge by 2 s, and not 0.5. Three delay a client by 6.5 s, and a node by 12, calculated.
+Four in a row take all of a node's 20 s, and it begins again with others. A neighbour that is slow to list delays the first pass with each other one by up to 9 s.
+A source without a limit no longer orders holders' copies among themselves, as in 0.3.0.
+
+## Wrong guesses
+
+- **Members that are a few entries behind cause the storm.** They were given the missing entry, and hedged by the measured time ([the patch](patches/catch-up-by-entries.patch)). That replaced
+  272 of 4,278 questions. Most of the rest came while the crowd joined, and a third of all states went to clients. The patch also lets a swap of contacts take over 2 s, which was 0.2 KB/s.
+- **Hedge slowly whenever a question is open** ([the patch](patches/slower-hedges-in-lookups.patch)). That cannot tell dead nodes from slow ones. A ping can.
+- **The simulator's stall had the same cause.** There the draft never arrived. A real owner's limit does not hold notes back, so real elders did decide.
+
+## What is left
+
+**On real processes, 31 of the 50 were still newcomers after 331 s.** From about 240 s on only seven to nine adults sent chunks, and the other links were idle. We infer that the seven dead had left one half of the section with so few keepers,
+and that each newcomer there would hold most of that half. Newcomers serve nobody. Elders also sent the newcomers 5 to 9 KB/s of old entries for 100 s.
+In the simulator, a crowd that must also be admitted on the slow links takes 345 s, where twice the links' time is 324.
+
+P29 is unchanged: on uplinks of 10 KB/s, its test still misses promise 5.
+
+## A blackout on 600 real processes
+
+[docs/blackouts.md](../docs/blackouts.md#measured-on-real-processes) has the run with 55% dark. The run with 80% dark gave no figures, as we had allowed it too little time:
+with 120 of 600 abroad, the last copies were made 171 s after the writes, against 36 s with 270 abroad. That is not traced.
