@@ -64,4 +64,4 @@ exFAT under FUSE has neither hard links nor a rename that spares its target, so 
 
 ## Tests
 
-`root_key` in the network tests, and `the_root_key_works_from_a_disk_without_permissions`. The census has run only on networks of one section.
+`root_key` in the network tests, and `the_root_key_works_from_a_disk_without_permissions`. `--keep-members` and a lost folder were also run once by hand on 31 nodes in three sections, and kept them all. The census has run on nothing larger.
