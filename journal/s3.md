@@ -35,6 +35,7 @@ Only the last option was built, so the others have reasons and no numbers.
 
 - Over HTTPS, boto3 sends its checksum in a trailer and no `Content-Length`. The first version refused that.
 - `rclone check` compared 2,000 hashes of 2,001: a multipart ETag is no MD5. The gateway now reads each part back for the MD5 of the whole, and tells it to rclone. That is one more transfer beside the five of a write.
+- Once in six runs of a test, the request after a refused one got `SignatureDoesNotMatch`. By reading, its first byte was taken for the body that `Expect` had held back. Such a refusal now closes its connection.
 - The first large trial failed. Its ten nodes shared a disk that stalled for minutes, and were demoted until the section had under five adults. aws gave the large file up. Later trials kept the nodes' folders in memory.
 
 ## Measurements

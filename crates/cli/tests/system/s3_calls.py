@@ -157,6 +157,8 @@ def refusals() -> None:
     ONE.put_object(**at("r/é"), Body=b"kept")
     for key in ["r//a", "/r", "r/../a", "r/" + "x" * 256, "r/é/a", "r", "r/b/", "r/e\u0301"]:
         same((key, outcome(ONE.put_object, **at(key), Body=b"x")), (key, "400 InvalidArgument"))
+    refused = shell(f"curl -si -X PUT -H 'Expect: 100-continue' -d x {URLS[0]}/sample/r")
+    assert "connection: close" in refused, refused
     write = {**at("r/é"), "Body": b"lost"}
     once = boto3.client("s3", endpoint_url=URLS[0], config=Config(retries={"total_max_attempts": 1}))
     same(outcome(once.put_object, **write, ContentMD5="A" * 22 + "=="), "400 BadDigest")

@@ -173,6 +173,7 @@ async fn dispatch(
     if !is_signed(&request) && (is_routed || !name(bucket).is_ok_and(|it| store.is_granted(&it))) {
         return next.run(request).await;
     }
+    let may_hold_body = request.headers().contains_key(header::EXPECT);
     let answer = match screen(&request) {
         Ok(()) => Box::pin(service.call(request.map(s3s::Body::http_body_unsync))).await.ok(),
         Err(refusal) => S3Error::from(refusal).to_http_response().ok(),
@@ -180,6 +181,10 @@ async fn dispatch(
     let Some(mut response) = answer else {
         return StatusCode::INTERNAL_SERVER_ERROR.into_response();
     };
+    // A refused program may never send its body, and the start of its next request would be taken for that.
+    if may_hold_body && !response.status().is_success() {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
     // A browser may open a presigned URL, and must not run the object as a page of the gateway.
     let headers = response.headers_mut();
     let mime = headers.get(header::CONTENT_TYPE).and_then(|mime| mime.to_str().ok());
