@@ -8,6 +8,7 @@ mod connections;
 #[cfg(target_os = "linux")]
 mod floods;
 #[cfg(target_os = "linux")]
+mod handshakes;
 mod held_handshakes;
 mod hostile;
 mod limits;
