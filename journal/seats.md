@@ -82,7 +82,18 @@ There the dead were found in three batches, after 8.7, 13.4 and 14.8 s, so the t
 - We expected 100 drops among 300 nodes to stand in for the full size. [Three stopped a section](../docs/scale.md#a-tenth-is-lost-at-once), where the drawn drops predict 0.6. A node each second is a fifth of that network each minute, so its sections
   are far smaller than those of 25,000. That may explain the drawn figure. A later run of 42 drops had two stops, which were traced second by second:
   - A section of 34 had 22 seats, and one dead elder. The drop took five more, which a draw counts as borne. Churn took two more within 7 s, before any was removed. So the draws miss those who die while the dead are being found.
-  - The other section merged twice within 19 s of the drop, and still listed a dead member at 35 s. It was deciding entries all the while, so it counts as stopped only by the run's definition. Why that member stayed was not traced.
+  - The other section merged twice within 19 s of the drop, and still listed a dead member at 35 s. It was deciding entries all the while, so it counts as stopped only by the run's definition. A later trace, with smaller sections, had dead adults stay for 43 s
+    through two merges and two splits. Each of those seats mostly new elders, and a new elder counts 7 to 11 probes of its own before it reports anyone. We left that, as nobody is removed on hearsay.
+- So the small run does not test the formula. Its first three drops, in sections of full size, drew no lost quorum in 6,000. But its joiners all go to one section, so by the fifth drop others had 19 seats, and about 1% of the draws lost one.
+  Ten nodes also die of churn while a drop's dead are being found. These are one section's chances, by formula:
+
+  | seats | the drop alone | and ten more deaths among 25,000 | among 300 |
+  |---|---|---|---|
+  | 43 | 0.001% | 0.001% | 0.02% |
+  | 19 | 0.17% | 0.17% | **0.76%** |
+
+  Two or three sections of 19 give the 2% of lost quorums that was seen.
+- We hoped that a profile would make 100 drops at full size cheap. It is flat: hashing has 9%, and no other function has 6%. So `--worst-of` plays each section's worst draw of many in one drop.
 
 ## What was run
 

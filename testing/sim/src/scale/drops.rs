@@ -31,6 +31,8 @@ pub fn play(run: &mut Run, drops: u64, draws: u32) {
                 draw(&mut run.world, &mut tally);
                 loss = Loss { dead: worst_tenths(&mut run.world, draws), ..Loss::default() };
                 loss.dead.iter().for_each(|node| run.kill(*node));
+                // `--within-f` spares some.
+                loss.dead.retain(|node| run.world.node(*node).is_none());
             }
             since @ ..STOPPED_AFTER => loss.look(&run.world, since),
             STOPPED_AFTER => {
