@@ -19,7 +19,7 @@ The simulator had hidden this, as connections are free there. `burst` in `testin
 The second row differs only because another change gave the seed a different history.
 
 Among 3,500 nodes in 329 sections of four elders, the slowest 1% of 20 such bursts took **2.7 s before and 0.84 s after**, and the median 1.47 and 0.65 s. Proofs are short there.
-With the default sizes and 1,600 nodes, in 16 sections, it is 1.06 s after. The commands are `sim scale --minutes 0 --reads 20 --drops 1`, with `--nodes 3500 --elders 4 --split-at 7 --merge-at 7 --within-f` or `--nodes 1600`.
+With the default sizes it is 1.06 s among 1,600 nodes, and 0.94 s among 6,400. Sleeping clients were not timed. The commands are `sim scale --minutes 0 --reads 20 --drops 1`, with `--nodes 3500 --elders 4 --split-at 7 --merge-at 7 --within-f` or `--nodes 6400`.
 
 ## Options
 
