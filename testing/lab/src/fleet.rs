@@ -127,7 +127,9 @@ impl Fleet {
             copy(&self.kit.dir.join("founder"), &node.dir())?;
             sectionstore_store::Store::vouch(&node.dir())?;
             // The steward made that folder durable, and a power cut must not undo our copy of it.
-            rustix::fs::sync();
+            // A sync of the whole machine can take longer than a plan's first phase.
+            output(Command::new("find").arg(node.dir()).args(["-exec", "sync", "{}", "+"]))?;
+            output(Command::new("sync").args([&node.disk, &self.site.data]))?;
         }
         self.nodes.insert(index, node);
         self.start(index)

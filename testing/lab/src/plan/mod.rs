@@ -194,8 +194,7 @@ impl Share<'_> {
         writes: Option<JoinHandle<Result<()>>>,
     ) -> JoinHandle<Result<()>> {
         let (recorder, is_last) = (self.recorder.clone(), phase.kind == Kind::Finish);
-        // Late, for the entries that the last writes name.
-        let at = if is_last { span.end - phase.millis / 4 } else { span.start };
+        let at = if is_last { last_fetch(span) } else { span.start };
         tokio::spawn(async move {
             tokio::time::sleep(until(at)).await;
             if let Some(writes) = writes {
@@ -226,6 +225,11 @@ impl Share<'_> {
             self.recorder.add(Event::Phase(phase.to_string(), span));
         }
     }
+}
+
+/// When the history is fetched in a `finish`. It is late, for the entries that the last writes name.
+fn last_fetch(finish: Span) -> Millis {
+    finish.end - (finish.end - finish.start) / 4
 }
 
 fn until(time: Millis) -> Duration {

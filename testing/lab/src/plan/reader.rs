@@ -22,9 +22,9 @@ use tokio::time::sleep;
 
 use super::script::Kind;
 use super::usage::{self, Look, Meter};
-use super::{Plan, Share, until};
+use super::{Plan, Share, last_fetch, until};
 use crate::gateway::GatewayProcess;
-use crate::load::recorded::{CLIENTS, RecordedLoad};
+use crate::load::recorded::{CLIENTS, RecordedLoad, TRIES};
 use crate::observer::Observer;
 use crate::process::number_after;
 use crate::recorder::Recorder;
@@ -57,7 +57,11 @@ pub fn play(share: &Share) -> Result<()> {
     Handle::current().block_on(async {
         let (kit, mut phases) = (&share.kit, share.phases().zip(0..));
         sleep(until(phases.next().map_or(0, |((_, first), _)| first.end))).await;
-        share.scan_network().await?;
+        // Another machine starts the founder, and may be late.
+        let mut tries = 1..TRIES;
+        while let Err(error) = share.scan_network().await {
+            tries.next().ok_or(error)?;
+        }
         let connect = || Client::connect(&kit.ticket, None);
         let clients = try_join_all((0..CLIENTS).map(|_| connect())).await?;
         let observer = Observer::new(connect().await?, kit.ticket.clone(), share.recorder.clone());
@@ -97,7 +101,7 @@ pub fn play(share: &Share) -> Result<()> {
                 Kind::Survey => share.scan_network().await?,
                 Kind::Cold => reader.rush(span).await?,
                 Kind::Rush if share.number < phase.number => reader.rush(span).await?,
-                Kind::Finish => reader.finish().await?,
+                Kind::Finish => reader.finish(&observer, span).await?,
                 _ if wants_load => reader.arrivals(span).await,
                 _ => {}
             }
@@ -178,8 +182,21 @@ impl Reader<'_> {
         Ok(())
     }
 
-    async fn finish(&self) -> Result<()> {
+    async fn finish(&self, observer: &Observer, span: Span) -> Result<()> {
         self.load.drain().await;
+        // A write that has ended since the history was fetched may name a later entry.
+        let late = |event: &Event| match event {
+            Event::Write(Written {
+                seed,
+                span: took,
+                outcome: Ok(Acknowledgment::Proof(_)),
+                ..
+            }) => (took.end >= last_fetch(span)).then(|| content::address(*seed)),
+            _ => None,
+        };
+        for chunk in self.share.recorder.look(|all| Vec::from_iter(all.iter().filter_map(late))) {
+            observer.collect(chunk..=chunk).await;
+        }
         self.load.sweep(true).await;
         Ok(self.under_way.acquire_many(UNDER_WAY as u32).await.map(drop)?)
     }
