@@ -40,6 +40,10 @@ pub struct Args {
     /// The size of the cache on disk, in MiB; 0 turns it off
     #[arg(long, value_name = "C", default_value_t = Config::default().disk_cache_mib)]
     disk_cache_mib: usize,
+    /// The folder of the indexes for searching. A new gateway can begin with a copy of another's
+    /// [default: gateway-index, beside the saved map]
+    #[arg(long, value_name = "DIR")]
+    index_dir: Option<PathBuf>,
     /// The memory for chunks on their way to and from clients, in MiB
     #[arg(long, value_name = "B", default_value_t = Config::default().buffer_mib)]
     buffer_mib: usize,
@@ -84,10 +88,11 @@ impl Args {
         };
         let open = |file| self.open_deny_list(file, link);
         let deny = self.deny_list.as_deref().map(open).transpose()?.unwrap_or_default();
-        let usual_cache_dir = || Some(self.access.map_dir()?.join("gateway-cache"));
+        let usual = |name| Some(self.access.map_dir()?.join(name));
         let config = Config {
             cache_mib: self.cache_mib,
-            cache_dir: self.cache_dir.clone().or_else(usual_cache_dir),
+            cache_dir: self.cache_dir.clone().or_else(|| usual("gateway-cache")),
+            index_dir: self.index_dir.clone().or_else(|| usual("gateway-index")),
             disk_cache_mib: self.disk_cache_mib,
             buffer_mib: self.buffer_mib,
             uploads: self.uploads()?,

@@ -57,9 +57,41 @@ impl Reader {
         most: u64,
         found: &(dyn Fn(Difference) + Sync),
     ) -> Result<(), Error> {
-        let top = compare(String::new(), [Some(old.clone()), Some(new.clone())], 0, found);
+        self.diff_or([old, new], most, found, |_| false).await
+    }
+
+    /// The same, but two folders that cannot be compared because a page is taken down are one difference.
+    /// It comes after any that were found within them.
+    pub async fn diff_past_takedowns(
+        &self,
+        old: &Link,
+        new: &Link,
+        most: u64,
+        found: &(dyn Fn(Difference) + Sync),
+    ) -> Result<(), Error> {
+        self.diff_or([old, new], most, found, |cause| matches!(cause, Error::TakenDown(_))).await
+    }
+
+    async fn diff_or(
+        &self,
+        links: [&Link; 2],
+        most: u64,
+        found: &(dyn Fn(Difference) + Sync),
+        is_one_difference: fn(&Error) -> bool,
+    ) -> Result<(), Error> {
+        let top = compare(String::new(), links.map(|link| Some(link.clone())), 0, found);
         let allowance = &Allowance { most, spent: AtomicU64::new(0) };
-        walk(Vec::from_iter(top), |job| self.diff_folders(job, allowance, found)).await
+        let work = |job: DiffJob| async move {
+            match self.diff_folders(job.clone(), allowance, found).await {
+                Err(cause) if is_one_difference(&cause) => {
+                    let [old, new] = job.1.map(|folder| Some(Link::Folder(folder)));
+                    found(Difference { path: job.0, old, new });
+                    Ok(Vec::new())
+                }
+                jobs => jobs,
+            }
+        };
+        walk(Vec::from_iter(top), work).await
     }
 
     async fn diff_folders(

@@ -20,6 +20,8 @@ pub struct Config {
     pub cache_dir: Option<PathBuf>,
     /// Its size. A quarter is for manifests.
     pub disk_cache_mib: usize,
+    /// Where the indexes for searching are kept. Without it, they are made again after each start.
+    pub index_dir: Option<PathBuf>,
     /// The most that responses under way may hold. Uploads may hold a quarter as much again.
     pub buffer_mib: usize,
     /// Without this, the gateway only reads.
@@ -44,6 +46,7 @@ impl Default for Config {
             cache_dir: None,
             // A quarter of this holds the folders of 30 million files.
             disk_cache_mib: 16 * 1024,
+            index_dir: None,
             buffer_mib: 1024,
             uploads: None,
             s3: None,

@@ -1,6 +1,6 @@
 //! HTTP for the readers of a Sectionstore network. `docs/http.md` describes the routes.
 //!
-//! The gateway keeps only a cache and its latest uploads' links, and is trusted by no node. It sends only bytes that it has verified,
+//! The gateway keeps only a cache, an index and its latest uploads' links, and is trusted by no node. It sends only bytes that it has verified,
 //! and acknowledges an upload only once every chunk is saved.
 //!
 //! Its memory is the cache, the buffers of [`Config::buffer_mib`] and a little for each
@@ -32,11 +32,13 @@ mod reach;
 mod read_ahead;
 mod routes;
 mod s3;
+mod search;
 mod shared;
 mod socket;
 #[cfg(test)]
 mod tests;
 mod token;
+mod troubles;
 mod upload;
 mod waits;
 
@@ -92,6 +94,7 @@ pub async fn serve(
         never = shared.deny.keep_current(client.reader(), &shared.names, &shared.metrics) => Ok(never),
         never = reach::keep_checking(&client, &shared.deny, &shared.is_ready, &greeted) => Ok(never),
         never = shared.tend_cache() => Ok(never),
+        never = shared.search.keep_current(shared.read_ahead.is_some()) => Ok(never),
         never = notes::keep_sending(&client, config.uploads.as_ref()) => Ok(never),
         closed = keep_map_warm(&client, &shared, &greeted) => closed,
         closed = reach::keep_saving_speeds(&client) => closed,

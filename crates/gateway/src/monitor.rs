@@ -29,6 +29,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, warn};
 
 use crate::health::{MemberAnswers, NetworkHealth, SectionCondition};
+use crate::troubles::Troubles;
 
 const TICK: Duration = Duration::from_secs(1);
 const ELDERS_EVERY: Duration = Duration::from_secs(15);
@@ -82,6 +83,7 @@ struct Snapshot {
     counted: BTreeMap<Prefix, (Instant, Generation)>,
     /// Where members have gone, and when that was seen. It stays until a count that began [`SETTLES_WITHIN`] later.
     losses: BTreeMap<Prefix, Instant>,
+    troubles: Troubles,
     watched_until: Instant,
     scraped_until: Instant,
     draw_at: Instant,
@@ -102,6 +104,7 @@ impl Monitor {
             answers: HashMap::new(),
             counted: BTreeMap::new(),
             losses: BTreeMap::new(),
+            troubles: Troubles::default(),
             watched_until: Instant::now(),
             scraped_until: Instant::now(),
             draw_at: Instant::now(),
@@ -126,6 +129,10 @@ impl Monitor {
     /// What the client has sent and received, as of a second ago.
     pub fn traffic(&self) -> Traffic {
         self.known().traffic
+    }
+
+    pub fn troubles(&self) -> Troubles {
+        self.known().troubles.clone()
     }
 
     /// Whether someone has a page open.
@@ -187,6 +194,7 @@ impl Monitor {
         let mut known = self.known();
         known.answers.retain(|key, _| health.members.contains(key));
         known.counted.retain(|prefix, _| health.sections.contains_key(prefix));
+        known.troubles.note(&health);
         let asked = known.counted.values().map(|(at, _)| *at).min();
         known.health = Arc::new(NetworkHealth { outdated: known.outdated, asked, ..health });
     }
@@ -278,10 +286,11 @@ impl Snapshot {
     /// Notes the sections that have lost a member since the last picture.
     fn note_losses(&mut self, map: &Map) {
         for before in self.health.map.anchors().values().filter_map(Anchor::section) {
-            let has_gone = |address| {
+            let has_gone = |address: &&_| {
                 map.section(address).is_some_and(|now| !now.members.contains_key(address))
             };
-            if before.members.keys().any(has_gone) {
+            if let gone @ 1.. = before.members.keys().filter(has_gone).count() {
+                self.troubles.note_gone(before.prefix(), gone);
                 self.losses.insert(before.prefix(), Instant::now());
             }
         }

@@ -15,3 +15,8 @@ impl Location {
         Reference::new(Root::Link(self.root.clone()), &self.path).url()
     }
 }
+
+/// The `path` within `folder`, either of which may be empty.
+pub(crate) fn join(folder: &str, path: &str) -> String {
+    [folder, if folder.is_empty() || path.is_empty() { "" } else { "/" }, path].concat()
+}

@@ -4,10 +4,11 @@ use axum::body::to_bytes;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use maud::html;
-use sectionstore_client::{BadReference, Error};
+use sectionstore_client::{BadReference, Error, Reference};
 use sectionstore_protocol::client::WriteError;
 
 use crate::html;
+use crate::proxy::url;
 
 /// More than the line of any refusal that is worth showing.
 const LINE_BYTES: usize = 4096;
@@ -61,6 +62,12 @@ pub(crate) enum Problem {
     Unwalked,
     #[error("unavailable: this gateway's operator must mend its deny list; try again later")]
     UnclearDenyList,
+    #[error("{0}")]
+    Limit(String),
+    #[error("this folder has no images: each folder of images has a manifest of its own")]
+    NoImages,
+    #[error("unavailable: this gateway's index has failed, and its log says why")]
+    Index,
 }
 
 impl Problem {
@@ -68,6 +75,7 @@ impl Problem {
         match self {
             Self::Link(_)
             | Self::Prefix
+            | Self::Limit(_)
             | Self::Part(_)
             | Self::Checksum(_)
             | Self::Client(Error::Flawed(..) | Error::Input(_)) => StatusCode::BAD_REQUEST,
@@ -77,7 +85,8 @@ impl Problem {
                 | Error::NoSuchVersion { .. }
                 | Error::SkippedVersion { .. }
                 | Error::Foreign,
-            ) => StatusCode::NOT_FOUND,
+            )
+            | Self::NoImages => StatusCode::NOT_FOUND,
             Self::Range(_) => StatusCode::RANGE_NOT_SATISFIABLE,
             Self::Denied | Self::Client(Error::TakenDown(_)) => {
                 StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS
@@ -93,6 +102,7 @@ impl Problem {
             Self::Client(_)
             | Self::Busy
             | Self::Late
+            | Self::Index
             | Self::CutOff
             | Self::Unwalked
             | Self::UnclearDenyList => StatusCode::SERVICE_UNAVAILABLE,
@@ -115,6 +125,10 @@ impl IntoResponse for Problem {
         (status, uncached, detail, retry, format!("{self}\n")).into_response()
     }
 }
+
+/// In the extensions of a 404: the nearest folder above that exists.
+#[derive(Clone)]
+pub(crate) struct Nearest(pub Reference);
 
 /// Makes a page of a refusal, whether ours or the router's, with the same status and headers.
 pub(crate) async fn as_page(refusal: Response, request: &HeaderMap, title: &str) -> Response {
@@ -144,7 +158,13 @@ pub(crate) async fn as_page(refusal: Response, request: &HeaderMap, title: &str)
         div .introduction { p { (advice) } }
         div .buttons {
             @if parts.status.is_server_error() { a .button href="" { "Try again" } }
-            a .button href="/" { "Go to the front page" }
+            @if let Some(Nearest(folder)) = parts.extensions.get() {
+                @let name = folder.path.rsplit('/').next().filter(|name| !name.is_empty());
+                a .button href={ (url(&folder.url())) "/" } {
+                    @if let Some(name) = name { "Go to “" bdi { (name) } "”" } @else { "Go to the top folder" }
+                }
+            }
+            a .button href=(url("/")) { "Go to the front page" }
         }
         p { small { "Error " (parts.status.as_u16()) ": " (String::from_utf8_lossy(&line)) } }
     };

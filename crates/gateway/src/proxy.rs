@@ -1,4 +1,4 @@
-//! Whose request it is, when it comes through a reverse proxy.
+//! Whose request it is when it comes through a reverse proxy, and in which folder the proxy serves us.
 //!
 //! Each proxy appends the address that it heard from to `X-Forwarded-For`. A reader can write
 //! anything before that, so the list is read from its end, and only while it names trusted proxies.
@@ -40,6 +40,27 @@ pub fn reader(proxies: &[TrustedProxy], peer: IpAddr, headers: &HeaderMap) -> Ip
         reader = hop;
     }
     reader
+}
+
+tokio::task_local! {
+    /// The [`folder`] of the request that is being answered.
+    pub(crate) static FOLDER: String;
+}
+
+/// What a proxy puts before our paths. Any reader may send this header, so it cannot lead to another site.
+pub(crate) fn folder(headers: &HeaderMap) -> String {
+    let Some(prefix) = headers.get("x-forwarded-prefix") else { return String::new() };
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-._~%".contains(c);
+    let names = prefix.to_str().unwrap_or_default().split('/');
+    names
+        .filter(|name| !name.is_empty() && name.chars().all(is_plain))
+        .flat_map(|name| ["/", name])
+        .collect()
+}
+
+/// Where the reader who is being answered finds `path`, which starts with a slash.
+pub(crate) fn url(path: &str) -> String {
+    FOLDER.try_get().unwrap_or_default() + path
 }
 
 /// Some proxies add the port.

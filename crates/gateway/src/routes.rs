@@ -14,7 +14,7 @@ use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
 use crate::shared::Shared;
 use crate::upload::{self, Uploader};
-use crate::{content, html, metrics, pages, problem, reach};
+use crate::{content, html, metrics, pages, problem, proxy, reach};
 
 const NO_ROUTE: (StatusCode, &str) =
     (StatusCode::NOT_FOUND, "not found: records are at /a/LINK and /c/NAME\n");
@@ -58,9 +58,10 @@ async fn finish(State(shared): State<Arc<Shared>>, request: Request, next: Next)
     let Shared { metrics, title, .. } = &*shared;
     let (route, start) = (request.extensions().get::<MatchedPath>().cloned(), Instant::now());
     let browser = html::is_wanted(request.headers()).then(|| request.headers().clone());
-    let mut response = next.run(request).await;
+    let folder = proxy::folder(request.headers());
+    let mut response = proxy::FOLDER.scope(folder.clone(), next.run(request)).await;
     if let Some(headers) = browser.filter(|_| response.status() >= StatusCode::BAD_REQUEST) {
-        response = problem::as_page(response, &headers, title).await;
+        response = proxy::FOLDER.scope(folder, problem::as_page(response, &headers, title)).await;
     }
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
     metrics.observe_response(route, response.status(), start.elapsed());

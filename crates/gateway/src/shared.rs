@@ -15,6 +15,7 @@ use crate::metrics::Metrics;
 use crate::monitor::Monitor;
 use crate::names::Names;
 use crate::read_ahead::ReadAhead;
+use crate::search::Search;
 
 #[derive(Clone)]
 pub(crate) struct Shared {
@@ -24,6 +25,7 @@ pub(crate) struct Shared {
     pub sorted_folders: Arc<SortedFolders>,
     pub deny: Arc<DenyList>,
     pub names: Arc<Names>,
+    pub search: Arc<Search>,
     pub budget: Arc<Budget>,
     pub monitor: Arc<Monitor>,
     pub metrics: Arc<Metrics>,
@@ -37,13 +39,15 @@ impl Shared {
     pub fn new(source: Arc<dyn ChunkSource>, client: Client, config: &Config) -> Self {
         let (budget, metrics) =
             (Arc::new(Budget::new(config.buffer_mib)), Arc::new(Metrics::new()));
-        let cache = Arc::new(Cache::new(source, config, budget.clone(), metrics.clone()));
+        let cache = Arc::new(Cache::new(source.clone(), config, budget.clone(), metrics.clone()));
         let (deny, collection) = (config.deny.clone(), config.collection.clone());
         let reader = Reader::new(cache.clone());
         let names = Arc::new(Names::new(client.clone(), reader, deny.clone(), collection));
         let read_ahead = (config.cache_mib > 0).then(|| {
             ReadAhead::new(cache.clone(), deny.clone(), budget.clone(), names.watch()).into()
         });
+        let (network, uncached) = (client.network().id(), Reader::new(source));
+        let search = Search::new(uncached, network, names.clone(), budget.clone(), config).into();
         let monitor = Arc::new(Monitor::new(client));
         let sorted_bytes = (config.cache_mib as u64).saturating_mul(1 << 20) / 4;
         Self {
@@ -53,6 +57,7 @@ impl Shared {
             sorted_folders: Arc::new(SortedFolders::new(sorted_bytes)),
             deny,
             names,
+            search,
             budget,
             monitor,
             metrics,

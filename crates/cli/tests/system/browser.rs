@@ -90,6 +90,13 @@ impl Browser {
         self.open(self.eval(&find)?.as_str().unwrap())
     }
 
+    /// Clicks with the mouse on the first element that `selector` finds.
+    pub fn click(&self, selector: &str) -> Result<()> {
+        let found = self.post("/element", json!({ "using": "css selector", "value": selector }))?;
+        let id = found.as_object().and_then(|it| it.values().next()?.as_str()).unwrap();
+        self.post(&format!("/element/{id}/click"), json!({})).map(drop)
+    }
+
     /// Presses these keys, one after the other.
     pub fn press(&self, keys: &str) -> Result<()> {
         let press = |key| ["keyDown", "keyUp"].map(|what| json!({ "type": what, "value": key }));
@@ -145,6 +152,7 @@ fn a_new_user_kills_a_node_and_watches_the_network_heal_and_split() -> Result<()
     desk.until(&format!("{} == 11", count("circle")))?;
     network.add(25)?;
     desk.until(&format!("{} > 1 && {} == 36", count("rect"), count("circle")))?;
+    desk.until("lately.innerText.includes(' gone, ')")?;
     desk.look("network")?;
 
     phone.open(&format!("{url}/network"))?;

@@ -9,6 +9,7 @@ mod browser;
 #[path = "../network/crafted.rs"]
 mod crafted;
 mod desk;
+mod finding;
 mod guide;
 mod internet;
 mod joining;

@@ -14,12 +14,12 @@ use crate::guide::Guide;
 use crate::shell::{Shell, free_port};
 
 const LEFT: &str = "\u{E012}";
-const RIGHT: &str = "\u{E014}";
-const ENTER: &str = "\u{E007}";
-const IMAGE: &str = "document.images[0]";
+pub const RIGHT: &str = "\u{E014}";
+pub const ENTER: &str = "\u{E007}";
+pub const IMAGE: &str = "document.images[0]";
 
 /// Looks at the page, and has axe-core judge it.
-fn judge(browser: &Browser, shell: &Shell, name: &str) -> Result<()> {
+pub fn judge(browser: &Browser, shell: &Shell, name: &str) -> Result<()> {
     browser
         .until("[...document.images].every(image => image.complete && image.naturalWidth > 0)")?;
     browser.look(name)?;
@@ -31,7 +31,7 @@ fn judge(browser: &Browser, shell: &Shell, name: &str) -> Result<()> {
     Ok(())
 }
 
-fn is_at(browser: &Browser, heading: &str) -> Result<()> {
+pub fn is_at(browser: &Browser, heading: &str) -> Result<()> {
     let is_loaded = "document.readyState == 'complete'";
     browser.until(&format!("{is_loaded} && document.querySelector('h1').innerText == {heading:?}"))
 }

@@ -17,6 +17,7 @@ use crate::budget::{Budget, Loan};
 use crate::deny::{Admitted, ListedRow};
 use crate::gzip::Gzip;
 use crate::html::{size, top};
+use crate::proxy::url;
 
 /// What a page of entries and the index above it take, once they are decoded.
 const HELD_BYTES: u64 = 1 << 20;
@@ -54,6 +55,8 @@ pub(crate) struct Listing {
     budget: Arc<Budget>,
     /// What links start with.
     base: String,
+    /// The URL of the page of copies.
+    copies: String,
     /// What comes before the rows, until it has been sent.
     top: String,
     /// Empty before the first row, and none after the last.
@@ -84,7 +87,20 @@ impl Listing {
             ListingFormat::Json => "{\"entries\":[".to_owned(),
         };
         let (admitted, after, waited) = (Arc::new(admitted), Some(String::new()), Duration::ZERO);
-        Self { admitted, folder, format, gzip, budget, base, top, after, rest: None, waited }
+        let copies = url("/copies");
+        Self {
+            admitted,
+            folder,
+            format,
+            gzip,
+            budget,
+            base,
+            copies,
+            top,
+            after,
+            rest: None,
+            waited,
+        }
     }
 
     fn piece(&mut self, text: &str, is_last: bool) -> Bytes {
@@ -97,7 +113,9 @@ impl Listing {
     fn row(&self, entry: &ListedRow, is_first: bool) -> String {
         let comma = if is_first { "" } else { "," };
         match (self.format, entry) {
-            (ListingFormat::Html, ListedRow::Served(entry)) => html_row(entry, &self.base),
+            (ListingFormat::Html, ListedRow::Served(entry)) => {
+                html_row(entry, &self.base, &self.copies)
+            }
             (ListingFormat::Html, ListedRow::Denied(name)) => html_denied_row(name),
             (ListingFormat::Json, ListedRow::Served(entry)) => {
                 format!("{comma}{}", json_row(entry))
@@ -157,20 +175,20 @@ fn html_top(path: &str, base: &str, numbered: Option<&Reference>) -> String {
         @if let Some(numbered) = numbered {
             p {
                 "A correction can change these files at any time. Download them from "
-                a href={ (numbered.url()) "/" } { (numbered.root) } ", which never changes."
+                a href={ (url(&numbered.url())) "/" } { (numbered.root) } ", which never changes."
             }
         }
     };
     start.into_string() + "<table><tr><th>Name</th><th class=n>Size</th><th></th></tr>\n"
 }
 
-fn html_row(FolderEntry { name, link }: &FolderEntry, base: &str) -> String {
+fn html_row(FolderEntry { name, link }: &FolderEntry, base: &str, copies: &str) -> String {
     let slash = if matches!(link, Link::Folder(_)) { "/" } else { "" };
     let href = format!("{base}{}{slash}", escape(name));
     let row = html! {
         tr {
             td .name { a href=(href) { (name) (slash) } } td .n { (size(link.bytes())) }
-            td .n { small { a href={ "/copies?link=" (link) } rel="nofollow" { "copies" } } }
+            td .n { small { a href={ (copies) "?link=" (link) } rel="nofollow" { "copies" } } }
         }
     };
     row.into_string() + "\n"

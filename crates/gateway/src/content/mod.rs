@@ -5,8 +5,10 @@
 
 mod body;
 mod browse;
+mod dimensions;
 mod download;
 mod fairness;
+mod inside;
 mod listing;
 pub(crate) mod media;
 mod mirrors;
@@ -14,18 +16,19 @@ mod misses;
 mod plain;
 mod popularity;
 mod range;
+mod zip;
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Extension, Router};
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Reference, Root};
@@ -36,6 +39,7 @@ use tracing::warn;
 use self::body::{Paced, Pieces};
 use self::browse::PageQuery;
 pub(crate) use self::browse::SortedFolders;
+use self::dimensions::Sizes;
 use self::download::{Download, WINDOW_BYTES};
 use self::fairness::Fairness;
 pub(crate) use self::fairness::LEAST_GREEDY;
@@ -50,7 +54,8 @@ use crate::html;
 use crate::metrics::Metrics;
 use crate::names::Start;
 use crate::place::Location;
-use crate::problem::Problem;
+use crate::problem::{Nearest, Problem};
+use crate::proxy::url;
 use crate::read_ahead::FileRead;
 use crate::shared::Shared;
 
@@ -73,6 +78,7 @@ struct Content {
     reader: Reader,
     fairness: Fairness,
     labels: Labels,
+    sizes: Sizes,
     misses: Arc<Misses>,
     popularity: Popularity,
 }
@@ -93,6 +99,7 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
         reader,
         fairness: Fairness::default(),
         labels: Labels::new(),
+        sizes: Sizes::new(),
         misses: Arc::new(Misses::new()),
         popularity: Popularity::new(),
     }))
@@ -148,7 +155,17 @@ impl Content {
         };
         let newest = version.as_ref().filter(|_| matches!(asked.root, Root::Name(_, None)));
         let lease = if place.path.is_empty() { None } else { Some(budget.lease(0).await?) };
-        let admitted = deny.admit(&place, &self.reader).await?;
+        let admitted = match deny.admit(&place, &self.reader).await {
+            Err(missing @ Problem::Client(Error::NoSuchPath(_)))
+                if html::is_wanted(&request.headers) =>
+            {
+                let path = Box::pin(self.nearest_folder(&place)).await;
+                return Ok(
+                    (Extension(Nearest(Reference { path, ..asked })), missing).into_response()
+                );
+            }
+            admitted => admitted?,
+        };
         drop(lease);
         let link = admitted.link.clone();
         if let Some(query) = PageQuery::of(request, &link) {
@@ -197,8 +214,21 @@ impl Content {
             (None, Link::Folder(_)) => IMMUTABLE_LISTING,
         };
         let caching = [(header::ETAG, &*etag), (header::CACHE_CONTROL, lifetime)];
-        let numbered = numbered.map(|it| [(header::CONTENT_LOCATION, it.url())]);
+        let numbered = numbered.map(|it| [(header::CONTENT_LOCATION, url(&it.url()))]);
         Ok((caching, numbered, format.map(|_| gzip::VARY), response).into_response())
+    }
+
+    /// The longest start of the path that leads to a folder which is served.
+    async fn nearest_folder(&self, Location { root, path }: &Location) -> String {
+        let mut nearest = "";
+        for above in path.match_indices('/').map(|(at, _)| &path[..at]) {
+            let place = Location { root: root.clone(), path: above.to_owned() };
+            match self.shared.deny.admit(&place, &self.reader).await {
+                Ok(Admitted { link: Link::Folder(_), .. }) => nearest = above,
+                _ => break,
+            }
+        }
+        nearest.to_owned()
     }
 
     async fn file(
@@ -246,8 +276,7 @@ impl Content {
             [(header::ACCEPT_RANGES, "bytes")],
             part.map(content_range).map(|range| [(header::CONTENT_RANGE, range)]),
             mime.clone().map(|mime| [(header::CONTENT_TYPE, mime)]),
-            media::needs_sandbox(mime.as_deref())
-                .then_some([(header::CONTENT_SECURITY_POLICY, "sandbox")]),
+            media::sandbox(mime.as_deref()).map(|it| [(header::CONTENT_SECURITY_POLICY, it)]),
             mirrors::name_for_wget(path, &request.headers),
             mirrors::date_for_rclone(file, &request.headers),
         );
@@ -346,7 +375,7 @@ fn redirect(to: &Reference, request: &Parts, why: &str) -> Response {
     let slash = if request.uri.path().ends_with('/') { "/" } else { "" };
     let query = request.uri.query().map(|query| format!("?{query}")).unwrap_or_default();
     let headers = [
-        (header::LOCATION, format!("{}{slash}{query}", to.url())),
+        (header::LOCATION, format!("{}{slash}{query}", url(&to.url()))),
         (header::CACHE_CONTROL, "no-store".to_owned()),
     ];
     (StatusCode::TEMPORARY_REDIRECT, headers, format!("{why}\n")).into_response()

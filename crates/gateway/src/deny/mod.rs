@@ -262,14 +262,16 @@ impl DenyList {
     /// way to the disk.
     pub(crate) async fn keep_purging(&self, purge: impl Fn(Address)) -> Infallible {
         loop {
-            self.denied().chunks.iter().copied().for_each(&purge);
-            let takedowns = self.takedowns();
-            takedowns
-                .all(Takedown::Withdrawn)
-                .chain(takedowns.all(Takedown::Purged))
-                .for_each(&purge);
+            self.covered().into_iter().for_each(&purge);
             timeout(PURGE_EVERY, self.covered_anew.notified()).await.ok();
         }
+    }
+
+    /// The chunks that the lines cover, and those that the steward has taken down.
+    pub(crate) fn covered(&self) -> Vec<Address> {
+        let (takedowns, mut chunks) = (self.takedowns(), self.denied().chunks.clone());
+        chunks.extend(takedowns.all(Takedown::Withdrawn).chain(takedowns.all(Takedown::Purged)));
+        chunks
     }
 
     pub(crate) fn takedowns(&self) -> Takedowns {

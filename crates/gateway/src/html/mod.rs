@@ -15,6 +15,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use sha2::{Digest, Sha256};
 
 use crate::gzip::{self, Gzip};
+use crate::proxy::url;
 
 const STYLE: &str = include_str!("style.css");
 const SCRIPT: &str = include_str!("live.js");
@@ -26,7 +27,7 @@ pub(crate) static POLICY: LazyLock<String> = LazyLock::new(|| {
     format!(
         "default-src 'none'; style-src 'unsafe-inline'; img-src 'self' data:; media-src 'self'; \
          frame-src 'self'; connect-src 'self'; form-action 'self'; base-uri 'none'; \
-         frame-ancestors 'none'; script-src 'sha256-{}' 'sha256-{}'",
+         frame-ancestors 'self'; script-src 'sha256-{}' 'sha256-{}'",
         BASE64.encode(&Sha256::digest(SCRIPT)),
         BASE64.encode(&Sha256::digest(READING_SCRIPT))
     )
@@ -67,7 +68,7 @@ pub(crate) fn reading(title: &str, subject: &str, main: Markup) -> Markup {
     let both = if subject == title { title.to_owned() } else { format!("{subject} · {title}") };
     html! {
         (head(&both, READING_STYLE))
-        header { a href="/" { (title) } a href="/network" { "The network" } }
+        header { a href=(url("/")) { (title) } a href=(url("/network")) { "The network" } }
         main { (main) }
         footer { "Volunteers keep these records on their own computers. Every byte is verified on its way to you." }
         script { (PreEscaped(READING_SCRIPT)) }

@@ -1,20 +1,27 @@
-const stage = document.getElementById("stage"), image = stage?.firstElementChild;
-let scale = 1;
-// The stylesheet fits the image to the stage, times this scale. What is in the middle stays there.
+const stage = document.getElementById("stage"), image = stage?.firstElementChild, copy = document.getElementById("copy");
+let scale = 1, middle = [.5, .5];
+const isLoaded = () => image.complete && image.clientWidth > 0;
+// The stylesheet fits the image to the stage. This makes it `scale` times as wide, around `middle`.
+function draw() {
+  stage.classList.remove("zoomed");
+  stage.style.height = image.style.width = "";
+  const fit = image.clientWidth;
+  scale = Math.min(scale, Math.max(8, 4 * image.naturalWidth / fit));
+  if (scale === 1) return;
+  stage.style.height = stage.offsetHeight + "px";
+  stage.classList.add("zoomed");
+  image.style.width = fit * scale + "px";
+  stage.scrollTo(middle[0] * stage.scrollWidth - stage.clientWidth / 2, middle[1] * stage.scrollHeight - stage.clientHeight / 2);
+  stage.focus({ preventScroll: true });
+}
+function findMiddle() {
+  if (isLoaded()) middle = [(stage.scrollLeft + stage.clientWidth / 2) / stage.scrollWidth, (stage.scrollTop + stage.clientHeight / 2) / stage.scrollHeight];
+}
 function zoom(key) {
-  const most = Math.max(8, 4 * scale * image.naturalWidth / image.clientWidth);
-  const next = key === "0" ? 1 : Math.min(most, Math.max(1, key === "-" ? scale / 1.5 : scale * 1.5));
-  const x = (stage.scrollLeft + stage.clientWidth / 2) / stage.scrollWidth;
-  const y = (stage.scrollTop + stage.clientHeight / 2) / stage.scrollHeight;
-  if (scale === 1) {
-    stage.style.height = stage.offsetHeight + "px";
-    image.dataset.fit = image.clientWidth;
-  }
-  scale = next < 1.01 ? 1 : next;
-  stage.classList.toggle("zoomed", scale > 1);
-  image.style.width = scale > 1 ? image.dataset.fit * scale + "px" : "";
-  if (scale === 1) stage.style.height = "";
-  stage.scrollTo(x * stage.scrollWidth - stage.clientWidth / 2, y * stage.scrollHeight - stage.clientHeight / 2);
+  findMiddle();
+  scale = key === "0" ? 1 : key === "-" ? scale / 1.5 : scale * 1.5;
+  if (scale < 1.01) scale = 1;
+  if (isLoaded()) draw();
 }
 if (stage) {
   document.getElementById("zoom").hidden = false;
@@ -23,14 +30,30 @@ if (stage) {
   stage.onpointermove = (event) => {
     if (event.pointerType === "mouse" && event.buttons === 1) stage.scrollBy(-event.movementX, -event.movementY);
   };
+  // A turn of the page takes the zoom along, where the browser lets a site store anything.
+  for (const turn of document.querySelectorAll("a[rel=prev], a[rel=next]")) turn.onclick = () => {
+    findMiddle();
+    sessionStorage.setItem("zoom", JSON.stringify([scale, middle]));
+  };
+  try {
+    [scale, middle] = JSON.parse(sessionStorage.getItem("zoom")) ?? [scale, middle];
+    sessionStorage.removeItem("zoom");
+  } catch {}
+  image.onload = draw;
+  if (isLoaded()) draw();
+}
+if (copy) {
+  copy.hidden = false;
+  // The newer way needs HTTPS.
+  copy.onclick = () => {
+    getSelection().selectAllChildren(document.getElementById("citation"));
+    if (document.execCommand("copy")) copy.value = "Copied";
+  };
 }
 addEventListener("keydown", (event) => {
-  if (event.altKey || event.ctrlKey || event.metaKey || event.target.closest("input, audio, video")) return;
-  if (stage && ["+", "=", "-", "0"].includes(event.key)) {
-    zoom(event.key);
-    stage.focus({ preventScroll: true });
-  }
-  // The arrows move an image that is zoomed.
+  if (event.altKey || event.ctrlKey || event.metaKey || event.target.closest("form, audio, video")) return;
+  if (stage && ["+", "=", "-", "0"].includes(event.key)) zoom(event.key);
+  // The arrows move an image that is zoomed, while it has the focus.
   const rel = { ArrowLeft: "prev", ArrowRight: "next" }[event.key];
-  if (rel && scale === 1 && !event.shiftKey) document.querySelector(`a[rel=${rel}]`)?.click();
+  if (rel && (scale === 1 || event.target !== stage) && !event.shiftKey) document.querySelector(`a[rel=${rel}]`)?.click();
 });

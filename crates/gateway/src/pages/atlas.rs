@@ -7,6 +7,7 @@ use sectionstore_protocol::{Address, Prefix};
 
 use super::{number, sign, sum, words};
 use crate::health::{NetworkHealth, SectionHealth};
+use crate::proxy::url;
 
 /// With more members than this, their dots would hide the sections on a phone.
 const MOST_DOTS: usize = 600;
@@ -72,7 +73,7 @@ fn tile(
     let ([x, y, width, height], [middle_x, middle_y]) = (area.0.map(percent), area.middle());
     let section = health.map.anchors()[&prefix].section().filter(|_| shows_members(health));
     html! {
-        a href={ "/section/" (prefix) } class=(condition.name()) {
+        a href={ (url("/section/")) (prefix) } class=(condition.name()) {
             title { "/" (prefix) ": " (words(*condition)) ", " (sum(tally.members(), number)) " members" }
             rect x=(x) y=(y) width=(width) height=(height) {}
             @if prefix.depth() <= DEEPEST_NAMED {

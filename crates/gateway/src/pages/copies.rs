@@ -19,6 +19,7 @@ use crate::health::{NetworkHealth, SectionCondition};
 use crate::html::{page, size};
 use crate::names::Start;
 use crate::problem::Problem;
+use crate::proxy::url;
 
 /// Each costs seven calls. `sectionstore audit` goes through all of them.
 const CHUNKS_SHOWN: usize = 16;
@@ -58,7 +59,7 @@ pub(super) async fn get(
     let body = html! {
         (home())
         h1 { "Where the copies are" }
-        p { a href=(asked.url()) { "Open the record" } " (" (size(bytes)) ")" }
+        p { a href={ (url(&asked.url())) "?view" } { "Open the record" } " (" (size(bytes)) ")" }
         table {
             thead { tr { th { "Chunk" } th { "Holders" } th { "Spares" } } }
             tbody #copies data-live { @for row in rows { (row) } }

@@ -3,6 +3,7 @@
 mod abroad;
 mod atlas;
 mod copies;
+mod lately;
 mod network;
 mod releases;
 mod section;
@@ -20,6 +21,7 @@ use sectionstore_protocol::{Address, Hash, Prefix};
 
 use crate::health::{MemberSums, NetworkHealth, SectionCondition, Sum};
 use crate::html::number;
+use crate::proxy::url;
 use crate::shared::Shared;
 
 /// Anyone may open the pages that ask nodes, so only this many do that at once, and then one for each further source.
@@ -87,11 +89,11 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
 }
 
 fn home() -> Markup {
-    html! { nav { a href="/network" { "← The network" } } }
+    html! { nav { a href=(url("/network")) { "← The network" } } }
 }
 
 fn section_link(prefix: Prefix) -> Markup {
-    html! { a href={ "/section/" (prefix) } { code { "/" (prefix) } } }
+    html! { a href={ (url("/section/")) (prefix) } { code { "/" (prefix) } } }
 }
 
 /// Enough of an address to tell it from the others.

@@ -11,6 +11,7 @@ use sectionstore_protocol::Prefix;
 use super::{Site, atlas, badge, basis, figure, number, section_link, silent, sum};
 use crate::health::{NetworkHealth, SectionCondition, SectionHealth, Sum};
 use crate::html::{page, size};
+use crate::proxy::url;
 use crate::waits::RecentWaits;
 
 /// The sections that are listed: the worst, and so all in a small network. The picture has the rest.
@@ -19,7 +20,7 @@ const ROWS: usize = 32;
 pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
     let health = site.shared.monitor.watch();
     let body = html! {
-        @if site.collection.is_some() { nav { a href="/" { "← " (site.shared.title) } } }
+        @if site.collection.is_some() { nav { a href=(url("/")) { "← " (site.shared.title) } } }
         h1 { "The network" }
         p { "Every byte that this gateway sends is verified against its link." }
         div #alarms data-live { (alarms(&health)) }
@@ -29,9 +30,10 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
             (room(&health)) (reads(&site.shared.metrics.recent_reads))
         }
         div #basis data-live { (basis(&health, &health.total)) }
+        div #lately data-live { (super::lately::list(&site.shared.monitor.troubles())) }
         div #atlas data-live { (atlas::draw(&health)) (legend(&health)) }
         h2 { label for="link" { "Find a record" } }
-        form action="/copies" {
+        form action=(url("/copies")) {
             input #link name="link" required placeholder="link1…" autocomplete="off";
             button { "Show its copies" }
         }
@@ -41,7 +43,7 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
         div #releases data-live { (super::releases::table(&health)) }
         p { small {
             "Sections and members are verified. The rest is each member's own word, up to some \
-             minutes old in a large network. When a holder goes, a spare has its chunks already. " a href="/metrics" { "Metrics" }
+             minutes old in a large network. When a holder goes, a spare has its chunks already. " a href=(url("/metrics")) { "Metrics" }
         } }
     };
     page("The network", body)

@@ -8,10 +8,12 @@ mod kept;
 mod names;
 mod pages;
 mod read_ahead;
+mod search;
 mod slow;
 mod stop;
 mod upload;
 mod via;
+mod volumes;
 
 use std::fs;
 use std::future::pending;

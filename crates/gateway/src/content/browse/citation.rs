@@ -10,6 +10,7 @@ use crate::content::text;
 use crate::names::Start;
 use crate::place::Location;
 use crate::problem::Problem;
+use crate::proxy;
 
 impl PageRequest<'_> {
     /// It names the version by number. As a re-founding can undo that, it has the version's link too.
@@ -24,12 +25,13 @@ impl PageRequest<'_> {
                 a href=(url) { (url) }
                 @if let Some(version) = self.version { " " small { "(" (version.link()) ")" } }
             }
+            input #copy type="button" value="Copy" hidden;
             p { small {
                 @if self.version.is_some() {
                     "This address stays with this version, and will say when there is a later one. "
                 }
                 "The long word is a fingerprint, by which anyone can verify the content. "
-                a href={ "/copies?link=" (self.admitted.link) } rel="nofollow" { "See who keeps the copies" } "."
+                a href={ (proxy::url("/copies?link=")) (self.admitted.link) } rel="nofollow" { "See who keeps the copies" } "."
             } }
         }
     }
@@ -58,8 +60,11 @@ impl PageRequest<'_> {
             _ => (String::new(), true),
         };
         let newest = Root::Name(version.name().clone(), None);
-        let url =
-            if is_there { self.page_url(newest) } else { Reference::new(newest, "").url() + "/" };
+        let url = if is_there {
+            self.page_url(newest)
+        } else {
+            proxy::url(&Reference::new(newest, "").url()) + "/"
+        };
         html! {
             p .note {
                 "This is version " (version.number()) ", and there is a later one, version " (later.number()) ". "
@@ -94,11 +99,12 @@ impl PageRequest<'_> {
 
     fn page_url(&self, root: Root) -> String {
         let is_file = matches!(self.admitted.link, Link::File(_));
-        Reference::new(root, &self.place.path).url() + if is_file { "?view" } else { "/" }
+        proxy::url(&Reference::new(root, &self.place.path).url())
+            + if is_file { "?view" } else { "/" }
     }
 
     /// The scheme and host by which the reader has come.
-    fn site(&self) -> String {
+    pub(super) fn site(&self) -> String {
         let headers = &self.request.headers;
         let scheme = text(headers, HeaderName::from_static("x-forwarded-proto"));
         let scheme = scheme.filter(|scheme| *scheme == "https").unwrap_or("http");

@@ -4,13 +4,14 @@ use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
-use sectionstore_client::{FolderEntry, FolderLink, Link, escape};
+use sectionstore_client::{FolderEntry, FolderLink, Link, Reference, escape};
 
-use super::{PageQuery, PageRequest, ROWS, TEXT_BYTES, href, optional, turn};
-use crate::content::media;
+use super::{PageQuery, PageRequest, ROWS, TEXT_BYTES, hits, href, optional, turn};
+use crate::content::{media, zip};
 use crate::html::{number, size};
 use crate::natural::{SortKey, fold};
 use crate::problem::Problem;
+use crate::proxy::url;
 
 /// A file with one of these names, in any case, is shown above the listing.
 const INTRODUCTIONS: [&str; 2] = ["about.txt", "readme.txt"];
@@ -122,13 +123,15 @@ pub(super) async fn page(
     };
 
     let here = visit.folder_url(usize::MAX);
+    let lasting = url(&Reference::new(visit.lasting_root(), &visit.place.path).url());
     let main = html! {
         h1 { bdi { (visit.name()) } }
         @if let Some(text) = introduction { (paragraphs(&media::decode(&text))) }
+        (hits::form(&here, ""))
         div .bar {
             p #count { (count(&window, &asked.q, &here)) }
             @if window.total > FEW || !words.is_empty() {
-                form role="search" action=(here) {
+                form role="search" aria-label="Names" action=(here) {
                     input type="search" name="q" value=(asked.q) placeholder="Part of a name"
                         aria-label="Filter this folder by name";
                     button { "Filter" }
@@ -142,6 +145,16 @@ pub(super) async fn page(
             }
         }
         (pager(&window, &asked.q, &here))
+        p .buttons {
+            @if (1..=zip::MOST_ENTRIES).contains(&visit.admitted.link.entries()) {
+                a .button href={ (lasting) "/?zip" } rel="nofollow" {
+                    "Download all as a ZIP " small { (size(visit.admitted.link.bytes())) }
+                }
+            }
+            @if window.rows.values().any(|entry| media::image_rank(&entry.name).is_some()) {
+                a href={ (lasting) "/?iiif" } rel="nofollow" { "IIIF manifest" }
+            }
+        }
         details { summary { "Cite this folder" } (visit.citation()) }
     };
     Ok(visit.frame("", None, main).await)

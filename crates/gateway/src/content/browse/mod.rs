@@ -1,21 +1,24 @@
-//! The pages for readers: a [`folder`]'s listing and a [`record`]'s page.
+//! The pages for readers: a [`folder`]'s listing and a [`record`]'s page. A folder also has [`hits`] and an [`iiif`] manifest.
 //!
-//! Both find their few entries in the [`sorted`] folder. Where there is no room to keep a folder, they
+//! Both pages find their few entries in the [`sorted`] folder. Where there is no room to keep a folder, they
 //! scan its manifests in any order, which takes the same memory for any size. `journal/pages.md` has the times.
 
 mod citation;
 mod folder;
+mod hits;
+mod iiif;
 mod record;
 mod sorted;
 
 use std::time::Duration;
 
 use axum::extract::Query;
+use axum::http::header;
 use axum::http::request::Parts;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures_util::TryStreamExt;
 use futures_util::stream::BoxStream;
-use maud::{Markup, html};
+use maud::{Markup, PreEscaped, html};
 use sectionstore_client::{
     CollectionVersion, Error, FileLink, FolderEntry, FolderLink, Link, Reader, Reference, Root,
     escape,
@@ -24,12 +27,14 @@ use serde::Deserialize;
 use tokio::time::timeout;
 
 pub(crate) use self::sorted::SortedFolders;
-use super::Content;
+use super::inside::Inside;
+use super::{Content, source};
 use crate::budget::Lease;
 use crate::deny::Admitted;
 use crate::html;
 use crate::place::Location;
 use crate::problem::Problem;
+use crate::proxy::url;
 
 /// The manifests that are fetched at once. Each is up to 32 KiB, and lists about 400 files.
 const SCAN_WIDTH: usize = 32;
@@ -51,6 +56,12 @@ pub(super) struct PageQuery {
     q: String,
     /// The first name to list, with a final slash if it is a folder's.
     from: String,
+    search: Option<String>,
+    /// Of the hits, counted from 1.
+    page: Option<String>,
+    json: Option<String>,
+    zip: Option<String>,
+    iiif: Option<String>,
 }
 
 impl PageQuery {
@@ -64,7 +75,8 @@ impl PageQuery {
             parts.any(|part| part.split(|c: char| !c.is_alphanumeric()).next() == Some("view"));
         let is_for_people = html::is_wanted(&request.headers)
             || request.uri.path() == "/"
-            || !(asked.q.is_empty() && asked.from.is_empty());
+            || !(asked.q.is_empty() && asked.from.is_empty())
+            || asked.search.as_ref().or(asked.zip.as_ref()).or(asked.iiif.as_ref()).is_some();
         (is_view || is_for_people && matches!(link, Link::Folder(_))).then_some(asked)
     }
 }
@@ -90,12 +102,21 @@ impl Content {
         asked: &PageQuery,
     ) -> Result<Response, Problem> {
         let visit = PageRequest { content: self, request, root, version, place, admitted };
-        let page = match &admitted.link {
-            Link::Folder(folder) => folder::page(&visit, *folder, asked).await?,
-            Link::File(file) => record::page(&visit, file).await?,
-        };
-        let lease = self.shared.budget.lease(page.0.len() as u64).await?;
-        Ok(html::send(page, &request.headers, lease))
+        match (&admitted.link, &asked.search) {
+            (Link::File(file), _) => visit.send(record::page(&visit, file).await?).await,
+            (Link::Folder(folder), Some(words)) => {
+                hits::answer(&visit, *folder, words, asked).await
+            }
+            (Link::Folder(folder), None) if asked.iiif.is_some() => {
+                iiif::answer(&visit, *folder).await
+            }
+            (Link::Folder(folder), None) if asked.zip.is_some() => {
+                self.zip((visit.inside(), admitted), (*folder, visit.name()), source(request)).await
+            }
+            (Link::Folder(folder), None) => {
+                visit.send(folder::page(&visit, *folder, asked).await?).await
+            }
+        }
     }
 }
 
@@ -121,6 +142,22 @@ impl Scan<'_> {
 }
 
 impl PageRequest<'_> {
+    async fn send(&self, page: Markup) -> Result<Response, Problem> {
+        let lease = self.content.shared.budget.lease(page.0.len() as u64).await?;
+        Ok(html::send(page, &self.request.headers, lease))
+    }
+
+    /// Like a page, it is packed, and changes with the takedowns.
+    async fn json(&self, mime: &str, value: &serde_json::Value) -> Result<Response, Problem> {
+        let sent = self.send(PreEscaped(value.to_string() + "\n")).await?;
+        Ok(([(header::CONTENT_TYPE, mime)], sent).into_response())
+    }
+
+    fn inside(&self) -> Inside {
+        let (deny, reader) = (self.content.shared.deny.clone(), self.content.reader.clone());
+        Inside { deny, reader, place: self.place.clone(), version: self.version.cloned() }
+    }
+
     async fn scan<'a>(&self, reader: &'a Reader, folder: FolderLink) -> Result<Scan<'a>, Problem> {
         let bytes = Link::Folder(folder).entries().saturating_mul(BYTES_PER_ENTRY);
         let _lease = self.content.shared.budget.lease(bytes.min(MOST_BYTES)).await?;
@@ -162,7 +199,7 @@ impl PageRequest<'_> {
 
     /// The URL of the folder that the first `depth` names lead to.
     fn folder_url(&self, depth: usize) -> String {
-        let top = Reference::new(self.root.clone(), "").url() + "/";
+        let top = url(&Reference::new(self.root.clone(), "").url()) + "/";
         self.names().take(depth).fold(top, |url, name| format!("{url}{}/", escape(name)))
     }
 

@@ -9,22 +9,13 @@ use maud::{Markup, html};
 use sectionstore_client::{FileLink, FolderEntry, Link, Reference, escape};
 
 use super::{PageRequest, ROWS, TEXT_BYTES, href, optional, turn};
-use crate::content::media::{self, SNIFF_BYTES};
+use crate::content::media::{self, PICTURES, SNIFF_BYTES};
 use crate::html::size;
 use crate::natural::{SortKey, split};
 use crate::place::Location;
 use crate::problem::Problem;
+use crate::proxy;
 
-/// The images that every browser shows, in the order in which they stand in for one that it does not.
-const PICTURES: [&str; 7] = [
-    "image/jpeg",
-    "image/png",
-    "image/webp",
-    "image/avif",
-    "image/gif",
-    "image/svg+xml",
-    "image/bmp",
-];
 /// The other forms of a record that are offered.
 const MOST_FORMS: usize = 16;
 
@@ -127,9 +118,10 @@ pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Mar
     let around = async { Ok(optional(Around::find(visit, visit.place)).await) };
     let (start, around) = tokio::try_join!(visit.start_of(file, wanted), around)?;
     let (is_alone, around) = (around.is_none(), around.unwrap_or_default());
-    let mime = named.unwrap_or_else(|| media::sniff(&start));
+    let mime = media::kind(named, &start);
 
-    let (name, url) = (visit.name(), Reference::new(visit.lasting_root(), &visit.place.path).url());
+    let (name, url) =
+        (visit.name(), proxy::url(&Reference::new(visit.lasting_root(), &visit.place.path).url()));
     let folder = visit.folder_url(visit.names().count().saturating_sub(1));
     let to = |near: &Option<(SortKey, FolderEntry)>| {
         near.as_ref().map(|(_, e)| format!("{folder}{}", href(e)))
@@ -210,7 +202,7 @@ fn other(mime: &str, url: &str, name: &str, start: &[u8], file: &FileLink) -> Ma
         } @else if mime == "application/pdf" || mime == "text/html" {
             // Phones show no PDF within a page, and do not fetch a lazy frame that is hidden.
             iframe .wide loading="lazy" src=(url) title=(name) {}
-            p { a href=(url) { "Open the document alone" } }
+            p { a href=(url) { "Open the document alone" } @if mime == "text/html" { ", to follow its links to other sites." } }
         } @else {
             p .note { "Browsers cannot show this kind of file. You can download it." }
         }

@@ -1,0 +1,182 @@
+//! A folder's `?search=WORDS`: a page of hits, or the same as JSON.
+
+use std::collections::HashSet;
+
+use axum::response::Response;
+use futures_util::future::{join_all, try_join_all};
+use futures_util::{StreamExt, TryStreamExt};
+use maud::{Markup, html};
+use sectionstore_client::{FolderEntry, FolderLink, Link, Reference, escape, spelling};
+use serde_json::json;
+
+use super::{PageQuery, PageRequest, optional, turn};
+use crate::content::inside::Inside;
+use crate::content::media;
+use crate::html::number;
+use crate::natural::split;
+use crate::place::join;
+use crate::problem::Problem;
+use crate::proxy::url;
+use crate::search::{Candidate, Phrases, Snippet};
+
+const HITS_PER_PAGE: usize = 50;
+/// A page follows the paths of all hits before it. A count of those that it skipped would tell what is in a withdrawn text.
+const MOST_PAGES: usize = 20;
+/// A folder with one of these names has the texts of the scans in the folders beside it.
+const TEXT_FOLDERS: [&str; 8] =
+    ["alto", "fulltext", "hocr", "ocr", "text", "transcripts", "txt", "xml"];
+/// The entries that are looked at for a scan, or for its folder.
+const NEAR: usize = 16;
+
+/// A hit, and the path of the scan that it is the text of, from the top.
+type Hit = (Candidate, Option<String>);
+
+#[derive(Default)]
+struct Hits {
+    hits: Vec<Hit>,
+    has_more: bool,
+    may_lack_some: bool,
+}
+
+pub(super) fn form(here: &str, words: &str) -> Markup {
+    html! {
+        form #search role="search" aria-label="Words" action=(here) {
+            input type="search" name="search" value=(words) placeholder="A name, or other words"
+                aria-label="Search all texts and names in this folder";
+            button { "Search" }
+        }
+    }
+}
+
+async fn find(
+    visit: &PageRequest<'_>,
+    folder: FolderLink,
+    words: &str,
+    page: usize,
+) -> Result<Hits, Problem> {
+    let phrases = Phrases::parse(words)?;
+    if phrases.is_empty() {
+        return Ok(Hits::default());
+    }
+    let at = (visit.place, visit.version.map(|version| version.name()));
+    let mut candidates =
+        visit.content.shared.search.find(at, (folder, &visit.content.reader), phrases).await?;
+    let (inside, mut found, mut seen) = (visit.inside(), Vec::new(), HashSet::new());
+    let end = page * HITS_PER_PAGE;
+    while found.len() <= end
+        && let Some(next) = candidates.next(HITS_PER_PAGE + 1).await?
+    {
+        let admitted = try_join_all(next.iter().map(|hit| inside.admit(&hit.path))).await?;
+        for (hit, admitted) in next.into_iter().zip(admitted) {
+            if admitted.is_some_and(|it| it.link == hit.link)
+                && seen.insert(spelling::canonical(&hit.path).into_owned())
+            {
+                found.push(hit);
+            }
+        }
+    }
+    let (has_more, mut top) = (found.len() > end, visit.inside());
+    top.place.path.clear();
+    let with_scan = async |hit: Candidate| {
+        let scan = optional(scan_of(&top, &join(&visit.place.path, &hit.path))).await;
+        (hit, scan.flatten())
+    };
+    let hits = join_all(found.into_iter().take(end).skip(end - HITS_PER_PAGE).map(with_scan)).await;
+    Ok(Hits { hits, has_more, may_lack_some: !candidates.is_complete })
+}
+
+/// The image whose text is at `path`: `7.jpg` for `7.txt`, `7.alto.xml` or `alto/7.xml`.
+async fn scan_of(top: &Inside, path: &str) -> Result<Option<String>, Problem> {
+    let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
+    if media::image_rank(name).is_some() {
+        return Ok(None);
+    }
+    let entries = async |folder: &str, after: &str| -> Result<Vec<FolderEntry>, Problem> {
+        match top.admit(folder).await?.map(|it| (it.link, it.reader)) {
+            Some((Link::Folder(it), reader)) => {
+                Ok(reader.list_after(&it, after).take(NEAR).try_collect().await?)
+            }
+            _ => Ok(Vec::new()),
+        }
+    };
+    let (above, own) = folder.rsplit_once('/').unwrap_or(("", folder));
+    let (stem, mut folders) = (split(split(name).0).0, vec![folder.to_owned()]);
+    if TEXT_FOLDERS.iter().any(|it| own.eq_ignore_ascii_case(it)) {
+        folders.push(above.to_owned());
+        folders.extend(entries(above, "").await?.iter().map(|it| join(above, &it.name)));
+    }
+    let mut scans = Vec::new();
+    for folder in folders {
+        let beside = entries(&folder, stem).await?.into_iter();
+        let forms = beside.filter(|it| [stem, split(name).0].contains(&split(&it.name).0));
+        scans.extend(
+            forms.filter_map(|it| Some((media::image_rank(&it.name)?, join(&folder, &it.name)))),
+        );
+    }
+    let Some((_, scan)) = scans.into_iter().min() else { return Ok(None) };
+    Ok(top.admit(&scan).await?.map(|_| scan))
+}
+
+pub(super) async fn answer(
+    visit: &PageRequest<'_>,
+    folder: FolderLink,
+    words: &str,
+    asked: &PageQuery,
+) -> Result<Response, Problem> {
+    let page = asked.page.as_ref().map_or(Ok(1), |page| page.parse()).unwrap_or(0);
+    if !(1..=MOST_PAGES).contains(&page) {
+        return Err(Problem::Limit(format!("the pages of hits go from 1 to {MOST_PAGES}")));
+    }
+    let Hits { hits, has_more, may_lack_some } = find(visit, folder, words, page).await?;
+    let view = |path: &str| url(&Reference::new(visit.root.clone(), path).url()) + "?view";
+    let own = |hit: &Candidate| view(&join(&visit.place.path, &hit.path));
+    let target = |(hit, scan): &Hit| scan.as_deref().map_or_else(|| own(hit), view);
+    if asked.json.is_some() {
+        let hits = hits.iter().map(|it @ (hit, _)| {
+            let snippet = if hit.snippet.is_empty() { &hit.path } else { hit.snippet.fragment() };
+            json!({ "path": hit.path, "snippet": snippet, "page": target(it) })
+        });
+        return visit.json("application/json", &json!({ "hits": Vec::from_iter(hits), "more": has_more, "complete": !may_lack_some })).await;
+    }
+    let (here, before) = (visit.folder_url(usize::MAX), (page - 1) * HITS_PER_PAGE);
+    let to = |page| format!("{here}?search={}&page={page}", escape(words));
+    let main = html! {
+        h1 { "Search in " a href=(here) { bdi { (visit.name()) } } }
+        (form(&here, words))
+        @if may_lack_some {
+            p .note { "This gateway has not read all texts of this folder as it is here, so hits may be missing." }
+        }
+        p #count {
+            @match hits.len() {
+                0 => "No records",
+                count if has_more || page > 1 => { "Records " (number(before + 1)) " to " (number(before + count)) }
+                1 => "1 record",
+                count => { (count) " records" }
+            }
+            " with “" bdi { (words) } "”."
+            @if has_more && page == MOST_PAGES { " There are more: add a word, or search a smaller folder." }
+        }
+        ul .hits { @for it @ (hit, scan) in &hits { li {
+            a href=(target(it)) { bdi { (hit.path) } }
+            @if scan.is_some() { " " small { a href=(own(hit)) { "(text)" } } }
+            @if !hit.snippet.is_empty() { p dir="auto" { (marked(&hit.snippet)) } }
+        } } }
+        @if has_more || page > 1 {
+            nav .bar aria-label="Pages of hits" {
+                (turn("prev", (page > 1).then(|| to(page - 1))))
+                (turn("next", (has_more && page < MOST_PAGES).then(|| to(page + 1))))
+            }
+        }
+    };
+    visit.send(visit.frame("", None, main).await).await
+}
+
+fn marked(snippet: &Snippet) -> Markup {
+    let (text, mut end) = (snippet.fragment(), 0);
+    html! {
+        @for word in snippet.highlighted() {
+            (text[std::mem::replace(&mut end, word.end)..word.start]) mark { (text[word.clone()]) }
+        }
+        (text[end..])
+    }
+}

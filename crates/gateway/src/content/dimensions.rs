@@ -1,0 +1,109 @@
+//! The width and height of an image, from the few blocks of its file that have them.
+
+use std::collections::HashMap;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+
+use futures_util::TryStreamExt;
+use quick_cache::sync::Cache;
+use sectionstore_client::{Error, FileLink, Reader};
+
+use super::media;
+
+const BLOCK_BYTES: u64 = 16 * 1024;
+/// A JPEG may have a megabyte of profiles and previews before its size, which are skipped 64 KiB at a time.
+const MOST_BLOCKS: usize = 32;
+/// These take about 20 MiB.
+const KEPT: usize = 1 << 17;
+
+/// A media type, a width and a height.
+type Size = (&'static str, usize, usize);
+
+/// Those of the images that were lately asked about.
+pub(super) struct Sizes(Cache<FileLink, Option<Size>>);
+
+impl Sizes {
+    pub fn new() -> Self {
+        Self(Cache::new(KEPT))
+    }
+
+    /// None if `file` is no image of a known kind.
+    pub async fn of(&self, reader: &Reader, file: &FileLink) -> Result<Option<Size>, Error> {
+        self.0.get_or_insert_async(file, measure(reader, file)).await
+    }
+}
+
+/// The library reads without waiting, so it starts again for each block that it turns out to need.
+async fn measure(reader: &Reader, file: &FileLink) -> Result<Option<Size>, Error> {
+    let mut blocks = Blocks { wanted: Some(0), len: file.bytes(), ..Blocks::default() };
+    while let Some(start) = blocks.wanted.take().filter(|_| blocks.fetched.len() < MOST_BLOCKS) {
+        let pieces = reader.read(file, start..file.bytes().min(start.saturating_add(BLOCK_BYTES)));
+        blocks.fetched.insert(start, pieces.map_ok(Vec::from).try_concat().await?);
+        blocks.at = 0;
+        let first = &blocks.fetched[&0];
+        let (mime, size) = match media::sniff(first) {
+            mime @ "image/jp2" => (mime, jpeg_2000(first)),
+            mime @ "image/svg+xml" => (mime, drawing(first)),
+            mime if mime.starts_with("image/") => {
+                let size = imagesize::reader_size(BufReader::new(&mut blocks));
+                (mime, size.ok().map(|size| (size.width, size.height)))
+            }
+            _ => return Ok(None),
+        };
+        if let (Some((width @ 1.., height @ 1..)), None) = (size, blocks.wanted) {
+            return Ok(Some((mime, width, height)));
+        }
+    }
+    Ok(None)
+}
+
+/// Its header box begins with the height and the width.
+fn jpeg_2000(start: &[u8]) -> Option<(usize, usize)> {
+    let at = start.windows(4).position(|name| name == b"ihdr")?;
+    let number = |at| Some(u32::from_be_bytes(*start.get(at..)?.first_chunk()?) as usize);
+    number(at + 8).zip(number(at + 4))
+}
+
+/// An SVG's size in pixels, or else that of its `viewBox`, or else what browsers give it.
+fn drawing(start: &[u8]) -> Option<(usize, usize)> {
+    let top = media::drawing(start)?;
+    let get = |name: &str| str::from_utf8(top.attributes.get(name.as_bytes())?).ok();
+    let number =
+        |text: &str| Some(text.trim_end_matches("px").parse::<f64>().ok()?.ceil() as usize);
+    let stated = get("width").and_then(number).zip(get("height").and_then(number));
+    let mut view = get("viewbox").unwrap_or_default().split([' ', ',']).filter_map(number);
+    Some(stated.or(view.nth(2).zip(view.next())).unwrap_or((300, 150)))
+}
+
+/// A file of which only some blocks are at hand.
+#[derive(Default)]
+struct Blocks {
+    fetched: HashMap<u64, Vec<u8>>,
+    len: u64,
+    at: u64,
+    /// The start of the first block that a read has missed.
+    wanted: Option<u64>,
+}
+
+impl Read for Blocks {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let start = self.at - self.at % BLOCK_BYTES;
+        let Some(block) = self.fetched.get(&start) else {
+            self.wanted = self.wanted.or((self.at < self.len).then_some(start));
+            return Ok(0);
+        };
+        let count = block.get((self.at - start) as usize..).unwrap_or_default().read(buffer)?;
+        self.at += count as u64;
+        Ok(count)
+    }
+}
+
+impl Seek for Blocks {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.at = match to {
+            SeekFrom::Start(at) => at,
+            SeekFrom::End(by) => self.len.saturating_add_signed(by),
+            SeekFrom::Current(by) => self.at.saturating_add_signed(by),
+        };
+        Ok(self.at)
+    }
+}

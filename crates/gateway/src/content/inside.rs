@@ -1,0 +1,41 @@
+//! What lies under a folder, for the answers that draw on many of its paths: searches, ZIPs and IIIF manifests.
+//!
+//! Each path is judged as if a reader had asked for it.
+
+use std::sync::Arc;
+
+use sectionstore_client::{CollectionVersion, Error, Link, Reader};
+
+use crate::deny::{Admitted, DenyList};
+use crate::place::{Location, join};
+use crate::problem::Problem;
+
+pub(super) struct Inside {
+    pub deny: Arc<DenyList>,
+    pub reader: Reader,
+    pub place: Location,
+    pub version: Option<CollectionVersion>,
+}
+
+impl Inside {
+    /// None if there is no such path, or if it is taken down.
+    pub async fn admit(&self, path: &str) -> Result<Option<Admitted>, Problem> {
+        let place = Location { root: self.place.root.clone(), path: join(&self.place.path, path) };
+        let admit = async {
+            if let Some(version) = &self.version {
+                self.deny.check_name(version.name(), Some(version.number()), &place.path)?;
+            }
+            let admitted = self.deny.admit(&place, &self.reader).await?;
+            if let Link::File(file) = &admitted.link {
+                admitted.check_around(file, 0).await?;
+            }
+            Ok(Some(admitted))
+        };
+        match admit.await {
+            Err(Problem::Denied | Problem::Client(Error::TakenDown(_) | Error::NoSuchPath(_))) => {
+                Ok(None)
+            }
+            other => other,
+        }
+    }
+}

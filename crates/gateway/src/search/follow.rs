@@ -1,0 +1,214 @@
+//! Bringing an index up to a link: noting what differs, and then reading what is due, a batch at a time.
+
+use std::sync::{Arc, Mutex};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use sectionstore_client::{Difference, Error, FileLink, FolderLink, Link, Reader};
+use sectionstore_protocol::Hash;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use super::index::{Change, Index, Item, State};
+use super::text::Format;
+use super::{blocking, in_background};
+use crate::budget::Budget;
+use crate::content::media::{self, SNIFF_BYTES};
+use crate::deny::DenyList;
+use crate::place::join;
+use crate::problem::Problem;
+
+/// A longer file is found only by its path.
+const MOST_TEXT_BYTES: u64 = 16 << 20;
+/// A commit takes some ten syncs, so it is for up to so many items, or so many bytes.
+const BATCH: (usize, u64) = (8192, 32 << 20);
+/// The entries of one folder that a batch lists, and what each takes in memory beside its folder's path.
+const LISTED: (usize, u64) = (8192, 400);
+/// Beyond so many, which take about 100 MiB, the index is made anew.
+const MOST_DIFFERENCES: u64 = 500_000;
+const READS_AT_ONCE: usize = 64;
+/// For what no node has given.
+const RETRY_SECONDS: u64 = 10;
+
+/// What all indexes are fed from.
+pub(super) struct Feed {
+    /// It goes past the cache, where a text that is read once would only push out what readers want.
+    reader: Reader,
+    deny: Arc<DenyList>,
+    budget: Arc<Budget>,
+    /// Bounds the memory of all indexing.
+    batches: Semaphore,
+}
+
+/// The one writer of an index.
+pub(super) struct Follower {
+    pub index: Arc<Index>,
+    /// The index stops growing there.
+    pub most_bytes: u64,
+    /// Of the chunks that were taken down when it last looked.
+    pub covered: Option<Hash>,
+}
+
+pub(super) fn second() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+impl Follower {
+    /// It begins no batch after `until`. Gives whether more is due.
+    pub async fn follow(
+        &mut self,
+        feed: &Feed,
+        link: &Link,
+        until: Instant,
+    ) -> Result<bool, Problem> {
+        let old = self.index.view().link;
+        if old.as_ref() != Some(link) {
+            let _turn = feed.batches.acquire().await;
+            self.commit(feed.differences(old.as_ref(), link).await?, link).await?;
+        }
+        self.obey_takedowns(feed, link).await?;
+        loop {
+            let view = self.index.view();
+            let (bytes, due) =
+                blocking(move || Ok((view.bytes()?, view.due_by(second(), BATCH.0)?))).await?;
+            let is_done = due.is_empty() || bytes >= self.most_bytes;
+            if is_done || Instant::now() >= until {
+                return Ok(!is_done);
+            }
+            let _turn = feed.batches.acquire().await;
+            self.commit(feed.read(due).await, link).await?;
+        }
+    }
+
+    /// Erases the words of what has been taken down, and has what is back read again.
+    async fn obey_takedowns(&mut self, feed: &Feed, link: &Link) -> Result<(), Problem> {
+        let (deny, view, before) = (feed.deny.clone(), self.index.view(), self.covered);
+        let (covered, changes) = blocking(move || {
+            let (chunks, mut changes) = (deny.covered(), Vec::new());
+            let covered = Some(Hash::of("covered", &chunks));
+            if covered != before {
+                let is_back = |it: &Item| {
+                    it.link
+                        .top()
+                        .iter()
+                        .all(|top| !matches!(deny.check(*top), Err(Error::TakenDown(_))))
+                };
+                let back = view.taken_down()?.into_iter().filter(is_back);
+                changes.extend(back.map(|item| Change::Put(item, State::Due(0))));
+                let gone = view.read_from(&chunks)?.into_iter();
+                changes.extend(gone.map(|item| Change::Put(item, State::TakenDown)));
+            }
+            Ok((covered, changes))
+        })
+        .await?;
+        if !changes.is_empty() {
+            self.commit(changes, link).await?;
+        }
+        self.covered = covered;
+        Ok(())
+    }
+
+    async fn commit(&self, changes: Vec<Change>, link: &Link) -> Result<(), Problem> {
+        let (index, link) = (self.index.clone(), link.clone());
+        in_background(move || index.commit(changes, &link)).await
+    }
+}
+
+fn new_item(path: String, link: Link) -> Change {
+    let state = match &link {
+        Link::File(file) if !(1..=MOST_TEXT_BYTES).contains(&file.bytes()) => State::Named,
+        Link::File(_) if matches!(Format::by_name(&path), Some(None)) => State::Named,
+        _ => State::Due(0),
+    };
+    Change::Put(Item { path, link, after: String::new() }, state)
+}
+
+fn after_failure(cause: &Error) -> State {
+    match cause {
+        Error::TakenDown(_) => State::TakenDown,
+        Error::Flawed(..) => State::Named,
+        _ => State::Due(second() + RETRY_SECONDS),
+    }
+}
+
+impl Feed {
+    pub fn new(reader: Reader, deny: Arc<DenyList>, budget: Arc<Budget>) -> Self {
+        let list = deny.clone();
+        let reader = reader.with_filter(move |chunk| list.check(chunk));
+        Self { reader, deny, budget, batches: Semaphore::new(2) }
+    }
+
+    async fn differences(&self, old: Option<&Link>, new: &Link) -> Result<Vec<Change>, Error> {
+        let anew = || vec![Change::Remove(String::new()), new_item(String::new(), new.clone())];
+        let (Some(old), changes) = (old, Mutex::new(Vec::new())) else { return Ok(anew()) };
+        let found = |Difference { path, new, .. }| {
+            let mut changes = changes.lock().expect("nothing panics under this lock");
+            changes.push(Change::Remove(path.clone()));
+            changes.extend(new.map(|link| new_item(path, link)));
+        };
+        match self.reader.diff_past_takedowns(old, new, MOST_DIFFERENCES, &found).await {
+            Ok(()) => Ok(changes.into_inner().expect("nothing panics under this lock")),
+            Err(Error::TooDifferent(_) | Error::Flawed(..)) => Ok(anew()),
+            Err(cause) => Err(cause),
+        }
+    }
+
+    /// Reads as many of the `due` items as make a batch.
+    async fn read(&self, mut due: Vec<Item>) -> Vec<Change> {
+        let mut bytes = 0;
+        due.retain(|Item { path, link, .. }| {
+            let fits = bytes < BATCH.1;
+            bytes += match link {
+                Link::File(file) => file.bytes(),
+                _ => link.entries().min(LISTED.0 as u64) * (LISTED.1 + path.len() as u64),
+            };
+            fits
+        });
+        let read = async |item: Item| {
+            self.budget.until_quiet().await;
+            match item.link.clone() {
+                Link::Folder(folder) => self.list(item, folder).await,
+                Link::File(file) => {
+                    let state = self.text(&item.path, &file).await;
+                    vec![Change::Put(item, state.unwrap_or_else(|cause| after_failure(&cause)))]
+                }
+            }
+        };
+        stream::iter(due).map(read).buffer_unordered(READS_AT_ONCE).concat().await
+    }
+
+    async fn list(&self, mut item: Item, folder: FolderLink) -> Vec<Change> {
+        let (mut entries, mut changes) = (self.reader.list_after(&folder, &item.after), Vec::new());
+        let state = loop {
+            match entries.try_next().await {
+                Ok(Some(_)) if changes.len() == LISTED.0 => break State::Due(0),
+                Ok(Some(entry)) => {
+                    changes.push(new_item(join(&item.path, &entry.name), entry.link));
+                    item.after = entry.name;
+                }
+                Ok(None) => break State::Named,
+                Err(cause) => break after_failure(&cause),
+            }
+            tokio::task::coop::consume_budget().await;
+        };
+        changes.push(Change::Put(item, state));
+        changes
+    }
+
+    async fn text(&self, path: &str, file: &FileLink) -> Result<State, Error> {
+        let start = |bytes: u64| {
+            let bytes = bytes.min(file.bytes());
+            self.budget.fetch(
+                bytes as u32,
+                self.reader.read(file, 0..bytes).map_ok(Vec::from).try_concat(),
+            )
+        };
+        let format = match Format::by_name(path) {
+            Some(format) => format,
+            None => Format::of(media::sniff(&start(SNIFF_BYTES).await?)),
+        };
+        let Some(format) = format else { return Ok(State::Named) };
+        let chunks = self.reader.chunks(&Link::File(file.clone())).await?.into_iter().collect();
+        Ok(State::Read { format, bytes: start(u64::MAX).await?, chunks })
+    }
+}

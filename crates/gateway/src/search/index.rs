@@ -1,0 +1,271 @@
+//! One tree's index in tantivy: an [`Item`] for each file, and for each folder that has yet to be listed.
+//!
+//! What is still to do is in the index too, and each commit names the link that the items add up to.
+//! So any commit can be searched, copied to another gateway, or continued after a crash.
+//! Everything here blocks.
+
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::Mutex;
+
+use sectionstore_client::{Link, spelling};
+use sectionstore_protocol::{Address, Hash};
+use tantivy::collector::{Count, DocSetCollector, TopDocs};
+use tantivy::directory::MmapDirectory;
+use tantivy::merge_policy::NoMergePolicy;
+use tantivy::query::{
+    BooleanQuery, ConstScoreQuery, PhraseQuery, Query, RangeQuery, TermQuery, TermSetQuery,
+};
+use tantivy::schema::{Field, INDEXED, IndexRecordOption, STORED, Schema, TEXT, Value};
+use tantivy::snippet::SnippetGenerator;
+use tantivy::{
+    DocAddress, IndexWriter, ReloadPolicy, Result, Searcher, TantivyDocument, TantivyError, Term,
+};
+
+use super::text::Format;
+use super::words::{self, Phrases};
+
+// In the order of `schema`.
+const PATH: Field = Field::from_field_id(0);
+const WORDS: Field = Field::from_field_id(1);
+const LINK: Field = Field::from_field_id(2);
+const AFTER: Field = Field::from_field_id(3);
+const KEY: Field = Field::from_field_id(4);
+const DUE: Field = Field::from_field_id(5);
+/// When a [`State::TakenDown`] item is due.
+const NEVER: u64 = u64::MAX;
+const WRITER_BYTES: usize = 64 << 20;
+
+fn schema() -> Schema {
+    let mut schema = Schema::builder();
+    schema.add_text_field("path", TEXT | STORED);
+    schema.add_text_field("words", TEXT | STORED);
+    schema.add_text_field("link", STORED);
+    schema.add_text_field("after", STORED);
+    schema.add_bytes_field("key", INDEXED);
+    schema.add_u64_field("due", INDEXED);
+    schema.build()
+}
+
+pub(super) struct Item {
+    pub path: String,
+    pub link: Link,
+    /// Of a folder, the last name that has been listed.
+    pub after: String,
+}
+
+pub(super) enum State {
+    /// To be read from this second since 1970 on.
+    Due(u64),
+    /// It has no text, or too long a one, and is found by its path alone.
+    Named,
+    Read {
+        format: Format,
+        bytes: Vec<u8>,
+        chunks: Vec<Address>,
+    },
+    TakenDown,
+}
+
+pub(super) enum Change {
+    /// A path and all that is under it.
+    Remove(String),
+    /// In place of any item at its path.
+    Put(Item, State),
+}
+
+pub(super) struct Index {
+    index: tantivy::Index,
+    view: Mutex<View>,
+}
+
+/// One commit.
+#[derive(Clone)]
+pub(super) struct View {
+    searcher: Searcher,
+    pub link: Option<Link>,
+}
+
+impl Index {
+    pub fn in_memory() -> Result<Self> {
+        Self::new(tantivy::Index::create_in_ram(schema()))
+    }
+
+    /// It fails if what is in `dir` is damaged, or of another format.
+    pub fn open(dir: &Path) -> Result<Self> {
+        std::fs::create_dir_all(dir)?;
+        let index = tantivy::Index::open_or_create(MmapDirectory::open(dir)?, schema())?;
+        match index.validate_checksum()?.iter().next() {
+            Some(file) => {
+                Err(TantivyError::InternalError(format!("{} is damaged", file.display())))
+            }
+            None => Self::new(index),
+        }
+    }
+
+    fn new(index: tantivy::Index) -> Result<Self> {
+        index.tokenizers().register("default", words::analyzer());
+        Ok(Self { view: View::of(&index)?.into(), index })
+    }
+
+    pub fn view(&self) -> View {
+        self.view.lock().expect("nothing panics under this lock").clone()
+    }
+
+    /// Makes all `changes` or none. The items then add up to `link`.
+    pub fn commit(&self, changes: Vec<Change>, link: &Link) -> Result<()> {
+        let mut writer: IndexWriter = self.index.writer_with_num_threads(1, WRITER_BYTES)?;
+        let must_erase = changes.iter().any(|it| matches!(it, Change::Put(_, State::TakenDown)));
+        if must_erase {
+            writer.set_merge_policy(Box::new(NoMergePolicy));
+        }
+        for change in changes {
+            match change {
+                Change::Remove(path) => {
+                    writer.delete_term(key("at", &path));
+                    writer.delete_term(key("under", &path));
+                }
+                Change::Put(item, state) => {
+                    writer.delete_term(key("at", &item.path));
+                    writer.add_document(document(&item, state))?;
+                }
+            }
+        }
+        let mut commit = writer.prepare_commit()?;
+        commit.set_payload(&link.to_string());
+        commit.commit()?;
+        // A deleted text stays on the disk until its segment is written anew.
+        for segment in self.index.searchable_segment_metas()?.iter().filter(|_| must_erase) {
+            if segment.has_deletes() {
+                writer.merge(&[segment.id()]).wait()?;
+            }
+        }
+        writer.garbage_collect_files().wait()?;
+        writer.wait_merging_threads()?;
+        let view = View::of(&self.index)?;
+        *self.view.lock().expect("nothing panics under this lock") = view;
+        Ok(())
+    }
+}
+
+fn key(kind: &'static str, what: &(impl serde::Serialize + ?Sized)) -> Term {
+    Term::from_field_bytes(KEY, &Hash::of(kind, what).0[..12])
+}
+
+fn document(Item { path, link, after }: &Item, state: State) -> TantivyDocument {
+    let (mut document, mut keys) = (TantivyDocument::new(), vec![key("at", path)]);
+    document.add_text(PATH, path);
+    document.add_text(LINK, link.to_string());
+    document.add_text(AFTER, after);
+    for above in path.match_indices('/').map(|(at, _)| &path[..at]).chain([""]) {
+        // A reader may spell a folder in any way, but two that differ only so are removed apart.
+        keys.extend([key("under", above), key("within", &spelling::canonical(above))]);
+    }
+    match state {
+        State::Due(second) => {
+            document.add_u64(DUE, second);
+            keys.push(key("is", &spelling::canonical(path)));
+        }
+        State::TakenDown => document.add_u64(DUE, NEVER),
+        State::Named => {}
+        State::Read { format, bytes, chunks } => {
+            document.add_text(WORDS, format.words(&bytes));
+            keys.extend(chunks.iter().map(|chunk| key("chunk", chunk)));
+        }
+    }
+    keys.iter().for_each(|key| document.add_bytes(KEY, key.serialized_value_bytes()));
+    document
+}
+
+fn due(first: u64, last: u64) -> RangeQuery {
+    let bound = |second| Bound::Included(Term::from_field_u64(DUE, second));
+    RangeQuery::new(bound(first), bound(last))
+}
+
+/// What matches all `queries`, and lies in `folder`.
+fn within(folder: &str, mut queries: Vec<Box<dyn Query>>) -> BooleanQuery {
+    if !folder.is_empty() {
+        let term = key("within", &spelling::canonical(folder));
+        let query = Box::new(TermQuery::new(term, IndexRecordOption::Basic));
+        queries.push(Box::new(ConstScoreQuery::new(query, 0.0)));
+    }
+    BooleanQuery::intersection(queries)
+}
+
+fn phrase(field: Field, words: &[String]) -> Box<dyn Query> {
+    let term = |word: &String| Term::from_field_text(field, word);
+    match words {
+        [word] => Box::new(TermQuery::new(term(word), IndexRecordOption::WithFreqs)),
+        words => Box::new(PhraseQuery::new(words.iter().map(term).collect())),
+    }
+}
+
+impl View {
+    fn of(index: &tantivy::Index) -> Result<Self> {
+        let reader = index.reader_builder().reload_policy(ReloadPolicy::Manual);
+        // A block is as long as the longest text, so none is kept.
+        let searcher = reader.doc_store_cache_num_blocks(0).try_into()?.searcher();
+        Ok(Self { searcher, link: index.load_metas()?.payload.and_then(|link| link.parse().ok()) })
+    }
+
+    pub fn bytes(&self) -> Result<u64> {
+        Ok(self.searcher.space_usage()?.total().get_bytes())
+    }
+
+    /// With its words.
+    pub fn item(&self, at: DocAddress) -> Result<(Item, String)> {
+        let document: TantivyDocument = self.searcher.doc(at)?;
+        let get = |field| document.get_first(field).and_then(|it| it.as_str()).unwrap_or_default();
+        let link = get(LINK).parse().map_err(std::io::Error::other)?;
+        Ok((Item { path: get(PATH).into(), link, after: get(AFTER).into() }, get(WORDS).into()))
+    }
+
+    fn items(&self, found: impl IntoIterator<Item = DocAddress>) -> Result<Vec<Item>> {
+        found.into_iter().map(|at| Ok(self.item(at)?.0)).collect()
+    }
+
+    fn best(&self, query: &dyn Query, most: usize) -> Result<Vec<DocAddress>> {
+        let best = self.searcher.search(query, &TopDocs::with_limit(most).order_by_score())?;
+        Ok(best.into_iter().map(|(_, at)| at).collect())
+    }
+
+    pub fn due_by(&self, second: u64, most: usize) -> Result<Vec<Item>> {
+        self.items(self.best(&due(0, second), most)?)
+    }
+
+    pub fn taken_down(&self) -> Result<Vec<Item>> {
+        self.items(self.searcher.search(&due(NEVER, NEVER), &DocSetCollector)?)
+    }
+
+    /// The items whose words come from one of `chunks`.
+    pub fn read_from(&self, chunks: &[Address]) -> Result<Vec<Item>> {
+        let query = TermSetQuery::new(chunks.iter().map(|chunk| key("chunk", chunk)));
+        self.items(self.searcher.search(&query, &DocSetCollector)?)
+    }
+
+    /// Whether all in `folder` has been read, but for what is taken down.
+    pub fn has_read(&self, folder: &str) -> Result<bool> {
+        let above = folder.match_indices('/').map(|(at, _)| &folder[..at]).chain(["", folder]);
+        let keys = above.map(|path| key("is", &spelling::canonical(path)));
+        let keys = keys.chain([key("within", &spelling::canonical(folder))]);
+        let unread: Vec<Box<dyn Query>> = vec![
+            Box::new(due(0, NEVER - 1)),
+            Box::new(BooleanQuery::new_multiterms_query(keys.collect())),
+        ];
+        Ok(self.searcher.search(&BooleanQuery::intersection(unread), &Count)? == 0)
+    }
+
+    /// The `most` items in `folder` that match best, and what makes their snippets.
+    pub fn find(
+        &self,
+        folder: &str,
+        Phrases(phrases): &Phrases,
+        most: usize,
+    ) -> Result<(Vec<DocAddress>, SnippetGenerator)> {
+        let anywhere = |words: &Vec<String>| -> Box<dyn Query> {
+            Box::new(BooleanQuery::union(vec![phrase(WORDS, words), phrase(PATH, words)]))
+        };
+        let query = within(folder, phrases.iter().map(anywhere).collect());
+        Ok((self.best(&query, most)?, SnippetGenerator::create(&self.searcher, &query, WORDS)?))
+    }
+}

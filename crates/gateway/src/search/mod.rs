@@ -1,0 +1,374 @@
+//! Finding records by their words. `journal/search.md` has the design and the times.
+//!
+//! Each name that is searched has an [`index`] on disk, which [`follow`]s its newest version. The
+//! collection's is begun before anyone asks. Any other folder gets a passing one in memory, if it is small.
+//!
+//! An index only proposes hits. Whoever shows one first follows its path as a reader would. So an index
+//! that is behind can miss a record, and says that it may, but never shows one that is taken down.
+
+mod follow;
+mod index;
+mod text;
+mod words;
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use quick_cache::sync::Cache;
+use sectionstore_client::{Error, FolderLink, Link, Name, Reader, Root};
+use sectionstore_protocol::Hash;
+use tantivy::DocAddress;
+pub(crate) use tantivy::snippet::Snippet;
+use tantivy::snippet::SnippetGenerator;
+use tokio::sync::{OnceCell, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout_at};
+use tracing::warn;
+
+use self::follow::{Feed, Follower};
+use self::index::{Index, View};
+pub(crate) use self::words::Phrases;
+use crate::budget::Budget;
+use crate::config::Config;
+use crate::html::number;
+use crate::names::Names;
+use crate::place::Location;
+use crate::problem::Problem;
+
+/// How often the indexes are brought up to date.
+const FOLLOW_EVERY: Duration = Duration::from_secs(5);
+/// An index reads for so long before it looks for a new version again.
+const STINT: Duration = Duration::from_secs(30);
+/// A search waits for an index until that has been behind for so long. Then it gets the hits that there are.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A folder outside a name's newest version is searched if it has no more entries.
+const MOST_PASSING_ENTRIES: u64 = 20_000;
+/// The indexes of such folders that are kept, and the size at which each stops growing.
+const PASSING: (usize, u64) = (4, 32 << 20);
+/// Where the index of a name stops growing, unless it is the collection. A few chunks can stand for any number of texts.
+const MOST_NAMED_BYTES: u64 = 8 << 30;
+/// The hits that one search looks at.
+const MOST_CANDIDATES: usize = 5000;
+/// So searching leaves readers the other cores.
+const SEARCHES_AT_ONCE: usize = 2;
+
+pub(crate) struct Search {
+    feed: Arc<Feed>,
+    names: Arc<Names>,
+    collection: Option<Root>,
+    /// Tells the folders of two networks apart.
+    network: Hash,
+    dir: Option<PathBuf>,
+    lasting: Mutex<HashMap<Root, Arc<OnceCell<Arc<Tree>>>>>,
+    passing: Cache<FolderLink, Arc<Tree>>,
+    /// Anyone can ask for a passing index, so only so many are made at once.
+    passing_places: Arc<Semaphore>,
+    turns: Arc<Semaphore>,
+}
+
+struct Tree {
+    index: Arc<Index>,
+    follower: Arc<tokio::sync::Mutex<Follower>>,
+    /// Since when it has been reading without coming to an end.
+    behind: Mutex<Option<Instant>>,
+    /// The lock on its folder, or its temporary folder.
+    _held: Box<dyn Send + Sync>,
+}
+
+/// What an index proposes, the best first.
+pub(crate) struct Candidates {
+    view: View,
+    left: std::vec::IntoIter<DocAddress>,
+    snippets: Arc<SnippetGenerator>,
+    /// The names in the path of the folder that was searched.
+    depth: usize,
+    turns: Arc<Semaphore>,
+    /// Whether the index has read all that the folder has.
+    pub is_complete: bool,
+}
+
+pub(crate) struct Candidate {
+    /// From the folder that was searched.
+    pub path: String,
+    pub link: Link,
+    pub snippet: Snippet,
+}
+
+impl Search {
+    pub fn new(
+        reader: Reader,
+        network: Hash,
+        names: Arc<Names>,
+        budget: Arc<Budget>,
+        config: &Config,
+    ) -> Self {
+        Self {
+            feed: Feed::new(reader, config.deny.clone(), budget).into(),
+            names,
+            collection: config.collection.clone(),
+            network,
+            dir: config.index_dir.clone(),
+            lasting: Mutex::default(),
+            passing: Cache::new(PASSING.0),
+            passing_places: Semaphore::new(PASSING.0).into(),
+            turns: Semaphore::new(SEARCHES_AT_ONCE).into(),
+        }
+    }
+
+    /// Searches `folder`, which is at `place`, in a version of `name` if that is given.
+    pub async fn find(
+        &self,
+        (place, name): (&Location, Option<&Name>),
+        (folder, reader): (FolderLink, &Reader),
+        phrases: Phrases,
+    ) -> Result<Candidates, Problem> {
+        let link = Link::Folder(folder);
+        let has_folder = async |root: Option<Link>| match root {
+            Some(root) => {
+                root == place.root
+                    || reader.resolve(&root, &place.path).await.is_ok_and(|it| it == link)
+            }
+            None => false,
+        };
+        let named = name.map(|name| Root::Name(name.clone(), None));
+        let is_collection = |root: &Root| self.newest(root).as_ref() == Some(&place.root);
+        let root = named.or_else(|| self.collection.clone().filter(is_collection));
+        let newest = root.as_ref().and_then(|root| self.newest(root));
+        let is_small = link.entries() <= MOST_PASSING_ENTRIES;
+        let (view, path, is_current) = match root.zip(newest) {
+            Some((root, newest)) if !is_small || has_folder(Some(newest.clone())).await => {
+                let tree = self.lasting(&root).await?;
+                if !(has_folder(tree.index.view().link).await && tree.has_read(&place.path).await?)
+                {
+                    self.await_follower(&tree, newest, None).await?;
+                }
+                let view = tree.index.view();
+                (view.clone(), place.path.clone(), has_folder(view.link).await)
+            }
+            _ if is_small => (self.passing(folder).await?, String::new(), true),
+            _ => {
+                return Err(Problem::Limit(format!(
+                    "a folder of over {} items can be searched only under a name: search the folders in it",
+                    number(MOST_PASSING_ENTRIES)
+                )));
+            }
+        };
+        let (turns, turn) = (self.turns.clone(), self.turns.clone().acquire_owned().await);
+        blocking(move || {
+            let (found, snippets) = view.find(&path, &phrases, MOST_CANDIDATES)?;
+            let is_complete = is_current && view.link.is_some() && view.has_read(&path)?;
+            let (left, depth) = (found.into_iter(), path.split_terminator('/').count());
+            drop(turn);
+            Ok(Candidates { view, left, snippets: snippets.into(), depth, turns, is_complete })
+        })
+        .await
+    }
+
+    /// Keeps the indexes up with new versions and takedowns. Only if it `reads_ahead` does it begin one.
+    pub async fn keep_current(&self, reads_ahead: bool) -> Infallible {
+        if let Some(collection) = self.collection.as_ref().filter(|_| reads_ahead)
+            && let Err(cause) = self.lasting(collection).await
+        {
+            warn!("the collection has no index: {cause}");
+        }
+        loop {
+            let lasting = self.lasting.lock().expect("nothing panics under this lock").clone();
+            let lasting = lasting
+                .iter()
+                .filter_map(|(root, tree)| Some((tree.get()?.clone(), self.newest(root)?, STINT)));
+            let passing = self
+                .passing
+                .iter()
+                .map(|(folder, tree)| (tree, Link::Folder(folder), Duration::ZERO));
+            for (tree, link, stint) in lasting.chain(passing) {
+                if let Ok(follower) = tree.follower.clone().try_lock_owned() {
+                    self.follow(tree, follower, (link, stint), None);
+                }
+            }
+            sleep(FOLLOW_EVERY).await;
+        }
+    }
+
+    fn newest(&self, root: &Root) -> Option<Link> {
+        match root {
+            Root::Link(link) => Some(link.clone()),
+            Root::Name(name, _) => self.names.latest(name).version.map(|it| it.link().clone()),
+        }
+    }
+
+    async fn lasting(&self, root: &Root) -> Result<Arc<Tree>, Problem> {
+        let cell = self
+            .lasting
+            .lock()
+            .expect("nothing panics under this lock")
+            .entry(root.clone())
+            .or_default()
+            .clone();
+        // No name has a space. A collection that is given by its link keeps its index for the next link.
+        let name = if let Root::Name(name, _) = root { name.as_str() } else { "by link" };
+        let dir = self.dir.as_ref().map(|dir| dir.join(format!("{:.8}-{name}", self.network)));
+        let most_bytes =
+            if self.collection.as_ref() == Some(root) { u64::MAX } else { MOST_NAMED_BYTES };
+        // In a task, as a reader who leaves must not leave the folder locked for the next.
+        let open = async move {
+            cell.get_or_try_init(|| blocking(move || Tree::on_disk(dir.as_deref(), most_bytes)))
+                .await
+                .cloned()
+        };
+        tokio::spawn(open).await.map_err(|_| Error::Closed)?
+    }
+
+    async fn passing(&self, folder: FolderLink) -> Result<View, Problem> {
+        let new = blocking(|| Ok(Tree::new(Index::in_memory()?, PASSING.1, ())));
+        let tree = self.passing.get_or_insert_async(&folder, new).await?;
+        if !tree.has_read("").await? {
+            self.await_follower(&tree, Link::Folder(folder), Some(&self.passing_places)).await?;
+        }
+        Ok(tree.index.view())
+    }
+
+    /// Has `tree` follow `link`, in one of the `places` if any are given, and waits for that with [`PATIENCE`].
+    async fn await_follower(
+        &self,
+        tree: &Arc<Tree>,
+        link: Link,
+        places: Option<&Arc<Semaphore>>,
+    ) -> Result<(), Problem> {
+        let deadline = tree.behind().unwrap_or_else(Instant::now) + PATIENCE;
+        let follow = async {
+            let follower = tree.follower.clone().lock_owned().await;
+            let place = places
+                .map(|it| it.clone().try_acquire_owned())
+                .transpose()
+                .map_err(|_| Problem::Busy)?;
+            self.follow(tree.clone(), follower, (link, STINT), place)
+                .await
+                .map_err(|_| Error::Closed.into())
+        };
+        timeout_at(deadline, follow).await.unwrap_or(Ok(()))
+    }
+
+    /// In a task of its own, so that no commit is left half made.
+    fn follow(
+        &self,
+        tree: Arc<Tree>,
+        mut follower: OwnedMutexGuard<Follower>,
+        (link, stint): (Link, Duration),
+        place: Option<OwnedSemaphorePermit>,
+    ) -> JoinHandle<()> {
+        let (feed, now) = (self.feed.clone(), Instant::now());
+        tree.behind().get_or_insert(now);
+        tokio::spawn(async move {
+            let has_more = follower.follow(&feed, &link, now + stint).await;
+            if !has_more
+                .inspect_err(|cause| warn!("an index stays behind: {cause}"))
+                .unwrap_or(true)
+            {
+                *tree.behind() = None;
+            }
+            drop(place);
+        })
+    }
+}
+
+impl Tree {
+    fn new(index: Index, most_bytes: u64, held: impl Send + Sync + 'static) -> Arc<Self> {
+        let index = Arc::new(index);
+        let follower =
+            Arc::new(Follower { index: index.clone(), most_bytes, covered: None }.into());
+        Arc::new(Self { index, follower, behind: Mutex::default(), _held: Box::new(held) })
+    }
+
+    fn on_disk(dir: Option<&Path>, most_bytes: u64) -> tantivy::Result<Arc<Self>> {
+        let open = |dir: &Path| -> tantivy::Result<_> {
+            fs::create_dir_all(dir)?;
+            let (lock, dir) = (File::create(dir.join("lock"))?, dir.join("index"));
+            lock.try_lock().map_err(|_| std::io::Error::other("another gateway has it"))?;
+            let index = Index::open(&dir).or_else(|cause| {
+                warn!("the index in {} is made anew: {cause}", dir.display());
+                fs::remove_dir_all(&dir)?;
+                Index::open(&dir)
+            });
+            Ok(Self::new(index?, most_bytes, lock))
+        };
+        match dir.map(|dir| (open(dir), dir.display())) {
+            Some((Ok(tree), _)) => return Ok(tree),
+            Some((Err(cause), dir)) => warn!(
+                "no index can be kept in {dir}, so one is made for this run: {cause}. Give another --index-dir"
+            ),
+            None => {}
+        }
+        let dir = tempfile::tempdir()?;
+        Ok(Self::new(Index::open(dir.path())?, most_bytes, dir))
+    }
+
+    fn behind(&self) -> std::sync::MutexGuard<'_, Option<Instant>> {
+        self.behind.lock().expect("nothing panics under this lock")
+    }
+
+    async fn has_read(&self, folder: &str) -> Result<bool, Problem> {
+        let (view, folder) = (self.index.view(), folder.to_owned());
+        blocking(move || Ok(view.link.is_some() && view.has_read(&folder)?)).await
+    }
+}
+
+impl Candidates {
+    /// The files among the next `count` hits, or none at the end.
+    pub async fn next(&mut self, count: usize) -> Result<Option<Vec<Candidate>>, Problem> {
+        let next = Vec::from_iter(self.left.by_ref().take(count));
+        if next.is_empty() {
+            return Ok(None);
+        }
+        let (view, snippets, depth) = (self.view.clone(), self.snippets.clone(), self.depth);
+        let turn = self.turns.clone().acquire_owned().await;
+        blocking(move || {
+            let mut files = Vec::new();
+            for at in next {
+                let (item, words) = view.item(at)?;
+                if let (Link::File(_), Some(path)) =
+                    (&item.link, item.path.splitn(depth + 1, '/').last())
+                {
+                    files.push(Candidate {
+                        path: path.into(),
+                        link: item.link,
+                        snippet: snippets.snippet(&words),
+                    });
+                }
+            }
+            drop(turn);
+            Ok(Some(files))
+        })
+        .await
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> tantivy::Result<T> + Send + 'static,
+) -> Result<T, Problem> {
+    tokio::task::spawn_blocking(work).await.map_err(|_| Error::Closed)?.map_err(failed)
+}
+
+/// Does `work` on a thread that gives way to those of readers, as do the threads that it starts.
+async fn in_background(
+    work: impl FnOnce() -> tantivy::Result<()> + Send + 'static,
+) -> Result<(), Problem> {
+    let (done, outcome) = oneshot::channel();
+    let thread = std::thread::Builder::new().spawn(move || {
+        // Elsewhere this would slow the whole process.
+        #[cfg(target_os = "linux")]
+        rustix::process::nice(10).ok();
+        done.send(work()).ok();
+    });
+    thread.map_err(|cause| failed(cause.into()))?;
+    outcome.await.map_err(|_| Error::Closed)?.map_err(failed)
+}
+
+/// The cause names the operator's folders, so only the log gets it.
+fn failed(cause: tantivy::TantivyError) -> Problem {
+    warn!("an index has failed: {cause}");
+    Problem::Index
+}

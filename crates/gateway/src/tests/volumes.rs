@@ -1,0 +1,176 @@
+//! Whole folders: as ZIPs, and as IIIF manifests.
+
+use std::io::{Cursor, Read};
+
+use serde_json::{Value, json};
+
+use super::*;
+
+fn unzip(bytes: Vec<u8>) -> Vec<(String, Vec<u8>)> {
+    let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).unwrap();
+    let mut files = Vec::from_iter((0..archive.len()).map(|nth| {
+        let (mut file, mut bytes) = (archive.by_index(nth).unwrap(), Vec::new());
+        file.read_to_end(&mut bytes).unwrap();
+        (String::from_utf8(file.name_raw().into()).unwrap(), bytes)
+    }));
+    files.retain(|(name, _)| !name.ends_with('/'));
+    files.sort();
+    files
+}
+
+fn png(width: u32, height: u32) -> Vec<u8> {
+    [PNG, b"\0\0\0\rIHDR", &width.to_be_bytes(), &height.to_be_bytes(), &[0; 9]].concat()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_zip_has_every_file_and_opens_many_in_each_round_trip() {
+    let site = Site::new(8, 64).await;
+    let mut files = Vec::from_iter((0..200).map(|n| (format!("Mühle/{n:03}"), random(n))));
+    files.push(("large".to_owned(), random(5 * MIB)));
+    let link = site
+        .folder(&Vec::from_iter(
+            files.iter().map(|(path, bytes)| (format!("a\"\r\nü/{path}"), bytes)),
+        ))
+        .await;
+    site.memory.state().delay = Duration::from_millis(100);
+    let (began, zip) =
+        (Instant::now(), site.get(&format!("/a/{link}/a%22%0D%0A%C3%BC?zip"), &[]).await);
+    assert_eq!(
+        header(&zip, "content-disposition"),
+        "attachment; filename=\"a____.zip\"; filename*=UTF-8''a%22%0D%0A%C3%BC.zip"
+    );
+    assert!(unzip(body(zip).await) == files);
+    assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
+    assert_eq!(site.budget.leased_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_zip_is_cut_before_its_directory_if_a_file_is_on_no_node_and_a_vast_one_is_refused() {
+    let site = Site::new(0, 64).await;
+    let link = site.folder(&[("a", "first"), ("b", "second")]).await;
+    site.memory.state().unavailable.insert(Address::of_chunk(b"second"));
+    assert!(try_body(site.get(&format!("/a/{link}?zip"), &[]).await).await.is_err());
+    site.memory.state().unavailable.insert(Address::of_chunk(b"first"));
+    assert_eq!(site.get(&format!("/a/{link}?zip"), &[]).await.status(), 503);
+    let vast = site.memory.save_repetitive(&[100; 3]);
+    assert_eq!(site.get(&format!("/a/{vast}?zip"), &[]).await.status(), 400);
+}
+
+#[tokio::test]
+async fn what_is_withdrawn_or_denied_is_in_no_zip_manifest_or_hit() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    fs::write(dir.path().join("denied"), "rolls/page 2.png\nrolls/box\n").unwrap();
+    let deny = DenyList::open(dir.path().join("denied"), None).unwrap().into();
+    let collection = Some("rolls".parse().unwrap());
+    let site = Site::with(Config { deny, collection, ..Config::default() }, memory).await;
+    let files = [
+        ("box/page 4.png", png(4, 4)),
+        ("page 1.png", png(1, 1)),
+        ("page 2.png", png(2, 2)),
+        ("page 3.png", png(3, 3)),
+    ];
+    let top = site.rolls(&site.folder(&files).await);
+    site.withdraw([Address::of_chunk(&png(3, 3))]);
+    let note =
+        "These have been taken down, and are not in this ZIP:\n\nbox/\npage 2.png\npage 3.png\n";
+    let zip = unzip(body(site.get(&format!("{top}?zip"), &[]).await).await);
+    assert_eq!(
+        zip,
+        [("LEFT OUT.txt".to_owned(), note.into()), ("page 1.png".to_owned(), png(1, 1))]
+    );
+    for query in ["iiif", "search=page&json"] {
+        let json = text(site.get(&format!("{top}?{query}"), &[]).await).await;
+        assert_eq!(
+            [1, 2, 3, 4].map(|n| json.contains(&format!("page {n}"))),
+            [true, false, false, false],
+            "{json}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_manifest_has_each_record_once_in_order_with_its_true_size_and_the_gateways_own_address()
+{
+    let site = Site::new(8, 64).await;
+    let profile = [&b"\xff\xe2\xff\xff"[..], &[0; 65533]].concat();
+    let jpeg =
+        [&b"\xff\xd8"[..], &profile.repeat(3), b"\xff\xc0\0\x11\x08\x01\x2c\0\xc8", &random(MIB)]
+            .concat();
+    let tags = b"\x02\0\0\x01\x03\0\x01\0\0\0\x07\0\0\0\x01\x01\x03\0\x01\0\0\0\x08\0\0\0\0\0\0\0";
+    let tiff = [&b"II*\0\x08\0\x10\0"[..], &[0; MIB], tags].concat();
+    let jp2 = b"\0\0\0\x0cjP  \r\n\x87\n\0\0\0\x16ihdr\0\0\0\x06\0\0\0\x05".to_vec();
+    let link = site
+        .folder(&[
+            ("b/10.png", png(30, 40)),
+            ("b/2.jpg", jpeg),
+            ("b/2.tif", tiff.clone()),
+            ("b/3.tif", tiff),
+            ("b/4.svg", b"<?xml version='1.0'?><svg width='100%' viewBox='0 0 12 13.5'/>".to_vec()),
+            ("b/5.jp2", jp2),
+            ("b/6.jpg", png(1, 2)),
+            ("b/About.txt", b"words".to_vec()),
+        ])
+        .await;
+    let proxy = [
+        ("host", "town.example"),
+        ("x-forwarded-proto", "https"),
+        ("x-forwarded-prefix", "/records"),
+    ];
+    let answer = site.get(&format!("/a/{link}/b/?iiif"), &proxy).await;
+    let manifest: Value = serde_json::from_slice(&body(answer).await).unwrap();
+    let base = format!("https://town.example/records/a/{link}/b/");
+    assert_eq!(manifest["id"], format!("{base}?iiif"));
+    let painted = manifest["items"].as_array().unwrap().iter().map(|canvas| {
+        let image = &canvas["items"][0]["items"][0]["body"];
+        json!([
+            image["id"].as_str().unwrap().strip_prefix(&base),
+            image["format"],
+            canvas["width"],
+            canvas["height"]
+        ])
+    });
+    let expected = json!([
+        ["2.jpg", "image/jpeg", 200, 300],
+        ["3.tif", "image/tiff", 7, 8],
+        ["4.svg", "image/svg+xml", 12, 14],
+        ["5.jp2", "image/jp2", 5, 6],
+        ["6.jpg", "image/png", 1, 2],
+        ["10.png", "image/png", 30, 40],
+    ]);
+    assert_eq!(Value::from_iter(painted), expected);
+    assert_eq!(manifest["items"][0]["rendering"][0]["id"], format!("{base}2.tif"));
+    assert!(site.memory.state().read_bytes < MIB / 4);
+    assert_eq!(site.get(&format!("/a/{link}/?iiif"), &[]).await.status(), 404);
+    assert_eq!(
+        header(&site.get(&format!("/a/{link}/b/6.jpg"), &[]).await, "content-type"),
+        "image/png"
+    );
+}
+
+#[tokio::test]
+async fn under_a_proxys_folder_every_link_stays_in_it_and_a_wrong_page_offers_the_nearest_folder() {
+    let site = Site::new(8, 64).await;
+    let link = site.folder(&[("box/1.png", png(1, 1)), ("box/2.png", png(2, 2))]).await;
+    let top = site.rolls(&link);
+    site.rolls(&link);
+    let pages =
+        ["box/", "box/1.png?view", "?search=png", "box/9/x"].map(|path| format!("{top}{path}"));
+    for (path, accept) in
+        pages.iter().map(|path| (&**path, "text/html")).chain([("/network", "*/*"), (&*top, "*/*")])
+    {
+        let page = text(
+            site.get(path, &[("accept", accept), ("x-forwarded-prefix", "//in/\\x/\"/")]).await,
+        )
+        .await;
+        let links =
+            Vec::from_iter(page.split("=\"/").skip(1).map(|rest| rest.split('"').next().unwrap()));
+        assert!(
+            !links.is_empty() && links.iter().all(|link| link.starts_with("in/")),
+            "{path}: {links:?}"
+        );
+        assert_eq!(
+            page.contains(&format!("href=\"/in{top}box/\">Go to “<bdi>box")),
+            path.ends_with('x')
+        );
+    }
+}
