@@ -1,7 +1,7 @@
 //! A reader searches, downloads a volume and opens it in Mirador, in a browser.
 
 use anyhow::Result;
-use sectionstore_lab::Network;
+use sectionstore_lab::{Network, wait_until};
 use serde_json::json;
 
 use crate::BINARY;
@@ -74,9 +74,14 @@ fn a_reader_finds_a_name_keeps_the_zoom_and_takes_the_volume_home() -> Result<()
     let desk = Browser::new(1200, 900)?;
     desk.open(&format!("http://127.0.0.1:{port}/"))?;
     desk.shows("1 of 12")?;
-    let middle = "(c => c?.getContext('2d').getImageData(c.width / 2, c.height / 2, 1, 1).data[3])";
-    desk.until(&format!(
-        "{middle}(document.querySelector('.openseadragon-canvas canvas')) == 255"
-    ))?;
-    desk.screenshot("mirador")
+    // Scripts may not read a canvas with another site's image on it.
+    wait_until("the sheet's yellowed paper", || {
+        desk.screenshot("mirador")?;
+        let point = shell.script(&format!(
+            "vips getpoint {}/mirador.png 600 100",
+            env!("CARGO_TARGET_TMPDIR")
+        ))?;
+        let colour = point.split_whitespace().map(str::parse).collect::<Result<Vec<u32>, _>>()?;
+        Ok(colour[0] > colour[2] + 20)
+    })
 }

@@ -112,6 +112,9 @@ async fn words_are_found_in_every_kind_of_text_however_they_are_spelt() {
         }
         assert_eq!(site.paths(&format!("{top}book/"), "muller").await, ["8.hocr"]);
 
+        assert!(
+            text(site.get(&format!("{top}?q=aldous"), &[]).await).await.contains("1 record with")
+        );
         let hit = &site.search(&top, "featherstonehaugh").await["hits"][0];
         assert_eq!(hit["snippet"], "Mr Featherstonehaugh <b>paid");
         assert_eq!(hit["page"], format!("{top}book/access/7.jpg?view"));

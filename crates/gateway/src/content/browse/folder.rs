@@ -110,6 +110,12 @@ pub(super) async fn page(
     let filter = fold(&String::from_iter(asked.q.chars().take(255)));
     let words = Vec::from_iter(filter.split_whitespace());
     let (window, introductions) = select(visit, folder, from.as_ref(), &words).await?;
+    // A reader may take the filter for the search.
+    if window.total == 0
+        && let Some(page) = Box::pin(hits::any(visit, folder, &asked.q)).await
+    {
+        return Ok(page);
+    }
     let served = introductions.iter().filter(|entry| visit.admitted.serves(entry));
     let introduction = served.min_by_key(|entry| &entry.name);
     let is_opening = words.is_empty() && window.before == 0;
@@ -132,7 +138,7 @@ pub(super) async fn page(
             p #count { (count(&window, &asked.q, &here)) }
             @if window.total > FEW || !words.is_empty() {
                 form role="search" aria-label="Names" action=(here) {
-                    input type="search" name="q" value=(asked.q) placeholder="Part of a name"
+                    input type="search" name="q" value=(asked.q) placeholder="Part of a file's name"
                         aria-label="Filter this folder by name";
                     button { "Filter" }
                 }

@@ -127,17 +127,36 @@ pub(super) async fn answer(
     if !(1..=MOST_PAGES).contains(&page) {
         return Err(Problem::Limit(format!("the pages of hits go from 1 to {MOST_PAGES}")));
     }
-    let Hits { hits, has_more, may_lack_some } = find(visit, folder, words, page).await?;
-    let view = |path: &str| url(&Reference::new(visit.root.clone(), path).url()) + "?view";
-    let own = |hit: &Candidate| view(&join(&visit.place.path, &hit.path));
-    let target = |(hit, scan): &Hit| scan.as_deref().map_or_else(|| own(hit), view);
-    if asked.json.is_some() {
-        let hits = hits.iter().map(|it @ (hit, _)| {
-            let snippet = if hit.snippet.is_empty() { &hit.path } else { hit.snippet.fragment() };
-            json!({ "path": hit.path, "snippet": snippet, "page": target(it) })
-        });
-        return visit.json("application/json", &json!({ "hits": Vec::from_iter(hits), "more": has_more, "complete": !may_lack_some })).await;
+    let found = find(visit, folder, words, page).await?;
+    if asked.json.is_none() {
+        return visit.send(show(visit, words, page, found).await).await;
     }
+    let hits = Vec::from_iter(found.hits.iter().map(|(hit, scan)| {
+        let snippet = if hit.snippet.is_empty() { &hit.path } else { hit.snippet.fragment() };
+        json!({ "path": hit.path, "snippet": snippet, "page": page_of(visit, hit, scan) })
+    }));
+    let all = json!({ "hits": hits, "more": found.has_more, "complete": !found.may_lack_some });
+    visit.json("application/json", &all).await
+}
+
+/// The first page of hits, if there are any.
+pub(super) async fn any(
+    visit: &PageRequest<'_>,
+    folder: FolderLink,
+    words: &str,
+) -> Option<Markup> {
+    let found = optional(find(visit, folder, words, 1)).await.filter(|it| !it.hits.is_empty())?;
+    Some(show(visit, words, 1, found).await)
+}
+
+/// The URL of the page of `scan`, or without one of `hit` itself.
+fn page_of(visit: &PageRequest, hit: &Candidate, scan: &Option<String>) -> String {
+    let path = scan.clone().unwrap_or_else(|| join(&visit.place.path, &hit.path));
+    url(&Reference::new(visit.root.clone(), &path).url()) + "?view"
+}
+
+async fn show(visit: &PageRequest<'_>, words: &str, page: usize, found: Hits) -> Markup {
+    let Hits { hits, has_more, may_lack_some } = found;
     let (here, before) = (visit.folder_url(usize::MAX), (page - 1) * HITS_PER_PAGE);
     let to = |page| format!("{here}?search={}&page={page}", escape(words));
     let main = html! {
@@ -156,9 +175,9 @@ pub(super) async fn answer(
             " with “" bdi { (words) } "”."
             @if has_more && page == MOST_PAGES { " There are more: add a word, or search a smaller folder." }
         }
-        ul .hits { @for it @ (hit, scan) in &hits { li {
-            a href=(target(it)) { bdi { (hit.path) } }
-            @if scan.is_some() { " " small { a href=(own(hit)) { "(text)" } } }
+        ul .hits { @for (hit, scan) in &hits { li {
+            a href=(page_of(visit, hit, scan)) { bdi { (hit.path) } }
+            @if scan.is_some() { " " small { a href=(page_of(visit, hit, &None)) { "(text)" } } }
             @if !hit.snippet.is_empty() { p dir="auto" { (marked(&hit.snippet)) } }
         } } }
         @if has_more || page > 1 {
@@ -168,7 +187,7 @@ pub(super) async fn answer(
             }
         }
     };
-    visit.send(visit.frame("", None, main).await).await
+    visit.frame("", None, main).await
 }
 
 fn marked(snippet: &Snippet) -> Markup {
