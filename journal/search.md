@@ -1,0 +1,56 @@
+# Searching, ZIPs and IIIF manifests
+
+**The problem.** In the sample's Harbour Lane, "Aldous" gave "No items", though 11 of its 12 sheets have that name. The box read only one folder's file names. A folder's page offered no download.
+
+## Where the index lives
+
+| option | why, or why not |
+|---|---|
+| The publisher saves an index in the network, and gateways read it. | A new gateway would read nothing. But a withdrawn text's words, with their positions, would stay on the nodes in every old index. Each S3 write would also have to rewrite it. Not built. |
+| A gateway serves its index to others. | The same leak, unless it takes a secret. That is `rsync` with more code. Not built. |
+| **Each gateway keeps its own, and its folder can be copied.** | Built, on tantivy. A test shows that a gateway with a copy reads no text. |
+
+## Three rules
+
+1. **An index only proposes.** Each hit's path is followed as a reader's request would be, and must lead to the link that was indexed. So takedowns need no second implementation, and hold from the same moment
+   as for reading. ZIPs and manifests use the same function. There is no count of all hits, and no offset, as either would tell whether a withdrawn text has a word.
+2. **What is still to do is in the index.** A file or folder that has yet to be read is a document with a time. The first design had a diff in progress, a cursor, and an overlay in memory for what differs from the last
+   commit. With the work as documents, resuming, retrying, takedowns and "is this complete?" are each one query.
+3. **An answer says if it may lack hits.** Refusing searches while a large version is read would stop them for hours.
+
+A withdrawn folder cannot be compared with its replacement. That would have made the whole index anew, so `Reader::diff_past_takedowns` counts the pair as one difference.
+
+One HTML tokenizer reads ALTO, hOCR and SVG. hOCR is seldom well-formed XML, and a tokenizer expands no entities of the file's own.
+
+## A million pages
+
+Six nodes on loopback, and the tests' build, which is less optimised than a release. The pages have 250 made-up words each, drawn by Zipf's law from about 80,000. They are 10,000 different texts under a million paths,
+and the gateway read each path from the network. That took 12 minutes on a crowded machine, under 670 processor seconds, and 210 MiB. The index has 1.9 GiB for 1.6 GiB of text.
+
+One run, with the gateway and one client on four cores of their own. Words are drawn as they occur, so many are on nearly every page. Each answer has up to 50 hits, whose snippets were checked.
+
+| search | count | p50, ms | p99 |
+|---|---|---|---|
+| one word | 400 | 47 | 73 |
+| two words | 400 | 54 | 117 |
+| one word within a volume | 300 | 25 | 34 |
+| two words in quotation marks | 300 | 52 | **402** |
+| the 16 commonest words | 3 | 520 | |
+
+The aim of 200 ms is missed for a phrase of two very common words, probably because their positions are read on every page. An index of word pairs would mend that, at about twice the size.
+
+## ZIPs
+
+`rawzip` borrows the archive while an entry is open, which does not suit a body that is asked for one piece at a time. `zip`'s streaming writer does not.
+Up to 32 files are opened ahead, or each small file would cost a round trip: 201 files at 100 ms a read take under 3 s in the test.
+
+| on loopback, single runs | |
+|---|---|
+| one file of 4.6 GB, all of whose chunks are the same | 5.2 s. Python's `zipfile` and `unzip` read the entry after it. |
+| 500 small files | 114 ms, and 34 from the cache |
+| 50,000 small files | 4.8 s |
+
+## IIIF
+
+A canvas needs its image's size, which no manifest of ours has. `imagesize` reads it from a file that has only the blocks of 16 KiB that were missed so far, so a TIFF whose directory is at its end costs two.
+Mirador 4.0.0, unchanged, shows the sample's sheets. The test first tried to read Mirador's canvas, which browsers forbid, and now looks at a screenshot.
