@@ -142,7 +142,8 @@ impl Content {
             // What it leaves out changes with the takedowns.
             (header::CACHE_CONTROL, "no-store".to_owned()),
         ];
-        Ok((headers, self.body(body::paced(first, zip, lease))).into_response())
+        Ok((headers, super::counted(&self.shared.metrics, body::paced(first, zip, lease)))
+            .into_response())
     }
 }
 

@@ -188,8 +188,8 @@ async fn dispatch(
     // A browser may open a presigned URL, and must not run the object as a page of the gateway.
     let headers = response.headers_mut();
     let mime = headers.get(header::CONTENT_TYPE).and_then(|mime| mime.to_str().ok());
-    if crate::content::media::needs_sandbox(mime) {
-        headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static("sandbox"));
+    if let Some(sandbox) = crate::content::media::sandbox(mime) {
+        headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(sandbox));
     }
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response.map(Body::new)
