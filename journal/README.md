@@ -129,6 +129,20 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [slow-is-not-dead.md](slow-is-not-dead.md) | Waits and repeats follow the measured lag. |
 | [checkpoint-fallbacks.md](checkpoint-fallbacks.md) | One section holds up no checkpoint. |
 | [history-window.md](history-window.md) | How much history a node keeps when a name is busy. |
+| [intake.md](intake.md) | A congestion window for a gateway, and fewer hedges. |
+| [measurements.md](measurements.md) | The runs that the page on performance showed up to 0.3.0. |
+| [slow-links.md](slow-links.md) | What filled slow links when a crowd joined. |
+| [upkeep.md](upkeep.md) | What an elder's upkeep is made of. |
+| [bursts-of-lookups.md](bursts-of-lookups.md) | A new client's lookups run side by side. |
+| [put-via.md](put-via.md) | Sending each byte once. |
+| [s3.md](s3.md) | S3, and where its ETags and times are kept. |
+| [busy-names.md](busy-names.md) | A version a second, and the windows that counted entries. |
+| [root-key.md](root-key.md) | A root key that stays offline, and a folder that can be lost. |
+| [desk.md](desk.md) | A desk with a stock of invites, and no key. |
+| [safe-defaults.md](safe-defaults.md) | Warnings that stood in for a safe default. |
+| [updates.md](updates.md) | Nodes update themselves in turn, to releases that the root signs. |
+| [audit-rounds.md](audit-rounds.md) | An audit that resumes. |
+| [search.md](search.md) | An index that only proposes hits; ZIPs; IIIF. |
 
 ## The bugs of the last round
 
@@ -255,14 +269,14 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | P28 | [A leaver that had to wait stood in for nobody](bug-waiting-leaver-stands-in-for-nobody.md) | fixed |
 | P29 | [Repair all but stalls when a few slow nodes have the only copies](bug-repair-stalls-on-slow-uplinks.md) | partly fixed |
 | P30 | [A holder that answers only challenges is not stood in for](bug-holder-answers-only-challenges.md) | partly fixed |
-| P31 | [A publisher that reached no elder saved nothing](bug-no-elder-in-reach.md) | partly fixed |
+| P31 | [A publisher that reached no elder saved nothing](bug-no-elder-in-reach.md) | fixed |
 | P32 | [Proofs that could no longer count kept a full node from deleting](bug-stale-attempts-to-delete.md) | fixed |
 | P33 | [Uploads that were given up took a node past its download limit](bug-abandoned-uploads-pass-the-limit.md) | partly fixed |
 | P34 | [Many leavers can get a starved elder removed](bug-leavers-overload-a-starved-elder.md) | open |
 | P35 | [Three liars keep a chunk from its holders](bug-liars-keep-a-chunk-from-its-holders.md) | fixed |
 | P36 | [An elder that is alone in a height repeats itself](bug-lone-elder-repeats-itself.md) | fixed |
 | P37 | [On slow links `audit` failed a sound history, and passed a broken one](bug-audit-pages-too-long.md) | fixed |
-| P38 | [Many newcomers on slow links hold each other up, and the leavers too](bug-newcomers-hold-each-other-up.md) | open |
+| P38 | [Many newcomers on slow links hold each other up, and the leavers too](bug-newcomers-hold-each-other-up.md) | partly fixed |
 | P39 | [Four lying neighbours kept a newcomer waiting](bug-liars-keep-a-newcomer-waiting.md) | fixed |
 | J1 | [The sweep passed even if leavers handed nothing over](bug-blind-sweep.md) | fixed |
 | J2 | [The simulator carried messages of any size](bug-simulator-carried-any-size.md) | fixed |
