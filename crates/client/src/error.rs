@@ -11,6 +11,16 @@ use sectionstore_protocol::network::BadParams;
 use sectionstore_protocol::notice::BadNotice;
 use sectionstore_protocol::{Address, Name, Prefix};
 
+/// A file or folder that cannot be saved.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot save {path:?}, as it {reason}")]
+pub struct Obstacle {
+    /// Where it is.
+    pub path: PathBuf,
+    /// What is wrong with it, as the end of a sentence that begins with "it".
+    pub reason: String,
+}
+
 /// Why an operation failed.
 #[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs)]
@@ -140,7 +150,7 @@ pub enum Error {
     #[error("cannot read the data to be saved: {0}")]
     Input(Arc<io::Error>),
     #[error("{}", Vec::from_iter(.0.iter().map(ToString::to_string)).join("; "))]
-    Unsavable(Vec<crate::Obstacle>),
+    Unsavable(Vec<Obstacle>),
     #[error("{0:?} changed while it was being saved: try again once nothing writes to it")]
     Changed(PathBuf),
     #[error("{0:?} is in the way, and is no plain {1}: move it, or choose another target")]

@@ -3,36 +3,21 @@
 use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
+use std::io;
 use std::path::{Component, Path, PathBuf};
-use std::{fmt, io};
 
 use sectionstore_os::names;
 
 use crate::error::blocking;
 use crate::folder::{MAX_NESTING, is_safe_name};
 use crate::scan::{FileIdentity, Tree};
-use crate::{Error, Exclusion, spelling};
+use crate::{Error, Exclusion, Obstacle, spelling};
 
 /// A file or folder of which all can be saved.
 pub struct Listing {
     pub(crate) path: PathBuf,
     pub(crate) tree: Tree,
     excluded: usize,
-}
-
-/// A file or folder that cannot be saved.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Obstacle {
-    /// Where it is.
-    pub path: PathBuf,
-    /// What is wrong with it, as the end of a sentence that begins with "it".
-    pub reason: String,
-}
-
-impl fmt::Display for Obstacle {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "cannot save {:?}, as it {}", self.path, self.reason)
-    }
 }
 
 impl Listing {
