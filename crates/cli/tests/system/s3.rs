@@ -37,9 +37,11 @@ fn aws_and_rclone_sync_check_move_and_delete_and_the_link_is_that_of_put() -> Re
     let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 2")?;
     let (shell, other) = (Shell::of(&network), &network.dev()?.gateways[1].url);
     let run = |lines: &str| script(&network, &shell, lines);
+    // An object's time is in whole seconds, so aws would take a file from the same second for a newer one.
     run("mkdir -p 'box/Öl & <b>50% +1' box/a; touch box/empty
          for name in a.txt a-b a/1 a/2 'Öl & <b>50% +1/x y'; do echo \"$name\" > \"box/$name\"; done
          head -c 9000000 /dev/urandom > box/a/scan.tiff
+         find box -type f -exec touch -d yesterday {} +
          aws s3 sync box s3://sample --delete")?;
     assert_eq!(run("aws s3 sync box s3://sample --delete")?, "");
     let link = shell.run("put box")?;
@@ -77,5 +79,5 @@ fn two_gateways_and_put_share_a_bucket_and_an_upload_outlasts_a_restart() -> Res
 
 #[test]
 fn takedowns_hold_through_s3_and_rescue_takes_attributes_for_no_record() -> Result<()> {
-    boto3("attributes takedowns")
+    boto3("attributes takedowns purges")
 }

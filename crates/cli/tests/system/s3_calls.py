@@ -40,6 +40,10 @@ def shell(line: str) -> str:
     return subprocess.check_output(["bash", "-euc", line], text=True).strip()
 
 
+def status(url: str) -> str:
+    return shell(f"curl -so /dev/null -w '%{{http_code}}' {url}")
+
+
 def outcome(call: Callable[..., Any], **arguments: object) -> str:
     try:
         call(**arguments)
@@ -85,7 +89,7 @@ def gateway(*flags: str) -> Iterator[str]:
             assert process.stdout
             url = process.stdout.readline().strip()
             assert url
-            until(lambda: shell(f"curl -so /dev/null -w '%{{http_code}}' {url}/readyz") == "200")
+            until(lambda: status(f"{url}/readyz") == "200")
             yield url
         finally:
             process.kill()
@@ -252,10 +256,33 @@ def takedowns() -> None:
 
     shell("sectionstore steward withdraw sample/t/withdrawn --yes --dir $DEV/steward")
     holds(ONE, "t/withdrawn")
+    denied = shell("sectionstore ls sample/t/denied --json | grep -o 'link1[0-9a-z]*' | tail -1")
     Path("denied").write_text("sample/t/denied\n")
     with gateway("--s3", f"{os.environ['DEV']}/dev.json", "--deny-list", "denied", "--collection", "sample") as url:
+        # A gateway is ready before it has found a line's chunks.
+        until(lambda: status(f"{url}/a/{denied}") == "451")
         holds(client(url), "t/denied")
         same(listed("t/", s3=client(url)), ["t/kept"])
+
+
+def purges() -> None:
+    """What docs/s3.md says to do about a folder that has filled over several versions."""
+    keys = [f"gone/{number}" for number in range(3)]
+    for key in keys:
+        ONE.put_object(**at(key), Body=os.urandom(1000))
+
+    def steward(line: str) -> Any:
+        # As if the withdrawals were a minute old, so that the purge does not wait for gateways' notes.
+        shell("""sed -i 's/"signed_at/"was_signed_at/g' $DEV/steward/withdrawals.json""")
+        rows = json.loads(shell(f"sectionstore steward {line} --json --dir $DEV/steward"))["withdrawals"]
+        return [row for row in rows if "/gone" in row["what"]]
+
+    numbers = [str(row["number"]) for row in steward(f"withdraw sample/gone sample/{' sample/'.join(keys)} --yes")]
+    steward(f"purge {' '.join(numbers)} --yes")
+    same([(len(row["withdrawn"]), len(row["purged"])) for row in steward("withdraw --list")], [(0, 4)] + [(0, 1)] * 3)
+    until(lambda: outcome(TWO.get_object, **at(keys[0])) == "451 AccessDenied")
+    ONE.put_object(**at("after"), Body=b"after")
+    same(read("after"), b"after")
 
 
 for function in sys.argv[1:]:
