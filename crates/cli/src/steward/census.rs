@@ -29,16 +29,20 @@ const LABEL: &str = "found in the network";
 pub type Census = BTreeMap<Item, Issued>;
 
 /// Asks every section. It fails if one does not answer, unless the result `may_be_partial`.
-pub async fn take(client: &Client, may_be_partial: bool) -> Result<Census> {
-    let (notices, scan) = (client.notices_of_network().await?, client.scan_network().await?);
+/// To `lift` the steward's revocations, it also finds what those have ended.
+pub async fn take(client: &Client, may_be_partial: bool, lift: bool) -> Result<Census> {
+    let (theirs, scan) = (client.notices_of_network().await?, client.scan_network().await?);
+    let lifted =
+        BTreeSet::from_iter(theirs.items(&theirs.steward().revoked).copied().filter(|_| lift));
+    let notices = if lift { theirs.root_alone() } else { theirs };
     let mut gaps = Vec::from_iter(scan.unreached.keys().map(|it| format!("the members of /{it}")));
     gaps.extend((!notices.has_revocations()).then(|| "the lists of what is revoked".into()));
     let mut parts = stream::iter(&scan.sections)
-        .map(|section| of_section(client, &notices, section))
+        .map(|section| of_section(client, &notices, &lifted, section))
         .buffer_unordered(SECTIONS_AT_ONCE);
     let mut census = Census::new();
     while let Some((found, unread)) = parts.next().await {
-        gaps.extend(unread.iter().map(|name| format!("the publisher of {name}")));
+        gaps.extend(unread);
         for entry in found {
             // A grant's register does not show which name the grant has.
             if census.get(&entry.item()).is_none_or(|known| known.name.is_none()) {
@@ -56,12 +60,13 @@ pub async fn take(client: &Client, may_be_partial: bool) -> Result<Census> {
     Ok(census)
 }
 
-/// What one section shows, the surest last, and the names whose publishers cannot be read.
+/// What one section shows, the surest last, and what no node gives.
 async fn of_section(
     client: &Client,
     notices: &Notices,
+    lifted: &BTreeSet<Item>,
     section: &Section,
-) -> (Vec<Issued>, Vec<Name>) {
+) -> (Vec<Issued>, Vec<String>) {
     let (network, mut found, mut unread) = (client.network(), Vec::new(), Vec::new());
     // Nothing says under which key a departed member was invited, and the present one may have.
     let epoch = notices.steward_key(network).epoch;
@@ -69,11 +74,16 @@ async fn of_section(
     let members = section.members.iter().map(|(address, it)| (*address, it.epoch, it.key, it.zone));
     let entries =
         entries_until(client, std::slice::from_ref(section), section.head(), LATEST_ENTRIES).await;
+    let next = entries.last().map_or(section.head(), |entry| entry.header().parent);
+    if next != network.id() && weighed(&entries) < LATEST_ENTRIES {
+        unread.push(format!("the earlier entries of /{}, which show who sleeps", section.prefix()));
+    }
     let batches = entries.iter().rev().filter_map(|entry| match &*entry.change {
         Change::Batch(batch) => Some(batch),
         _ => None,
     });
-    let expelled = BTreeSet::from_iter(batches.clone().flat_map(|batch| batch.revoked()));
+    let mut expelled = BTreeSet::from_iter(batches.clone().flat_map(|batch| batch.revoked()));
+    expelled.retain(|address| !lifted.contains(&address.0));
     for (address, epoch, key, zone) in
         departed.filter(|it| !expelled.contains(&it.0)).chain(members)
     {
@@ -92,7 +102,7 @@ async fn of_section(
             Ok(stamp) => found.push(grant(&stamp, name)),
             // That is how a revoked grant's register ends.
             Err(_) if notices.contains(notices.withdrawn(), &head.record.0) == Some(true) => {}
-            Err(_) => unread.push(name.clone()),
+            Err(_) => unread.push(format!("the publisher of {name}")),
         }
     }
     let is_void = |it: &Credential| notices.has_revoked(Credential::new(it.epoch, it.item));

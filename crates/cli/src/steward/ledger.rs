@@ -29,6 +29,8 @@ pub const FILE: &str = "ledger";
 const LOCK_FILE: &str = "ledger.lock";
 /// A file with so many lines is set aside. That is 9 MB, which an editor still opens.
 const FILE_LINES: usize = 50_000;
+/// A higher number is taken for the date of somebody's copy, as in `ledger.2026`.
+const MOST_FILES: u16 = 2000;
 /// The fewest hex digits that name an entry. The network's page shows this many.
 const ID_DIGITS: usize = 8;
 
@@ -151,8 +153,11 @@ pub fn append(dir: &Path, entries: &[Issued]) -> Result<()> {
 fn set_aside(dir: &Path) -> Result<Vec<PathBuf>> {
     let path = |number: u32| dir.join(format!("{FILE}.{number}"));
     let next = (1..).find(|number| !path(*number).exists()).expect("no folder has so many files");
+    let number = |name: &str| name.strip_prefix(FILE)?.strip_prefix('.')?.parse::<u16>().ok();
+    let names = std::fs::read_dir(dir)?.flatten().map(|file| file.file_name());
+    let last = names.filter_map(|name| number(name.to_str()?)).filter(|it| *it < MOST_FILES).max();
     ensure!(
-        !path(next + 1).exists(),
+        last.is_none_or(|last| u32::from(last) < next),
         "{} is missing: restore it from a backup",
         path(next).display()
     );
@@ -291,6 +296,18 @@ mod tests {
     use sectionstore_protocol::testing::{Cast, key};
 
     use super::*;
+
+    #[test]
+    fn a_ledger_that_has_lost_several_of_its_files_is_not_read_without_them() {
+        let dir = tempfile::tempdir().unwrap();
+        create(dir.path(), &super::super::census::line("invite", [1; 32])).unwrap();
+        let copy = |name| std::fs::copy(dir.path().join(FILE), dir.path().join(name)).unwrap();
+        copy("ledger.2026");
+        assert_eq!(read(dir.path(), |_| true).unwrap().len(), 1);
+        copy("ledger.3");
+        let error = read(dir.path(), |_| true).unwrap_err().to_string();
+        assert!(error.contains("ledger.1 is missing"), "{error}");
+    }
 
     #[test]
     fn the_ledger_has_the_terms_that_elders_look_for() {

@@ -7,6 +7,8 @@ mod census;
 mod clear;
 mod desk;
 mod folder;
+#[cfg(test)]
+mod formats;
 mod home;
 mod kept;
 mod ledger;

@@ -34,7 +34,7 @@ pub async fn folder(
     let opened = root.open(dir, &Network::new(given.genesis.clone())?)?;
     ensure!(opened.gathered().is_none(), "name the folder that has gathered that file, with --dir");
     let look = async |client: &Client| {
-        let census = census::take(client, may_be_partial).await?;
+        let census = census::take(client, may_be_partial, *lift).await?;
         Ok((census, client.notices_of_network().await?, client.ticket().await?.peers))
     };
     let (census, theirs, peers) = access.run(look).await?;
@@ -43,8 +43,14 @@ pub async fn folder(
     describe(&census);
     notices.steward().relays.iter().for_each(|it| note(format_args!("relay   {}", it.socket)));
     note(
-        "Invites and grants that have not been used lately cannot be found, and must be issued again.",
+        "Invites that have not been used lately cannot be found, nor grants that have published to no name or \
+         register. Those become void, and must be issued again.",
     );
+    if *lift {
+        note(
+            "--lift also drops the relays, the zones, the home region and the gateway for `put`: name those again.",
+        );
+    }
     ensure!(agrees, "nothing is made yet: if there is no backup of the folder, add --yes");
 
     let listed = |list| notices.items(list).map(|item| census::line("unknown", *item));

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
 use sectionstore_client::checkpoint::Service;
 use sectionstore_protocol::notice::{
-    Item, List, Piece, RoleKey, SecondKey, StewardKey, StewardNotice,
+    Epoch, Item, List, Piece, RoleKey, SecondKey, StewardKey, StewardNotice,
 };
 use sectionstore_protocol::{Notices, SecretKey, codec};
 
@@ -28,8 +28,11 @@ use crate::secret::{self, fresh_key};
 
 /// Has the service's next keys, from when their replacement is gathered until that is delivered.
 const NEXT_SERVICE_FILE: &str = "next-service-keys";
-const NEXT_WORD: &str = "nextkeys";
+pub const NEXT_WORD: &str = "nextkeys";
 const UNVOUCHED: &str = "the root has not signed for the new key: gather again";
+
+/// The keys that wait for the root's signature, with their epoch.
+pub type NextKeys = (Epoch, [SecretKey; 2]);
 
 #[derive(clap::Args)]
 pub struct ReplaceKey {
@@ -70,11 +73,13 @@ impl ReplaceKey {
         let mut steward = Steward::open_without_key(dir, fresh_key()?)?;
         let root = self.root.open(dir, &steward.network)?;
         let waiting = dir.join(if is_stewards { NEXT_KEY_FILE } else { NEXT_SERVICE_FILE });
-        let keys: [SecretKey; 2] = match root.gathered() {
-            Some(_) => steps::read(NEXT_WORD, &waiting).context(
+        let waits = steps::read::<NextKeys>(NEXT_WORD, &waiting);
+        let (least_epoch, keys) = match root.gathered() {
+            Some(_) => waits.context(
                 "no new key waits here: use the folder that has gathered, or gather again",
             )?,
-            None => [fresh_key()?, fresh_key()?],
+            // The earlier file may have been signed, and must never win against this one.
+            None => (waits.map_or(0, |it| it.0 + 1), [fresh_key()?, fresh_key()?]),
         };
         let needs_census = is_stewards
             && root.gathered().is_none()
@@ -83,27 +88,31 @@ impl ReplaceKey {
             let sections = client.scan_network().await?.sections;
             let members = sections.iter().flat_map(|section| section.members.keys());
             let census = if needs_census {
-                census::take(client, self.partial).await?
+                census::take(client, self.partial, self.announcement.lift).await?
             } else {
                 Census::new()
             };
             Ok((Vec::from_iter(members.map(|address| address.0)), census))
         };
         let (theirs, (members, census)) = self.announcement.look(&mut steward, look).await?;
+        // The folder may be an old copy, or have named a key offline in a notice that a purge has outranked.
+        let role = if is_stewards { Notices::steward_key } else { Notices::service_key };
+        let above = [&steward.notices, &theirs].map(|it| role(it, &steward.network).epoch + 1);
+        let next: NextKeys = (above.into_iter().fold(least_epoch, Epoch::max), keys);
         let replaced = match self.whose {
             KeyRole::Steward => {
                 let kept = match root.gathered() {
                     Some(draft) => (draft.next.kept.clone(), draft.pieces.clone()),
                     None => self.choose_kept(&members, &census)?,
                 };
-                self.replace_stewards(&mut steward, &root, &theirs, keys[0].clone(), kept)
+                self.replace_stewards(&mut steward, &root, &theirs, next.clone(), kept)
             }
             KeyRole::Service => {
-                self.replace_services(&mut steward, &root, &theirs, keys.clone()).await
+                self.replace_services(&mut steward, &root, &theirs, next.clone()).await
             }
         };
         if replaced.as_ref().is_err_and(|end| end.is::<Gathered>()) {
-            secret::replace(&waiting, &codec::to_word(NEXT_WORD, &keys))?;
+            secret::replace(&waiting, &codec::to_word(NEXT_WORD, &next))?;
         }
         replaced?;
         if waiting.exists() {
@@ -161,7 +170,7 @@ impl ReplaceKey {
         steward: &mut Steward,
         root: &Root,
         theirs: &Notices,
-        key: SecretKey,
+        next: NextKeys,
         kept: (List, Vec<Piece>),
     ) -> Result<()> {
         // Only the steward can tell whether what this folder lacks is a thief's, or the folder is old.
@@ -172,12 +181,11 @@ impl ReplaceKey {
             revoked.extend([&own, theirs].iter().flat_map(|it| it.items(&it.steward().revoked)));
             withdrawn.extend(theirs.items(theirs.withdrawn()));
         }
-        // If this folder is an old copy, the new epoch must still be above the network's.
         steward.take_roots(theirs);
         name_next_steward(
             steward,
             root,
-            key,
+            next,
             &own,
             kept,
             List::new(withdrawn.into_iter().copied()),
@@ -208,9 +216,8 @@ impl ReplaceKey {
         steward: &mut Steward,
         root: &Root,
         theirs: &Notices,
-        [key, second]: [SecretKey; 2],
+        (epoch, [key, second]): NextKeys,
     ) -> Result<()> {
-        // If this folder is an old copy, the new epoch must still be above the network's.
         steward.take_roots(theirs);
         let Steward { dir, notices, network, .. } = steward;
         let (path, second_path) = (dir.join(SERVICE_KEY_FILE), dir.join(SECOND_KEY_FILE));
@@ -227,7 +234,7 @@ impl ReplaceKey {
             );
         }
         ensure!(self.agrees(), "nothing is replaced yet: add --yes");
-        let named = RoleKey { epoch: notices.service_key(network).epoch + 1, key: key.public() };
+        let named = RoleKey { epoch, key: key.public() };
         let draft = root.draft(notices, |notice| notice.service = Some(named))?;
         let signed = root.sign(Draft { second: Some(second.public()), ..draft }, notices)?;
         let second = signed.second.map(|vouched| SecondKey::with(vouched, second));
@@ -261,13 +268,11 @@ impl ReplaceKey {
 fn name_next_steward(
     Steward { notices, network, key, .. }: &mut Steward,
     root: &Root,
-    secret: SecretKey,
+    (epoch, [secret, _]): NextKeys,
     own: &Notices,
     (kept, kept_pieces): (List, Vec<Piece>),
     (withdrawn, withdrawn_pieces): (List, Vec<Piece>),
 ) -> Result<()> {
-    // The folder may have named a key offline, in a notice that a purge has outranked. That one must go too.
-    let epoch = notices.steward_key(network).epoch.max(own.steward_key(network).epoch) + 1;
     let named = Some(RoleKey { epoch, key: secret.public() });
     // A thief who goes on withdrawing must not make each signed file useless.
     let meanwhile = root.gathered().map_or(&withdrawn, |draft| &draft.next.withdrawn).clone();

@@ -1,13 +1,16 @@
 //! `steward sign`: the [step](super::steps) that needs the root key, and no network.
 //!
 //! The machine that has gathered the file is online, and may be a thief's. So what is shown here is worked
-//! out from the notice itself.
+//! out from the notice itself. It is all of the notice, as the file may follow one that is long past, and
+//! then brings back whatever it seems to leave alone.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use sectionstore_protocol::network::Seating;
 use sectionstore_protocol::notice::{Item, List, Piece, RootNotice};
+use sectionstore_protocol::release::Published;
 use sectionstore_protocol::{Network, Notices, codec};
 use serde_json::json;
 
@@ -16,6 +19,9 @@ use super::release;
 use super::steps::{self, Draft, GATHERED, SIGNED};
 use crate::console::{self, Console, count, note, quoted};
 use crate::secret;
+
+/// Gathering again skips a key's number. But a key with the highest could never be replaced.
+const MOST_KEYS_AHEAD: u64 = 32;
 
 #[derive(clap::Args)]
 pub struct Sign {
@@ -41,9 +47,12 @@ impl Sign {
         let draft: Draft = steps::read(GATHERED, &self.file)?;
         let network = Network::new(draft.genesis.clone())?;
         let key = self.root.read(&self.folder.dir, &network)?;
-        let [old, new] =
-            [draft.last.root(), &draft.next].map(|it| it.release.as_ref().map(|it| &it.programs));
-        if let Some(programs) = new.filter(|_| new != old) {
+        // Only a halt needs no programs. Old ones under a new number are a new release.
+        let (old, new) = (&draft.last.root().release, &draft.next.release);
+        let halted = old.clone().map(|it| Published { is_halted: true, ..it });
+        if let Some(Published { programs, .. }) = new
+            && (self.programs.is_some() || new != old && *new != halted)
+        {
             let folder = self
                 .programs
                 .context("that file names a release: give its folder with --programs")?;
@@ -54,15 +63,20 @@ impl Sign {
             );
             release::show_checksums(&folder)?;
         }
-        let (changes, fingerprint) = (changes(&draft, &network)?, draft.fingerprint());
+        let ([changes, rest], fingerprint) = (describe(&draft, &network)?, draft.fingerprint());
         note(format_args!(
-            "The file has the fingerprint {fingerprint}.\n  {}",
+            "The file has the fingerprint {fingerprint}, and follows the root's notice {}. It takes this over \
+             from there, which must still be so:\n  {}\nIt CHANGES this:\n  {}",
+            draft.last.versions().root.number,
+            rest.join("\n  "),
             changes.join("\n  ")
         ));
         console::confirm(self.yes, "whoever has the signed file can put this in force").await?;
         let signatures = draft.sign(&network, &key)?;
         secret::replace(&self.file, &codec::to_word(SIGNED, &(draft, signatures)))?;
-        let json = json!({ "done": "signed", "fingerprint": fingerprint, "changes": changes });
+        let json = json!({
+            "done": "signed", "fingerprint": fingerprint, "changes": changes, "unchanged": rest,
+        });
         console.report(&json, "signed")?;
         note(format_args!(
             "Next, run the command that has gathered it again, with --deliver {} in the place of --gather.",
@@ -72,8 +86,8 @@ impl Sign {
     }
 }
 
-/// All that `draft` changes, in words. The keys are always named, as it may follow a notice that is long past.
-fn changes(draft: &Draft, network: &Network) -> Result<Vec<String>> {
+/// All that the root would sign, in words: what `draft` changes, and the rest.
+fn describe(draft: &Draft, network: &Network) -> Result<[Vec<String>; 2]> {
     let last = Notices::newest(network, [&draft.last]);
     ensure!(last.versions() == draft.last.versions(), "that file is forged: gather again");
     let old = last.root();
@@ -91,57 +105,72 @@ fn changes(draft: &Draft, network: &Network) -> Result<Vec<String>> {
         seating,
         release,
     } = &draft.next;
-    let mut lines = vec![format!("It follows the root's notice {}.", last.versions().root.number)];
+    let mut lines = [Vec::new(), Vec::new()];
+    let mut say = |is_same: bool, line| lines[usize::from(is_same)].push(line);
     for (whose, old, new, first) in [
         ("steward's", old.steward, *steward, draft.genesis.steward),
         ("service's", old.service, *service, draft.genesis.service),
     ] {
+        let [before, number] = [old, new].map(|it| u64::from(it.map_or(0, |it| it.epoch)) + 1);
+        ensure!(
+            old == new || (before + 1..=before + MOST_KEYS_AHEAD).contains(&number),
+            "that file goes from the {whose} key number {before} to {number}: gather again, on a machine that you trust"
+        );
         let (verb, key) =
             (if old == new { "stays" } else { "BECOMES" }, new.map_or(first, |it| it.key));
-        let number = u64::from(new.map_or(0, |it| it.epoch)) + 1;
-        lines.push(format!("The {whose} key {verb} number {number}, {key}."));
+        say(old == new, format!("The {whose} key {verb} number {number}, {key}."));
+    }
+    if let Some(second) = draft.second {
+        say(false, format!("The second key BECOMES {second}."));
     }
     let items = |list| items(list, &last, &draft.pieces);
+    say(
+        true,
+        format!("Earlier purges have deleted {}.", count(last.items(&old.purged).count(), "chunk")),
+    );
     if *purged != old.purged {
         let (old, new) = (items(&old.purged)?, items(purged)?);
         ensure!(new.is_superset(&old), "that file would undo a purge: gather again");
-        lines.push(format!("Nodes DELETE {} for good.", count(new.len() - old.len(), "chunk")));
+        say(false, format!("Nodes DELETE {} for good.", count(new.len() - old.len(), "chunk")));
     }
-    if *kept != old.kept {
-        let size = count(items(kept)?.len(), "item");
-        lines.push(format!(
-            "The list of what stays good has {size}, about two for each invite or grant."
-        ));
+    // A new key voids all that the old one has signed, so these lists matter most if they have stayed empty.
+    if (steward, kept, withdrawn) != (&old.steward, &old.kept, &old.withdrawn) {
+        let (kept, withdrawn) =
+            (count(items(kept)?.len(), "item"), count(items(withdrawn)?.len(), "chunk"));
+        say(
+            false,
+            format!("The list of what stays good has {kept}, about two for each invite or grant."),
+        );
+        say(false, format!("It withdraws {withdrawn}, and LIFTS every other withdrawal."));
     }
-    if *withdrawn != old.withdrawn {
-        lines.push(format!("It withdraws {}.", count(items(withdrawn)?.len(), "chunk")));
-    }
-    if *release != old.release {
-        let new = release.as_ref().context("that file would forget a release: gather again")?;
-        lines.push(match new.is_halted {
-            true => format!("No further node takes release {}.", new.number),
-            false => format!("Nodes RUN release {}, within {} s.", new.number, new.spread_seconds),
-        });
-    }
-    let sizes = draft.next.seating(network.params());
-    let others = [
-        (*contacts != old.contacts, format!("The stable contacts become {contacts:?}.")),
-        (*cleared != old.cleared, format!("These entries are declared true: {cleared:?}.")),
-        (*least_protocol != old.least_protocol, format!("It requires protocol {least_protocol}.")),
-        (
-            *purges != old.purges,
-            format!("It outranks notices with under {}.", count(purges, "purge")),
-        ),
-        (
-            *founding != old.founding,
-            format!("The founder's key is retired for {}.", count(founding.retired.len(), "term")),
-        ),
-        (
-            *seating != old.seating,
-            format!("Sections seat {} elders, and split at {}.", sizes.elders, sizes.split_at),
-        ),
-    ];
-    lines.extend(others.into_iter().filter_map(|(differs, line)| differs.then_some(line)));
+    ensure!(
+        release.is_some() || old.release.is_none(),
+        "that file would forget a release: gather again"
+    );
+    let runs = match release {
+        None => "Nodes take no release.".into(),
+        Some(it) if it.is_halted => format!("No further node takes release {}.", it.number),
+        Some(it) => format!("Nodes RUN release {}, within {} s.", it.number, it.spread_seconds),
+    };
+    say(*release == old.release, runs);
+    let verb = if *contacts == old.contacts { "are" } else { "become" };
+    say(*contacts == old.contacts, format!("The stable contacts {verb} {contacts:?}."));
+    say(*cleared == old.cleared, format!("These entries are declared true: {cleared:?}."));
+    say(*least_protocol == old.least_protocol, format!("It requires protocol {least_protocol}."));
+    let rank = draft.next.purges_after(old);
+    say(*purges <= old.purges, format!("It outranks notices with under {}.", count(rank, "purge")));
+    let retired = match founding.blocks_writes() {
+        true => "Nothing can be saved until the founder's key retires.".into(),
+        false => {
+            format!("The founder's key is retired for {}.", count(founding.retired.len(), "term"))
+        }
+    };
+    say(*founding == old.founding, retired);
+    let Seating { elders, split_at, .. } = draft.next.seating(network.params());
+    say(
+        *seating == old.seating,
+        format!("Sections seat {elders} elders, and split at {split_at}."),
+    );
     Ok(lines)
 }
 

@@ -4,7 +4,8 @@ use std::fs;
 
 use anyhow::Result;
 use sectionstore_lab::{Network, wait_for, wait_until};
-use sectionstore_protocol::{Notices, Ticket, codec};
+use sectionstore_protocol::notice::{List, Piece, RootNotice};
+use sectionstore_protocol::{Genesis, Notices, PublicKey, Ticket, codec};
 
 use crate::by_hand::{await_adults, join};
 use crate::shell::{Shell, free_port};
@@ -215,4 +216,112 @@ fn a_release_is_signed_only_for_the_programs_that_lie_beside_the_root_key() -> R
     let notices: Notices = codec::from_word("notice", &shell.script("cat steward/notice")?)?;
     assert_eq!(notices.root().release.as_ref().unwrap().number.to_string(), "9.0.0");
     Ok(())
+}
+
+/// A steward's folder and its root key, with no node.
+fn founded() -> Result<Shell> {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    Ok(shell)
+}
+
+/// Asserts that the signer of the file `draft` is told `what` before it is asked.
+#[track_caller]
+fn assert_shown(shell: &Shell, what: &str) {
+    let shown = shell.run("steward sign draft").unwrap_err().to_string();
+    assert!(shown.contains(what) && shown.contains("nothing is done yet"), "{shown}");
+}
+
+/// Changes the notice in the file `draft`, as a thief of the gathering machine can.
+fn tamper(shell: &Shell, change: impl FnOnce(&mut RootNotice)) -> Result<()> {
+    let mut draft: (Genesis, Notices, RootNotice, Vec<Piece>, Option<PublicKey>) =
+        codec::from_word("draft", &shell.script("cat draft")?)?;
+    change(&mut draft.2);
+    shell.write("draft", codec::to_word("draft", &draft));
+    Ok(())
+}
+
+#[test]
+fn a_halted_release_comes_back_neither_under_a_new_number_nor_unseen() -> Result<()> {
+    let shell = founded()?;
+    shell.script(
+        "for it in faulty mended; do mkdir $it; echo $it > $it/linux-x86_64; done
+         sectionstore steward release 9.0.0 faulty --yes; cp -a steward old
+         sectionstore steward release --halt
+         sectionstore steward release 9.0.1 faulty --gather draft",
+    )?;
+    shell.refuses("steward sign draft --programs mended --yes", "names other programs");
+    shell.refuses("steward sign draft --yes", "give its folder with --programs");
+    shell.run("steward replace-key service --dir old --gather draft")?;
+    assert_shown(&shell, "Nodes RUN release 9.0.0");
+    assert_shown(&shell, "The second key BECOMES");
+    shell.run("steward release --halt --dir old --gather draft")?;
+    shell.run("steward sign draft --yes").map(drop)
+}
+
+#[test]
+fn a_new_key_that_keeps_nothing_says_so_and_one_that_could_never_be_replaced_is_refused()
+-> Result<()> {
+    let shell = founded()?;
+    shell.run("steward replace-key steward --gather draft")?;
+    tamper(&shell, |notice| notice.kept = List::default())?;
+    assert_shown(&shell, "stays good has 0 items");
+    assert_shown(&shell, "withdraws 0 chunks, and LIFTS every other");
+    tamper(&shell, |notice| notice.steward.as_mut().unwrap().epoch = u32::MAX)?;
+    shell.refuses("steward sign draft --yes", "key number 1 to 4294967296");
+    Ok(())
+}
+
+#[test]
+fn a_change_of_key_outranks_one_that_was_signed_before_and_never_delivered() -> Result<()> {
+    for whose in ["steward", "service"] {
+        let shell = founded()?;
+        shell.script(&format!(
+            "sectionstore steward replace-key {whose} --gather first; cp -a steward dropped
+             sectionstore steward replace-key {whose} --gather second
+             sectionstore steward sign first --yes; sectionstore steward sign second --yes
+             sectionstore steward replace-key {whose} --deliver first --dir dropped
+             sectionstore steward replace-key {whose} --deliver second"
+        ))?;
+        assert!(rank(&shell, "steward")? > rank(&shell, "dropped")?, "a hash would choose");
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the undelivered file outranks the later notice")]
+fn a_signed_file_that_was_never_delivered_is_void_once_the_root_signs_anything_else() {
+    let shell = founded().unwrap();
+    let script = "sectionstore steward replace-key service --gather draft; cp -a steward dropped
+                  sectionstore steward sign draft --yes
+                  sectionstore steward contacts --none
+                  sectionstore steward replace-key service --deliver draft --dir dropped";
+    shell.script(script).unwrap();
+    let [later, dropped] = ["steward", "dropped"].map(|dir| rank(&shell, dir).unwrap());
+    assert!(later >= dropped, "the undelivered file outranks the later notice");
+}
+
+/// What orders the root's notice in the folder `dir` before its number.
+fn rank(shell: &Shell, dir: &str) -> Result<u32> {
+    let notices: Notices =
+        codec::from_word("notice", &shell.script(&format!("cat {dir}/notice"))?)?;
+    Ok(notices.versions().root.epoch)
+}
+
+#[test]
+fn a_folder_that_is_made_again_with_lift_keeps_the_member_whom_its_thief_has_revoked() -> Result<()>
+{
+    let staff = Staff::new()?;
+    let office = &staff.office;
+    let victim = join(office, "victim", &office.run("steward invite --label honest")?);
+    staff.await_adults(6)?;
+    let id = office.json("steward ledger honest")?["entries"][0]["id"].take();
+    office.script("sectionstore steward revoke honest --yes; mv steward stolen")?;
+    staff.await_adults(5)?;
+    drop(victim);
+
+    staff.in_three_steps("replace-key steward --lift", "BECOMES number 2")?;
+    assert!(office.script("cat steward/ledger")?.contains(id.as_str().unwrap()), "it is left out");
+    let _victim = office.spawn("node --dir victim", "again.log");
+    staff.await_adults(6)
 }
