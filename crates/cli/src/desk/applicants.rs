@@ -40,6 +40,8 @@ impl Applicants {
 
     /// Gives the secret with which the applicant comes back.
     pub fn add(&self, who: &str, from: Source) -> Result<Hash> {
+        // Staff's own scripts take these words from JSON to a terminal.
+        let who = who.replace(char::is_control, " ");
         ensure!((1..=MOST_CHARS).contains(&who.trim().chars().count()), Refusal::Nameless);
         [&self.waiting, &self.approved].into_iter().try_for_each(|it| secret::create_dir(it))?;
         ensure!(fs::read_dir(&self.waiting)?.count() < MOST_WAITING, Refusal::Crowded);

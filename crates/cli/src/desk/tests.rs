@@ -163,6 +163,7 @@ fn an_applicant_gets_one_invite_and_only_once_approved() {
     };
     let staff = Applicants::new(desk.dir.path());
     assert!(staff.waiting().unwrap().iter().all(|it| !it.to_string().contains(char::is_control)));
+    assert!(serde_json::to_string(&staff.waiting().unwrap()).unwrap().contains("Eve [2J Ada"));
     staff.decide(Some(&[applicants::id(ada), "../lock".into()]), true).unwrap_err();
     assert_eq!([ada, eve].map(is_invited), [Ok(false); 2]);
     assert_eq!(staff.decide(Some(&[applicants::id(ada)]), true).unwrap(), 1);
