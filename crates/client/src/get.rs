@@ -11,7 +11,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -49,7 +49,8 @@ pub(crate) enum HalfFiles {
 }
 
 impl Reader {
-    /// Fetches `link`, so that `target` is that file or folder. Run it again to resume.
+    /// Fetches `link`, so that `target` is that file or folder. Run it again to resume. It fails at once
+    /// if another is fetching into the same folder, where the system can lock one.
     ///
     /// A file appears under its name only when it is whole, and then replaces any other file of
     /// that name. What else a folder holds is left alone, but for the half files of earlier runs. Nothing is written through a symbolic
@@ -108,6 +109,10 @@ impl Reader {
         }
         let (root, target) = (link.clone(), target.to_owned());
         let job = blocking(move || first_job(root, target)).await?;
+        let _lock = match &job {
+            GetJob::Run(folder, ..) => FolderLock::take(folder)?,
+            GetJob::Entry(..) => None,
+        };
         match &job {
             GetJob::Run(path, run, _) => {
                 get.note_all_leftovers().await?;
@@ -143,6 +148,31 @@ impl Reader {
 
 fn is_takedown(cause: &Error) -> bool {
     matches!(cause, Error::TakenDown(_))
+}
+
+/// Keeps a second run out of a target, where each would remove the other's half files and replace its whole ones.
+struct FolderLock(File);
+
+impl FolderLock {
+    /// None where a folder cannot be locked, as on Windows and some network disks.
+    fn take(folder: &Path) -> Result<Option<Self>, Error> {
+        let Ok(file) = File::open(folder) else { return Ok(None) };
+        match file.try_lock() {
+            Ok(()) => Ok(Some(Self(file))),
+            Err(TryLockError::Error(_)) => Ok(None),
+            Err(TryLockError::WouldBlock) => Err(Error::at(folder)(io::Error::new(
+                ErrorKind::ResourceBusy,
+                "another command is fetching into this folder: wait for it, or name another",
+            ))),
+        }
+    }
+}
+
+/// Closing the file is not enough, as a child that another thread is starting shares it for a moment.
+impl Drop for FolderLock {
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
 }
 
 enum GetJob {

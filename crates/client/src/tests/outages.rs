@@ -92,6 +92,26 @@ async fn a_section_that_stays_silent_is_waited_for_once_and_costs_only_its_own_f
     assert_eq!(began.elapsed().as_secs() / 60, 10);
 }
 
+#[cfg(unix)]
+#[tokio::test(start_paused = true)]
+async fn a_second_get_into_a_folder_is_refused_until_the_first_has_ended() {
+    let ((memory, link, reader, from), to, other) =
+        (book().await, tempdir().unwrap(), tempdir().unwrap());
+    fs::write(other.path().join("000"), "another page").unwrap();
+    let other = memory.publisher().put(other.path(), |_| {}).await.unwrap();
+    memory.state().unavailable.insert(page(7));
+    let second = async {
+        sleep(Duration::from_secs(60)).await;
+        let got = reader.get(&other, to.path(), |_| {}).await;
+        memory.state().unavailable.clear();
+        got
+    };
+    let (first, second) = tokio::join!(reader.get(&link, to.path(), |_| {}), second);
+    assert!(first.is_ok() && contents(to.path()) == contents(from.path()), "{first:?}");
+    assert!(second.unwrap_err().to_string().contains("another command is fetching"));
+    reader.get(&other, to.path(), |_| {}).await.unwrap();
+}
+
 /// What a rescue of `link` into `out` leaves out, by the path within the record.
 async fn rescue(
     memory: &Arc<Memory>,
