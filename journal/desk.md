@@ -54,4 +54,7 @@ One run of `dev --nodes 16 --elders 7 --split-at 20`, on four cores in the defau
 After 192 s all 516 were adults, in 16 sections, and no request or node had failed. Half of the answers took under 13 ms, and the slowest 1.8 s. One more node fetched its half through nginx over HTTPS,
 and refused to while the certificate was untrusted.
 
+A second attack used a stock from a folder of 0.3.0, in a network of that release. Of 30 requests at once from one address, each with another false `X-Forwarded-For`, three got invites. A kill and restart, an IPv4-mapped
+address, a port and other /64s of one /48 gained nothing. Forty at once got exactly the 14 that were left, all different. One fault: JSON passes an applicant's control characters on to staff's scripts, so they now become spaces.
+
 The rules are tried in `desk::tests`, and the whole in `desk` of the network and the system tests.

@@ -26,6 +26,20 @@ in between, as that would be void on delivery. `refound` signs entries and no no
 Purges outrank changes of key, which was sound only while a purge could not be signed offline: one that was signed and dropped would later bring a stolen key back. So the folder notes each gathered
 purge, and the next change of key takes that rank too. A lost folder loses the note. The signer sees how many chunks a purge deletes, and cannot tell which records those are.
 
+**A second attack, on the built commands,** found that showing only differences was the wrong idea: the thief chooses the notice that they are taken from.
+
+| what a thief of the gathering machine, or a stale file, could do | now |
+|---|---|
+| Have an old release's programs signed under a new number. `--programs` was ignored if the earlier notice had the same ones. | Only a halt needs no programs, and those that are given are always compared. |
+| Follow a notice from before a halt, and so resume the release unseen. | The signer shows what is taken over too. |
+| Name a new key with empty lists. No line was shown, though that voids every member and lifts every withdrawal. | Both counts are shown with each new key. |
+| Have any second key vouched for, unseen. | It is shown. |
+| Name a key with the highest epoch, which nothing can follow. | Refused. |
+| A change of key that was signed and dropped had the same epoch as the next one, so a hash chose between them. If it won, all that the steward had signed since was void. | Gathering again takes the next epoch. |
+
+Any other signed file that outranks the newest notice still wins, and has an expected failure. Raising `purges` for every later notice would stop that, but then an old folder's offline notice could outrank a real purge.
+A note beside the root key of what it has signed was not built, as the stick may be read-only, and cannot tell a delivered file from a dropped one.
+
 ## A list for 4.4 million invites
 
 | option | why not |
@@ -56,6 +70,10 @@ The new ledger has the census, the root's last list and the revocations. Joins i
 Grants are found by the stamps on each name's and register's newest version. Labels, unused invites and grants, and which record each withdrawal meant are lost.
 
 Nothing in the network tells a thief's members from the steward's, so those are kept too, and the command says so. Only a backup helps there.
+
+The second attack found three silent losses. With `--lift` the census left out the members whom the thief had revoked. It stopped without a word if no node gave the earlier entries, which drops sleepers.
+And two missing files in a row hid the rest of a ledger. Those are mended. In a network of 0.3.0, a rebuilt folder kept the members, a sleeper, the named grants and a withdrawal. It lost a grant without a name that had
+just been used, as that release has no registers. The command now says that such grants become void.
 
 ## Sticks
 

@@ -1,6 +1,6 @@
 # Warnings that stood in for a safe default
 
-A review of 0.3.0 listed twenty places where the documents warn, and the program should be safe by itself. Seven no longer need their warning, five need less of it, and eight stand.
+A review of 0.3.0 listed twenty places where the documents warn, and the program should be safe by itself. Seven no longer need their warning, six need less of it, and seven stand.
 The review's signed cuts and its new key for each restored node were rejected, and `--contact` stays optional.
 
 | | the documents said | today |
@@ -24,7 +24,7 @@ The review's signed cuts and its new key for each restored node were rejected, a
 | 17 | Have nginx refuse `/metrics`, and set `--trusted-proxy`. | **Stands.** `/metrics` on the gateway's port is released. The desk warns of a proxy that it does not trust. The gateway could, and does not yet. |
 | 18 | Clear your proxy's cache after a takedown. | **Stands.** Immutable caching is released, and any lifetime that helps a cache is too long for a takedown. The guide's proxy caches nothing. |
 | 19 | `--written-by` includes honest work. | **Stands.** A stamp has no time, and the thief writes the same register. The withdrawal can be undone. |
-| 20 | Run one `get` at a time into a folder. | **Stands.** A lock would do, and is not built. |
+| 20 | Run one `get` at a time into a folder. | **Partly.** On Unix a `get` of a folder locks its target, which leaves no file behind, and a second is refused. Windows cannot lock a folder. Locking all folders above too would let one `get -o .` stop every other. |
 
 ## Founding in five commands
 
