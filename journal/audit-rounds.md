@@ -27,6 +27,9 @@ The attack, by reasoning:
 - *A kept manifest is lost from the network.* It is still due, and so counted as short.
 - *The file keeps the names in a withdrawn folder.* What is taken down is removed from it, but freed pages are not overwritten.
 
+A second attack, on the built code, let a short chunk's last copy vanish while the round waited for repair. If no name or register led to the chunk, it was then on no list, and **the round said sound** of 299 chunks
+where it had seen 300. What a run has found short now stays due.
+
 ## Measured
 
 Eight nodes and the audit shared four cores, on loopback, in the default build. Chunks had 1 KiB and six copies. One node was killed and started again about every ten seconds. One run each.
@@ -47,3 +50,4 @@ The files took 1.1 and 4.5 MB.
 
 - **A withdrawal still goes through every manifest,** from its own disk, and **still fetches every member's list:** 24 GB at 60 TB ([calculated](adoption.md#cost)), which is more than the manifests were. `--force` cuts the lists short.
 - The members of other sections that have strays are found once in each run, so a long run misses later ones.
+- A resumed run does not know what the last one found short. Like any new audit, it misses a chunk that no name or register leads to and no member remembers.

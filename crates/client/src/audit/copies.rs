@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use super::member::Member;
 use super::pace::Pace;
-use super::published::Published;
+use super::published::{Duty, Published};
 use super::round::{Counted, Round};
 use super::slice::{SLICE_CHUNKS, Slice, is_unheard};
 use super::{LackingAbroad, Nodes, SECTIONS_AT_ONCE};
@@ -154,6 +154,8 @@ pub(super) async fn go_round(
     let mut deadline = Instant::now() + round.patience;
     while !unsound.is_sound() && Instant::now() < deadline {
         tokio::time::sleep_until(deadline.min(Instant::now() + RECOUNT_AFTER)).await;
+        // Or a chunk whose last copy has gone meanwhile would be on no list, and its slice sound.
+        published.add(unsound.short.iter().map(|it| it.chunk), Duty::UntilWithdrawn)?;
         let before = round.slices();
         unsound = count.all(sections, &guests).await?;
         if round.slices() > before {

@@ -282,3 +282,31 @@ async fn a_round_waits_for_repair_and_reports_what_outlasts_that() {
         assert_eq!((copies.chunks, copies.all_short()), (300, short));
     }
 }
+
+/// The first archive until then, and the second afterwards.
+struct Changing(Archive, Archive, tokio::time::Instant);
+
+impl Nodes for Changing {
+    async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
+        let Self(before, after, at) = self;
+        let archive = if tokio::time::Instant::now() < *at { before } else { after };
+        archive.call(section, node, request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_chunk_that_vanishes_before_it_is_counted_again_is_not_taken_for_repaired() {
+    let [mut before, mut after] = [(); 2].map(|()| {
+        let (story, heads) = Story::eventful();
+        Archive::new(story, heads, 300)
+    });
+    let (last, held) = before.held.iter().max_by_key(|(_, held)| held.len()).unwrap();
+    let (last, chunk) = (*last, *held.first().unwrap());
+    before.destroy(&chunk);
+    after.destroy(&chunk);
+    before.held.entry(last).or_default().insert(chunk);
+    let nodes = Changing(before, after, tokio::time::Instant::now() + Duration::from_secs(30));
+    let round = Round::new(&|_, _| Ok(()), Duration::from_secs(180));
+    let copies = nodes.0.round(&nodes, &round).await.unwrap();
+    assert_eq!((copies.chunks, short(&copies)), (300, vec![(chunk, 0)]));
+}
