@@ -39,6 +39,16 @@ Only the chosen options were built.
 | The new program converts the folder, and then fails | No older program could open it, so the launcher stays with the new one. |
 | A power cut | Six files each appear whole and in order, and the launcher checks the program's checksum at each start. |
 
+### A second attack, on the built code
+
+| attack | result |
+|---|---|
+| The owner turns updates off during the download, which may take hours | **It went on, and the program was run** for its number. Now it ends, and consent is read again before the program runs. |
+| A release prints its number, and otherwise exits with 0 | **The launcher ended too,** as it would at every later start. No service restarts after a success, and the section would remove each such node and then spare the next. With 75 it would go round for ever. Now any end before the first work fails the trial, unless that process has left the section. |
+| Staff type 4.1.0 for 0.4.1 | Nodes refuse it, but **no lower number could ever be signed again.** Now one can, after a halt. |
+| A ticket has a release under another key, which outranks all of the root's | Held. |
+| The root signs a number below the node's | Held. |
+
 ## Measured
 
 On loopback, one run each, in the default build.
@@ -57,6 +67,7 @@ On loopback, one run each, in the default build.
 - **A section that has a sixth of its adults away and cannot remove them does not update.** Those nodes need their owners.
 - **A release that hangs, with a spread of minutes, can thin a section out.** The others remove each absent node, and can then spare the next, until the first come back after ten minutes. At 72 hours, 0.2% are out at once (calculated).
 - **A release that starts well and does harm later** is not undone. That is what the spread and `--halt` are for.
+- **An invite names the root key.** So whoever gives a newcomer an invite to a network of their own, as a desk's thief could, chooses that node's releases.
 - **The thief of the steward's key can withdraw the programs,** which stops an update until that key is replaced.
 - **A node that runs from an unplugged disk may end,** where the installed program would wait. A service is started again, and a terminal's is not.
 - No power was really cut. No systemd has run the units. `ExecPaths=` is there because newer releases of systemd are remembered to mount a dynamic user's folder without programs. Nothing of this has run on Windows.

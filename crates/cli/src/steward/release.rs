@@ -108,11 +108,17 @@ fn successor(last: Option<Published>, new: Option<Published>) -> Result<Publishe
         let last = last.context("there is no release to halt")?;
         return Ok(Published { is_halted: true, ..last });
     };
-    if let Some(Published { number, programs, .. }) = last {
+    if let Some(Published { number, programs, is_halted, .. }) = last {
         ensure!(
-            new.number > number || (new.number, &new.programs) == (number, &programs),
+            new.number != number || new.programs == programs,
             "release {number} is signed already, and nodes never go back: give these programs a \
              higher number, and build them again"
+        );
+        // Otherwise one mistyped number would bar every true one below it.
+        ensure!(
+            new.number >= number || is_halted,
+            "release {number} is signed already, and nodes never go back: sign a higher one, or \
+             if that number was a mistake, first run `steward release --halt`"
         );
     }
     Ok(new)

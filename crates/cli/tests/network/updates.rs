@@ -7,11 +7,15 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
+use sectionstore_client::Link;
 use sectionstore_lab::{Content, Network, Node, wait_for, wait_until};
 use sectionstore_node::{Limit, Status};
 use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::release::{Published, ReleaseNumber};
+use sectionstore_protocol::{SecretKey, Ticket, codec};
 
 use crate::shell::Shell;
+use crate::transfer::destroy;
 use crate::{BINARY, start};
 
 /// Makes the folder `number`. Its program notes each start in `number.starts`, and then does `work`.
@@ -157,5 +161,58 @@ fn a_bad_release_is_refused_or_undone_and_a_node_that_is_needed_waits() -> Resul
     shell.run(&steward(&network, "release --halt"))?;
     await_news(&shell, node, "halted release 9.0.1")?;
     assert_eq!(starts(&shell, "9.0.1"), 1);
+    Ok(())
+}
+
+/// A ticket whose notice names these `programs`, and outranks all of the root's. Another key has signed it.
+fn forged_ticket(network: &Network, programs: &Link) -> Result<Ticket> {
+    let mut ticket: Ticket = network.dev()?.ticket.to_string().parse()?;
+    let (mut genesis, key) = (ticket.genesis.clone(), SecretKey::from([6; 32]));
+    genesis.root = key.public();
+    let (number, programs) = (ReleaseNumber([6, 6, 6]), codec::encode(programs));
+    ticket.notices.amend_root(&sectionstore_protocol::Network::new(genesis)?, &key, |root| {
+        root.purges = 1000;
+        root.release = Some(Published { number, programs, spread_seconds: 0, is_halted: false });
+    })?;
+    Ok(ticket)
+}
+
+#[test]
+fn nothing_runs_that_is_forged_or_older_or_was_declined_during_its_download() -> Result<()> {
+    let network = start("--nodes 6 --elders 4 --chunk-kib 64");
+    let (shell, nodes) = (Shell::of(&network), network.nodes()?);
+    let (node, trace) = (&nodes[1], shell.path("has-run"));
+    for number in ["6.6.6", "9.0.0", "0.0.1"] {
+        make(&shell, (number, &format!("{number} $(touch {})", trace.display())), "")?;
+    }
+    publish(&network, &shell, "9.0.0")?;
+    // The download cannot end until the program is saved again.
+    let file: Link = shell.run(&format!("put 9.0.0/linux-{}", std::env::consts::ARCH))?.parse()?;
+    let chunk = [file.top()[0].to_string().parse()?].into();
+    network.await_copies(&chunk, nodes.len())?;
+    destroy(&network, &chunk)?;
+
+    shell.write("ticket", forged_ticket(&network, &shell.run("put 6.6.6")?.parse()?)?.to_string());
+    network.kill(node)?;
+    wait_until("its end", || Ok(network.dev()?.nodes[1].state == "killed"))?;
+    let job = shell.spawn(&format!("node --dir {} --ticket ticket", node.dir.display()), "log");
+    job.says("driver: starting")?;
+    await_news(&shell, node, "9.0.0 waits: install it by hand")?;
+
+    order(&shell, node, "updates on")?;
+    wait_until("the download", || Ok(node.dir.join("programs/9.0.0/draft").exists()))?;
+    order(&shell, node, "updates off")?;
+    shell.run("put 9.0.0")?;
+    wait_until("its end", || Ok(!node.dir.join("programs/9.0.0/draft").exists()))?;
+
+    // A number that was signed by mistake does not bar the lower ones for good.
+    shell.refuses(&steward(&network, "release 0.0.1 0.0.1"), "never go back");
+    shell.run(&steward(&network, "release --halt"))?;
+    await_news(&shell, node, "halted release 9.0.0")?;
+    assert!(!trace.exists());
+    order(&shell, node, "updates on")?;
+    publish(&network, &shell, "0.0.1")?;
+    await_news(&shell, node, &format!("release {} is the newest", ReleaseNumber::OWN))?;
+    assert!(!trace.exists());
     Ok(())
 }

@@ -2,13 +2,15 @@
 //!
 //! So nothing outside the node's folder is written, a service or a terminal sees one process throughout, and
 //! the way back does not depend on the program that has failed. A program is on trial until it has been at
-//! work for [`TRIAL`]. If it ends with a failure before that, or is not at work within as long, the one before it runs.
+//! work for [`TRIAL`]. If it fails before that, ends before it has been at work, or is not at work within as long,
+//! the one before it runs.
 //!
 //! Every later release must keep to this, as the launcher is never updated:
 //!
 //! - It takes the launcher's arguments, and has its own number in [`NUMBER`].
 //! - With [`RESUMES`] set, it ignores what those arguments say of the invite, ticket, limits and updates.
 //! - It stops when its standard input ends. So it never outlives a launcher that is killed.
+//! - It [notes](Program::note_start) when it is at work.
 //! - It exits with [`RELAUNCH`] to have the newest chosen program started.
 
 use std::ffi::OsString;
@@ -171,9 +173,12 @@ async fn watch(child: &mut Child, mut on_trial: Option<&Program>, trial: Duratio
         let age = started.map(|at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()));
         on_trial.take_if(|it| age.is_some_and(|age| age >= trial) || it.has_converted());
         if let Some(exit) = exit {
-            let is_meant = exit.success() || exit.code() == Some(RELAUNCH.into());
+            let is_meant = |it: &Program| {
+                (exit.success() || exit.code() == Some(RELAUNCH.into()))
+                    && (started.is_some() || it.has_left(child.id()))
+            };
             return Ok(match on_trial {
-                Some(_) if !is_meant => End::FailedTrial(format!("it has failed ({exit})")),
+                Some(it) if !is_meant(it) => End::FailedTrial(format!("it has failed ({exit})")),
                 _ => End::Exited(exit.code()),
             });
         } else if on_trial.is_some() && started.is_none() && began.elapsed() >= trial {

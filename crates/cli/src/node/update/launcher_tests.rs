@@ -3,6 +3,8 @@ use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::time::SystemTime;
 
+use sectionstore_node::Status;
+use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::release::Published;
 use tempfile::TempDir;
 
@@ -86,4 +88,21 @@ async fn a_program_that_hangs_or_crashes_is_given_up_only_on_trial_and_while_the
     assert_eq!(end_of("exit 3", &program, Duration::ZERO).await, End::Exited(Some(3)));
     fs::write(dir.path().join("format"), "sectionstore 5").unwrap();
     assert_eq!(end_of("exit 3", &program, TRIAL).await, End::Exited(Some(3)));
+}
+
+/// A service that ends with success is not started again, and one that asks for a relaunch would go round for ever.
+#[tokio::test]
+async fn a_program_that_ends_before_it_has_worked_is_given_up_whatever_its_code() {
+    let dir = folder();
+    let program = chosen(&dir, NEWER);
+    for code in [0, RELAUNCH] {
+        let failed = End::FailedTrial(format!("it has failed (exit status: {code})"));
+        assert_eq!(end_of(&format!("exit {code}"), &program, TRIAL).await, failed);
+    }
+    // To start the older program after this would make the node join again.
+    let left = Status { standing: Standing::Left, leaving: true, ..Status::default() };
+    let left = serde_json::to_string(&left).unwrap().replace(r#""pid":0"#, r#""pid":'$$'"#);
+    let leave = format!("echo '{left}' >{}/status.json", dir.path().display());
+    assert_eq!(end_of(&leave, &program, TRIAL).await, End::Exited(Some(0)));
+    assert_ne!(end_of("exit 0", &program, TRIAL).await, End::Exited(Some(0)));
 }

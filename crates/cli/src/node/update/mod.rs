@@ -14,7 +14,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 pub use launcher::{Launch, Relaunch, relaunch};
 use sectionstore_node::{Errands, Excuse, updates_allowed};
 use sectionstore_protocol::release::{Published, ReleaseNumber};
@@ -155,8 +155,9 @@ impl Updater {
     async fn attempt(&self, release: &Published) -> Result<Result<Excuse, String>> {
         let (program, own) = (Shelf::of(&self.dir).program(release.number), self.running);
         let is_allowed = || self.on_disk(&program, |_, dir| updates_allowed(dir) == Some(true));
+        let declined = Ok(Err("install it by hand, or run `node updates on`".into()));
         if !is_allowed().await {
-            return Ok(Err("install it by hand, or run `node updates on`".into()));
+            return declined;
         }
         let wanted = release.clone();
         let prepare = move |it: &Program, dir: &Path| {
@@ -172,7 +173,19 @@ impl Updater {
             }));
         }
         if !self.on_disk(&program, |it, _| it.is_sound()).await {
-            fetch::download(&self.errands, release, &program).await?;
+            // It may take hours, and the owner may think again.
+            let consent = async {
+                while is_allowed().await {
+                    sleep(LOOK_EVERY).await;
+                }
+            };
+            tokio::select! {
+                fetched = fetch::download(&self.errands, release, &program) => fetched?,
+                () = consent => return declined,
+            }
+        }
+        if !is_allowed().await {
+            return declined;
         }
         if let Err(error) = self.on_disk(&program, |it, _| launcher::try_out(it)).await {
             let why = format!("{error:#}");
@@ -180,8 +193,7 @@ impl Updater {
             return Err(error);
         }
         let excuse = turn::take(&self.errands).await.context("its section cannot spare it yet")?;
-        ensure!(is_allowed().await, "updates have been turned off");
-        Ok(Ok(excuse))
+        if is_allowed().await { Ok(Ok(excuse)) } else { declined }
     }
 
     async fn tell(&self, news: String) {

@@ -20,6 +20,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use data_encoding::HEXLOWER;
+use sectionstore_node::Status;
 use sectionstore_protocol::release::{Published, ReleaseNumber};
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
@@ -154,6 +155,11 @@ impl Program {
     pub fn has_converted(&self) -> bool {
         let now = fs::read_to_string(self.node.join("format")).ok();
         self.read("chosen").zip(now).is_some_and(|(then, now)| then != now)
+    }
+
+    /// Whether the node has left its section in this program's `process`.
+    pub fn has_left(&self, process: u32) -> bool {
+        Status::read(&self.node).is_ok_and(|it| it.pid == process && it.has_left_for_good())
     }
 
     pub fn note_start(&self) -> io::Result<()> {
