@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::try_join_all;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use reqwest::{Body, Response, StatusCode};
 use sectionstore_protocol::chunk::Chunk;
@@ -20,7 +21,9 @@ use tokio::io::AsyncBufReadExt;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 use tokio_util::io::StreamReader;
+use tokio_util::sync::CancellationToken;
 
+use super::trial::Trials;
 use super::wire::{Answer, Batch, CHALLENGE, MEDIA_TYPE, frame, read_frame};
 use super::{GatewayUrl, Trouble};
 use crate::Client;
@@ -29,9 +32,9 @@ use crate::client::entropy;
 /// A proof counts only this soon after its nonce was drawn. Otherwise a gateway could hold it back until the
 /// copies are gone. A chunk that took longer is asked for again, without its bytes.
 const FRESH: Duration = Duration::from_secs(5);
-/// A request is given up if for so long the gateway takes no piece of it, and does not end its answer.
+/// A request is given up if for so long the gateway takes no piece of it, or does not end an answer that it has begun.
 const SILENCE: Duration = Duration::from_secs(15);
-/// The same for a request with chunks. On a slow link, its last pieces lie long in the system's buffers.
+/// The first of those for a request with chunks. On a slow link, its last pieces lie long in the system's buffers.
 const SILENCE_WITH_BYTES: Duration = Duration::from_secs(60);
 /// The unit in which a request's progress is seen.
 const PIECE_BYTES: usize = 16 << 10;
@@ -52,6 +55,8 @@ pub(super) enum Verdict {
 pub(super) struct Question {
     pub address: Address,
     pub chunk: Option<Chunk>,
+    /// Cancelled when the gateway is set aside.
+    pub wanted: CancellationToken,
     pub done: Option<oneshot::Sender<Result<Verdict, Trouble>>>,
 }
 
@@ -73,34 +78,59 @@ pub(super) struct Gateway {
     url: String,
     http: Result<reqwest::Client, Trouble>,
     challenge: AtomicU64,
+    trials: Trials,
 }
 
 impl Gateway {
     pub fn new(client: Client, grant: Grant, url: &GatewayUrl) -> Self {
         let http = url.http_client().map_err(|error| unreached(&*error));
-        Self { client, grant, url: format!("{url}/upload"), http, challenge: AtomicU64::new(0) }
+        let (challenge, trials) = (AtomicU64::new(0), Trials::new());
+        Self { client, grant, url: format!("{url}/upload"), http, challenge, trials }
     }
 
     /// Gives each of `questions` its verdict, as soon as that is known.
     pub async fn ask(self: Arc<Self>, mut questions: Vec<Question>) {
-        let has_bytes = questions.iter().any(|question| question.chunk.is_some());
-        let silence = if has_bytes { SILENCE_WITH_BYTES } else { SILENCE };
-        let moved = Arc::new(Notify::new());
-        let ended = tokio::select! {
-            ended = self.exchange(&mut questions, moved.clone()) => ended,
-            () = async { while timeout(silence, moved.notified()).await.is_ok() {} } => Err(Trouble::Silent),
-        };
+        let wanted = questions[0].wanted.clone();
+        let ended =
+            wanted.run_until_cancelled(self.exchange(&mut questions)).await.unwrap_or(Ok(()));
         questions.iter_mut().for_each(|it| it.decide(ended.clone().map(|()| Verdict::Open)));
     }
 
-    async fn exchange(
-        &self,
-        questions: &mut [Question],
-        moved: Arc<Notify>,
-    ) -> Result<(), Trouble> {
+    async fn exchange(&self, questions: &mut [Question]) -> Result<(), Trouble> {
         let nonce = Hash(entropy().map_err(|error| unreached(&error))?);
         let (drawn, asleep) = (Instant::now(), sectionstore_os::time_asleep());
-        let response = self.send(questions, nonce, moved).await?;
+        let is_fresh =
+            || drawn.elapsed() + sectionstore_os::time_asleep().saturating_sub(asleep) < FRESH;
+        let response = self.send_in_time(questions, nonce).await?;
+        let checked = timeout(SILENCE, self.check(response, questions, nonce, is_fresh));
+        checked.await.unwrap_or(Err(Trouble::Silent))
+    }
+
+    /// Sends the request, unless the gateway stops taking it, or takes it far slower than the link allows.
+    async fn send_in_time(&self, questions: &[Question], nonce: Hash) -> Result<Response, Trouble> {
+        let has_bytes = questions.iter().any(|question| question.chunk.is_some());
+        let (moved, silence) =
+            (Arc::new(Notify::new()), if has_bytes { SILENCE_WITH_BYTES } else { SILENCE });
+        let write_directly = || {
+            let write =
+                |it: &Question| Some(self.client.write(it.address, it.chunk.clone()?, true));
+            try_join_all(questions.iter().filter_map(write)).map(|written| written.is_ok()).boxed()
+        };
+        tokio::select! {
+            response = self.send(questions, nonce, moved.clone()) => response,
+            () = async { while timeout(silence, moved.notified()).await.is_ok() {} } => Err(Trouble::Silent),
+            () = self.trials.outrun(write_directly), if has_bytes => Err(Trouble::Slow),
+        }
+    }
+
+    /// Reads the answers, and decides the questions that they settle.
+    async fn check(
+        &self,
+        response: Response,
+        questions: &mut [Question],
+        nonce: Hash,
+        is_fresh: impl Fn() -> bool,
+    ) -> Result<(), Trouble> {
         let mut input = pin!(StreamReader::new(response.bytes_stream().map_err(io::Error::other)));
         let broken = |error: io::Error| match error.kind() {
             io::ErrorKind::InvalidData => Trouble::Malformed,
@@ -127,9 +157,7 @@ impl Gateway {
                     WriteProof { receipt, holders, confirmed }
                         .verify(self.client.network())
                         .map_err(|flaw| Trouble::FalseProof(flaw.to_string()))?;
-                    let age =
-                        drawn.elapsed() + sectionstore_os::time_asleep().saturating_sub(asleep);
-                    question.decide(Ok(if age < FRESH { Verdict::Saved } else { Verdict::Open }));
+                    question.decide(Ok(if is_fresh() { Verdict::Saved } else { Verdict::Open }));
                 }
             }
         }

@@ -9,6 +9,7 @@
 //! again, with a new nonce and without the bytes. That same question resumes a transfer.
 
 mod exchange;
+mod trial;
 mod url;
 pub mod wire;
 
@@ -23,6 +24,7 @@ use sectionstore_protocol::{Address, Grant, Hash, Prefix};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use self::exchange::{Gateway, Question, Verdict};
 pub use self::url::{BadUrl, GatewayUrl};
@@ -54,6 +56,8 @@ pub enum Trouble {
     Unreached(String),
     #[error("does not answer")]
     Silent,
+    #[error("is much slower than the nodes themselves")]
+    Slow,
     #[error("answers {0} ({1})")]
     Refused(u16, String),
     #[error("keeps changing its challenge, as several behind one address would")]
@@ -157,6 +161,8 @@ struct Record {
     set_aside: Option<Instant>,
     told: Option<Instant>,
     has_lied: bool,
+    /// For the questions that are open. Setting the gateway aside ends them.
+    wanted: CancellationToken,
 }
 
 impl Record {
@@ -174,6 +180,7 @@ impl Record {
         // While other chunks get through, this one's section is more likely at fault.
         if *trouble != Trouble::Unproved || self.proved.is_none_or(|at| at < began) {
             self.set_aside = Some(Instant::now());
+            std::mem::take(&mut self.wanted).cancel();
         }
         tells
     }
@@ -221,7 +228,8 @@ impl Via {
             (&self.queues[usize::from(bytes.is_some())], oneshot::channel());
         let stamped =
             |bytes| Chunk { stamp: self.grant.stamp(self.client.network(), address), bytes };
-        queue.send(Question { address, chunk: bytes.map(stamped), done: Some(done) }).ok();
+        let wanted = lock(&self.record).wanted.clone();
+        queue.send(Question { address, chunk: bytes.map(stamped), wanted, done: Some(done) }).ok();
         verdict.await.unwrap_or(Err(Trouble::Silent))
     }
 }
