@@ -149,13 +149,21 @@ impl Budget {
 
     /// Reserves `bytes`, or the whole budget if that is less.
     pub async fn lease(&self, bytes: u64) -> Result<Lease, Problem> {
-        let kib = bytes.div_ceil(1024).max(LEAST_KIB).min(self.total_kib.into()) as u32;
-        let granted = self.free.clone().acquire_many_owned(kib);
+        let granted = self.free.clone().acquire_many_owned(self.lease_kib(bytes));
         tokio::select! {
             biased;
             permit = self.queue(granted, sleep(OVERLOAD)) => Ok(Lease { _permit: Arc::new(permit) }),
             () = self.reclaim() => Err(Problem::Busy),
         }
+    }
+
+    fn lease_kib(&self, bytes: u64) -> u32 {
+        bytes.div_ceil(1024).max(LEAST_KIB).min(self.total_kib.into()) as u32
+    }
+
+    /// How many leases of `bytes` fit into half of the budget, but at least one.
+    pub fn leases_in_half(&self, bytes: u64) -> usize {
+        (self.total_kib / 2 / self.lease_kib(bytes)).max(1) as usize
     }
 
     /// Lends `bytes`, if they can be spared. The last quarter is for a reader who `has_proved_fast`,

@@ -27,7 +27,7 @@ pub const MAX_HEAD_BYTES: usize = 12 << 10;
 /// The chunks that a publisher wants proofs for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
-    /// The gateway's. It changes, so that a request that was overheard is soon of no use.
+    /// The gateway's. It takes each nonce once with it, so a request that was overheard is of no use.
     pub challenge: u64,
     /// The publisher's, which holders are to sign. Each request has a new one.
     pub nonce: Hash,

@@ -47,34 +47,101 @@ async fn no_chunk_is_read_unless_a_grant_has_signed_this_very_request_lately() {
     for stolen in [
         batch.clone().sign(network, &forged),
         Head { pass: cast.grant().stamp(network, batch.chunks[0].0), ..head.clone() },
-        Head { batch: Batch { nonce: Hash([2; 32]), ..batch }, ..head.clone() },
+        Head { batch: Batch { nonce: Hash([2; 32]), ..batch.clone() }, ..head.clone() },
     ] {
         let (status, _, read) = post(&site, &stolen, &rest).await;
         assert_eq!((status, read), (403, frame(&stolen).len()));
     }
-    assert_eq!(post(&site, &head, &[rest[0].clone(), vec![9; MIB].into()]).await.0, 403);
-    assert_eq!(post(&site, &head, &[rest[0].clone(), rest[1].slice(1..)]).await.0, 400);
+    let anew = || signed_anew(&batch, &cast, 0);
+    assert_eq!(post(&site, &anew(), &[rest[0].clone(), vec![9; MIB].into()]).await.0, 403);
+    assert_eq!(post(&site, &anew(), &[rest[0].clone(), rest[1].slice(1..)]).await.0, 400);
     assert_eq!(post(&site, &head, &rest).await.0, 200);
-    sleep(Duration::from_secs(1200)).await;
     let (status, _, read) = post(&site, &head, &rest).await;
+    assert_eq!((status, read), (401, frame(&head).len()), "it was overheard");
+    sleep(Duration::from_secs(900)).await;
+    assert_eq!(post(&site, &head, &rest).await.0, 401);
+    assert_eq!(post(&site, &anew(), &rest).await.0, 200);
+    sleep(Duration::from_secs(300)).await;
+    let (status, _, read) = post(&site, &anew(), &rest).await;
     assert_eq!((status, read), (401, frame(&head).len()));
+}
+
+/// `batch` with a new nonce, by the grant with this number.
+fn signed_anew(batch: &Batch, cast: &Cast, grant: u8) -> Head {
+    let nonce = Hash::of("test", &fastrand::u128(..));
+    Batch { nonce, ..batch.clone() }.sign(&cast.network, &grant_of(cast, grant))
+}
+
+fn grant_of(cast: &Cast, number: u8) -> Grant {
+    Grant::issue(&cast.network, cast.steward(), key("grant", number.into()))
+}
+
+/// Begins a request whose first chunk never comes.
+fn stall(site: &Site, batch: &Batch, cast: &Cast, grant: u8) -> AbortOnDropHandle<Response> {
+    let stamp = grant_of(cast, grant).stamp(&cast.network, batch.chunks[0].0);
+    let pieces = stream::iter([frame(&signed_anew(batch, cast, grant)), frame(&stamp)]);
+    AbortOnDropHandle::new(tokio::spawn(send(site.router.clone(), pieces.chain(stream::pending()))))
 }
 
 #[tokio::test(start_paused = true)]
 async fn no_more_chunks_are_read_than_the_budget_for_uploads_holds() {
     let (site, cast) = (Site::new(0, 16).await, Cast::new(Params::default()));
     let (batch, rest) = batch(&site, &cast).await;
-    let head = batch.sign(&cast.network, &cast.grant());
-    // Each of these holds a MiB of the four, as its chunk never comes.
-    let stalled = [(); 3].map(|()| {
-        let pieces = stream::iter([frame(&head), rest[0].clone()]).chain(stream::pending());
-        AbortOnDropHandle::new(tokio::spawn(send(site.router.clone(), pieces)))
-    });
+    let head = signed_anew(&batch, &cast, 0);
+    // Each of these holds a MiB of the four.
+    let stalled = [1, 2, 3].map(|grant| stall(&site, &batch, &cast, grant));
     sleep(Duration::from_secs(1)).await;
     let (status, _, read) = post(&site, &head, &rest).await;
     assert_eq!((status, read), (503, frame(&head).len() + rest[0].len()));
     drop(stalled);
-    assert_eq!(post(&site, &head, &rest).await.0, 200);
+    assert_eq!(post(&site, &signed_anew(&batch, &cast, 0), &rest).await.0, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_grants_stalled_requests_shut_nobody_else_out() {
+    for questions in [0, 100] {
+        let (site, cast) = (Site::new(0, 32).await, Cast::new(Params::default()));
+        let (batch, rest) = batch(&site, &cast).await;
+        let mut greedy = batch.clone();
+        greedy.chunks.extend(vec![(Address([1; 32]), None); questions]);
+        let _stalled = [(); 10].map(|()| stall(&site, &greedy, &cast, 1));
+        sleep(Duration::from_secs(10)).await;
+        let token = [("authorization", "Bearer secret")];
+        assert_eq!(site.ask("POST /upload", &token, &random(3 * MIB)).await.status(), 201);
+        assert_eq!(post(&site, &signed_anew(&batch, &cast, 0), &rest).await.0, 200);
+    }
+}
+
+/// Begins a plain upload of unknown length, which stalls after so many MiB. Counts those that have been read.
+fn upload(
+    site: &Site,
+    mib: u64,
+) -> (Arc<AtomicUsize>, AbortOnDropHandle<Result<Response, Infallible>>) {
+    let read = Arc::new(AtomicUsize::new(0));
+    let counter = read.clone();
+    let pieces = stream::iter(0..mib).map(move |_| {
+        let at = counter.fetch_add(1, Relaxed);
+        Ok::<_, Infallible>(Bytes::from(random(MIB + at)).slice(..MIB))
+    });
+    let request = Request::post("/upload").header("authorization", "Bearer secret");
+    let request = request.body(Body::from_stream(pieces.chain(stream::pending()))).unwrap();
+    (read, AbortOnDropHandle::new(tokio::spawn(site.router.clone().oneshot(request))))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_upload_borrows_memory_only_while_its_chunks_are_being_written() {
+    let site = Site::new(0, 1024).await;
+    site.memory.state().delay = Duration::from_secs(1);
+    let (read, _long) = upload(&site, 400);
+    // By then the window is fully open.
+    sleep(Duration::from_millis(6500)).await;
+    let held = read.load(Relaxed) - site.memory.state().sent_bytes / MIB;
+    assert!((104..=108).contains(&held), "{held} MiB");
+    sleep(Duration::from_secs(5)).await;
+    // The budget holds 21 uploads of 12 MiB.
+    let others = [(); 21].map(|()| upload(&site, 1));
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(others.iter().filter(|(_, upload)| !upload.is_finished()).count(), 20);
 }
 
 #[tokio::test(start_paused = true)]

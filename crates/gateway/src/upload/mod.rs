@@ -1,5 +1,6 @@
 //! `POST /upload`: the body is cut into chunks and saved as it arrives, unless it is a publisher's [`chunks`].
 
+mod challenge;
 mod chunks;
 mod claims;
 
@@ -32,9 +33,9 @@ use crate::token::Token;
 const WINDOW_BYTES: usize = 8 << 20;
 /// The window, and the chunks that are being cut or wait for it.
 const MOST_HELD_BYTES: u64 = 12 << 20;
-/// What a long upload borrows beyond that: the first of these that can be spared. Writes to homes take one to
-/// two seconds, so the window alone would carry 6 MB/s.
-const LOANS: [u64; 3] = [96 << 20, 24 << 20, 8 << 20];
+/// What it may borrow beyond that, chunk by chunk. Writes to homes take one to two seconds, so the window alone
+/// would carry 6 MB/s.
+const MOST_BORROWED_BYTES: usize = 96 << 20;
 
 pub(crate) struct Uploader {
     publisher: Publisher,
@@ -56,8 +57,10 @@ pub(crate) fn route(uploader: Option<Uploader>, shared: Shared) -> MethodRouter 
 impl Uploader {
     pub fn new(publisher: Publisher, token: &str, buffer_mib: usize) -> Self {
         let budget = Arc::new(Budget::new(buffer_mib.div_ceil(4)));
+        let lender = budget.clone();
+        let lend = move |bytes| lender.lend(bytes, true);
         Self {
-            publisher,
+            publisher: publisher.with_window(WINDOW_BYTES).borrowing(MOST_BORROWED_BYTES, lend),
             token: Token::new(token),
             delegate: Delegate::new(budget.clone()),
             budget,
@@ -84,14 +87,11 @@ impl Uploader {
         let claims = Claims::of(request)?;
         let length = body.size_hint().upper().unwrap_or(u64::MAX);
         let _lease = self.budget.lease(length.min(MOST_HELD_BYTES)).await?;
-        let mut wanted = LOANS.iter().map(|most| length.saturating_sub(MOST_HELD_BYTES).min(*most));
-        let loan = wanted.find_map(|bytes| Some((self.budget.lend(bytes, true)?, bytes)));
-        let window = WINDOW_BYTES + loan.as_ref().map_or(0, |(_, bytes)| *bytes as usize);
-        let publisher = self.publisher.clone().with_window(window);
         let mut input = TimeoutReader::new(StreamReader::new(claims.check(body)));
         input.set_timeout(Some(STALL));
         let refused = deny.takedowns();
-        let link = publisher.refusing(refused.clone()).put_stream(pin!(input)).await?;
+        let publisher = self.publisher.clone().refusing(refused.clone());
+        let link = publisher.put_stream(pin!(input)).await?;
         // The lists may have been old, or missing just after a start, and an upload may last for hours.
         let now = deny.current_takedowns().await?;
         if now != refused {
