@@ -72,11 +72,35 @@ So the failed reads were probably the machine's, and the aim is missed even with
 `no_gateway_makes_a_put_take_its_word` has twelve kinds of gateway, among them one with a section of its own and one that holds true proofs back. The gateway's `tests/via.rs` has forged, copied and revoked grants, and the budget.
 By hand, a gateway was killed for 2 s in a `put` of 80 MiB, which then sent 98 MiB and never went directly. One with `--buffer-mib 16` took 100 MiB, at a peak of 63 MiB for the whole process.
 
+## The attack afterwards
+
+**What held.** Reading found no way to a false "Saved": the quorum signs the header's hash, the header has the state's, and the round covers receipts that have the nonce. These ran on real processes, once each, with four elders and no spares:
+
+| during `put --via` | result |
+|---|---|
+| Two elders killed in turn, and two plain adults at once, among 10 nodes | A stream of 135 MiB and 37 folders read back the same. The longest `put` of a folder took 15 s. |
+| 18 nodes join, the section splits, and an elder of each half is killed | 70 MiB and 17 folders read back the same. One listing missed its 3 s, just after the kills. |
+| The first chunks are withdrawn | "not saved", and so is a second `put` |
+| The grant is revoked | 403, and no chunk more on any disk |
+| The same, a moment before the last chunks, which the holders have already | "Saved", which is true, with a warning that the grant is revoked. Neither the gateway nor the publisher had heard of the revocation in time. |
+
+In the first two, nothing went directly, and no chunk was sent twice.
+
+**What was mended.**
+
+| fault | the fix | not chosen |
+|---|---|---|
+| Behind a proxy that took 10 KB/s on each connection, a `put` of 30 MiB was still at it after 70 s. | [A trial](../crates/client/src/via/trial.rs) of the direct way. It now ends in 21 s. Leaving a gateway also ends its other requests, and an answer must end within 15 s. | A least rate: an honest link may have 3.5 KB/s, and would then be made to send five times as much. |
+| One grant's stalled chunks filled the memory for uploads, for five minutes at a time. | Each grant's arriving chunks get half. A request's questions no longer keep their memory while its chunks stall. | Cutting the slowest off, as for readers: two fast publishers would end every slow one. |
+| An overheard request could be repeated for twenty minutes, and so let a stranger do the same. | A challenge takes each nonce once. It changes after 100,000, which bounds their memory. | |
+| A plain upload of unknown length borrowed 96 MiB until it ended, even while it sent nothing. By the budget's arithmetic, 12 then fitted where 0.3.0 took 21. | It borrows for each chunk, while that is being written. | |
+| Among mixed homes, listing the link twice missed its 3 s. | It gets a quarter of the time that saving took, from 3 to 30 s. This has not been run among those homes again. | |
+
 ## Limits
 
-- A gateway that takes the bytes slowly looks like a slow link, and is not left. `--direct` is the way out.
-- A lying gateway can pass a request on to another gateway, and repeat it there for up to twenty minutes, if it shows the publisher that gateway's challenge. A gateway does not know its own name, so nothing binds a request to one.
+- A gateway that takes just under 15 s for each request, or 20 s for each proof, is not left. That can hold a `put` to about 30 KB/s. `--direct` is the way out.
+- A lying gateway can pass each request on to another gateway, once, if it shows the publisher that gateway's challenge. A gateway does not know its own name, so nothing binds a request to one.
+- Two grants together can still fill the memory for uploads with stalled chunks, until the steward revokes one.
 - Each confirmation comes with its section's state, about 15 KB. That is little beside a chunk, but small files over hundreds of sections each bring their own. It has not been measured.
 - A second `put` through a gateway ends at four copies, and leaves a missing fifth to repair.
-- Listing a link is a direct write, over connections that are then still to be made. Among mixed homes it twice missed its 3 s, and `put` warned.
 - The simulator does not run the HTTP exchange, so no sweep covers it.
