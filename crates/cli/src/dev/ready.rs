@@ -107,7 +107,7 @@ fn check(process: &Process) -> Result<()> {
     Ok(())
 }
 
-/// Waits until every gateway has saved a small file, and serves the sample as its newest version.
+/// Waits until every gateway has saved a small file, serves the sample as its newest version, and has indexed it.
 pub async fn gateways(home: &NetworkDir) -> Result<()> {
     let deadline = Instant::now() + STALL;
     for index in 0..Roster::load(home)?.gateways.len() {
@@ -115,7 +115,7 @@ pub async fn gateways(home: &NetworkDir) -> Result<()> {
             let roster = Roster::load(home)?;
             let gateway = &roster.gateways[index];
             check(&gateway.process).context("a gateway has failed")?;
-            match timeout(STALL, try_out(&gateway.url, &roster.token)).await {
+            match timeout(STALL, try_out(&gateway.url, &roster)).await {
                 Ok(Ok(())) => break,
                 _ if Instant::now() < deadline => sleep(INTERVAL).await,
                 _ => bail!("a gateway takes no writes: see {}", gateway.process.log.display()),
@@ -125,12 +125,16 @@ pub async fn gateways(home: &NetworkDir) -> Result<()> {
     Ok(())
 }
 
-async fn try_out(url: &str, token: &str) -> Result<()> {
+async fn try_out(url: &str, Roster { token, settings, .. }: &Roster) -> Result<()> {
     ask(url, &format!("HEAD /c/{}/", sample::NAME), token, 200).await?;
+    // A search waits for the index. A gateway without a cache reads nothing before a reader asks.
+    if settings.cache_mib != Some(0) {
+        ask(url, &format!("HEAD /c/{}/?search=quay", sample::NAME), token, 200).await?;
+    }
     ask(url, "POST /upload", token, 201).await
 }
 
-/// Two fixed requests to our own gateway are not worth an HTTP client in the binary.
+/// Three fixed requests to our own gateway are not worth an HTTP client in the binary.
 async fn ask(url: &str, line: &str, token: &str, status: u16) -> Result<()> {
     let host = url.trim_start_matches("http://");
     let body = if line.starts_with("POST") { WELCOME } else { "" };
