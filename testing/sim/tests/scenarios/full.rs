@@ -114,6 +114,22 @@ fn proofs_that_were_lost_in_an_earlier_generation_do_not_hold_deleting_up() {
     );
 }
 
+#[test]
+fn a_node_with_nothing_else_to_delete_asks_once_more_for_a_lost_proof() {
+    let (mut world, chunk, old, new) = displaced_copies(61);
+    let (node, prover) = (old[0], new[0]);
+    old[1..].iter().for_each(|other| world.delete_file(*other, chunk));
+    // An entry would begin the pass anew.
+    world.drop_messages(|e| e.kind == Kind::Consensus);
+    let lost = world.drop_messages(move |e| is_proof(e) && e.from == prover);
+    world.set_capacity(node, footprint(1024));
+    world.run_for(secs(1));
+    assert!(world.disk(node).has(&chunk));
+    world.unfilter(lost);
+    // The lost call times out after ten seconds.
+    world.run_until("it has deleted", secs(4), |world| !world.disk(node).has(&chunk));
+}
+
 /// One adult's capacity is lowered, and there is an entry every eight seconds. In each such stretch,
 /// `silent` others send only so many `proofs`.
 fn assert_deletes_amid_entries(seed: u32, silent: usize, proofs: u32) {

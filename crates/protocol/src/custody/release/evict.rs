@@ -126,6 +126,8 @@ impl Evictor {
                 break;
             }
             self.todo.pop();
+            // A poll that is still open from the last pass is late, and nothing better could be deleted.
+            self.polls.repeat(cx, peers, &chunk);
             if self.failures.get(&rank).is_none_or(|failures| *failures < MAX_FAILURES)
                 && !self.polls.is_open(&chunk)
                 && let Some(poll) = poll_for(cx, storage, place, peers, chunk)

@@ -85,13 +85,15 @@ pub struct Poll {
     /// Each with a place in the line, and for a proof the range and when it was asked for.
     calls: BTreeMap<CallId, (usize, Option<Sample>)>,
     pub opened_at: Time,
+    has_repeated: bool,
 }
 
 type Sample = (Range<u32>, Time);
 
 impl Poll {
     pub fn new(now: Time, copy: (Address, u32), aim: Aim, tip: Tip, line: Vec<Adult>) -> Self {
-        Self { chunk: copy.0, len: copy.1, aim, tip, line, calls: BTreeMap::new(), opened_at: now }
+        let (calls, has_repeated) = Default::default();
+        Self { chunk: copy.0, len: copy.1, aim, tip, line, calls, opened_at: now, has_repeated }
     }
 
     /// The adults whose proofs would count, each with its place in the line.
@@ -210,6 +212,17 @@ impl Polls {
         self.open.push(poll);
     }
 
+    /// Asks the silent adults of an open poll a second time, unless they are known to be slow.
+    pub fn repeat(&mut self, cx: &mut Context, peers: &mut Peers, chunk: &Address) {
+        for poll in self.open.iter_mut().filter(|it| it.chunk == *chunk && !it.has_repeated) {
+            poll.has_repeated = true;
+            for adult in poll.line.iter_mut().filter(|it| it.answer == Answer::Nothing) {
+                adult.is_asked = self.records.late.contains_key(&adult.key);
+            }
+            self.records.ask(cx, peers, poll);
+        }
+    }
+
     pub fn cancel(&mut self, cx: &mut Context) {
         self.open.drain(..).flat_map(|it| it.calls.into_keys()).for_each(|id| cx.out.cancel(id));
     }
@@ -243,7 +256,9 @@ impl Polls {
         adult.answer = adult.answer.max(answer);
         peers.follow(cx, poll.tip, end);
         let Some((_, asked_at)) = sample else { return };
-        adult.proved_at = end.as_ref().ok().filter(|_| answer == Answer::Proved).map(|it| it.tip);
+        if let (Answer::Proved, Ok(reply)) = (answer, end) {
+            adult.proved_at = Some(reply.tip);
+        }
         let (key, took) = (adult.key, cx.now - asked_at);
         _ = if took > LATE { late.insert(key, took) } else { late.remove(&key) };
         _ = if answer == Answer::Proved { failed.remove(&key) } else { failed.insert(key) };
