@@ -21,6 +21,10 @@ const ROUND_TRIPS: u32 = 8;
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for two or three paths of liars who answer just before each hedge.
 pub const MAX_TIME: Duration = Duration::from_secs(20);
+/// Each late node that is alive puts the next hedge off by so long.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// But they may all be liars. So the last part of a walk has a hedge every second.
+const LAST_PART: (Duration, Duration) = (Duration::from_secs(8), Duration::from_secs(1));
 /// Each honest hop gains at least one bit, and 400 sections have nine or ten.
 const ASKS_PER_PATH: usize = 12;
 /// Enough for four wasted paths and a good one.
@@ -136,9 +140,11 @@ impl Walk {
     }
 
     /// Puts the hedge off, and says so, if the last question is not late when each round trip takes
-    /// `lag`. Where all are slow, more handshakes make them slower.
-    pub fn allow_for(&mut self, now: Time, lag: Duration) -> bool {
-        self.hedge_at = self.hedge_at.max(self.asked_at + lag * ROUND_TRIPS);
+    /// `lag`, or while so many `slow` nodes owe an answer. Where all are slow, more questions make them slower.
+    pub fn allow_for(&mut self, now: Time, lag: Duration, slow: u32) -> bool {
+        let to_spare = (self.deadline - self.asked_at).saturating_sub(LAST_PART.0);
+        let patience = (PATIENCE * slow).min(to_spare.max(LAST_PART.1));
+        self.hedge_at = self.hedge_at.max(self.asked_at + patience.max(lag * ROUND_TRIPS));
         self.hedge_at > now
     }
 
