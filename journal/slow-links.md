@@ -35,7 +35,7 @@ and without it not in 625. Elders have since come to pass a late proposal on, wh
 | Without a limit, a holder's copy waits for no place. | repair of full chunks at 320 Mbit/s | 6 to 10 s | 1.3 s |
 
 **Costs.** A node that answers pings and gives no proof delays a node's next hedge by 2 s, and not 0.5. Three delay a client by 6.5 s, and a node by 12, calculated.
-Four in a row take all of a node's 20 s, and it begins again with others. A neighbour that is slow to list delays the first pass with each other one by up to 9 s.
+Each further one costs a second. A neighbour that is slow to list delays the first pass with each other one by up to 9 s.
 A source without a limit no longer orders holders' copies among themselves, as in 0.3.0.
 
 ## Wrong guesses
@@ -57,3 +57,24 @@ P29 is unchanged: on uplinks of 10 KB/s, its test still misses promise 5.
 
 [docs/blackouts.md](../docs/blackouts.md#measured-on-real-processes) has the run with 55% dark. The run with 80% dark gave no figures, as we had allowed it too little time:
 with 120 of 600 abroad, the last copies were made 171 s after the writes, against 36 s with 270 abroad. That is not traced.
+
+## The attack
+
+All of this is from the simulator. Each of the first three has a scenario that fails without its change.
+
+- **A full node failed to make room, on one of 40 seeds with 5% loss.** The changes above had only thrown other dice. Three lost challenges had made an honest neighbour count as failing, and the node stood in for it.
+  Then one lost proof held a copy for 10 s, while the passes that skipped that copy doubled their rest. Such a pass now asks the silent adult once more. Over 80 seeds, and each second from 141 to 240 after the deaths,
+  some node lacked a chunk that it could make room for in 248 of 8,000 moments, and now in 76. Much of the rest seems to be lost fetches, which cost 8 s each.
+  The scenario looks at one moment of each seed. So by arithmetic a change that throws other dice fails it one time in three, and did seven in ten.
+- **Four nodes that answer only pings took all of a node's lookup,** and five a client's. The last 8 s now have a hedge each second. The price is up to seven more questions, where no proof comes within 13 s.
+- **A liar that proved an extra copy, and passed none on, kept a leaver for three minutes.** The leaver now sends such copies after one minute without progress. With 30 s, one of P38's 24 newcomers was late again.
+
+These held:
+
+| attack | why it gains little | shown by |
+|---|---|---|
+| Going, or deleting, with too few proofs | Only what is sent has changed, and not what counts. | reading |
+| False urgency at a source without a limit | A spare still gets one turn in sixteen. | a unit test |
+| A false depth, to make lookups branch | It begins at most 32, each for an address that is wanted anyway, and from starting points that the liar does not choose. | reading |
+| Making elders pass proposals on | Each passes on at most two signed ones in a round, to three elders, and repeats them at its link's pace. | reading |
+| Homes that get no hole punched | A probe is skipped only for the very address of a path that works, which a relayed path never has. | reading; `lab routers` was not run again |

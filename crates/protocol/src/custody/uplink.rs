@@ -209,4 +209,11 @@ mod tests {
         let got = contest(Some(MB.into()), 1000, &[last, last, last, fifth, (Need::Spare, None)]);
         assert!((40..=80).contains(&got[3]) && got[4] == 20, "{got:?}");
     }
+
+    #[test]
+    fn false_urgency_shuts_nobody_out_of_a_link_without_a_limit() {
+        let [liar, fifth] = [0, 4].map(|copies| (Need::Urgent { copies }, None));
+        let got = contest(None, 400, &[liar, liar, liar, fifth, newcomer(0)]);
+        assert!(got[3] >= 60 && got[4] >= 19, "{got:?}");
+    }
 }

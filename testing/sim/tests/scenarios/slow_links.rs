@@ -4,6 +4,8 @@ use sectionstore_protocol::wire::{Response, custody};
 use sectionstore_protocol::{Address, Params};
 use sectionstore_sim::{Bandwidth, Fate, HostId, Kind, Setup, World, secs};
 
+use crate::words::displaced_copies;
+
 /// Thirty adults on uplinks of so many bytes a second. Their state and contacts take 8 KB.
 fn section(up: u64, chunks: usize) -> World {
     let mut setup = Setup::new(1).one_section(13);
@@ -42,15 +44,21 @@ fn a_node_does_not_hedge_a_proof_that_takes_a_live_node_a_second() {
     assert_eq!(world.sent_by(node).of(Kind::Map).messages, 1);
 }
 
+/// The first so many nodes that `host` asks for a proof answer only pings.
+fn withhold_proofs(world: &mut World, host: HostId, nodes: u32) {
+    let mut asked = 0;
+    world.filter(move |e| {
+        let is_ask = e.from == host && e.kind == Kind::Map;
+        asked += u32::from(is_ask);
+        if is_ask && asked <= nodes { Fate::Drop } else { Fate::Deliver }
+    });
+}
+
 #[test]
 fn three_nodes_that_answer_only_pings_delay_a_lookup_by_seconds() {
     let mut world = section(Bandwidth::HOME.up, 0);
-    let (client, mut asked, start) = (world.add_client(), 0, world.now());
-    world.filter(move |e| {
-        let is_ask = e.from == client && e.kind == Kind::Map;
-        asked += u32::from(is_ask);
-        if is_ask && asked <= 3 { Fate::Drop } else { Fate::Deliver }
-    });
+    let (client, start) = (world.add_client(), world.now());
+    withhold_proofs(&mut world, client, 3);
     world.locate(client, Address([0; 32])).unwrap();
     assert!(world.now() - start < secs(7));
 }
@@ -84,4 +92,34 @@ fn a_newcomer_challenges_only_one_neighbour_in_each_round() {
     assert!(world.is_member(node) && !world.is_adult(node));
     let challenges = world.sent_by(node).of(Kind::Read).messages;
     assert!((25..=30).contains(&challenges), "{challenges}");
+}
+
+/// A third of the elders may lie, so four in a row would come in one lookup of a hundred.
+#[test]
+fn many_nodes_that_answer_only_pings_do_not_use_up_a_lookup() {
+    let mut world = section(Bandwidth::HOME.up, 0);
+    let mut ticket = world.ticket();
+    ticket.peers = world.nodes()[..9].iter().map(|node| world.peer(*node)).collect();
+    let (client, node) = (world.add_client_with(&ticket, None), world.add_node());
+    withhold_proofs(&mut world, client, 8);
+    withhold_proofs(&mut world, node, 4);
+    let lookup = world.begin_locate(client, Address([0; 32]));
+    world.run_for(secs(19));
+    assert!(world.succeeded(lookup));
+    assert!(world.node(node).is_some_and(|it| it.section().is_some()));
+}
+
+/// Three next holders prove the chunk, and the other two cannot fetch it.
+#[test]
+fn a_leaver_soon_sends_an_extra_copy_that_its_provers_do_not_pass_on() {
+    let (mut world, chunk, old, new) = displaced_copies(60);
+    world.drop_messages(|e| e.is_fetch());
+    for &holder in &new[3..] {
+        world.kill(holder);
+        world.delete_file(holder, chunk);
+        world.restart(holder);
+    }
+    world.leave(old[0]);
+    world.run_until("it has left", secs(90), |world| !world.is_member(old[0]));
+    assert!(new.iter().filter(|holder| world.disk(**holder).has(&chunk)).count() >= 4);
 }

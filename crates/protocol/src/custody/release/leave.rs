@@ -38,6 +38,8 @@ const CLOSED_FOR: Duration = Duration::from_secs(50);
 /// the leaver no longer goes by what they claim, and looks beyond the spares. After as long without
 /// progress, it sends its chunks itself.
 const OVERDUE_AFTER: Duration = Duration::from_secs(180);
+/// After so long without progress it sends its extra copies, as those who have proved them may pass none on.
+const STALLED_AFTER: Duration = Duration::from_secs(60);
 /// How long an adult counts as leaving after it has refused a proof, and is not sent the same chunk again.
 const MEMORY: Duration = Duration::from_secs(90);
 /// The most polls that may fail in one round, so that asking again leaves the links to the copying.
@@ -94,7 +96,7 @@ pub struct Leave {
     /// Those that were taken.
     pub taken: BTreeSet<(Address, PublicKey)>,
     overdue_at: Time,
-    /// The fewest chunks that it has owed, and from when it sends them if they get no fewer.
+    /// The fewest chunks that it has owed, and since when.
     progress: (usize, Time),
     /// Since when it has lacked proofs for unreadable copies, once the sound ones that it began with were safe.
     unreadable_since: Option<Time>,
@@ -115,7 +117,7 @@ impl Leave {
         // After a merge, those who have proved a chunk to a stranger may count on a member.
         if self.prefix.replace(prefix) != Some(prefix) {
             (self.proved, self.overdue_at) = (BTreeMap::new(), cx.now + OVERDUE_AFTER);
-            self.progress = (usize::MAX, self.overdue_at);
+            self.progress = (usize::MAX, cx.now);
             self.polls.cancel(cx);
             is_unsafe = true;
         }
@@ -368,18 +370,21 @@ impl Leave {
             }
             provers.retain(|prover| *prover != key || self.stays(neighbours, &(address, key)));
         }
+        let stalled = cx.now - self.progress.1;
         // Holders do not look for extra copies. But once one has the chunk, its neighbours fetch it.
         let is_unknown = !neighbours.is_keeper(&chunk)
-            && (provers.is_empty() || !cx.section.prefix().covers(&chunk));
+            && (provers.is_empty()
+                || stalled >= STALLED_AFTER
+                || !cx.section.prefix().covers(&chunk));
         self.proved.insert(chunk, provers);
-        let is_stuck = self.progress.1 <= cx.now;
+        let is_stuck = stalled >= OVERDUE_AFTER;
         if self.is_proved(&chunk) {
             if let Some(owed) = &mut self.owed
                 && owed.remove(&chunk)
                 && owed.len() < self.progress.0
                 && !is_stuck
             {
-                self.progress = (owed.len(), cx.now + OVERDUE_AFTER);
+                self.progress = (owed.len(), cx.now);
             }
             return;
         }
