@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 use futures_util::TryStreamExt;
+use imagesize::ImageSize;
 use quick_cache::sync::Cache;
 use sectionstore_client::{Error, FileLink, Reader};
 
@@ -12,6 +13,8 @@ use super::media;
 const BLOCK_BYTES: u64 = 16 * 1024;
 /// A JPEG may have a megabyte of profiles and previews before its size, which are skipped 64 KiB at a time.
 const MOST_BLOCKS: usize = 32;
+/// The orientation is among the first fields. Crafted fields take memory by the square of this.
+const EXIF_BYTES: usize = 1024;
 /// These take about 20 MiB.
 const KEPT: usize = 1 << 17;
 
@@ -41,11 +44,11 @@ async fn measure(reader: &Reader, file: &FileLink) -> Result<Option<Size>, Error
         blocks.at = 0;
         let first = &blocks.fetched[&0];
         let (mime, size) = match media::sniff(first) {
+            _ if media::drawing(first).is_some() => ("image/svg+xml", drawing(first)),
             mime @ "image/jp2" => (mime, jpeg_2000(first)),
-            mime @ "image/svg+xml" => (mime, drawing(first)),
             mime if mime.starts_with("image/") => {
                 let size = imagesize::reader_size(BufReader::new(&mut blocks));
-                (mime, size.ok().map(|size| (size.width, size.height)))
+                (mime, size.ok().map(|size| as_shown(mime, &blocks.fetched[&0], size)))
             }
             _ => return Ok(None),
         };
@@ -54,6 +57,25 @@ async fn measure(reader: &Reader, file: &FileLink) -> Result<Option<Size>, Error
         }
     }
     Ok(None)
+}
+
+fn as_shown(mime: &str, start: &[u8], ImageSize { width, height }: ImageSize) -> (usize, usize) {
+    match mime {
+        // A camera that is held upright saves its picture lying, and browsers turn that.
+        "image/jpeg" if matches!(orientation(start), Some(5..=8)) => (height, width),
+        // Its height is negative if its rows run downwards.
+        "image/bmp" => (width, (height as i32).unsigned_abs() as usize),
+        _ => (width, height),
+    }
+}
+
+/// The library would read a JPEG without Exif data to its end, so it gets only what is in `start`.
+fn orientation(start: &[u8]) -> Option<u32> {
+    let at = start.windows(6).position(|name| name == b"Exif\0\0")? + 6;
+    let data = Vec::from_iter(start[at..].iter().take(EXIF_BYTES).copied());
+    let read = exif::Reader::new().continue_on_error(true).read_raw(data);
+    let read = read.or_else(|cause| cause.distill_partial_result(drop)).ok()?;
+    read.get_field(exif::Tag::Orientation, exif::In::PRIMARY)?.value.get_uint(0)
 }
 
 /// Its header box begins with the height and the width.

@@ -78,9 +78,10 @@ pub(crate) fn sniff(bytes: &[u8]) -> &'static str {
 
 /// The first tag of an SVG that begins with `start`.
 pub(crate) fn drawing(start: &[u8]) -> Option<StartTag<()>> {
+    // A DOCTYPE with entities, as Illustrator writes, leaves `]>` as text.
     let mut tokens = Tokenizer::new(start).flatten();
     let is_content = |token: &Token| match token {
-        Token::String(text) => text.iter().any(u8::is_ascii_graphic),
+        Token::String(text) => text.iter().any(u8::is_ascii_alphanumeric),
         token => matches!(token, Token::StartTag(_)),
     };
     match tokens.find(is_content)? {
@@ -108,14 +109,15 @@ pub(crate) fn decode(start: &[u8]) -> String {
 fn read(start: &[u8]) -> (Cow<'_, str>, &'static Encoding, bool) {
     let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
     detector.feed(start, false);
-    detector.guess(None, Utf8Detection::Allow).decode(start)
+    let guessed = detector.guess(None, Utf8Detection::Allow);
+    // Whether XML is in UTF-8 is told better by its bytes than by its declaration, which editors leave as it is.
+    let declared = xmldecl::parse(start).filter(|it| *it != UTF_8 && guessed != UTF_8);
+    declared.unwrap_or(guessed).decode(start)
 }
 
 fn is_text(start: &[u8]) -> bool {
-    let plain = |byte: &u8| !byte.is_ascii_control() || byte.is_ascii_whitespace();
-    // The last character may have been cut in two.
-    let is_utf8 = str::from_utf8(start).err().is_none_or(|error| error.error_len().is_none());
-    !start.is_empty() && is_utf8 && start.iter().all(plain)
+    let is_plain = |c: char| !c.is_ascii_control() || c.is_ascii_whitespace();
+    !start.is_empty() && read(start).0.chars().all(is_plain)
 }
 
 /// What keeps a browser from running this content as a page of the gateway. A PDF's viewers isolate it

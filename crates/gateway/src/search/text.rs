@@ -17,6 +17,7 @@ const INLINE: [&str; 12] =
 pub(super) enum Format {
     Plain,
     Markup,
+    Json,
 }
 
 impl Format {
@@ -29,10 +30,11 @@ impl Format {
     }
 
     pub fn of(mime: &str) -> Option<Self> {
-        if mime.ends_with("xml") || mime == "text/html" {
-            return Some(Self::Markup);
+        match mime {
+            _ if mime.ends_with("xml") || mime == "text/html" => Some(Self::Markup),
+            _ if mime.ends_with("json") => Some(Self::Json),
+            _ => mime.starts_with("text/").then_some(Self::Plain),
         }
-        (mime.starts_with("text/") || mime == "application/json").then_some(Self::Plain)
     }
 
     /// With one space between words.
@@ -40,9 +42,22 @@ impl Format {
         let text = match self {
             Self::Plain => media::decode(file),
             Self::Markup => strip(&media::decode(file)),
+            Self::Json => unescape(&media::decode(file)),
         };
         Vec::from_iter(text.split_whitespace()).join(" ")
     }
+}
+
+/// Many programs write `ü` as `\u00fc`. What follows a malformed string stays as it is.
+fn unescape(mut json: &str) -> String {
+    let mut text = String::new();
+    while let Some(at) = json.find('"') {
+        let mut strings = serde_json::Deserializer::from_str(&json[at..]).into_iter::<String>();
+        let Some(Ok(string)) = strings.next() else { break };
+        text.extend([&json[..=at], &string, "\""]);
+        json = &json[at + strings.byte_offset()..];
+    }
+    text + json
 }
 
 fn strip(markup: &str) -> String {

@@ -69,7 +69,10 @@ impl TokenStream for WordStream<'_> {
         token.offset_to = token.offset_from + word.len();
         token.position = token.position.wrapping_add(1);
         token.text = fold(word);
-        token.text.retain(|c| c != SOFT_HYPHEN);
+        if !word.is_ascii() {
+            // A capital sigma stands for both small ones.
+            token.text = token.text.replace(SOFT_HYPHEN, "").replace('ς', "σ");
+        }
         true
     }
 

@@ -148,6 +148,34 @@ async fn a_manifest_has_each_record_once_in_order_with_its_true_size_and_the_gat
 }
 
 #[tokio::test]
+async fn a_canvas_has_the_size_at_which_browsers_show_its_image() {
+    let site = Site::new(8, 64).await;
+    let photo = |turn: u8| {
+        // The maker's name lies beyond the first block.
+        let exif = b"\xff\xd8\xff\xe1\x80\x00Exif\0\0II*\0\x08\0\0\0\x02\0\
+            \x0f\x01\x02\0\x09\0\0\0\0\x70\0\0\x12\x01\x03\0\x01\0\0\0";
+        let mut start = [&exif[..], &[turn]].concat();
+        start.resize(0x8004, 0);
+        [&start[..], b"\xff\xc0\0\x11\x08\0\x14\0\x1e"].concat()
+    };
+    let svg = |before: &str| format!("{before}<svg width='1' height='2'/>").into_bytes();
+    let link = site
+        .folder(&[
+            ("1.jpg", photo(3)),
+            ("2.jpg", photo(6)),
+            ("3.svg", svg("<!DOCTYPE svg [<!ENTITY a 'b'><!ENTITY c 'd'>]>")),
+            ("4.svg", svg(&format!("<!--{}-->", "licence ".repeat(200)))),
+            ("5.bmp", [&b"BM"[..], &[0; 16], &3i32.to_le_bytes(), &(-4i32).to_le_bytes()].concat()),
+        ])
+        .await;
+    let answer = site.get(&format!("/a/{link}/?iiif"), &[]).await;
+    let manifest: Value = serde_json::from_slice(&body(answer).await).unwrap();
+    let sizes =
+        manifest["items"].as_array().unwrap().iter().map(|it| json!([it["width"], it["height"]]));
+    assert_eq!(Value::from_iter(sizes), json!([[30, 20], [20, 30], [1, 2], [1, 2], [3, 4]]));
+}
+
+#[tokio::test]
 async fn under_a_proxys_folder_every_link_stays_in_it_and_a_wrong_page_offers_the_nearest_folder() {
     let site = Site::new(8, 64).await;
     let link = site.folder(&[("box/1.png", png(1, 1)), ("box/2.png", png(2, 2))]).await;
