@@ -416,6 +416,7 @@ impl<'a> DenyFollower<'a> {
         let (chunks, spared) = covered_and_spared(&self.lines);
         let walked = {
             let mut denied = list.denied_mut();
+            denied.edition += u64::from(denied.chunks != chunks);
             (denied.chunks, denied.undecided, denied.held_back) =
                 (chunks, HashSet::new(), HashSet::new());
             (denied.spared, denied.sparing) = (spared, collection.clone());

@@ -121,6 +121,8 @@ struct Denied {
     /// What the network's notices have taken down.
     takedowns: Takedowns,
     heard: Heard,
+    /// Counts the changes of `chunks` and `takedowns`.
+    edition: u64,
 }
 
 impl Denied {
@@ -274,6 +276,11 @@ impl DenyList {
         chunks
     }
 
+    /// It changes whenever [`Self::covered`] does.
+    pub(crate) fn edition(&self) -> u64 {
+        self.denied().edition
+    }
+
     pub(crate) fn takedowns(&self) -> Takedowns {
         self.denied().takedowns.clone()
     }
@@ -282,6 +289,7 @@ impl DenyList {
         if self.takedowns() != takedowns {
             let mut denied = self.denied_mut();
             denied.takedowns = takedowns;
+            denied.edition += 1;
             denied.find_unwalked();
             self.covered_anew.notify_one();
             self.taken_down_anew.notify_one();

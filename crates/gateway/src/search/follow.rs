@@ -1,13 +1,12 @@
 //! Bringing an index up to a link: noting what differs, and then reading what is due, a batch at a time.
 
 use std::sync::{Arc, Mutex};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use sectionstore_client::{Difference, Error, FileLink, FolderLink, Link, Reader};
-use sectionstore_protocol::Hash;
+use sectionstore_client::{Difference, Error, FileLink, FolderLink, Link, MAX_NESTING, Reader};
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::index::{Change, Index, Item, State};
 use super::text::Format;
@@ -27,6 +26,8 @@ const LISTED: (usize, u64) = (8192, 400);
 /// Beyond so many, which take about 100 MiB, the index is made anew.
 const MOST_DIFFERENCES: u64 = 500_000;
 const READS_AT_ONCE: usize = 64;
+/// The pause between reads once a reader has been seen, and for how long that is kept up.
+const PACE: (Duration, Duration) = (Duration::from_millis(8), Duration::from_secs(1));
 /// For what no node has given.
 const RETRY_SECONDS: u64 = 10;
 
@@ -34,10 +35,11 @@ const RETRY_SECONDS: u64 = 10;
 pub(super) struct Feed {
     /// It goes past the cache, where a text that is read once would only push out what readers want.
     reader: Reader,
-    deny: Arc<DenyList>,
+    pub deny: Arc<DenyList>,
     budget: Arc<Budget>,
     /// Bounds the memory of all indexing.
     batches: Semaphore,
+    paced_until: tokio::sync::Mutex<Instant>,
 }
 
 /// The one writer of an index.
@@ -45,8 +47,8 @@ pub(super) struct Follower {
     pub index: Arc<Index>,
     /// The index stops growing there.
     pub most_bytes: u64,
-    /// Of the chunks that were taken down when it last looked.
-    pub covered: Option<Hash>,
+    /// The edition of the takedowns whose words have left the disk.
+    pub erased: Option<u64>,
 }
 
 pub(super) fn second() -> u64 {
@@ -82,29 +84,27 @@ impl Follower {
 
     /// Erases the words of what has been taken down, and has what is back read again.
     async fn obey_takedowns(&mut self, feed: &Feed, link: &Link) -> Result<(), Problem> {
-        let (deny, view, before) = (feed.deny.clone(), self.index.view(), self.covered);
-        let (covered, changes) = blocking(move || {
-            let (chunks, mut changes) = (deny.covered(), Vec::new());
-            let covered = Some(Hash::of("covered", &chunks));
-            if covered != before {
-                let is_back = |it: &Item| {
-                    it.link
-                        .top()
-                        .iter()
-                        .all(|top| !matches!(deny.check(*top), Err(Error::TakenDown(_))))
-                };
-                let back = view.taken_down()?.into_iter().filter(is_back);
-                changes.extend(back.map(|item| Change::Put(item, State::Due(0))));
-                let gone = view.read_from(&chunks)?.into_iter();
-                changes.extend(gone.map(|item| Change::Put(item, State::TakenDown)));
+        let (deny, edition) = (feed.deny.clone(), Some(feed.deny.edition()));
+        if self.erased == edition {
+            return Ok(());
+        }
+        let (index, link) = (self.index.clone(), link.clone());
+        in_background(move || {
+            let (chunks, view) = (deny.covered(), index.view());
+            let is_gone = |top: &_| matches!(deny.check(*top), Err(Error::TakenDown(_)));
+            let back =
+                view.taken_down()?.into_iter().filter(|it| !it.link.top().iter().any(is_gone));
+            let mut changes = Vec::from_iter(back.map(|item| Change::Put(item, State::Due(0))));
+            let gone = view.read_from(&chunks)?.into_iter();
+            changes.extend(gone.map(|item| Change::Put(item, State::TakenDown)));
+            if !changes.is_empty() {
+                index.commit(changes, &link)?;
             }
-            Ok((covered, changes))
+            index.look_again(edition)?;
+            index.erase(&chunks)
         })
         .await?;
-        if !changes.is_empty() {
-            self.commit(changes, link).await?;
-        }
-        self.covered = covered;
+        self.erased = edition;
         Ok(())
     }
 
@@ -118,6 +118,8 @@ fn new_item(path: String, link: Link) -> Change {
     let state = match &link {
         Link::File(file) if !(1..=MOST_TEXT_BYTES).contains(&file.bytes()) => State::Named,
         Link::File(_) if matches!(Format::by_name(&path), Some(None)) => State::Named,
+        // No reader gets into it.
+        Link::Folder(_) if path.split('/').count() >= MAX_NESTING as usize => State::Named,
         _ => State::Due(0),
     };
     Change::Put(Item { path, link, after: String::new() }, state)
@@ -135,7 +137,25 @@ impl Feed {
     pub fn new(reader: Reader, deny: Arc<DenyList>, budget: Arc<Budget>) -> Self {
         let list = deny.clone();
         let reader = reader.with_filter(move |chunk| list.check(chunk));
-        Self { reader, deny, budget, batches: Semaphore::new(2) }
+        Self {
+            reader,
+            deny,
+            budget,
+            batches: Semaphore::new(2),
+            paced_until: Instant::now().into(),
+        }
+    }
+
+    /// A burst of reads would stand before a reader's in every queue.
+    async fn give_way(&self) {
+        let mut paced_until = self.paced_until.lock().await;
+        self.budget.until_quiet().await;
+        if self.budget.leased_bytes() > 0 {
+            *paced_until = Instant::now() + PACE.1;
+        }
+        if Instant::now() < *paced_until {
+            sleep(PACE.0).await;
+        }
     }
 
     async fn differences(&self, old: Option<&Link>, new: &Link) -> Result<Vec<Change>, Error> {
@@ -165,7 +185,7 @@ impl Feed {
             fits
         });
         let read = async |item: Item| {
-            self.budget.until_quiet().await;
+            self.give_way().await;
             match item.link.clone() {
                 Link::Folder(folder) => self.list(item, folder).await,
                 Link::File(file) => {

@@ -84,6 +84,8 @@ pub(super) struct Index {
 pub(super) struct View {
     searcher: Searcher,
     pub link: Option<Link>,
+    /// The edition of the takedowns by which its items were last judged.
+    pub obeyed: Option<u64>,
 }
 
 impl Index {
@@ -105,7 +107,7 @@ impl Index {
 
     fn new(index: tantivy::Index) -> Result<Self> {
         index.tokenizers().register("default", words::analyzer());
-        Ok(Self { view: View::of(&index)?.into(), index })
+        Ok(Self { view: View::of(&index, None)?.into(), index })
     }
 
     pub fn view(&self) -> View {
@@ -115,10 +117,6 @@ impl Index {
     /// Makes all `changes` or none. The items then add up to `link`.
     pub fn commit(&self, changes: Vec<Change>, link: &Link) -> Result<()> {
         let mut writer: IndexWriter = self.index.writer_with_num_threads(1, WRITER_BYTES)?;
-        let must_erase = changes.iter().any(|it| matches!(it, Change::Put(_, State::TakenDown)));
-        if must_erase {
-            writer.set_merge_policy(Box::new(NoMergePolicy));
-        }
         for change in changes {
             match change {
                 Change::Remove(path) => {
@@ -134,15 +132,33 @@ impl Index {
         let mut commit = writer.prepare_commit()?;
         commit.set_payload(&link.to_string());
         commit.commit()?;
-        // A deleted text stays on the disk until its segment is written anew.
-        for segment in self.index.searchable_segment_metas()?.iter().filter(|_| must_erase) {
-            if segment.has_deletes() {
-                writer.merge(&[segment.id()]).wait()?;
+        // Merging may fail, as on a full disk. The next changes must still be those from `link`.
+        self.look_again(self.view().obeyed)?;
+        writer.wait_merging_threads()?;
+        self.look_again(self.view().obeyed)
+    }
+
+    /// Writes anew the segments that still have deleted words from `chunks`.
+    pub fn erase(&self, chunks: &[Address]) -> Result<()> {
+        let (keys, view) = (Vec::from_iter(chunks.iter().map(|it| key("chunk", it))), self.view());
+        for segment in view.searcher.segment_readers().iter().filter(|it| it.has_deletes()) {
+            let known = segment.inverted_index(KEY)?;
+            if keys.iter().any(|key| !matches!(known.doc_freq(key), Ok(0))) {
+                let mut writer: IndexWriter =
+                    self.index.writer_with_num_threads(1, WRITER_BYTES)?;
+                writer.set_merge_policy(Box::new(NoMergePolicy));
+                writer.merge(&[segment.segment_id()]).wait()?;
+                writer.garbage_collect_files().wait()?;
+                writer.wait_merging_threads()?;
+                self.look_again(view.obeyed)?;
             }
         }
-        writer.garbage_collect_files().wait()?;
-        writer.wait_merging_threads()?;
-        let view = View::of(&self.index)?;
+        Ok(())
+    }
+
+    /// Has [`Self::view`] give the last commit, which has `obeyed` that edition.
+    pub fn look_again(&self, obeyed: Option<u64>) -> Result<()> {
+        let view = View::of(&self.index, obeyed)?;
         *self.view.lock().expect("nothing panics under this lock") = view;
         Ok(())
     }
@@ -161,11 +177,11 @@ fn document(Item { path, link, after }: &Item, state: State) -> TantivyDocument 
         // A reader may spell a folder in any way, but two that differ only so are removed apart.
         keys.extend([key("under", above), key("within", &spelling::canonical(above))]);
     }
+    if matches!(state, State::Due(_) | State::TakenDown) {
+        keys.push(key("is", &spelling::canonical(path)));
+    }
     match state {
-        State::Due(second) => {
-            document.add_u64(DUE, second);
-            keys.push(key("is", &spelling::canonical(path)));
-        }
+        State::Due(second) => document.add_u64(DUE, second),
         State::TakenDown => document.add_u64(DUE, NEVER),
         State::Named => {}
         State::Read { format, bytes, chunks } => {
@@ -201,11 +217,12 @@ fn phrase(field: Field, words: &[String]) -> Box<dyn Query> {
 }
 
 impl View {
-    fn of(index: &tantivy::Index) -> Result<Self> {
+    fn of(index: &tantivy::Index, obeyed: Option<u64>) -> Result<Self> {
         let reader = index.reader_builder().reload_policy(ReloadPolicy::Manual);
         // A block is as long as the longest text, so none is kept.
         let searcher = reader.doc_store_cache_num_blocks(0).try_into()?.searcher();
-        Ok(Self { searcher, link: index.load_metas()?.payload.and_then(|link| link.parse().ok()) })
+        let link = index.load_metas()?.payload.and_then(|link| link.parse().ok());
+        Ok(Self { searcher, link, obeyed })
     }
 
     pub fn bytes(&self) -> Result<u64> {
@@ -243,13 +260,13 @@ impl View {
         self.items(self.searcher.search(&query, &DocSetCollector)?)
     }
 
-    /// Whether all in `folder` has been read, but for what is taken down.
-    pub fn has_read(&self, folder: &str) -> Result<bool> {
+    /// Whether all in `folder` has been read, but for what is taken down in `edition`.
+    pub fn has_read(&self, folder: &str, edition: u64) -> Result<bool> {
         let above = folder.match_indices('/').map(|(at, _)| &folder[..at]).chain(["", folder]);
         let keys = above.map(|path| key("is", &spelling::canonical(path)));
         let keys = keys.chain([key("within", &spelling::canonical(folder))]);
         let unread: Vec<Box<dyn Query>> = vec![
-            Box::new(due(0, NEVER - 1)),
+            Box::new(due(0, NEVER - u64::from(self.obeyed == Some(edition)))),
             Box::new(BooleanQuery::new_multiterms_query(keys.collect())),
         ];
         Ok(self.searcher.search(&BooleanQuery::intersection(unread), &Count)? == 0)

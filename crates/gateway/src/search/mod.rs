@@ -53,6 +53,8 @@ const PASSING: (usize, u64) = (4, 32 << 20);
 const MOST_NAMED_BYTES: u64 = 8 << 30;
 /// The hits that one search looks at.
 const MOST_CANDIDATES: usize = 5000;
+/// The text in which a page of hits looks for snippets, and then the start of each further text.
+const SNIPPET_BYTES: (usize, usize) = (16 << 20, 64 << 10);
 /// So searching leaves readers the other cores.
 const SEARCHES_AT_ONCE: usize = 2;
 
@@ -87,7 +89,9 @@ pub(crate) struct Candidates {
     /// The names in the path of the folder that was searched.
     depth: usize,
     turns: Arc<Semaphore>,
-    /// Whether the index has read all that the folder has.
+    /// Whether there may be more than [`MOST_CANDIDATES`].
+    is_cut: bool,
+    /// Whether no hit has been missed so far.
     pub is_complete: bool,
 }
 
@@ -142,7 +146,8 @@ impl Search {
         let (view, path, is_current) = match root.zip(newest) {
             Some((root, newest)) if !is_small || has_folder(Some(newest.clone())).await => {
                 let tree = self.lasting(&root).await?;
-                if !(has_folder(tree.index.view().link).await && tree.has_read(&place.path).await?)
+                if !(has_folder(tree.index.view().link).await
+                    && self.has_read(&tree, &place.path).await?)
                 {
                     self.await_follower(&tree, newest, None).await?;
                 }
@@ -158,12 +163,22 @@ impl Search {
             }
         };
         let (turns, turn) = (self.turns.clone(), self.turns.clone().acquire_owned().await);
+        let edition = self.feed.deny.edition();
         blocking(move || {
             let (found, snippets) = view.find(&path, &phrases, MOST_CANDIDATES)?;
-            let is_complete = is_current && view.link.is_some() && view.has_read(&path)?;
+            let is_complete = is_current && view.link.is_some() && view.has_read(&path, edition)?;
+            let is_cut = found.len() == MOST_CANDIDATES;
             let (left, depth) = (found.into_iter(), path.split_terminator('/').count());
             drop(turn);
-            Ok(Candidates { view, left, snippets: snippets.into(), depth, turns, is_complete })
+            Ok(Candidates {
+                view,
+                left,
+                snippets: snippets.into(),
+                depth,
+                turns,
+                is_cut,
+                is_complete,
+            })
         })
         .await
     }
@@ -225,10 +240,16 @@ impl Search {
     async fn passing(&self, folder: FolderLink) -> Result<View, Problem> {
         let new = blocking(|| Ok(Tree::new(Index::in_memory()?, PASSING.1, ())));
         let tree = self.passing.get_or_insert_async(&folder, new).await?;
-        if !tree.has_read("").await? {
+        if !self.has_read(&tree, "").await? {
             self.await_follower(&tree, Link::Folder(folder), Some(&self.passing_places)).await?;
         }
         Ok(tree.index.view())
+    }
+
+    async fn has_read(&self, tree: &Tree, folder: &str) -> Result<bool, Problem> {
+        let (view, folder, edition) =
+            (tree.index.view(), folder.to_owned(), self.feed.deny.edition());
+        blocking(move || Ok(view.link.is_some() && view.has_read(&folder, edition)?)).await
     }
 
     /// Has `tree` follow `link`, in one of the `places` if any are given, and waits for that with [`PATIENCE`].
@@ -278,8 +299,7 @@ impl Search {
 impl Tree {
     fn new(index: Index, most_bytes: u64, held: impl Send + Sync + 'static) -> Arc<Self> {
         let index = Arc::new(index);
-        let follower =
-            Arc::new(Follower { index: index.clone(), most_bytes, covered: None }.into());
+        let follower = Arc::new(Follower { index: index.clone(), most_bytes, erased: None }.into());
         Arc::new(Self { index, follower, behind: Mutex::default(), _held: Box::new(held) })
     }
 
@@ -309,11 +329,6 @@ impl Tree {
     fn behind(&self) -> std::sync::MutexGuard<'_, Option<Instant>> {
         self.behind.lock().expect("nothing panics under this lock")
     }
-
-    async fn has_read(&self, folder: &str) -> Result<bool, Problem> {
-        let (view, folder) = (self.index.view(), folder.to_owned());
-        blocking(move || Ok(view.link.is_some() && view.has_read(&folder)?)).await
-    }
 }
 
 impl Candidates {
@@ -321,21 +336,24 @@ impl Candidates {
     pub async fn next(&mut self, count: usize) -> Result<Option<Vec<Candidate>>, Problem> {
         let next = Vec::from_iter(self.left.by_ref().take(count));
         if next.is_empty() {
+            self.is_complete &= !self.is_cut;
             return Ok(None);
         }
         let (view, snippets, depth) = (self.view.clone(), self.snippets.clone(), self.depth);
         let turn = self.turns.clone().acquire_owned().await;
         blocking(move || {
-            let mut files = Vec::new();
+            let (mut files, mut allowed) = (Vec::new(), SNIPPET_BYTES.0);
             for at in next {
                 let (item, words) = view.item(at)?;
                 if let (Link::File(_), Some(path)) =
                     (&item.link, item.path.splitn(depth + 1, '/').last())
                 {
+                    let end = words.floor_char_boundary(allowed.max(SNIPPET_BYTES.1));
+                    allowed = allowed.saturating_sub(end);
                     files.push(Candidate {
                         path: path.into(),
                         link: item.link,
-                        snippet: snippets.snippet(&words),
+                        snippet: snippets.snippet(&words[..end]),
                     });
                 }
             }

@@ -127,6 +127,65 @@ async fn words_are_found_in_every_kind_of_text_however_they_are_spelt() {
 }
 
 #[tokio::test]
+async fn words_are_found_in_texts_as_programs_save_them() {
+    let site = Site::new(8, 64).await;
+    let wide = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_be_bytes));
+    let files: [(_, &[u8], _); 6] = [
+        (
+            "1.xml",
+            b"<?xml version='1.0' encoding='ISO-8859-2'?><String CONTENT='\xc8apek'/>",
+            "capek",
+        ),
+        ("2.xml", &wide("\u{feff}<String CONTENT='Zoë'/>"), "zoe"),
+        ("3.json", br#"{"a": "\"M\u00fcller\nAldous", "b": 1911, "cut"#, "muller aldous 1911 cut"),
+        ("4.txt", "Παπαδόπουλος".as_bytes(), "ΠΑΠΑΔΟΠΟΥΛΟΣ"),
+        ("Letter to J.Smith", b"Dear Mr J\xe4ger, yes", "jager"),
+        ("README", &wide("\u{feff}Dunmore"), "dunmore"),
+    ];
+    let link = site.folder(&files.map(|(path, bytes, _)| (path, bytes))).await;
+    for (path, _, words) in files {
+        assert_eq!(site.paths(&format!("/a/{link}/"), words).await, [path]);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "UTF-16 without its mark")]
+async fn words_are_found_in_utf_16_without_a_byte_order_mark() {
+    let site = Site::new(8, 64).await;
+    let alto = "<?xml version='1.0' encoding='UTF-16LE'?><String CONTENT='Zoë'/>".encode_utf16();
+    let link = site.folder(&[("1.xml", Vec::from_iter(alto.flat_map(u16::to_le_bytes)))]).await;
+    assert_eq!(
+        site.paths(&format!("/a/{link}/"), "zoe").await,
+        ["1.xml"],
+        "UTF-16 without its mark"
+    );
+}
+
+#[tokio::test]
+async fn a_folder_that_is_too_deep_for_readers_spoils_no_search() {
+    let site = Site::new(8, 64).await;
+    let entry = |name: &str, depth| sectionstore_client::FolderEntry {
+        name: name.into(),
+        link: site.memory.save_repetitive(&vec![1; depth]),
+    };
+    let link = site.memory.save_folder([entry("deep", 130), entry("flat", 1)]);
+    assert_eq!(site.paths(&format!("/a/{link}/"), "0000").await, ["flat/0000"]);
+}
+
+#[tokio::test]
+async fn hits_are_not_called_complete_if_withdrawn_ones_may_have_crowded_others_out() {
+    let site = Site::new(8, 64).await;
+    let (many, one) = (site.memory.save_repetitive(&[5000]), site.memory.save_repetitive(&[1]));
+    let entries = [("roll", many.clone()), ("roll of the poor", one)];
+    let entries =
+        entries.map(|(name, link)| sectionstore_client::FolderEntry { name: name.into(), link });
+    let top = format!("/a/{}/", site.memory.save_folder(entries));
+    assert_eq!(site.paths(&top, "roll").await.len(), 50);
+    site.withdraw([many.top()[0]]);
+    assert_ne!(site.search(&top, "roll").await["complete"], true);
+}
+
+#[tokio::test]
 async fn hits_come_in_pages_and_what_is_past_a_limit_is_refused() {
     let site = Site::new(8, 64).await;
     let files = Vec::from_iter((0..120).map(|n| (format!("{n}.txt"), "Aldous")));
@@ -226,8 +285,17 @@ async fn what_is_taken_down_leaves_no_hit_and_no_words_on_the_disk_until_it_is_b
         site.rolls(&site.folder(&[("a.txt", "Aldous Xqzvkjw"), ("box/d.txt", "Mr Aldous")]).await);
     assert_eq!(site.paths(&top, "aldous").await, ["box/d.txt"]);
     site.withdraw([]);
-    until_on_disk(true).await;
     assert_eq!(site.paths(&top, "aldous").await, ["a.txt", "box/d.txt"]);
+    until_on_disk(true).await;
+
+    // Staff may remove a record first, and withdraw it then.
+    let files = [("e.txt", "Aldous"), ("f.txt", "Aldous Xqzvkjw")];
+    for count in [2, 1] {
+        let top = site.rolls(&site.folder(&files[..count]).await);
+        assert_eq!(site.paths(&top, "aldous").await.len(), count);
+    }
+    site.withdraw([Address::of_chunk(b"Aldous Xqzvkjw")]);
+    until_on_disk(false).await;
 }
 
 #[tokio::test]
