@@ -54,3 +54,38 @@ Up to 32 files are opened ahead, or each small file would cost a round trip: 201
 
 A canvas needs its image's size, which no manifest of ours has. `imagesize` reads it from a file that has only the blocks of 16 KiB that were missed so far, so a TIFF whose directory is at its end costs two.
 Mirador 4.0.0, unchanged, shows the sample's sheets. The test first tried to read Mirador's canvas, which browsers forbid, and now looks at a screenshot.
+
+## The attack
+
+| what failed | the change |
+|---|---|
+| Of 15 short ALTO files with a declared old encoding, 7 were guessed wrong: Čapek became Èapek. | `xmldecl` reads the declaration. Valid UTF-8 still wins. |
+| Searches missed `M\u00fcller` in JSON, Greek names in capitals, and Windows texts without an extension. | Each is read. |
+| An upright photograph's canvas lay on its side, a BMP was 4 billion pixels high, and SVGs with entities or a long comment had no canvas. | `kamadak-exif` reads the orientation. |
+| Among 20 texts of 15 MiB, a search took 14 to 17 s, in one of the two turns that all searches share. | A page looks for snippets in 16 MiB: 1.6 to 2.5 s, on a more crowded machine. |
+| By reading: for 5 s after a takedown ended, a search was "complete" without the record. A takedown that began and ended within one stint hid it until the next. | Takedowns have a counter, in place of a hash, and a view knows which count it has obeyed. |
+| By reading: the words of a record that was first removed and then withdrawn stayed on the disk. So did those of an erasure that a crash cut short. | Erasing looks in each segment's terms, and leaves the other segments alone. |
+| By reading: after a merge had failed, the next differences were applied to a later commit than they were from. | The view follows the commit at once. No test shows this. |
+| By reading: 5,000 withdrawn hits hid the rest of a "complete" search, and one folder that was too deep failed a whole search. | The first says that hits may be missing. The second is not read. |
+
+Still missed are UTF-16 without a byte order mark, and a Windows text's only accent if that is its very last byte. The library detects neither.
+Java's `ZipInputStream` refuses our ZIPs, as their sizes follow the data. Not tried: how long a crafted folder with paths of 32 KiB delays other indexing.
+
+**What held.** 56 searches in 28 random versions were compared with a model. Files became folders, accents changed their spelling, and the index's disk was filled. None was wrong, and the 8 without a complete answer came while the disk was full.
+A ZIP of 150,303 entries took 13 s, `unzip -t` passed it, and `jar tf` listed it. A manifest of 500 JPEGs, each with 40 KB of Exif data, took 0.59 s, and then 45 ms.
+In Chromium, a stored page's links led to a download, a new tab and another page, and its script did not run.
+
+## Readers beside indexing
+
+A new gateway on three cores either indexes the million pages or has no collection. Six nodes have four other cores. A client asks for 400 pages a second for 15 s, half at random and half among 20.
+Each answer was one of the 10,000 saved texts. The figures are p99 in ms, of alternating runs of the tests' build.
+
+| | from the nodes | from the cache |
+|---|---|---|
+| no indexing | 47.9, 12.0, 13.3, 12.9 | 5.2, 5.7, 4.7, 4.9 |
+| 64 reads at once | 17.0, 21.3, 18.9, 23.8 | 8.0, 10.0, 9.0, 10.1 |
+| a read every 2 ms | 24.4 | 8.3 |
+| **a read every 8 ms** | 11.7 | 6.8 |
+
+So indexing raised p99 by a half to a whole. It now pauses 8 ms between reads for a second after it has seen a reader. A gateway that always has readers then needs about 2.5 hours for a million pages, in place of 12 minutes.
+**The aim of a tenth is not shown.** The last row is one run, and its cached reads miss the aim. Twenty more runs were spoilt by other work on those cores: p99 from the nodes was 85 to 645 ms without indexing, and 28 to 857 with it.
