@@ -4,8 +4,9 @@
 //! are [delayed](sectionstore_client::ChunkSource::delay) the window shrinks, and further fetches wait here, where
 //! waiting costs nothing. Otherwise it grows for as long as it is used.
 //!
-//! A queue that a stall has left drains by itself. Only one that keeps growing is an overload, and from then on
-//! new requests are refused whenever the queue is more than short.
+//! The queue that a burst or a stall leaves drains by itself, and a reader would rather wait than be refused. So new
+//! requests are refused only if they would wait beyond the gateway's patience. That is long at first. It wears off
+//! in an overload that lasts, where a long queue serves nobody more, and comes back while nobody waits.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -13,6 +14,9 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex as Line, Notify};
 use tokio::time::Instant;
+
+use super::LEAST_FETCH_BYTES;
+use crate::backlog::LATE;
 
 /// The delay at which the window neither grows nor shrinks. A socket holds about 60 ms of what one core takes in.
 const TARGET: Duration = Duration::from_millis(50);
@@ -25,19 +29,25 @@ const LEAST_BYTES: usize = 8 << 20;
 const GAINS: (f64, f64) = (0.6, 3.0);
 /// It shrinks at most twice as fast as it grows, so one stall costs little.
 const LEAST_SLACK: f64 = -2.0;
-/// A queue of this part of the window adds half to a read's time.
-const SHORT_QUEUE: f64 = 0.5;
-/// A burst has begun to drain after this long, which is two reads' time.
-const PATIENCE: Duration = Duration::from_millis(350);
-/// A delay is held against the window for at most this long after it was seen.
-const LONGEST_STEP: Duration = Duration::from_millis(100);
-/// Congestion or an overload is over once it has not been seen for this long.
-const OVERLOAD_LASTS: Duration = Duration::from_secs(2);
+/// The least and the most patience. The most is as long as a request may wait for its headers.
+const PATIENCE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(20));
+/// A longer wait wears the patience off, even before anyone is refused.
+const LONG_WAIT: Duration = Duration::from_secs(4);
+/// What is then left of it after each step. Below a long wait, it falls no faster than a queue drains.
+const WEAR: f64 = 0.975;
+/// Patience grows by this many seconds for each in which nobody waits.
+const RECOVERY: u32 = 2;
+/// A flood ends all patience at once: in so many steps in a row, over twice as many fetches came as left.
+const FLOOD_STEPS: u32 = 5;
+/// The queue is judged this often, and a delay is held against the window for this long. A stall is one step.
+const STEP: Duration = Duration::from_millis(100);
+/// Congestion is over once it has not been seen for this long.
+const CONGESTION_LASTS: Duration = Duration::from_secs(2);
 
 pub(super) struct Intake {
     state: Mutex<State>,
-    /// New requests and downloads that read ahead take turns at the `door`, so that neither starves.
-    lines: [Line<()>; 2],
+    /// Small fetches, large ones and those that read ahead take turns at the `door`, so that no kind starves.
+    lines: [Line<()>; 3],
     door: Line<()>,
     room: Notify,
     cores: usize,
@@ -46,35 +56,54 @@ pub(super) struct Intake {
 struct State {
     window: f64,
     adjusted: Instant,
+    /// When the delay was last above the target.
+    congested: Option<Instant>,
     under_way: usize,
     /// What waits, but for reading ahead. Refusing others would not shorten that.
     queued: usize,
-    /// How long the fetch that last left the queue had waited.
-    waited: Duration,
-    /// Since when the queue has been long, and the longest that it has been.
-    long: Option<(Instant, usize)>,
-    /// When it was last long in an overload.
-    overloaded: Option<Instant>,
-    /// When the delay was last above the target.
-    congested: Option<Instant>,
+    /// How long fetches have lately stayed in the window.
+    stay: Duration,
+    patience: Duration,
+    /// When a fetch last joined or left the queue.
+    changed: Instant,
+    step: Step,
+    flooded_steps: u32,
 }
 
-/// A fetch's bytes, which count until this is dropped.
+/// How many fetches have joined and left the queue since it was last judged.
+struct Step {
+    began: Instant,
+    came: usize,
+    left: usize,
+}
+
+/// A fetch's bytes, which count as queued until this is dropped.
+struct Waiting<'a>(&'a Intake, usize);
+
+/// A fetch's bytes, which count as under way until this is dropped.
 pub(super) struct Place<'a> {
     intake: &'a Intake,
-    queued: usize,
-    under_way: usize,
+    bytes: usize,
+    taken: Instant,
 }
 
 impl Intake {
     pub fn new() -> Self {
-        let (under_way, queued, waited, long, overloaded, congested) = Default::default();
-        let (window, adjusted) = (f64::INFINITY, Instant::now());
-        let state =
-            State { window, adjusted, under_way, queued, waited, long, overloaded, congested }
-                .into();
+        let now = Instant::now();
+        let state = State {
+            window: f64::INFINITY,
+            adjusted: now,
+            congested: None,
+            under_way: 0,
+            queued: 0,
+            stay: Duration::ZERO,
+            patience: PATIENCE.1,
+            changed: now,
+            step: Step { began: now, came: 0, left: 0 },
+            flooded_steps: 0,
+        };
         Self {
-            state,
+            state: state.into(),
             lines: Default::default(),
             door: Line::default(),
             room: Notify::new(),
@@ -84,15 +113,15 @@ impl Intake {
 
     /// Waits until the window has room.
     pub async fn enter(&self, bytes: usize, is_reading_ahead: bool) -> Place<'_> {
-        let queued = if is_reading_ahead { 0 } else { bytes };
-        let (_waiting, came) = (self.place(queued, 0), Instant::now());
-        let _line = self.lines[usize::from(is_reading_ahead)].lock().await;
+        let _waiting = (!is_reading_ahead).then(|| Waiting::new(self, bytes));
+        let line = if is_reading_ahead { 2 } else { usize::from(bytes > LEAST_FETCH_BYTES) };
+        let _line = self.lines[line].lock().await;
         let _door = self.door.lock().await;
         while self.is_full() {
             self.room.notified().await;
         }
-        self.state().waited = came.elapsed();
-        self.place(0, bytes)
+        self.state().under_way += bytes;
+        Place { intake: self, bytes, taken: Instant::now() }
     }
 
     /// Replies are now delayed by so much.
@@ -103,8 +132,8 @@ impl Intake {
         if slack < 0.0 {
             state.congested = Some(now);
         }
-        let gain = if is_recent(state.congested) { GAINS.0 } else { GAINS.1 };
-        let step = if slack < 0.0 { step.min(LONGEST_STEP) } else { step };
+        let gain = if state.is_congested() { GAINS.0 } else { GAINS.1 };
+        let step = if slack < 0.0 { step.min(STEP) } else { step };
         let factor = (gain * slack * step.as_secs_f64()).exp();
         let most = (BYTES_PER_CORE * self.cores).max(2 * state.under_way);
         state.window = (state.window * factor).clamp(LEAST_BYTES as f64, most as f64);
@@ -118,15 +147,7 @@ impl Intake {
     /// Whether new requests should be refused.
     pub fn is_overloaded(&self) -> bool {
         let state = self.state();
-        state.long.is_some() && state.overloaded.is_some() && state.waited >= TARGET
-    }
-
-    fn place(&self, queued: usize, under_way: usize) -> Place<'_> {
-        let mut state = self.state();
-        state.queued += queued;
-        state.under_way += under_way;
-        state.judge_queue();
-        Place { intake: self, queued, under_way }
+        state.wait() > state.patience
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -135,31 +156,66 @@ impl Intake {
 }
 
 impl State {
+    fn is_congested(&self) -> bool {
+        self.congested.is_some_and(|then| then.elapsed() < CONGESTION_LASTS)
+    }
+
+    /// How long the queue will take, by Little's law.
+    fn wait(&self) -> Duration {
+        self.stay.mul_f64(self.queued as f64 / self.window)
+    }
+
+    /// Adjusts the patience, just before the queue changes.
     fn judge_queue(&mut self) {
-        if self.queued as f64 <= SHORT_QUEUE * self.window {
-            self.long = None;
+        let now = Instant::now();
+        let unchanged = now - std::mem::replace(&mut self.changed, now);
+        if self.queued == 0 {
+            self.patience = PATIENCE.1.min(self.patience + RECOVERY * unchanged);
+            self.flooded_steps = 0;
+        }
+        if now - self.step.began < STEP {
             return;
         }
-        let now = Instant::now();
-        let (since, most) = self.long.get_or_insert((now, 0));
-        // Among near nodes, even a long queue is soon served.
-        let keeps_growing = self.queued > *most && self.waited.min(now - *since) >= PATIENCE;
-        *most = self.queued.max(*most);
-        let goes_on = is_recent(self.overloaded);
-        self.overloaded = (keeps_growing && is_recent(self.congested) || goes_on).then_some(now);
+        let step = std::mem::replace(&mut self.step, Step { began: now, came: 0, left: 0 });
+        self.flooded_steps = if step.came > 2 * step.left { self.flooded_steps + 1 } else { 0 };
+        if self.flooded_steps >= FLOOD_STEPS && self.is_congested() {
+            self.patience = PATIENCE.0;
+        } else if self.wait() > self.patience.min(LONG_WAIT) {
+            self.patience = self.patience.mul_f64(WEAR).max(PATIENCE.0);
+        }
     }
 }
 
-fn is_recent(time: Option<Instant>) -> bool {
-    time.is_some_and(|then| then.elapsed() < OVERLOAD_LASTS)
+impl<'a> Waiting<'a> {
+    fn new(intake: &'a Intake, bytes: usize) -> Self {
+        let mut state = intake.state();
+        state.judge_queue();
+        state.queued += bytes;
+        state.step.came += 1;
+        Self(intake, bytes)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.state();
+        state.judge_queue();
+        state.queued -= self.1;
+        state.step.left += 1;
+    }
 }
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut state = self.intake.state();
-        state.queued -= self.queued;
-        state.under_way -= self.under_way;
-        state.judge_queue();
+        state.under_way -= self.bytes;
+        // The mean is over two windows, as a stall holds up all of one.
+        let weight = (self.bytes as f64 / state.window / 2.0).min(1.0);
+        let stay = self.taken.elapsed().min(LATE);
+        state.stay = state.stay.mul_f64(1.0 - weight) + stay.mul_f64(weight);
         self.intake.room.notify_one();
     }
 }
+
+#[cfg(test)]
+mod tests;
