@@ -177,7 +177,9 @@ impl State {
             return;
         }
         let step = std::mem::replace(&mut self.step, Step { began: now, came: 0, left: 0 });
-        self.flooded_steps = if step.came > 2 * step.left { self.flooded_steps + 1 } else { 0 };
+        // If nothing leaves, the network has stalled.
+        let is_flooded = step.left > 0 && step.came > 2 * step.left;
+        self.flooded_steps = if is_flooded { self.flooded_steps + 1 } else { 0 };
         if self.flooded_steps >= FLOOD_STEPS && self.is_congested() {
             self.patience = PATIENCE.0;
         } else if self.wait() > self.patience.min(LONG_WAIT) {

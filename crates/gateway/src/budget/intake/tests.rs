@@ -69,6 +69,18 @@ async fn a_burst_that_comes_before_the_last_has_drained_gets_nobody_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stall_of_the_replies_is_no_flood() {
+    let gateway = Gateway::new();
+    let stall = async {
+        sleep(SECOND).await;
+        let _stalled = gateway.processor.lock().await;
+        gateway.intake.note_delay(2 * TARGET);
+        sleep(2 * SECOND).await;
+    };
+    assert_eq!(tokio::join!(gateway.refusals(steady(50, 10)), stall).0, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lasting_overload_loses_only_its_excess_and_is_then_forgotten() {
     for per_second in [130, 300] {
         let gateway = Gateway::new();
