@@ -1,6 +1,6 @@
 # A congestion window for a gateway
 
-All of a gateway's fetches pass one window, which shrinks while its own threads lag. Only a queue in front of that window that keeps growing gets requests refused.
+All of a gateway's fetches pass one window, which shrinks while its own threads lag. Only a flood, or an overload that lasts, gets requests refused ([the present rule](#the-attack)).
 Far past capacity, admitted reads now take a quarter of a second, where they took three to seven.
 
 ## The problem
@@ -26,7 +26,7 @@ The window also began without a limit, so the harm was done before it shrank.
 - **The signal is the time since a transport's thread was last idle.** It needs no reply, and no node can fake it. A gateway with one core now has such a thread too.
   The replies' delay, now from all replies, still counts half, as only it shows a full link.
 - **The window begins at 16 MiB for each core,** and grows only while it is used (`gateway/budget/intake.rs`).
-- **Requests are refused** once the queue is longer than half the window, and still growing after fetches have waited in it for 350 ms.
+- **Requests were at first refused** once the queue was longer than half the window, and still growing after fetches had waited in it for 350 ms.
 
 `lab reads --mixed --same-nodes --nodes 500 --records 400`, on an idle machine of 32 cores. Each figure is one run of 8 to 10 s, in the order A to D, with no late packets. The patience was still 500 ms.
 
@@ -103,3 +103,29 @@ The gateway shared its cores with the emulator, and its thread lagged even with 
 
 With `wrk -t2 -c64` on two cores, in turn, `38e208c` served 49,600 and 48,700 a second, and 0.3.0 41,500 and 47,000. The aim of 80,000 allows 25 µs for each. Here the kernel alone takes 18 of the 41, libc 6,
 and no function of ours over 0.7. We changed nothing.
+
+## The attack
+
+A second look found two faults. Each has a test in `budget/intake/tests.rs` that fails with the first rule.
+
+- **Readers were refused who could have been served within seconds,** by 5 s at 1.6 times the capacity, or by two bursts a second apart. The gateway now estimates the wait, and refuses beyond its patience.
+  Patience begins at 20 s, wears off while the wait is over 4 s or over the patience, and returns while nobody waits. A flood ends it at once. The cost: in the first 20 s of a milder overload, reads take seconds.
+- **Pages and blocks waited behind whole chunks,** each time anew. They now have their own line.
+
+Our first test for a flood also fired on real processes when replies had stalled. A step in which nothing leaves no longer counts.
+The window does grow back after an overload. By reading only: a made-up link or a slow node holds its place for 2 s at most, and indexing for search waits while the window is full.
+
+**Not mended: among few nodes, a burst or a pause still gets others refused, as in 0.3.0.** On loopback the transport does not lag, so the window opens, and the older rule of half a second for a turn applies.
+These are single runs on seven nodes, with uncached records of 2 MiB and a gateway on one core. The last column is a development build, which is about half as fast.
+
+| refused | 0.3.0 | the first rule (A) | now |
+|---|---|---|---|
+| 200 at once; 30 others in the next 3 s | 0; 8 | 0; 2 | 0; 13 |
+| 1,000 at once; 30 others | 0; 22 | 0; 17 | 366; 17 |
+| 350 at 50 a second, with a pause of 3 s | 30 | 70 | 74 |
+
+The development build needed 28 s for the 1,000, and a request waits only 20 s for its headers.
+
+**The 42 misses [beside a writer](put-via.md) were not reproduced.** That build had no window, and refused once 16 chunks in a row had taken 400 ms. Its median was 376 ms, so we suspect that rule, which is gone.
+Beside an unpaced `put` among 110 homes on full cores, no build missed a read, `38e208c` included. The development build's p50 was 2,185 ms there, against 1,450 for 0.3.0, and its window shrank to 12 MiB:
+replies that most nodes delay count as the gateway's own delay. A trial without that signal ran out of time.
