@@ -130,6 +130,7 @@ def objects() -> None:
     same(outcome(TWO.get_object, **at("objects")), "404 NoSuchKey")
     url = ONE.generate_presigned_url("put_object", Params=key)
     assert "AccessDenied" in shell(f"curl -s -X PUT -H 'x-amz-copy-source: sample/objects/b' '{url}'")
+    assert "connection: close" in shell(f"touch empty; curl -fsSi -T empty -H 'Expect: 100-continue' '{url}'")
     shell(f"echo new > new; curl -fsS -T new '{url}'")
     same((read("objects/a"), TWO.head_object(**key)["Metadata"]), (b"new\n", {}))
 

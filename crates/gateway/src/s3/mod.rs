@@ -27,7 +27,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Query, Request, State};
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
@@ -173,7 +173,8 @@ async fn dispatch(
     if !is_signed(&request) && (is_routed || !name(bucket).is_ok_and(|it| store.is_granted(&it))) {
         return next.run(request).await;
     }
-    let may_hold_body = request.headers().contains_key(header::EXPECT);
+    let expects = request.headers().contains_key(header::EXPECT);
+    let is_empty = request.body().is_end_stream();
     let answer = match screen(&request) {
         Ok(()) => Box::pin(service.call(request.map(s3s::Body::http_body_unsync))).await.ok(),
         Err(refusal) => S3Error::from(refusal).to_http_response().ok(),
@@ -181,8 +182,9 @@ async fn dispatch(
     let Some(mut response) = answer else {
         return StatusCode::INTERNAL_SERVER_ERROR.into_response();
     };
-    // A refused program may never send its body, and the start of its next request would be taken for that.
-    if may_hold_body && !response.status().is_success() {
+    // These may have had no `100 Continue`. A refused program then never sends its body, and the start of its
+    // next request would be taken for that. And aws would take this answer's status for the next one's too.
+    if expects && (is_empty || !response.status().is_success()) {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     // A browser may open a presigned URL, and must not run the object as a page of the gateway.
