@@ -13,11 +13,15 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use rustls::crypto::cipher::NONCE_LEN;
+use rustls::crypto::ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256;
+use rustls::quic::PacketKey;
 use sectionstore_protocol::{Hash, codec};
 
+use crate::client::entropy;
 use crate::folder::{Page, Run};
 use crate::manifest::Manifest;
-use crate::{CollectionVersion, Edit, Error, FileLink, Flaw, FolderEntry, Link, Reader, versions};
+use crate::{CollectionVersion, Edit, Error, FileLink, Flaw, FolderEntry, Link, Reader};
 
 /// The first shard's name. It comes before every id, and tells the tree from a record.
 const FIRST: &str = "\u{1}attributes";
@@ -27,14 +31,16 @@ const SHARD_BYTES: usize = 8 * 1024;
 const MOST_SHARD_BYTES: u64 = 128 * 1024;
 
 type Id = [u8; 20];
-/// Each row is a nonce and what is encrypted with it.
-type Shard = BTreeMap<Id, (u64, Bytes)>;
+/// A nonce, and what is encrypted with it.
+type Row = ([u8; NONCE_LEN], Bytes);
+type Shard = BTreeMap<Id, Row>;
 
 /// A version's attributes, with changes that have not been saved.
 pub struct Attributes {
     reader: Reader,
     tree: Option<Link>,
-    changes: BTreeMap<Id, Option<(u64, Bytes)>>,
+    /// Each new row's key and plain value.
+    changes: BTreeMap<Id, Option<(Hash, Bytes)>>,
 }
 
 impl Attributes {
@@ -47,26 +53,30 @@ impl Attributes {
     /// What has been set for `link` at `path`. A folder keeps its attributes whatever is in it.
     pub async fn get(&self, path: &str, link: &Link) -> Result<Option<Bytes>, Error> {
         let id = id(path, link);
-        let row = match self.changes.get(&id) {
-            Some(row) => row.clone(),
-            None => self.shard(&id).await?.1.remove(&id),
-        };
-        Ok(row.map(|(nonce, sealed)| cipher(path, link, nonce, &sealed)))
+        Ok(match self.changes.get(&id) {
+            Some(change) => change.clone().map(|(_, value)| value),
+            None => self.shard(&id).await?.1.remove(&id).and_then(|row| open(key(path, link), row)),
+        })
     }
 
     /// Sets or removes that.
     pub fn set(&mut self, path: &str, link: &Link, value: Option<&[u8]>) {
-        let nonce = versions::now();
-        self.changes.insert(id(path, link), value.map(|it| (nonce, cipher(path, link, nonce, it))));
+        let change = value.map(|value| (key(path, link), Bytes::copy_from_slice(value)));
+        self.changes.insert(id(path, link), change);
     }
 
     /// Makes these the attributes that `edit` is published with.
     pub async fn attach_to(self, edit: &mut Edit) -> Result<(), Error> {
+        self.attach_with(edit, entropy()?.as_chunks().0[0]).await
+    }
+
+    /// One `nonce` does for all changes, as no two have the same key.
+    async fn attach_with(self, edit: &mut Edit, nonce: [u8; NONCE_LEN]) -> Result<(), Error> {
         let mut shards = BTreeMap::new();
-        for (id, row) in &self.changes {
+        for (id, change) in &self.changes {
             let (name, shard) = self.shard(id).await?;
-            match row {
-                Some(row) => drop(shards.entry(name).or_insert(shard).insert(*id, row.clone())),
+            match change.as_ref().map(|(key, value)| seal(*key, nonce, value)) {
+                Some(row) => drop(shards.entry(name).or_insert(shard).insert(*id, row)),
                 None if shard.contains_key(id) => {
                     drop(shards.entry(name).or_insert(shard).remove(id))
                 }
@@ -140,31 +150,55 @@ fn id(path: &str, link: &Link) -> Id {
     id
 }
 
-/// Encrypts or decrypts, with BLAKE3 in counter mode.
-fn cipher(path: &str, link: &Link, nonce: u64, text: &[u8]) -> Bytes {
-    let key = Hash::of("attributes' key", &(path, content(link), nonce));
-    let stream = (0u64..).flat_map(|block| Hash::of("attributes' stream", &(key, block)).0);
-    stream.zip(text).map(|(a, b)| a ^ b).collect()
+fn key(path: &str, link: &Link) -> Hash {
+    Hash::of("attributes' key", &(path, content(link)))
 }
 
-fn hex(id: &Id) -> String {
-    id.map(|byte| format!("{byte:02x}")).concat()
+/// With packet number 0 and no header, this is the plain ChaCha20-Poly1305 of RFC 8439.
+fn cipher(key: Hash, nonce: [u8; NONCE_LEN]) -> Box<dyn PacketKey> {
+    let algorithm = TLS13_CHACHA20_POLY1305_SHA256.tls13().and_then(|suite| suite.quic);
+    algorithm.expect("QUIC has this cipher").packet_key(key.0.into(), nonce.into())
+}
+
+fn seal(key: Hash, nonce: [u8; NONCE_LEN], value: &[u8]) -> Row {
+    let mut text = value.to_vec();
+    let tag = cipher(key, nonce).encrypt_in_place(0, &[], &mut text).expect("a row is short");
+    (nonce, [&text, tag.as_ref()].concat().into())
+}
+
+/// None if the row was not made with `key`, as any publisher can write one.
+fn open(key: Hash, (nonce, sealed): Row) -> Option<Bytes> {
+    let mut text = sealed.to_vec();
+    cipher(key, nonce).decrypt_in_place(0, &[], &mut text).ok().map(Bytes::copy_from_slice)
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 #[cfg(test)]
-mod tests {
+mod formats {
     use super::*;
     use crate::testing::Memory;
+    use crate::versions;
 
     #[tokio::test]
-    async fn the_formats_of_a_row_its_tree_and_its_version_are_the_committed_ones() {
+    async fn a_row_its_tree_and_its_version_are_as_committed() {
         let reader = Memory::new(1024).reader();
         let (mut edit, mut attributes) = (Edit::new(&reader, None), Attributes::of(&reader, None));
         let (path, file) = ("box/page-001.tif", edit.keep_file(b"scan"));
-        attributes.changes.insert(id(path, &file), Some((7, cipher(path, &file, 7, &[1; 40]))));
-        attributes.attach_to(&mut edit).await.unwrap();
-        let field =
-            String::from_iter(versions::field(&edit, None).iter().map(|it| format!("{it:02x}")));
-        sectionstore_fixtures::assert_lines("attributes", [("a version's link".into(), field)]);
+        attributes.set(path, &file, Some(b"a row"));
+        attributes.attach_with(&mut edit, [7; NONCE_LEN]).await.unwrap();
+
+        let tree = edit.attributes.clone().flatten();
+        let saved = Attributes { tree, ..Attributes::of(&edit.reader(), None) };
+        assert_eq!(saved.get(path, &file).await.unwrap().unwrap(), "a row");
+        let (_, shard) = saved.shard(&id(path, &file)).await.unwrap();
+        assert_eq!(open(key("box/other", &file), shard[&id(path, &file)].clone()), None);
+        let lines = [
+            ("a version's link".into(), hex(&versions::field(&edit, None))),
+            (format!("its shard, with `a row` for `scan` at {path}"), hex(&codec::encode(&shard))),
+        ];
+        sectionstore_fixtures::assert_lines("attributes", lines);
     }
 }

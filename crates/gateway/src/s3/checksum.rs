@@ -41,7 +41,8 @@ macro_rules! fields {
 pub(super) use fields;
 
 impl Algorithm {
-    const ALL: [Self; 5] = [Self::Crc32, Self::Crc32c, Self::Crc64nvme, Self::Sha1, Self::Sha256];
+    pub const ALL: [Self; 5] =
+        [Self::Crc32, Self::Crc32c, Self::Crc64nvme, Self::Sha1, Self::Sha256];
 
     pub fn named(name: &str) -> Answer<Self> {
         let found = Self::ALL.into_iter().find(|it| it.name().eq_ignore_ascii_case(name));

@@ -165,3 +165,26 @@ pub(super) fn kept(request: &HeaderMap) -> Answer<Headers> {
     }
     Ok(kept)
 }
+
+#[cfg(test)]
+mod formats {
+    use data_encoding::HEXLOWER;
+
+    use super::super::checksum::Algorithm;
+    use super::*;
+
+    #[test]
+    fn an_objects_row_is_as_committed() {
+        let plain = Record { time: 1_800_000_000, ..Record::new("e".into(), Headers::new(), None) };
+        let full = Algorithm::ALL.map(|algorithm| Record {
+            headers: [("content-type".into(), b"a/b".into())].into(),
+            checksum: Some(Checksum { algorithm, value: algorithm.name().into() }),
+            upload: Some("id".into()),
+            md5: Some([5; 16]),
+            ..plain.clone()
+        });
+        let rows = [&plain].into_iter().chain(&full).map(|it| HEXLOWER.encode(&codec::encode(it)));
+        let committed = include_str!("../../../../testing/fixtures/data/attributes-s3.txt");
+        assert_eq!(Vec::from_iter(rows), Vec::from_iter(committed.lines().skip(1)));
+    }
+}
