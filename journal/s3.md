@@ -35,7 +35,7 @@ Only the last option was built, so the others have reasons and no numbers.
 
 - Over HTTPS, boto3 sends its checksum in a trailer and no `Content-Length`. The first version refused that.
 - `rclone check` compared 2,000 hashes of 2,001: a multipart ETag is no MD5. The gateway now reads each part back for the MD5 of the whole, and tells it to rclone. That is one more transfer beside the five of a write.
-- Once in six runs of a test, the request after a refused one got `SignatureDoesNotMatch`. By reading, its first byte was taken for the body that `Expect` had held back. Such a refusal now closes its connection.
+- Once in six runs of a test, the request after a refused one got `SignatureDoesNotMatch`. Its first byte was taken for the body that `Expect` had held back. Such a refusal now closes its connection.
 - The first large trial failed. Its ten nodes shared a disk that stalled for minutes, and were demoted until the section had under five adults. aws gave the large file up. Later trials kept the nodes' folders in memory.
 
 ## Measurements
@@ -66,7 +66,21 @@ ceph's s3-tests at 5b39871: `test_s3.py`, less those marked `fails_on_aws`, `lif
 
 Of Garage's 71, most are for encryption, forms, lifecycles, or making and deleting buckets. Five have keys that cannot be paths. One sends a body of unknown length, and one reads a finished object by parts.
 
+## The attack on the code
+
+- **The cause of that `SignatureDoesNotMatch` is proved.** Of 600 refused writes in a row, 20 got it before the fix and 24 lost their connection. After it, none did.
+- **aws hung for a minute after each empty file,** and failed with `'ETag'` if the connection's next request was a part. An empty body gets no `100 Continue`, and aws then keeps that answer's status for its next write. boto3 does not. Such a connection is now closed too.
+- **The test of `aws s3 sync` could fail by chance too.** An object's time is in whole seconds, so a file that is sent in the second of its making is sent again: 2 of 12 tries. Rounding up would hide a correction, so the test's files are now a day old.
+  The test of the deny list also assumed that a ready gateway has found each line's chunks, and now waits for that.
+- **Rows were encrypted with a keystream of our own,** from BLAKE3, with the clock as its nonce and no tag. They now use ring's ChaCha20-Poly1305 and a random nonce, for about 20 bytes more each. With no cipher, a withdrawn folder's metadata would stay readable in shards that other folders need.
+- **Races held.** For 50 s, six writers appended to one key with `If-Match` over two gateways, beside twelve with new keys and `put --into`. Pairs of nodes, or a gateway, were paused for 4 s of every 7.
+  None of 601 acknowledged writes was lost, none of 183 refused ones took effect, and no read was stale or had another's ETag. No version stayed undecided for a minute, so that path has only been read.
+- **Access held:** unsigned calls, another bucket's keys, presigned URLs of both kinds with another method, key or header or after their end, a bucket with a route's name, and a copy of a withdrawn file into another bucket.
+
 ## Limits
 
+Both have an expected failure in [adopt/tests.rs](../crates/client/src/adopt/tests.rs).
+
 - A gateway that is killed while it saves a version can leave pages that nothing names, as `put` can. They spare from takedowns until they are withdrawn too. Saving from the top down would end that, at one round of writes for each level.
-- A purge of a folder that had filled over 30 versions deleted 2 of its 61 chunks. The earlier versions have other links at that path, and so spare.
+- A purge of a folder that had filled over 30 versions deleted 2 of its 61 chunks. The earlier versions have other links at that path, and so spare. They cannot be told from the honest folder to which a thief has added junk.
+  A purge of the thief's folder must leave that one whole, so the rule stays, and the steward names each file.

@@ -217,6 +217,46 @@ async fn attributes_are_no_record_spare_nothing_and_are_spared() {
     assert_eq!(store.covered(whole(&junk), &seeking(&[])).await, [junk.top()[0]].into());
 }
 
+/// Publishes a version for each of two files in `box`, as S3 does. Gives the last, the folder and its line.
+async fn filled_box(store: &mut Store) -> (CollectionVersion, Link, TakedownLine) {
+    let (reader, mut newest) = (store.memory.reader(), None);
+    for path in ["box/a", "box/b"] {
+        let mut edit = Edit::new(&reader, newest.as_ref().map(CollectionVersion::link));
+        edit.set(path, Some(store.file(10).await)).await.unwrap();
+        newest = Some(store.decide(store.memory.publish("maps", newest.as_ref(), &edit)));
+    }
+    let version = newest.unwrap();
+    let mut line = TakedownLine::new(version.link().clone(), "box".into());
+    let link = reader.resolve(version.link(), "box").await.unwrap();
+    (line.named, line.target) = (Some(version.root()), Target::Found(link.clone()));
+    (version, link, line)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the folder's own earlier state spares its files")]
+async fn a_purge_deletes_a_folder_that_has_filled_over_several_versions() {
+    let mut store = Store::new();
+    let (_, link, line) = filled_box(&mut store).await;
+    let all = store.chunks(&link).await;
+    assert_eq!(store.covered(line.clone(), &seeking(&[])).await, all);
+    let purged = store.covered(line, &Sparing { earlier_versions: true, ..seeking(&[]) }).await;
+    assert_eq!(purged, all, "the folder's own earlier state spares its files");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a page of a half-saved version spares")]
+async fn a_version_whose_publisher_was_killed_while_saving_it_spares_nothing() {
+    let mut store = Store::new();
+    let (version, link, line) = filled_box(&mut store).await;
+    let mut edit = Edit::new(&store.memory.reader(), Some(version.link()));
+    edit.set("box/c", Some(store.file(10).await)).await.unwrap();
+    let inner = edit.get("box").await.unwrap().unwrap().top()[0];
+    let page = edit.unsaved().into_iter().find(|page| Address::of_chunk(page) == inner).unwrap();
+    store.memory.write(inner, page, Default::default()).await.unwrap();
+    let withdrawn = store.covered(line, &seeking(&[])).await;
+    assert_eq!(withdrawn, store.chunks(&link).await, "a page of a half-saved version spares");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_part_of_a_version_that_is_away_for_a_moment_is_no_record() {
     let mut store = Store::new();
