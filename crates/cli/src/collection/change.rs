@@ -4,6 +4,7 @@
 //! published since, it goes on top of their versions, unless those have touched the same paths: then
 //! somebody has to look.
 
+use std::collections::HashSet;
 use std::io::{BufRead, IsTerminal};
 use std::sync::Mutex;
 use std::time::Duration;
@@ -386,11 +387,21 @@ async fn additions(edit: &Edit, path: &str, link: &Link) -> Result<Steps> {
             .extend(it.new.is_some().then_some(it));
     };
     edit.reader().diff(&there, link, MOST_DIFFERENCES, &keep).await?;
-    let (mut steps, mut clashes) = (Steps::new(), Vec::new());
+    let (mut steps, mut clashes, mut added) = (Steps::new(), Vec::new(), HashSet::new());
     let mut found = found.into_inner().expect("nothing panics under this lock");
     found.sort_unstable_by(|a, b| a.path.cmp(&b.path));
     for Difference { path: inner, old, new } in found {
         let path = format!("{path}/{inner}").trim_matches('/').to_owned();
+        let (folder, name) = path.rsplit_once('/').unwrap_or(("", &path));
+        // An edit takes either spelling for the one that is there, and would overwrite that.
+        if old.is_none() && spelling::may_vary(name) {
+            ensure!(
+                added.insert(format!("{folder}/{}", spelling::canonical(name)))
+                    && edit.get(&path).await?.is_none(),
+                "not published, as --add finds two entries that look like {path:?}, and differ only in \
+                 how their accents are stored: merge them, or rename one"
+            );
+        }
         match (&old, &new) {
             (None, _) | (Some(Link::File(_)), Some(Link::File(_))) => steps.push((path, new)),
             _ => clashes.push(format!("{path:?}")),

@@ -64,6 +64,16 @@ fn a_folder_can_be_added_to_and_put_says_so_before_it_removes_files() -> Result<
     let (said, _) = put("new --into maps/book");
     let (before, _) = said.split_once("Published maps@3").unwrap();
     assert!(before.contains("this removes 2 items") && before.contains("--add"), "{said}");
+
+    // Two spellings of one name: one must not take the place of the other.
+    shell.script("mkdir -p one/\u{fc} two/\u{fc} two/u\u{308}; touch one/\u{fc}/a two/\u{fc}/b")?;
+    assert!(put("one --into maps/book --add").1);
+    for to in ["maps", "maps/book"] {
+        let (said, is_done) = put(&format!("two --into {to} --add"));
+        assert!(!is_done && said.contains("accents"), "{said}");
+    }
+    let (said, _) = put("one --into maps/book --add --exclude privat");
+    assert!(said.contains("\"privat\" excludes nothing"), "{said}");
     Ok(())
 }
 
