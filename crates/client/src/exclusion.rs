@@ -9,6 +9,7 @@ use crate::spelling;
 
 /// A glob. Without a `/` it matches a name at any depth, and with one a path from the top of the folder
 /// that is saved. A `/` at its end only restricts it to folders. `*` stays within a name, and `**` does not.
+/// It also matches its own text, as real names have brackets.
 #[derive(Clone, Debug)]
 pub struct Exclusion {
     text: String,
@@ -35,8 +36,9 @@ impl Exclusion {
     pub(crate) fn matches(&self, path: &str, is_folder: bool) -> bool {
         let name = path.rsplit('/').next().filter(|_| !self.is_path);
         let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
+        let text = spelling::canonical(name.unwrap_or(path));
         (is_folder || !self.text.ends_with('/'))
-            && self.pattern.matches_with(&spelling::canonical(name.unwrap_or(path)), options)
+            && (self.pattern.as_str() == text || self.pattern.matches_with(&text, options))
     }
 }
 

@@ -28,7 +28,10 @@ impl Listing {
         blocking(move || {
             let metadata = fs::metadata(&path).map_err(Error::at(&path))?;
             let uses = exclusions.into_iter().map(|it| (it, Use::None)).collect();
-            let mut walk = Walk { top: &path, uses, excluded: 0, obstacles: Vec::new() };
+            let whole = std::path::absolute(&path).map_err(Error::at(&path))?;
+            let names_of_top = [whole.file_name().unwrap_or_default().into(), path.clone(), whole];
+            let mut walk =
+                Walk { top: &path, names_of_top, uses, excluded: 0, obstacles: Vec::new() };
             let tree = walk.tree(&path, &metadata, 0);
             walk.report_unused();
             let Walk { excluded, obstacles, .. } = walk;
@@ -55,6 +58,8 @@ enum Use {
 
 struct Walk<'a> {
     top: &'a Path,
+    /// What a pattern may begin with by mistake.
+    names_of_top: [PathBuf; 3],
     uses: Vec<(Exclusion, Use)>,
     excluded: usize,
     obstacles: Vec<Obstacle>,
@@ -109,19 +114,19 @@ impl Walk<'_> {
     }
 
     fn excludes(&mut self, path: &Path, is_folder: bool) -> bool {
+        let inner = path.strip_prefix(self.top).unwrap_or(path);
         let from = |start: &Path| {
-            let parts = path.strip_prefix(start).unwrap_or(path).components();
+            let path = start.join(inner);
+            let parts = path.components();
             let parts = parts.filter(|it| !matches!(it, Component::RootDir | Component::CurDir));
             Vec::from_iter(parts.map(Component::as_os_str).map(OsStr::to_string_lossy)).join("/")
         };
         let mut is_excluded = false;
         for (exclusion, used) in &mut self.uses {
-            let matches = |start| exclusion.matches(&from(start), is_folder);
-            if matches(self.top) {
+            let matches = |start: &Path| exclusion.matches(&from(start), is_folder);
+            if matches(Path::new("")) {
                 (*used, is_excluded) = (Use::Some, true);
-            } else if *used == Use::None
-                && self.top.parent().into_iter().chain([Path::new("")]).any(matches)
-            {
+            } else if *used == Use::None && self.names_of_top.iter().any(|it| matches(it)) {
                 *used = Use::Meant(path.to_owned());
             }
         }
