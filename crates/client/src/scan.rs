@@ -13,6 +13,9 @@ use crate::folder;
 use crate::manifest::Emit;
 use crate::{Error, FileLink, FolderEntry, Link, Obstacle};
 
+/// A file that is touched during so many readings in a row counts as changed.
+const MOST_READINGS: u32 = 4;
+
 /// What is to be saved. It is listed first, so that nothing is sent unless all of it can be.
 pub(crate) enum Tree {
     File(FileIdentity),
@@ -28,8 +31,8 @@ pub(crate) struct FileIdentity {
     /// A tool that rewrites a file may put its time of modification back, but not this. A new link, owner or
     /// mode moves it too.
     changed: Option<(i64, i64)>,
-    /// Whoever swaps a file for a link to someone else's can copy the rest, but not this.
-    owner: Option<u32>,
+    /// Its links, owner and mode. Whoever swaps a file for a link to someone else's cannot copy the owner.
+    attributes: Option<[u64; 4]>,
     /// Its device and inode. On some disks the inode changes by itself.
     place: Option<(u64, u64)>,
 }
@@ -41,16 +44,23 @@ impl FileIdentity {
             bytes: file.len(),
             modified: file.modified().ok(),
             changed: sectionstore_os::changed(file),
-            owner: sectionstore_os::owner(file),
+            attributes: sectionstore_os::attributes(file),
             place: sectionstore_os::device(file).and_then(place),
         }
     }
 
-    /// Whether it is the file that was `listed`, and shows no change but to its links, owner or mode.
+    fn has_length_and_time_of(&self, other: &Self) -> bool {
+        (self.bytes, self.modified) == (other.bytes, other.modified)
+    }
+
+    /// Whether it is the file that was `listed`, and is untouched, or has other links, owner or mode to show for it.
     fn is_still(&self, listed: &Self) -> bool {
-        let is_untouched = (self.changed, self.owner) == (listed.changed, listed.owner);
-        (self.bytes, self.modified) == (listed.bytes, listed.modified)
-            && (is_untouched || self.place.is_some() && self.place == listed.place)
+        let is_explained = if self.attributes == listed.attributes {
+            self.changed == listed.changed
+        } else {
+            self.place.is_some() && self.place == listed.place
+        };
+        is_explained && self.has_length_and_time_of(listed)
     }
 }
 
@@ -109,10 +119,7 @@ pub(crate) fn link_of(
     })
 }
 
-/// Emits nothing of a file that is no longer as it was `listed`.
-///
-/// A backup that links to the file leaves the same trace as a rewrite that puts the time back. So if either
-/// happens while the file is read, it is read once more, and must give the same link.
+/// Emits nothing of a file that is no longer as it was `listed` when it is opened.
 fn cut_file(
     path: &Path,
     listed: FileIdentity,
@@ -121,16 +128,35 @@ fn cut_file(
 ) -> Result<FileLink, Error> {
     let mut file = &File::open(path).map_err(Error::at(path))?;
     let opened = identify(path, file)?;
+    if !opened.is_still(&listed) {
+        return Err(Error::Changed(path.to_owned()));
+    }
     let link = cut_once((path, file), listed, shape, emit)?;
-    if identify(path, file)?.changed != opened.changed {
+    ensure_whole((path, file), opened, || {
         file.rewind().map_err(Error::at(path))?;
-        if cut_once((path, file), listed, shape, &mut |chunk| Ok(Address::of_chunk(&chunk)))?
-            != link
-        {
+        let again = cut_once((path, file), listed, shape, &mut |it| Ok(Address::of_chunk(&it)));
+        Ok(again? == link)
+    })?;
+    Ok(link)
+}
+
+/// A backup that links to a file leaves the same trace as a rewrite that puts the time back. So a file that has
+/// been touched since `before` is read again, until nothing touches it meanwhile, and must read the same.
+fn ensure_whole(
+    (path, file): (&Path, &File),
+    mut before: FileIdentity,
+    mut reads_the_same: impl FnMut() -> Result<bool, Error>,
+) -> Result<(), Error> {
+    for readings in 1.. {
+        let after = identify(path, file)?;
+        if after.changed == before.changed {
+            break;
+        } else if readings == MOST_READINGS || !reads_the_same()? {
             return Err(Error::Changed(path.to_owned()));
         }
+        before = after;
     }
-    Ok(link)
+    Ok(())
 }
 
 fn identify(path: &Path, file: &File) -> Result<FileIdentity, Error> {
@@ -149,7 +175,7 @@ fn cut_once(
         let mut chunk = vec![0; left.min(shape.chunk_bytes as u64) as usize];
         let read = file.read_exact(&mut chunk);
         let beyond = if left == 0 { file.read(&mut [0]) } else { Ok(0) };
-        if !identify(path, file)?.is_still(&listed) {
+        if !identify(path, file)?.has_length_and_time_of(&listed) {
             return Err(Error::Changed(path.to_owned()));
         }
         read.map_err(Error::at(path))?;
@@ -161,5 +187,29 @@ fn cut_once(
         }
         left -= chunk.len() as u64;
         builder.push(chunk.into(), emit)?;
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    /// Two torn readings can agree.
+    #[test]
+    fn only_a_reading_that_nothing_has_disturbed_shows_a_file_to_be_whole() {
+        for (disturbed, is_whole) in [(MOST_READINGS - 1, true), (MOST_READINGS, false)] {
+            let (path, file) = (Path::new("file"), &tempfile::tempfile().unwrap());
+            let (opened, mut readings) = (identify(path, file).unwrap(), 0);
+            let mut read = || {
+                readings += 1;
+                let before = identify(path, file)?;
+                while readings <= disturbed && identify(path, file)? == before {
+                    file.set_modified(before.modified.unwrap()).unwrap();
+                }
+                Ok(true)
+            };
+            read().unwrap();
+            assert_eq!(ensure_whole((path, file), opened, read).is_ok(), is_whole);
+        }
     }
 }

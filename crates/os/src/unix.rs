@@ -45,6 +45,11 @@ pub fn owner(file: &Metadata) -> Option<u32> {
     Some(file.uid())
 }
 
+/// Its count of links, owner, group and mode: what moves [`changed`] although no byte does.
+pub fn attributes(file: &Metadata) -> Option<[u64; 4]> {
+    Some([file.nlink(), file.uid().into(), file.gid().into(), file.mode().into()])
+}
+
 /// Its inode. The device is left out, as its number may change with every boot.
 pub fn number(_: &Path, file: &Metadata) -> io::Result<Option<u64>> {
     Ok(Some(file.ino()))

@@ -82,3 +82,45 @@ async fn a_new_link_or_mode_does_not_end_a_put() {
         assert_eq!(link, Link::File(save(&memory, &bytes).await));
     }
 }
+
+#[tokio::test]
+async fn a_pattern_that_begins_at_the_root_does_not_let_its_file_out_of_a_relative_path() {
+    let (top, this) = (Path::new("src/tests"), Path::new("src/tests/real_folders.rs"));
+    let pattern = std::path::absolute(this).unwrap();
+    assert_eq!(obstacles(top, &[pattern.to_str().unwrap()]).await, [this]);
+}
+
+#[tokio::test]
+async fn a_name_with_brackets_excludes_the_file_of_that_name() {
+    let dir = folder_of(["box [2]/will [closed].pdf", "fine"]);
+    for pattern in ["will [closed].pdf", "box [2]/will [closed].pdf", "box [2]/"] {
+        let listing = Listing::of(dir.path(), &[pattern.parse().unwrap()]).await.unwrap();
+        assert_eq!(listing.excluded(), 1, "{pattern}");
+    }
+}
+
+/// Rewrites a listed file as a tag editor does, with its length and time kept, and then does `more`.
+async fn assert_rewrite_is_refused(more: fn(&Path)) {
+    let dir = folder_of(["file"]);
+    let (path, listing) = (dir.path().join("file"), Listing::of(dir.path(), &[]).await.unwrap());
+    let modified = fs::metadata(&path).unwrap().modified().unwrap();
+    // The kernel's clock for files ticks only every few milliseconds.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    fs::write(&path, "FILE").unwrap();
+    fs::File::open(&path).unwrap().set_modified(modified).unwrap();
+    more(&path);
+    let put = Memory::new(KIB).publisher().put_listing(listing, |_| {}).await;
+    assert!(matches!(put, Err(Error::Changed(_))), "the rewrite goes unseen: {put:?}");
+}
+
+#[tokio::test]
+async fn a_rewrite_that_keeps_the_time_is_refused_before_the_file_is_opened_too() {
+    assert_rewrite_is_refused(|_| {}).await;
+}
+
+/// Only a reading of every file before the first is sent could tell this from a new link alone.
+#[tokio::test]
+#[should_panic(expected = "the rewrite goes unseen")]
+async fn a_rewrite_that_keeps_the_time_is_refused_although_the_file_gets_a_link_too() {
+    assert_rewrite_is_refused(|path| fs::hard_link(path, path.with_file_name("2")).unwrap()).await;
+}

@@ -104,6 +104,11 @@ pub fn owner(_: &Metadata) -> Option<u32> {
     None
 }
 
+/// What moves [`changed`] although no byte does, where the system says so.
+pub fn attributes(_: &Metadata) -> Option<[u64; 4]> {
+    None
+}
+
 /// Which disk it is on, where the system says so.
 pub fn device(_: &Metadata) -> Option<u64> {
     None
