@@ -28,9 +28,9 @@ impl State {
             let demoted = BTreeSet::from_iter(self.demoted().copied());
             for (address, found) in self.ranked_last.iter_mut().filter(|it| !demoted.contains(it.0))
             {
-                // One that has joined again since must not come to look demoted.
+                // One that has joined again since skips the date that would make it look demoted.
                 let since = self.members.get(address).map(|member| (member.role, member.since));
-                *found += Generation::from(since != Some((Role::Newcomer, *found + 1)));
+                *found += 1 + Generation::from(since == Some((Role::Newcomer, *found + 1)));
             }
         }
     }

@@ -42,3 +42,25 @@ fn versions_make_a_section_forget_no_departure_from_protocol_5_on() {
         assert_eq!(busy(&cast, section, 2 * State::JOIN_WINDOW).departures.len(), left);
     }
 }
+
+#[test]
+fn versions_end_no_rank_penalty_of_one_that_leaves_and_joins_again() {
+    let (mut cast, section) = grown(SMALL, 9);
+    let slow = cast.address(3);
+    let section = next(&cast, &section, cast.find(&section, &[Observation::Inactive(slow)]));
+    let section = next(&cast, &section, grant(cast.member_request(&section, slow, LEAVE)));
+    let join = cast.join(&section, 3, None);
+    let section = busy(&cast, next(&cast, &section, admit(&join)), State::RANKED_LAST_FOR);
+    assert!(section.ranked_last.contains_key(&slow) && section.demoted().next().is_none());
+}
+
+/// Its date is what marks it as demoted, and so cannot move.
+#[test]
+#[should_panic(expected = "the penalty has ended")]
+fn versions_end_no_rank_penalty_of_a_demoted_member() {
+    let (cast, section) = grown(SMALL, 9);
+    let refuses = Observation::Refuses(cast.address(3));
+    let section = next(&cast, &section, cast.find(&section, &[refuses]));
+    let section = busy(&cast, section, State::RANKED_LAST_FOR);
+    assert!(!section.ranked_last.is_empty(), "the penalty has ended");
+}
