@@ -2,6 +2,7 @@
 //!
 //! Reports and "ready" signatures are good for one slot. On slow links, busy names would end every slot before
 //! a quorum's are in. But some such work stays due for days, so the hold is short, and does not come back at once.
+//! Versions still go with any other change, as that ends the slot anyway.
 
 use std::time::Duration;
 

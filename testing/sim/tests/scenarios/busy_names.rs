@@ -5,7 +5,7 @@ use std::time::Duration;
 use sectionstore_protocol::client::OpOutcome;
 use sectionstore_protocol::names::Version;
 use sectionstore_protocol::{Prefix, Time};
-use sectionstore_sim::liar::Silent;
+use sectionstore_sim::liar::{Refuser, Silent};
 use sectionstore_sim::{Conditions, HostId, Op, Setup, World, millis, secs};
 
 use crate::words::*;
@@ -92,7 +92,11 @@ fn assert_keeps_up(world: &mut World, names: &mut [BusyName]) {
     world.set_capacity(holder, None);
 
     fill(world, prefix("1"), root(world).seating(&world.setup.params).split_at.into());
-    wait(world, names, ("a split", secs(60)), |world| world.sections().len() == 2);
+    let (end, has_split) = (world.now() + secs(60), |world: &World| world.sections().len() == 2);
+    wait(world, names, ("enough adults for a split", secs(60)), |world| {
+        has_split(world) || root(world).due_split(&world.setup.params).is_some()
+    });
+    wait(world, names, ("a split", end - world.now()), has_split);
 }
 
 /// Every node has every entry, so an audit finds no gap, whomever it asks.
@@ -139,4 +143,27 @@ fn a_section_on_slow_links_keeps_up_with_publishers_that_never_pause() {
         nodes_under(world, prefix("1")).split_off(8).into_iter().for_each(|it| world.leave(it));
         wait(world, names, ("a merge", secs(60)), |world| world.sections().len() == 1);
     }
+}
+
+/// Five adults cannot demote one, so their reports stay due.
+#[test]
+fn work_that_stays_due_and_a_run_of_other_entries_do_not_stop_a_name() {
+    let world = &mut one_section(5, 4, 5);
+    let (client, refuser) = (world.add_client(), adults(world)[0]);
+    world.corrupt(refuser, Refuser);
+    let (mut name, mut numbers) = (BusyName::new(world, "maps", secs(1)), Vec::new());
+    let began = world.now();
+    for round in 0..60 {
+        let chunk = world.new_chunk(100);
+        world.begin_write(client, chunk);
+        let (mut notices, contacts) = (world.notices().clone(), vec![format!("c{round}:80")]);
+        let (network, key) = (world.network(), world.cast().root());
+        notices.amend_root(network, key, |it| it.contacts = contacts).unwrap();
+        world.announce(&notices);
+        name.run_for(world, secs(4));
+        numbers.push(name.newest.as_ref().map_or(0, |it| it.number));
+    }
+    assert!(entries(world, began, |change| !change.only_publishes()).len() >= 50);
+    assert!(numbers.windows(2).any(|it| it[0] == it[1]), "no version was held back");
+    assert!(numbers.windows(4).all(|it| it[0] < it[3]), "12 s without a version: {numbers:?}");
 }
