@@ -14,8 +14,15 @@ Windows gives programs in stable Rust no such time, so there a rewrite that rest
 **Tests.** `put_saves_torn_file` and `put_trusts_listed_length`.
 
 **Cost.** A `chmod` or a new hard link between a file's listing and its reading then failed the `put`, so a nightly backup could end a week's transfer.
-Now a file whose `ctime` has moved passes if its inode, length and time of modification have not. If `ctime` moves while the file is read, it is read again, and must give the same link.
-A rewrite that keeps all three, and ends before the file is opened, is saved as it then is, whole. Test: `a_new_link_or_mode_does_not_end_a_put`.
+If `ctime` moves while a file is read, the file is now read again, up to three times, until one reading is undisturbed. Each must give the same link. If it has moved before the file is opened:
+
+| option | |
+|---|---|
+| Pass if the inode, length and time of modification are the same. | Built first. It saved a file that had been rewritten since its listing, which `put` promises to refuse. |
+| **Pass only if its count of links, owner, group or mode has changed too.** | Chosen. A backup that adds one link and drops another still ends the `put`. A rewrite that keeps the time, together with such a change, is saved as it then is, whole. |
+| Hash every file while listing. | Exact, but 60 TB at 200 MB/s are 3.5 days before the first byte goes, and again at each resumption. Not built. |
+
+Tests: `a_new_link_or_mode_does_not_end_a_put`, `a_rewrite_that_keeps_the_time`, `only_a_reading_that_nothing_has_disturbed`.
 
 ## The attack
 
