@@ -164,6 +164,5 @@ fn work_that_stays_due_and_a_run_of_other_entries_do_not_stop_a_name() {
         numbers.push(name.newest.as_ref().map_or(0, |it| it.number));
     }
     assert!(entries(world, began, |change| !change.only_publishes()).len() >= 50);
-    assert!(numbers.windows(2).any(|it| it[0] == it[1]), "no version was held back");
-    assert!(numbers.windows(4).all(|it| it[0] < it[3]), "12 s without a version: {numbers:?}");
+    assert!(numbers.is_sorted_by(|a, b| a < b), "4 s without a version: {numbers:?}");
 }
