@@ -72,3 +72,18 @@ History is then shorter than a day, so a daily audit reports a gap. Several such
 | `rescue` | It compares each version with the next, on a local disk. Not changed, and not measured. |
 
 A version has room for about 23 pointers, so a name ends at 16 million versions: 194 days without a pause.
+
+## The attack
+
+| found | mended |
+|---|---|
+| Each entry without versions began the hold anew. With a report that stayed due, and another entry every 4 s, a publisher timed out. | No entry renews the hold, and versions go with any other change. |
+| The penalty of a member that had left and joined again stuck behind its join, and ended after 17 minutes. | It skips that date. A demoted member's still ends early, which is an expected failure. |
+| `--add` of a folder with both spellings of a name replaced one with the other, and removed its files. | It is refused. |
+| `put` showed no warning, neither of twins nor of a pattern that matched nothing: the log filter named their old module. | It names the new one. |
+| `--exclude 'will [closed].pdf'` missed that file. So did a pattern from the root, if `PATH` was relative. | The first matches, and the second is an obstacle. |
+| `put` saved a file that had been rewritten since its listing. | [Narrowed](bug-torn-file.md). |
+
+What held: on six real nodes with four elders, 1,457 versions in 16 minutes came at one a second after the burst. Three audits meanwhile passed with no gap, one from the start, in 13 to 19 s on a crowded machine.
+A lone elder cannot make entries, and so could not renew the hold. By reading, the bulk question only decides whether bytes go at once, and the machine still verifies every receipt.
+Penalty dates depend on the state alone, and do not move under protocol 4. The hold is each elder's own policy, and applies there too.
