@@ -184,14 +184,14 @@ mod formats {
 
     #[tokio::test]
     async fn a_row_its_tree_and_its_version_are_as_committed() {
-        let reader = Memory::new(1024).reader();
+        let memory = Memory::new(1024);
+        let reader = memory.reader();
         let (mut edit, mut attributes) = (Edit::new(&reader, None), Attributes::of(&reader, None));
         let (path, file) = ("box/page-001.tif", edit.keep_file(b"scan"));
         attributes.set(path, &file, Some(b"a row"));
         attributes.attach_with(&mut edit, [7; NONCE_LEN]).await.unwrap();
 
-        let tree = edit.attributes.clone().flatten();
-        let saved = Attributes { tree, ..Attributes::of(&edit.reader(), None) };
+        let saved = Attributes::of(&reader, Some(&memory.publish("maps", None, &edit)));
         assert_eq!(saved.get(path, &file).await.unwrap().unwrap(), "a row");
         let (_, shard) = saved.shard(&id(path, &file)).await.unwrap();
         assert_eq!(open(key("box/other", &file), shard[&id(path, &file)].clone()), None);
