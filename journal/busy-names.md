@@ -35,7 +35,7 @@ We had expected splits to need the hold, but they already had a second. It is th
 One seed, 12 nodes and 4 elders, in about eight minutes of a core. All 14,400 versions were decided on time, and the name stayed busy afterwards. A new client's write took 0.8 s.
 A dead elder was replaced in 8.5 s, and a silent one in 27.5. Seven newcomers became adults in 40 s, a tenth of a disk was deleted in 3.8 s, and the section split 50.5 s after two more had started.
 Every node then had every entry from before the split, the newcomers too, so an audit finds no gap. `audit` itself does not run in the simulator.
-After minutes, joining and splitting take 2 to 4 s. We take the difference to be the newcomers' fetching of the versions' records, but did not trace it. With 43 elders, only one minute was run.
+After minutes, joining and splitting take 2 to 4 s. The difference is the time that newcomers need to become adults, which grows with the versions' records: after 40 minutes that took 9.6 s, and the split itself 0.3. With 43 elders, only one minute was run.
 
 ## Windows
 
