@@ -45,7 +45,8 @@ fn versions_make_a_section_forget_no_departure_from_protocol_5_on() {
 
 #[test]
 fn versions_end_no_rank_penalty_of_one_that_leaves_and_joins_again() {
-    let (mut cast, section) = grown(SMALL, 9);
+    let (mut cast, mut section) = grown(SMALL, 9);
+    Arc::make_mut(&mut section.state).protocol = 5;
     let slow = cast.address(3);
     let section = next(&cast, &section, cast.find(&section, &[Observation::Inactive(slow)]));
     let section = next(&cast, &section, grant(cast.member_request(&section, slow, LEAVE)));
@@ -58,7 +59,8 @@ fn versions_end_no_rank_penalty_of_one_that_leaves_and_joins_again() {
 #[test]
 #[should_panic(expected = "the penalty has ended")]
 fn versions_end_no_rank_penalty_of_a_demoted_member() {
-    let (cast, section) = grown(SMALL, 9);
+    let (cast, mut section) = grown(SMALL, 9);
+    Arc::make_mut(&mut section.state).protocol = 5;
     let refuses = Observation::Refuses(cast.address(3));
     let section = next(&cast, &section, cast.find(&section, &[refuses]));
     let section = busy(&cast, section, State::RANKED_LAST_FOR);
