@@ -1,6 +1,6 @@
 # A crowd on slow links
 
-A lookup now pings a late node, and waits for it if it answers. A node that hears its neighbours anew takes one list at a time, and a leaver
+A lookup now pings a late node, and waits for it if it answers. A newcomer takes one list at a time, and a leaver
 no longer sends what the holders are fetching anyway. A newcomer asks first the source that keeps a place for it.
 
 The case is `joiners`: 50 nodes join 30 adults with 1,200 chunks of 16 KiB, at an upload limit of 30 KB/s, and seven neighbours go 25 s later.
@@ -35,7 +35,7 @@ and without it not in 625. Elders have since come to pass a late proposal on, wh
 | Without a limit, a holder's copy waits for no place. | repair of full chunks at 320 Mbit/s | 6 to 10 s | 1.3 s |
 
 **Costs.** A node that answers pings and gives no proof delays a node's next hedge by 2 s, and not 0.5. Three delay a client by 6.5 s, and a node by 12, calculated.
-Each further one costs a second. A neighbour that is slow to list delays the first pass with each other one by up to 9 s.
+Each further one costs a second. A neighbour that is slow to list delays a newcomer's first pass with each other one by up to 9 s.
 A source without a limit no longer orders holders' copies among themselves, as in 0.3.0.
 
 ## Wrong guesses
@@ -60,7 +60,7 @@ with 120 of 600 abroad, the last copies were made 171 s after the writes, agains
 
 ## The attack
 
-All of this is from the simulator. Each of the first three has a scenario that fails without its change.
+All of this is from the simulator. Each of these four has a scenario that fails without its change.
 
 - **A full node failed to make room, on one of 40 seeds with 5% loss.** The changes above had only thrown other dice. Three lost challenges had made an honest neighbour count as failing, and the node stood in for it.
   Then one lost proof held a copy for 10 s, while the passes that skipped that copy doubled their rest. Such a pass now asks the silent adult once more. Over 80 seeds, and each second from 141 to 240 after the deaths,
@@ -68,6 +68,8 @@ All of this is from the simulator. Each of the first three has a scenario that f
   The scenario looks at one moment of each seed. So by arithmetic a change that throws other dice fails it one time in three, and did seven in ten.
 - **Four nodes that answer only pings took all of a node's lookup,** and five a client's. The last 8 s now have a hedge each second. The price is up to seven more questions, where no proof comes within 13 s.
 - **A liar that proved an extra copy, and passed none on, kept a leaver for three minutes.** The leaver now sends such copies after one minute without progress. With 30 s, one of P38's 24 newcomers was late again.
+- **Adults also took one list at a time.** After thirty deaths, 587 fifth copies then took a link from 3,954 last ones, where S26 allows 564. Now only newcomers wait, and it is 533.
+  We first blamed the unpaced holders' copies, but with those paced it was 587 too. The figures in the sections above are from before this.
 
 These held:
 

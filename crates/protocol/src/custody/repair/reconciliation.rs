@@ -5,8 +5,8 @@
 //! which it is a keeper. Where neither fits, a large range is divided again and a small one is
 //! listed. So the traffic depends on how much has changed, and not on how much is stored.
 //!
-//! Neighbours have the same chunks, so after one list the others' digests mostly fit. A node that hears
-//! them all anew therefore takes one list at a time.
+//! Neighbours have the same chunks, so after one list the others' digests mostly fit. A newcomer
+//! therefore takes one list at a time. An adult does not, as it must soon know which copies are the last.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -205,7 +205,9 @@ impl Reconciliations {
             return ReplyEffect::Failed;
         } else if !pass.steps.is_empty() {
             let lists = |it: &Reconciliation| matches!(it, Reconciliation::Running { pass, .. } if pass.taken > 1);
-            let is_new = pass.taken == 1 && neighbours.get(&from).is_some_and(|it| !it.heard);
+            let is_new = !neighbours.is_adult()
+                && pass.taken == 1
+                && neighbours.get(&from).is_some_and(|it| !it.heard);
             if is_new && pass.yields < YIELDS.0 && self.0.values().any(lists) {
                 let (at, failures, yields) = (cx.now + YIELDS.1, pass.failures, pass.yields + 1);
                 self.0.insert(from, Reconciliation::Due { at, failures, yields });
