@@ -113,6 +113,8 @@ A second look found two faults. Each has a test in `budget/intake/tests.rs` that
 - **Pages and blocks waited behind whole chunks,** each time anew. They now have their own line.
 
 Our first test for a flood also fired on real processes when replies had stalled. A step in which nothing leaves no longer counts.
+It fired again in a new gateway's first seconds, at 36 reads a second of 100 records on one core among 120 homes. Of 438 reads, the development build then missed 178. Release builds missed 82 (A), 199 (`38e208c`) and 4 (0.3.0, with a p50 of 3,128 ms).
+So the queue must now also grow by over ten fetches in each step. **Those two changes have run only in the model.**
 The window does grow back after an overload. By reading only: a made-up link or a slow node holds its place for 2 s at most, and indexing for search waits while the window is full.
 
 **Not mended: among few nodes, a burst or a pause still gets others refused, as in 0.3.0.** On loopback the transport does not lag, so the window opens, and the older rule of half a second for a turn applies.

@@ -39,6 +39,8 @@ const WEAR: f64 = 0.975;
 const RECOVERY: u32 = 2;
 /// A flood ends all patience at once: in so many steps in a row, over twice as many fetches came as left.
 const FLOOD_STEPS: u32 = 5;
+/// A step in which the queue grew by no more fetches than this is no sign of one.
+const CHANCE: usize = 10;
 /// The queue is judged this often, and a delay is held against the window for this long. A stall is one step.
 const STEP: Duration = Duration::from_millis(100);
 /// Congestion is over once it has not been seen for this long.
@@ -178,7 +180,7 @@ impl State {
         }
         let step = std::mem::replace(&mut self.step, Step { began: now, came: 0, left: 0 });
         // If nothing leaves, the network has stalled.
-        let is_flooded = step.left > 0 && step.came > 2 * step.left;
+        let is_flooded = step.left > 0 && step.came > step.left + step.left.max(CHANCE);
         self.flooded_steps = if is_flooded { self.flooded_steps + 1 } else { 0 };
         if self.flooded_steps >= FLOOD_STEPS && self.is_congested() {
             self.patience = PATIENCE.0;

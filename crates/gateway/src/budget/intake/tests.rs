@@ -1,5 +1,7 @@
 //! Who is refused by a gateway whose processor takes in 100 chunks a second.
 
+use std::cell::Cell;
+
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
@@ -11,13 +13,14 @@ const SECOND: Duration = Duration::from_secs(1);
 struct Gateway {
     intake: Intake,
     processor: Line<()>,
+    chunks_per_second: Cell<u32>,
 }
 
 impl Gateway {
     fn new() -> Self {
         let intake = Intake::new();
         intake.note_delay(Duration::ZERO);
-        Self { intake, processor: Line::default() }
+        Self { intake, processor: Line::default(), chunks_per_second: 100.into() }
     }
 
     async fn fetch(&self, bytes: usize) {
@@ -25,7 +28,7 @@ impl Gateway {
         sleep(Duration::from_millis(120)).await;
         let came = Instant::now();
         let _busy = self.processor.lock().await;
-        sleep(SECOND / 100).await;
+        sleep(SECOND / self.chunks_per_second.get()).await;
         self.intake.note_delay(came.elapsed());
     }
 
@@ -78,6 +81,17 @@ async fn a_stall_of_the_replies_is_no_flood() {
         sleep(2 * SECOND).await;
     };
     assert_eq!(tokio::join!(gateway.refusals(steady(50, 10)), stall).0, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_start_is_no_flood() {
+    let gateway = Gateway::new();
+    let usual = gateway.chunks_per_second.replace(20);
+    let warms_up = async {
+        sleep(2 * SECOND).await;
+        gateway.chunks_per_second.set(usual);
+    };
+    assert_eq!(tokio::join!(gateway.refusals(steady(70, 10)), warms_up).0, 0);
 }
 
 #[tokio::test(start_paused = true)]
