@@ -15,3 +15,17 @@ A few green runs of CI say little of such a test. So the tests on real processes
 Those that were found only by reading are in [the list of changed tests](changed-tests.md), where each change has its reviewer's verdict. No limit was raised, and the system was not changed for any of them.
 
 **What it cost.** Nothing that could be measured. The slowest tests were repeated only a handful of times, so a rarer failure may be left in them.
+
+## The small fleet, once
+
+CI failed `a_small_fleet_keeps_the_promises_and_is_measured` at 38e208ca, which had passed it. The log was cut before the message, so **the cause is not known.** `.ci/run` now repeats failures at its end.
+
+At least 85 runs beside builds all passed. Of 20 at once, at a load of about 1,000, eight failed:
+
+| runs | message | cause | fix |
+|---|---|---|---|
+| 3 | "its generation is in no chain" | A write ended after the last fetch of the history, and named a later entry. | A reader fetches the history of such writes. |
+| 5 | 18 or 19 adults, and not 20 | Newcomers were not promoted within 40 s beside steady writes. | None. It is among the known issues. |
+
+By reading, the founder's start also waited for a sync of every disk, while readers gave up at their first failed scan, 2 s into the plan. That would fit the order of the lines in the log, but was not reproduced.
+The harness now syncs only the founder's folder, and tries that scan three times. No limit, workload or seed has changed.
