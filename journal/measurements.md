@@ -558,7 +558,7 @@ over three times that. These are the medians and ranges of three runs of `0e7aee
 | of 411 reads of two favourites from the same address meanwhile | **132 failed** (125–201) |
 | in the 2 s afterwards, at 100 a second | no failure, p99 8.0 ms (6.8–8.6) |
 | peak memory in the overload, with a cache of 128 MiB | 288 MiB (282–294) |
-| the same with 2,000 readers who stall | 1,039 MiB (1,023–1,117); [the bound](http.md#memory-and-capacity) for the cache and responses is 1,152 |
+| the same with 2,000 readers who stall | 1,039 MiB (1,023–1,117); [the bound](../docs/http.md#memory-and-capacity) for the cache and responses is 1,152 |
 | other reads from the stalled readers' address, in the next 4 s | **12% failed** in one run of three |
 | favourites fetched again after a crawler has read 13 times the cache | none |
 
