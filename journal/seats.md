@@ -98,3 +98,6 @@ There the dead were found in three batches, after 8.7, 13.4 and 14.8 s, so the t
 ## What was run
 
 `sim resize` passed 166 seeds, and `sim defaults` 42. Real processes have run with up to 124 nodes. The run with 400 sections was not made again.
+
+Each section's worst of 100 drops was played once at 25,000 nodes, at 2e96b45e: none of 257 sections stopped, and the closest had no elder to spare. Of 2,000 further draws, 8 would have left some section no quorum.
+At 6,400 nodes none of 64 stopped, and all were whole after 19 s. A new run with 400 sections got no further than its calm phase, for lack of processor time.
