@@ -131,3 +131,64 @@ The development build needed 28 s for the 1,000, and a request waits only 20 s f
 **The 42 misses [beside a writer](put-via.md) were not reproduced.** That build had no window, and refused once 16 chunks in a row had taken 400 ms. Its median was 376 ms, so we suspect that rule, which is gone.
 Beside an unpaced `put` among 110 homes on full cores, no build missed a read, `38e208c` included. The development build's p50 was 2,185 ms there, against 1,450 for 0.3.0, and its window shrank to 12 MiB:
 replies that most nodes delay count as the gateway's own delay. A trial without that signal ran out of time.
+
+## Release builds, after the attack
+
+The attack compared a development build with 0.3.0's release. Here both are release builds: bbedf5e5 (old) and c7f884ec (new), in turn on 32 idle cores, each with its own nodes.
+No byte was wrong, and no row is void. The new gateway missed no more reads in all, **but on one core it serves a burst more slowly.**
+
+### 120 mixed homes, 100 records, `calm,rate=36,cores=1` (ms)
+
+    run build row               reads miss  p50   p99   max   gw nodes fetch wire hedge n2n busy late
+    1 old seconds=12,warm=2       438    0 2571  6623  7277 15.9  57.7  0.56 0.70   555 0.6   15 0.00
+    1 old seconds=30             1081    0 2398  8231 11173 14.9  55.4  0.54 0.66  1193 0.4   17 0.00
+    2 new seconds=12,warm=2       438    0  247   502   607 11.5  20.3  0.93 1.09   163 0.1   10 0.00
+    2 new seconds=30             1081    0  206   516   647 10.9  18.9  0.93 1.07   263 0.1   10 0.00
+    3 old seconds=12,warm=2       438    0 3427 10464 13620 16.4  56.1  0.48 0.60   475 0.3   15 0.00
+    3 old seconds=30             1081    0 2226 10308 13227 14.6  52.0  0.56 0.70  1226 0.5   16 0.00
+    4 new seconds=12,warm=2       438    0  381  1095  1194 11.5  20.2  0.88 1.04   249 0.1   11 0.00
+    4 new seconds=30             1081    0  293   867  1017 11.5  18.9  0.90 1.05   422 0.1   11 0.00
+    5 old seconds=12,warm=2       438    0 2952 11055 12202 15.7  56.8  0.53 0.68   560 0.5   15 0.00
+    5 old seconds=30             1081   17 3064  miss  miss 15.3  55.3  0.50 0.63  1357 0.5   15 0.00
+    6 new seconds=12,warm=2       438    0  171   555   599 10.1  18.1  0.94 1.07    91 0.1   11 0.00
+    6 new seconds=30             1081    0  165   525   713 10.2  18.8  0.94 1.07   222 0.1   11 0.00
+
+The 17 misses were "503: the gateway is at its capacity".
+
+### Loopback: 7 nodes, distinct uncached records of 2 MiB at once, and 30 others in the next 3 s
+
+Times are seconds, of the served reads only. Others failed with 503 unless noted.
+
+    cores readers run build failed   p50   max | others: failed p50 max
+    1  200 1 old   0  0.98  1.60 |  8  0.02  1.45
+    1  200 2 new   0  1.26  1.86 |  4  0.16  1.73
+    1  200 3 old   0  0.75  1.33 |  6  0.01  1.23
+    1  200 4 new   0  1.31  2.00 |  5  0.20  1.89
+    1  200 5 old   0  0.93  1.66 |  7  0.02  1.54
+    1  200 6 new   0  2.12  2.33 |  7  0.43  2.20
+    1 1000 1 old   0  8.20 12.37 | 25 11.14 11.25
+    1 1000 2 new   0 12.86 12.94 | 15 12.14 12.77
+    1 1000 3 old   0  6.51 10.12 | 25  9.18  9.32
+    1 1000 4 new   0 11.19 11.33 | 20 10.78 11.21
+    1 1000 5 old   0  6.79  9.91 | 25  8.67  8.82
+    1 1000 6 new   0 11.44 11.55 | 16 10.85 11.42
+    4  200 1 old   0  0.33  0.58 |  0  0.01  0.47
+    4  200 2 new   0  0.30  0.51 |  0  0.01  0.41
+    4  200 3 old   0  0.31  0.55 |  0  0.01  0.45
+    4  200 4 new   0  0.35  0.59 |  0  0.01  0.48
+    4  200 5 old   0  0.34  0.57 |  0  0.01  0.47
+    4  200 6 new   0  0.34  0.58 |  0  0.01  0.48
+    4 1000 1 old 890  0.23 41.30 | 30     -     -   550 cut short, 213 timed out, 127 got 503; others 1, 1, 28
+    4 1000 2 new   0  2.54  3.01 |  0  0.73  2.34
+    4 1000 3 old   0  1.92  2.89 | 23  2.43  2.64
+    4 1000 4 new   0  3.14  3.78 |  0  1.56  3.64
+    4 1000 5 old 622 34.60 35.41 | 30     -     -   524 cut short, 98 got 503; others 3, 27
+    4 1000 6 new   0  2.86  3.32 |  0  1.06  3.19
+
+### Limits
+- Here 36 a second is within the new gateway's capacity, and past the old one's. So this does not show what the new one refuses past its own.
+- The homes' rows took 12 s (the 438 reads of the development build's run) and 30 s, not the default 60.
+- The old gateway fetched only half of what it served, as waiting readers of 100 records share fetches. That flatters it.
+- With 1,000 on one core, the new p50 is almost its max: most readers finish together, at the end. A request waits 20 s for its headers,
+  so a core half as fast would probably refuse some, as the development build did. Not tested.
+- The old build's two collapses on four cores were not traced, to its gateway or to its nodes. Three runs do not prove that the new one has none.
