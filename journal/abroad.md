@@ -53,3 +53,51 @@ Every simulated blackout passed at the first try, the roll call included: eight 
 
 With 40 disks three quarters full, eight abroad, the section came to rest after eight more entries. No write failed, and every chunk kept eleven copies. But only 180 of 900 chunks got four abroad,
 and those with none rose from 74 to 89. At 79% full, 4 of 40 writes failed, against 2 without a region.
+
+
+## What users see
+
+- Links are read as usual.
+- A gateway sends readers of a name to the last version that it can find, by its number, as no quorum can say that there is no later one.
+  `get NAME` fails, and names that version to ask for.
+- Writes wait. They resume by themselves once over two thirds of a section's elders, and of its adults, are back.
+
+## Measured on real processes
+
+One run of `38e208ca` on 32 cores, 35 to 40% busy: 600 nodes behind mixed homes, of which 330 were dark for 50 s and returned at once. **No read failed.**
+80% dark, and a return bit by bit, have not been measured.
+
+    lab reads --mixed --records 200 --rest 10 --build 'sectionstore --abroad 270' blackout,dark=55,seconds=50,after=90
+
+| | reads | p50, ms | p99 (aim: 800) | |
+|---|---|---|---|---|
+| in the dark | 547 | 238 | 677 | met |
+| from the return on | 1,132 | 149 | 888 | **missed.** All 15 slow reads came in the first 10 s. |
+| by name | 292 | 206 | 1,142 | |
+| by name, at a gateway that starts in the dark | 246 | 200 | 4,697 | It was ready after 8 s, and its first 10 s of reads were slow. |
+
+Writes resumed 12.5 s after the return, and every chunk had five holders after 12.1 s.
+
+## Measured at 250 TB
+
+The simulator runs the real custody code for one of 256 sections at a time: about 98 nodes on home links, with 300 GB each (500 abroad). Entries are decided by fiat, and readers
+are only a load on the real allowances. A chunk weighs 1 GiB, with every clock 16 times slower, except in `sim outage`, where it weighs 64 MiB. Each seed is one section, and a few seeds give only rough figures.
+"Before" is custody without the rules for blackouts.
+
+    sim blackout --chunk-mib 1024 --seeds 4                # 55% dark; with --abroad 20, 80%
+    sim upkeep --chunk-mib 1024 --seeds 2                  # a month of nights, and 2 TB of new scans a day
+    sim outage --settle 24 --hours 24 --seeds 2 | sim chances
+    sim upkeep --chunk-mib 1024 --seeds 2 --condition gone --new-gb 0 --settle 48 --hours 240 --abroad 0 --tb 120
+
+| | aim | before | now | |
+|---|---|---|---|---|
+| 18 hours with 55% dark: repair that a survivor sends | 12 GB | 86 | 15 | **missed.** Five copies alone need 12.1 in these seeds. Most of the rest comes of the slow clocks. |
+| survivors out of a 300 GB allowance that was half spent | none | 128 of 166 | none | met |
+| with 80% dark: chunks with no live copy | none | 12% | none | met |
+
+## The details, as of 0.4.0
+
+Up to 64 unrouted /32s between two that are abroad count as abroad too.
+
+- **Reads miss their aims in a blackout.** With 55% of 600 homes dark, p99 was 888 ms while they returned, against 800. With 80% of 100 dark, it was 1,800 against 1,500, and 8,485 on saturated cores while they returned. None failed.
+  With a fifth of 600 nodes abroad, the last copies of new chunks took 171 s, which is not traced.

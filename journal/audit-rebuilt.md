@@ -119,3 +119,7 @@ gives the last three members seconds, which would make an audit call their copie
 
 `status` still exits with 0 for an unconfirmed section, and marks it. It is a view and no verdict, and the staff need it most when a quorum is lost.
 Release 0.3.0 documents that exit code, and scripts that watch the map through an outage, as the lab and the check of the promises do, drop the map on any other.
+
+## Seen up to 0.4.0, and not mended
+
+- **A first `audit` that fails keeps nothing,** and no failed audit keeps a section that has merged, has a gap or was re-founded.

@@ -15,7 +15,7 @@ In that test, the node that is removed sends its first packet 2.5 s after its ma
 So every other node has seen just what it would have seen had the machine lost its power, and must do the same in both cases. A dead adult must be removed (D6), after some finite time.
 Whatever that time is, a machine that is a little fuller holds its packets back for longer, so D6 and D9 cannot both hold on every machine. A watcher's word that a member is only slow would not help here, as the watchers have heard nothing either.
 
-Only the threshold can move. A longer wait leaves each dead elder in its seat for as long, and that is what [costs sections their quorum](../docs/promises.md#where-they-end). For plain adults it would delay the
+Only the threshold can move. A longer wait leaves each dead elder in its seat for as long, and that is what [costs sections their quorum](../docs/known-issues.md#limits). For plain adults it would delay the
 stand-ins' becoming holders, and with that the writes that share two dead ones. Neither was changed. The checker now [fails a run](bug-judges-excuse-too-much.md) in which a healthy node is removed.
 
 ## Limits

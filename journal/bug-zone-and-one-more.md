@@ -58,3 +58,9 @@ We had also thought that 19 seats outlast a zone with 78% and one more elder. Th
 
 **A second cause.** With 38 of 66 adults cut off and one more elder dead, the 27 others were just a quorum, and still removed nobody in three seeds of four. In the one that we traced, an elder had watched only dead members.
 An elder that hears nobody sends eight probes at a time, in turns. But turns were dealt only among the probes that were due at one instant, so the same dead members took them all, and that elder never gave a verdict. A member now keeps its turn until its probe is due, and all four seeds pass.
+
+## The details, as of 0.4.0
+
+- **The cap on a zone's seats holds only while other candidates exist.** When a fifth of 9,900 nodes was cut off, two of some 400 small
+  sections had no quorum until it was back, probably for that reason ([fleets](fleets.md#9900-on-34-machines)). A zone at the cap leaves one seat to spare,
+  and none where two zones have most of a section's adults. A section with 13 to 28 adults outside one zone seats fewer than 43, so that they are a quorum. It then bears fewer liars and deaths ([why](bug-zone-and-one-more.md)).

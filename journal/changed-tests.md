@@ -167,7 +167,7 @@ The new run is the same up to that kill. The old elders then decide the same ent
 
 - The rule is a little wider than its name: it also holds between a handover and its first sync, without a power cut. It changed none of the other 299.
 - It does not count an old elder that is still lying, so it errs towards a false alarm.
-- The seed passes because the test changed, so the limit remains, and [promises.md](../docs/promises.md#where-they-end) now states it. The three elders
+- The seed passes because the test changed, so the limit remains, and [promises.md](../docs/known-issues.md#limits) now states it. The three elders
   were all up for 1.4 s before the kill, but a starting node waits up to 3 s for silent neighbours. That costs time, and none is promised.
 
 ## After 0.2.0

@@ -4,7 +4,7 @@ Real processes are run under faults and load, and all that clients and nodes see
 alone, then judges that record against each promise. This file has its design and its runs, with the violations that they found.
 
 **The problem.** The simulator shares its rules with the node, and has no real sockets, disks or processes. So a second
-check was written from the documents and the public types alone. [docs/checker.md](../docs/checker.md) says how to run it.
+check was written from the documents and the public types alone. [testing/checker/README.md](../testing/checker/README.md) says how to run it.
 
 ## Choices
 
@@ -266,7 +266,7 @@ It was done by someone who had written none of the code, and who then wrote the 
 Two ran at a time, on a machine of 32 cores with other work, at a load of 50 to 320.
 
 **Where the older checks were blind.** `lab run` seats 7 elders unless told otherwise, and neither it nor `outside.py` signs a notice, drops history, limits traffic, pauses a node through its own
-command or takes a disk away. On one machine nothing lost an unsynced write. So [`upkeep.py`](../docs/checker.md#upkeep) was written from the documents. Its 23 doctored records all fail. With the syncs of chunks
+command or takes a disk away. On one machine nothing lost an unsynced write. So [`upkeep.py`](../testing/promises/README.md) was written from the documents. Its 23 doctored records all fail. With the syncs of chunks
 turned off by a preloaded library, its power cuts left 61 of 74 saved files on no disk; that run was then stopped.
 
 `lab run --isolate --seed S --rounds 2 --name-rate 3 --leavers-stay-away --file-rate 10`, with 4 spares. *19* is `--nodes 260 --parameters '--elders 19 --split-at 30 --merge-at 22'`, and *defaults* is
@@ -319,7 +319,7 @@ the pages, liars together with takedowns, a section that is quite full, and anyt
 
 ## The first run of the whole check
 
-Someone who had written none of the system added homes, nights, notices, coalitions and re-foundings to the lab, wrote [`testing/check`](../docs/checker.md#the-whole-check), and ran it while the last fixes
+Someone who had written none of the system added homes, nights, notices, coalitions and re-foundings to the lab, wrote [`testing/check`](../testing/checker/README.md#the-whole-check), and ran it while the last fixes
 were landing. **So this is a rehearsal on five commits, and not the release's check.** It found two bugs. No run lost a saved chunk, gave a wrong byte or forked.
 
 Each command was `testing/check out 19000 RUN`, and every run that was started is here. Those at d038f33 had the lab that became d3b80e3. From `colluding-holders` on, two runs shared eight cores of a machine at a load
@@ -353,7 +353,7 @@ The runs with slow censuses show nothing about promise 5 in those rounds, either
 
 **The first bug: a full disk kept its spares, and had no room for a holder's copy.** A full section lost its quorum during a night. Nodes stayed at 97% with up to 142 copies that they could have deleted, as they were waiting for a
 smaller radius that nobody could grant. 04a18a0 fixed that, and in the second run most had under 20 such copies. **That run still fails,** with only 29 of 60 disks left and some chunks on four of them. That is mostly
-[a known issue](../docs/known-issues.md#records-that-cannot-be-read-or-are-short-of-copies). But one holder that lacked chunks was at 88%, and one had 73 copies to delete. We did not trace those.
+[a known issue](../docs/known-issues.md#open-bugs). But one holder that lacked chunks was at 88%, and one had 73 copies to delete. We did not trace those.
 
 **The second bug: a revoked grant saved a chunk,** six minutes after its revocation. Holders go by the notice that their section has adopted, and this one had no quorum. So three holders took the chunk, repair spread it to 17 nodes,
 and a later write was acknowledged. By reading, that write asked first, which needs no grant. That has since been [fixed](bug-revoked-grant-writes.md).

@@ -142,3 +142,10 @@ nothing to wait for.
 **The bench found a bug** (seed 14 under Gone), which is why the first row's 95 and 87 are below those of the rows that wait or keep less. A node that became a
 holder while the chunk was on its way as a spare kept the spare's low priority, through every retry, for at least 13 minutes. `7e666a6` mends that. The table above
 is from before. With the fix, three spares have 71% (67–75) after 5% under Return.
+
+## Where the three minutes ended in 0.3.0
+
+- **Three minutes depend on the links and the spares.** With 25,000 nodes, 60 TB, home links and the default of 6 spares, they hold
+  in every section after over 99.9% of the random drops of 2% of the nodes. After 5% that is about 98.8%, and nearly all the misses are a lost quorum ([large drops](bug-large-drops.md)).
+  With 4 spares it is over 99% after 2%, and 84 to 96% after 5%. With 3 spares it is about 90 to 98% after 2%, and with 2 spares 24 to 71% ([custody](custody.md)). That is the real custody code in a simulation
+  with no readers, after four days in which to collect extra copies. The checker's nodes hold megabytes, so it tests the rules and not that limit.

@@ -54,3 +54,7 @@ with numbers such as `1.3E+04` is refused. That message named only the line, and
 
 A second engineer's attack changed the deny list's rules to those above. It also found that a name with U+FFFD in it could not be denied at all, that `/readyz` passed while nothing was served, and that a node's
 limit files had a reader of their own. The first search for parts took `/a/` in `LINK/a/scan` for the start of a URL, and so denied the whole collection: a test caught that.
+
+## Seen up to 0.4.0, and not mended
+
+- **A deny line with a mistyped path denies nothing.** It is logged, and counted in `deny_list_mistakes`. A line that is appended to a comment which ends in a space or a colon is not enforced if the gateway never saw that comment alone. The log then warns, unless the line is a bare path of a collection that the gateway does not know.

@@ -72,3 +72,22 @@ trace the failures. For `s33` we suppose that a node whose whole ring is dead he
 A fold that works would probably need the detector to hear of every answered call, and to back off for members that are not on its rings. That moves most of
 `probe.rs` rather than removing it. The detector has taken SWIM's and Lifeguard's words instead: *strain* is local health, and *deaf*, *stranded*
 and *forsaken* are gone.
+
+## The details, as of 0.4.0
+
+- Each member probes the next two members in the sequence of addresses every 4 s, and each elder the next two elders every
+  2 s. One that is silent is probed every second. After two misses, the observer tells two elders. They probe
+  the suspect themselves, and then tell the other elders, who do the same. In case those who watch a member keep quiet,
+  its neighbours also tell an elder once it has been silent for a minute.
+- Each elder also probes one more member a minute, each in turn, as those who watch a member may keep quiet.
+- Silence is counted in unanswered probes and not in seconds, so an observer that was paused accuses nobody. An elder
+  reports another elder as unreachable after five, and any other member after seven, or after two if most elders have and it has not heard the member since its own start. It waits a few more if that lets one
+  entry remove several.
+- Probes go ahead of all bulk traffic. A node probes, and an elder repeats itself, more slowly while answers come
+  late or none come ([why](slow-is-not-dead.md)). An elder that cannot reach a quorum stops counting, as the fault is as likely its own.
+  It keeps what it had counted against other elders and awaited successors, but needs two more misses once the quorum is back.
+- A member whose own answers have lately come late is probed up to five times more slowly, as its machine may be full. For each elder that takes 2.5 s to answer, its watcher watches one more.
+- If a member stays silent and is never removed, either the quorum is lost or the observer's own state is stale. So the
+  observer then asks other sections for news of its own. That is how a node that has slept finds its way back.
+
+An elder that fell silent just before a quorum was lost can be removed if it returns 2 s after that quorum, and must then join again.

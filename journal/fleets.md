@@ -259,3 +259,15 @@ So 25,000 with the same slack need about 640 cores, and 330 core-hours. Two earl
   history. Its 2.4 million acceptances show no fork, and its reads no wrong byte.
 - With 12,300 nodes (`cc8356c` with `e86e090`), the cut filled the hosts for two minutes: read p99 was 5.9 s, and 150 healthy nodes were removed. A machine was then lost with its
   record, which left 132,341 violations, all about its disks and its slice of the history. See [above](#a-verdict-that-survives-a-lost-machine).
+
+## Seen up to 0.4.0, and not mended
+
+- **Cutting off a fifth of the nodes can starve crowded machines,** and healthy nodes are then removed: 74 of 9,900, with 2.4% of a core each on average, and nearly all on the slowest machine ([fleets](fleets.md#9900-on-34-machines)).
+  Among 25,000 with 2.7% each, none was ([scale](../docs/scale.md)).
+  Nodes are cheaper since, but of 75 that had under half of the time that they wanted, 18 to 39 were still removed ([churn-cost](churn-cost.md#starved-nodes)).
+  In a model it takes under 1.7% of a core. A section that restarts at once on under 1% is slow to calm down ([starved](starved.md), [the bug](bug-starved-machines-and-owners-limits.md)).
+- **Among 25,000 processes, 1% of the reads and writes of new and sleeping clients took 4 s,** against 1 s for busy ones ([scale](../docs/scale.md)). [The mend](bursts-of-lookups.md) has run only in the simulator.
+  Some waits among 9,900 are not traced, and did not come back: 23 s for 1% of the fill's writes, and 22 to 42 s for three of 30 clients to fetch the history after a cut.
+- **Reads under faults miss their aims.** At `f7e2546`, on three fleets of 60 machines, p99 was 338 to 429 ms in a storm, against 320, and 326 to 828 on mixed homes, against 460.
+  The worst run was not traced. A gateway takes 14 to 16 processor seconds for a GiB from mixed homes, against 10 ([performance](../docs/performance.md)).
+- **After fast growth, a few old nodes are in everyone's routing table** for some minutes: over 130 peers at 25,000 nodes, against a mean of 10 ([scale](../docs/scale.md)).

@@ -58,3 +58,16 @@ What held:
 - [H6](bug-liars-keep-a-leaver.md): two holders that give neither proof nor receipt, and take no chunk, keep a leaver, even if they fail their challenges. They look exactly like honest slow ones, so any rule that lets it go can break promise 2.
 - [H25](bug-leavers-wait-for-a-siblings-room.md): the leaver is right to wait, as no reader looks in the sibling. The cure is a merge for lack of room, which is a rule for entries. Liars could force such merges, and the section would split again at once.
 - A copy cannot go while under five adults ahead of its node prove it. With two spares or fewer, three liars can bring that about for a while.
+
+## The details, as of 0.4.0
+
+
+| a leaver | from when |
+|---|---|
+| passes over one that is leaving, is full, has sent wrong bytes, refuses to list its chunks, claims the chunk and fails its challenges, or proves it at a generation that does not count | at once |
+| passes over one that signs a receipt or takes the chunk, and sends no proof | three minutes after it began |
+| looks beyond the spares | the same |
+| sends a chunk to the next holders that lack it | after three minutes without progress, or one for an extra copy; at once for another section's chunk, or an extra copy that none of them has proved |
+
+
+A node asks the holders whether they have its extra copies, and sends those that fewer than three have. If only three say so, it asks again after three to five minutes, and then sends the chunk to one that still lacks it. It does so for chunks of any section, and also while it is no member. If they would refuse one as revoked, it sends it with a voucher, and else gives it to any adult that misses it. For that, a member keeps the vouchers of two other holders for each copy in its journal.

@@ -54,3 +54,12 @@ hash, so that every member ends up with the whole history for `audit`.
 - Nodes have since come to keep only a month of entries and proofs: see [checkpoints.md](checkpoints.md).
 - A report holds for its whole slot. In an idle section a lying proposer could add up statements made minutes apart;
   the empty entry that idle sections decide now and then bounds that.
+
+## The details, as of 0.4.0
+
+- A section of 1,400 members admits no more.
+- A newcomer that is ranked last is promoted only with a quorum's reports that it has waited out any demotion.
+- A demoted member is also ranked last. Demotions may take a section at most one below the merge size, and not below five adults if it is the only section.
+- Each half of a split must have enough adults whose radii cover its addresses.
+- Preparing a merge needs no evidence if the section is too small. Otherwise a quorum reports that too few adults are staying, or that the other side has prepared.
+  A seal needs a quorum's reports that the sibling has prepared and its elders answer. A commit needs the seal and a quorum's reports that they have verified it, and has the later of the two generations plus one.

@@ -192,3 +192,10 @@ Times are seconds, of the served reads only. Others failed with 503 unless noted
 - With 1,000 on one core, the new p50 is almost its max: most readers finish together, at the end. A request waits 20 s for its headers,
   so a core half as fast would probably refuse some, as the development build did. Not tested.
 - The old build's two collapses on four cores were not traced, to its gateway or to its nodes. Three runs do not prove that the new one has none.
+
+## Seen up to 0.4.0, and not mended
+
+- **Among few nodes, 200 uncached readers at once, or a pause of 3 s, get other readers of a gateway on one core refused.** By reading, a ZIP is refused while about 190 uncached records wait.
+- **A gateway whose own link is full has been tried only in a model.** If that link drops packets without first queueing them, the gateway does not notice, and reads take seconds.
+- **A gateway that is short of processor refuses new, uncached reads** for the sake of slow downloads. 5,000 downloads at 0.9 Mbit/s need about four cores, and about 600 MiB beyond the buffers and cache
+  ([slow readers](slow-readers.md#limits)). For that reason `five_thousand_slow_readers…` failed once while three test suites shared a machine, with 384 answers of 503.

@@ -45,3 +45,7 @@ the next holders. See "Full keepers" in [not-found.md](not-found.md). Nor was th
   With no loss they take 1 s, so what is left is timeouts. The real transport resends a lost packet, and we added no rule for those.
 
 Tests: `two_full_holders_do_not_keep`, `a_leaver_that_is_held_up`, `a_leaver_needs_only_one_more_proof`.
+
+## Seen up to 0.4.0, and not mended
+
+A leaver in a small section can wait for minutes for holders that have lately sent wrong bytes (`sim forgery`, seed 702050125 at 850ed2c).

@@ -73,3 +73,8 @@ The simulator's contact always knows live members, as a gateway does. One that i
 
 In the simulator, `notices` and `revocation`. There a notice reaches every machine at once, and there are no relays, so gossip and false relays are tested only on real processes: `notices` in
 the network tests, `relays` in the transport's, and the staff's guide. The rules are in `history::tests::revocation`. The random sweep, the forger and the lab's checker revoke nothing.
+
+## The details, as of 0.4.0
+
+Sections also adopt notices that revoke nothing, as their entries are how one copy of the steward's folder sees that it has undone another's.
+An elder ignores a proposal with a join or version that its own newest notices revoke, unless a quorum has backed it in an earlier round. Elders may differ on that, so after f+1 rounds one that has ignored a proposal proposes no joins or versions.

@@ -103,3 +103,28 @@ It made `nodes_that_return_together_find_the_one_member_that_they_knew_in_the_ot
 
 **With 43 elders on uplinks of 10 KB/s, no dead node was removed.** Eight of 150 real nodes went at once, and later 30 within a minute. No chunk was short for over 29 s, but all the dead were still members minutes later.
 The machine's load was over 100. That is one run, and it is not traced.
+
+## The details, as of 0.4.0
+
+wrong one costs only some copies too many.
+
+| verdict | when | the neighbour counts for |
+|---|---|---|
+| silent | It has missed two pings, which follow a failed call or a report. | nothing |
+| failing | It has sent wrong bytes, or missed three *challenges* without serving two in a row. A challenge reads a random kilobyte of a claimed chunk, as a reader would. The four nearest adults send one every minute. | nothing |
+| leaving | It says so. | nothing, but it is a good source |
+| full | It says so. | the chunks that it claims |
+
+the elders, each of which tests the holder with a write.
+
+
+## How repair paces itself
+
+| | |
+|---|---|
+| Learning who has what | Neighbours send digests of ranges of addresses, and list only the ranges that differ. A newcomer takes one list at a time. A node asks all when its share grows or a verdict gets worse, and one in turn every 20 s. A holder *offers* a newly written chunk to the other keepers at once. |
+| A chunk that no neighbour gives | The node asks every adult of the section, as any may have an extra copy. An index on disk makes it miss a lost chunk after a restart too. |
+| A source's link | About a second of copies is on its way, at the upload limit. Without a limit, spares go as if at 20 Mbit/s, and holders' copies at once. A copy frees its place when the link should have carried it (a newcomer's, about 3 s later), or when its asker asks again. Other requests wait up to 3 s, and then hear "busy". |
+| False urgency | Need is only the asker's word. So one copy in 4 goes to holders in turn, and one in 16 to the rest. |
+| Other traffic | Votes and probes go first, then readers and writers, holders' copies, spares, and proofs. Readers can slow a holder's repair, but never stop it. |
+| Timeouts | A call gets four of the neighbour's measured round trips on top of its own time. A transfer gets eight times the usual. A holder that has waited a minute asks another source too. |

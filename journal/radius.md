@@ -84,3 +84,23 @@ nearly always a small disk. Now the rest go by distance divided by the square of
 - What falls to a node from outside makes it shrink only until its own addresses take 3% of its disk, if four neighbours are full too. With room for fewer than six copies it can stay overfull ([the deadlock that there was](bug-full-section-deadlock.md)).
 - Where holders' copies alone nearly fill every disk, one forced shrinking forces the next. Among 150 adults without spares, at 91%, that made three entries a second, and the scenario took
   four times the processor time. So nobody is forced in a network without spares. With spares it takes the loss of about a third of a full section, and we have not measured how many entries follow.
+
+## The details, as of 0.4.0
+
+A node *trims* its radius when its share does not fit its disk, giving up only addresses that enough other adults with room cover. It waits until four of the next holders say that they have the chunks. If even its copies as a holder do not fit, it is *forced*: it shrinks at once, whoever covers the rest, and just so far that they do. To grow, it makes room and fetches first. If radii have been forced so far down that under four adults cover some address, an adult with room grows to relieve its full neighbours, and fetches first only what it has room for.
+
+| of the capacity | what happens |
+|---|---|
+| 50% | If its share takes less, a limited radius grows, at most once a day. In a section that has no adult to spare, the threshold is 72%. A newcomer, or an adult that grows, widens the radius that it aims at until the copies that it has really fetched take half. |
+| 3% | A radius is forced no further once a holder's copies within it take less, if four neighbours are full too. |
+| 85% | If its share takes more, the radius shrinks until it takes 80%. Where four neighbours are full and under four cover some address, it grows every ten seconds for as long as its copies as a holder stay below this. Liars could invent chunks, so those that an adult lacks count only once its own copies take 80%. |
+| 90% | If its share takes more even so, it refuses publishers. It fetches no spares beyond this. |
+| 95% | If all its files take more, it deletes down to 92%: extra copies first, and then spares. |
+| 98% | If its copies as a holder take more, the radius shrinks until they do not, even if too few others cover what it gives up, unless the network has no spares. |
+| 100% | Only the copies that it needs as a holder may go this far. If spares keep a node above this for lack of proofs, it trims its radius until they fit. |
+
+In a section that has no adult to spare, a holder also refuses a new chunk for which two of its other holders have no room. Repair would
+only copy it into the room that those have kept.
+
+Each grant has a **quota** on each node, for chunks of the last three minutes that under three neighbours claim yet. Such a chunk counts as all its copies, and together they may take half of
+the room that publishers have left, or four chunks. Beyond that the node answers "busy", except to an elder. So single copies cannot outrun repair, and take its room.

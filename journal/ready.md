@@ -56,3 +56,12 @@ With an adult dying every second among 41, a split that was due took this long, 
 
 With an elder dying every 6 s (`s10_a_dead_elder`), each now sits for a median of 8.3 s, where it was 9.0 s.
 Not waiting has a price: those 400 seeds made 7,236 handovers where the old rule made 6,514, and 346 were calm within a minute of their last fault, where 364 were.
+
+## The details, as of 0.4.0
+
+**A handover** is due whenever that rule gives other elders than those who sit. Each of the new ones signs "ready", and
+the old ones decide the entry that seats them. A quorum's "ready" makes the entry valid, but the old elders wait for every
+new one that does not sit yet, so that they can still pick another. One that is dead is removed, and one that answers but
+is not ready after 4 s is ranked last. If it has answered for 8 s and still is neither, they go on without it, so nobody has a
+veto ([why](ready.md)). A "ready" is good for one slot, so all sign again after any other entry. An elder that leaves keeps running until its successors have the entry that ended its
+seat on their disks.

@@ -70,3 +70,11 @@ Old elders whom the new ones do know are reminded for two months.
 - A captured section can use a later order for another section to outbid its own, in maps that have missed that ([the model](../testing/spec/README.md)). So re-found it last.
 - If the sibling's elders miss the delivery and absorb an old seal, two sections own the same addresses. The root must then re-found their parent.
 - A fresh node's zone is its invite's label or else "unknown", as no elder has seen its packets.
+
+## The details, as of 0.4.0
+
+- A section beside a re-founded 0-side, at any level, stops if it has merged with the old elders and split again, as the new elders could absorb its old seal.
+- If a map is past a re-founding for a part of its prefix, the deposed sections of the rest stop, as that map can no longer obey it.
+- States and re-foundings list the re-foundings behind them. Generations alone cannot tell a section that lags from one on another branch.
+- A re-founding closes the numbers of each name in the stopped states or the steward's ledger. It closes none if half of the old elders confirm the stopped state, just before it is signed and again before it is delivered.
+- A sealed section needs no quorum, so only its merge target is re-founded.

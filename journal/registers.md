@@ -74,3 +74,8 @@ On a busier machine, that took the median of 25 runs from 191 to 158 ms and the 
 - A version's chunk that is lost for good hides earlier pages, and stops its register if it is the newest. A new grant has a new register.
 - A collection of 0.3.0 that is called `register.` and exactly 30 hex digits is taken for a register, and opens only by its links.
 - Lists are chunks, which anyone can read, as anyone could already list all chunks. Programs of 0.3.0 show a register as a name whose versions are small files.
+
+## The details, as of 0.4.0
+
+A link may be listed twice. Once a register's newest version is withdrawn, audits pass over the register, and what it lists spares only as far as it is stored.
+After 500 versions of a register in a burst, elders take one in 30 s.

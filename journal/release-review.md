@@ -38,3 +38,9 @@ In 8 seeds one to three nodes stayed above their capacity. All of those had room
 - **Slower probes** are bounded by the old limit of local health. **Early votes** can be spoilt only by the elder who asks for them.
 - **A stranger's excess** still counts against the month. **A publisher's memory** of saved chunks lasts for one pass.
 - **The gateway's saved deny list** is replaced atomically. If it is damaged, the gateway starts as it did without one, and logs that.
+
+## Seen up to 0.4.0, and not mended
+
+- **A member can have a full neighbour sampled without a limit,** by reading: each message that names it costs about ten calls, though only nine samples are open at once ([review](release-review.md)).
+- **A member can add 160 entries by shrinking step by step,** and again after each admission: by reading, 7,680 a day. It delays no removal or handover.
+  By growing and shrinking in turn it can add 480 a day, after about 1,000 at first ([journal](bug-full-section-deadlock.md#the-mornings)).

@@ -119,3 +119,8 @@ So the harness hides no fault of the wait, but that scenario passes by its seed.
   took an outer half that any user had made again. Both are mended. No systemd and no container was run. By reading, both are the case of another user.
 - **A retired key can alarm every node, and so every publisher,** where on 0.3.0 it had to be asked by each. By reading, a client judges the entry as before, so a checkpoint or a retired founder shields it as before.
   The root's clearing ends the alarm in nodes and clients, also over a restart (`nodes_that_know_of_a_fork…`).
+
+## The details, as of 0.4.0
+
+- A starting node gives members their repairs and its history at once, and waits 3 s at most for its neighbours before it takes writes, as a whole section can restart together.
+- A key from `node key` may come back with a backup from before the first start, so its folder begins as a copied one.

@@ -83,3 +83,7 @@ exFAT under FUSE has neither hard links nor a rename that spares its target, so 
 ## Tests
 
 `root_key` in the network tests, and `the_root_key_works_from_a_disk_without_permissions`. `--keep-members` and a lost folder were also run once by hand on 31 nodes in three sections, and kept them all. The census has run on nothing larger.
+
+## Seen up to 0.4.0, and not mended
+
+With an offline root, new keys are still made on the gathering machine. A rebuilt folder voids a nameless grant that only 0.3.0 has used.

@@ -101,3 +101,17 @@ There the dead were found in three batches, after 8.7, 13.4 and 14.8 s, so the t
 
 Each section's worst of 100 drops was played once at 25,000 nodes, at 2e96b45e: none of 257 sections stopped, and the closest had no elder to spare. Of 2,000 further draws, 8 would have left some section no quorum.
 At 6,400 nodes none of 64 stopped, and all were whole after 19 s. A new run with 400 sections got no further than its calm phase, for lack of processor time.
+
+## The details, as of 0.4.0
+
+**How many elders** follows from the state, and is always 3f + 1. A young network has 1, 4, 7 and so on, as its adults allow, up to the 19 of its genesis. Further seats
+take at most two thirds of the adults, and go to none that is ranked last: 22 from 33 adults on, and 43 from 65. They are added only as far as no more zones then exceed their cap, or f, than with 19. A section goes by the root's notice that it has adopted,
+and only under the rules of protocol 5 ([why 43](seats.md)).
+
+**Who the elders are** follows from the state too. They are the adults with the lowest hashes of their addresses, with no
+more than f - 1 from one zone while there are other candidates. It is f if f is 1, or if two zones have over three fifths of the adults ([why](bug-zone-and-one-more.md)). An adult that has been ranked last comes behind all others,
+for 1,000 entries, not counting those that only publish versions. A node's zone is its invite's label, or else its provider by [the steward's table](../docs/commands.md),
+or else the /16 (/32 in IPv6) that its packets come from.
+
+- **The odds for 43 elders leave zones out.** A section with only 13 to 28 adults outside one zone seats 19 to 40.
+- **A section that merges or splits several times in a row can list a dead adult for over 40 s** ([seats](seats.md)).

@@ -248,3 +248,8 @@ Only 0.3 waited over a minute for repair, against 0.9, and none over two. One en
 
 After the last fixes, at 2b60f8bb, **1,200 more new seeds all passed:** 900 of the sweep (200 from 928000000, and 700 from 928001000), and 100 each of `names` (from 928100000), `takedowns` (928200000) and `exodus` (928300000).
 `cramped`, `defaults` and the harsh mix were not run again.
+
+## Seen up to 0.4.0, and not mended
+
+- **Some scenarios' thresholds depend on the addresses.** With `SIM_SEED`, those that count stripes or fetches fail on some seeds, with no promise broken.
+  `a_few_lost_messages_do_not_keep_a_full_node_from_making_room` looks at one moment in each of 40 seeds, and a node is still fetching in 1% of moments. So an unrelated change can fail it.

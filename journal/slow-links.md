@@ -55,7 +55,7 @@ P29 is unchanged: on uplinks of 10 KB/s, its test still misses promise 5.
 
 ## A blackout on 600 real processes
 
-[docs/blackouts.md](../docs/blackouts.md#measured-on-real-processes) has the run with 55% dark. The run with 80% dark gave no figures, as we had allowed it too little time:
+[docs/blackouts.md](abroad.md#measured-on-real-processes) has the run with 55% dark. The run with 80% dark gave no figures, as we had allowed it too little time:
 with 120 of 600 abroad, the last copies were made 171 s after the writes, against 36 s with 270 abroad. That is not traced.
 
 ## The attack
@@ -80,3 +80,10 @@ These held:
 | A false depth, to make lookups branch | It begins at most 32, each for an address that is wanted anyway, and from starting points that the liar does not choose. | reading |
 | Making elders pass proposals on | Each passes on at most two signed ones in a round, to three elders, and repeats them at its link's pace. | reading |
 | Homes that get no hole punched | A probe is skipped only for the very address of a path that works, which a relayed path never has. | reading; `lab routers` was not run again |
+
+## Seen up to 0.4.0, and not mended
+
+- **Nodes that answer pings and give no proof delay a lookup:** three by up to 12 s, and each further one by a second ([journal](slow-links.md)).
+- **On uplinks of 30 KB/s, a crowd of newcomers can wait for over five minutes.** In one run, 31 of 50 did after seven neighbours had gone ([journal](slow-links.md)). In an older one with small disks, 13 of 83 leavers still waited after 17 minutes, which is not traced.
+- **On a full machine, steady writes can outrun a newcomer,** which is then not promoted. It fetched under 1 MB/s, probably as a busy processor looks like a queue on the uplink.
+  The system test `where_they_cannot_it_is_relayed_and_the_relays_can_all_be_replaced` failed in that way at a load of about 200 on 32 cores.

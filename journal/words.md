@@ -37,3 +37,19 @@ A substitution that keeps the code compiling can still make nonsense. It gave us
 `tip_changed` for tokio's `mark_changed`. So identifiers and prose had separate rules, string literals were changed only by
 hand, and the changed sentences were read. The compiler does not report a new name that shadows another variable, so each
 file was also checked for a new name that it already had.
+
+## One meaning for each word, in 0.4.0
+
+Seven words had two meanings in the manual. Each kept the meaning that the program's output or a command's name already has, so that no interface changed.
+
+| word | kept for | the other meaning is now |
+|---|---|---|
+| order | a chunk's order of adults | a re-founding |
+| copy | one node's copy of a chunk | a copied folder |
+| journal | a node's database | the path `journal/` |
+| vouch | `node vouch` | an attestation |
+| inquiry | an elder's trial write | gone, with the leaver's inquiries |
+| link | a record's name | a connection or uplink |
+| record | a saved file or folder | an entry, a version or a recording |
+
+We did not rename identifiers: `Voucher`, `copy_check` and `LinkEstimate` keep the older senses, and so do these files.
