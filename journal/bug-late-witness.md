@@ -25,3 +25,5 @@ It cannot be wholly closed in this way: a vote that no running node remembers pr
 
 Nothing changes in kind. [Gossip](gossip.md) takes a vote against the decision round all seats, and a witness that has missed the decision still hands its votes to all. The 1,024 slots now take about 8 MB, by arithmetic.
 Votes on disk would close only the case of restarts, and a liar can still choose a witness that is about to lose its seat. So that was not built.
+
+The ban is also missed once all who saw the other vote have seen 128 more elders fall silent and lose their seats.
