@@ -1,4 +1,4 @@
-//! The checker's commands. See `docs/checker.md`.
+//! The checker's commands. See `testing/checker/README.md`.
 
 use std::fs;
 use std::io::{Write, stdout};

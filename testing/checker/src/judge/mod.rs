@@ -1,4 +1,4 @@
-//! Judges a record by the promises. `docs/promises.md` has them, each with its [`Check`].
+//! Judges a record by the promises. `testing/COVERAGE.md` has them, each with its [`Check`].
 
 mod chains;
 mod copies;

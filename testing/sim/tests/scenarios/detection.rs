@@ -353,7 +353,7 @@ fn dead_newcomers_are_removed_although_two_adults_say_nothing() {
     four_neighbours_are_removed(secs(0));
 }
 
-/// How long a dead elder sits at most, by docs/promises.md.
+/// How long a dead elder sits at most, by docs/known-issues.md.
 const DEAD_ELDER_SITS: Duration = secs(12);
 
 /// Two elders have just restarted, and a quorum's verdict on a third needs the word of one of them.

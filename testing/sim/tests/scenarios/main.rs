@@ -1,4 +1,4 @@
-//! The scenarios of docs/scenarios.md, under their numbers, and the simulator's own tests.
+//! The scenarios of testing/sim/README.md, under their numbers, and the simulator's own tests.
 //!
 //! The world checks the promises at every step, so a scenario asserts only what is particular to
 //! it: its outcome, and that the situation which it is about really arose.

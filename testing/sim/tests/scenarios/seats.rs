@@ -158,7 +158,7 @@ fn a_dead_successor_does_not_hold_up_the_handover_once_a_lost_quorum_is_back() {
     world.kill(successor);
     world.run_for(secs(60));
     world.heal();
-    // 12 s for the elder and 8 s for its successor, by docs/known-issues.md.
+    // 12 s for the elder and 8 s for its successor, by docs/known-issues.md and journal/ready.md.
     let sat = await_removal(&mut world, &sitting[2..3]);
     assert!(sat <= secs(20), "it sat for {sat:?}");
 }
