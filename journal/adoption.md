@@ -72,3 +72,19 @@ Five nodes on loopback, on a busy machine, one run each. The old program had sav
 
 No command took over 42 MB. At 60 million chunks each search fetches about 24 GB of lists (calculated, with eleven copies), so an urgent withdrawal there needs `--force`.
 Asking each member only for the addresses that it is closest to would cut that, and was not built.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/takedowns.md](../docs/takedowns.md) has what users need of them.
+
+`put` and gateways *list* each link in their grant's register. Records that 0.3.0 or the library has saved are unlisted, and so is one whose note is still on its way. Every
+withdrawal and purge searches for those too: it asks all members what they store, and reads the small chunks that nothing known reaches. Whole or half written, what it finds spares.
+
+Chunks do not say who was given a link to them, so the search cannot tell these apart:
+
+| | what happens | what to do |
+|---|---|---|
+| An unlisted record that lies wholly inside what is taken down, and a mere part of that | It is withdrawn too, and purged unless another grant had saved it first. | Adopt first, or give `--spare LINK`. |
+| An unlisted file of up to four chunks, and its chunks: only its link ties them together | The same goes for a chunk that it shares. `adopt` lists each unshared chunk as a file, and a purge warns while there are such chunks. | Give `--spare LINK`, or `put` it again. |
+| A finished folder of an interrupted `put`, and a record | It spares, and `adopt` lists it for good. | Withdraw the link that is shown too. |
+| An unlisted record whose top chunk is on no member just now, and none at all | Its subfolders and large files spare, and its other files do not. | Purge while no outage is going on. |

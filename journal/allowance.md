@@ -74,3 +74,16 @@ It reads the node's folder and writes its orders there, as the commands do, so t
 [`guard.rs`](../crates/cli/src/node/page/guard.rs) lists each attacker and what stops it. We chose a secret in the path, as Jupyter has in its query, over a
 cookie: browsers send a cookie to every port of 127.0.0.1, and so to other users' programs. `node page` hands the address to the browser as an argument,
 which other users of a Linux machine may see in the list of processes.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/volunteers.md](../docs/volunteers.md) has what users need of them.
+
+| of the allowance | the node |
+|---|---|
+| up to three quarters | serves readers. That part is spread evenly over the hours of the month, and repair comes first. No one address gets more than half of an hour's. |
+| then | only votes and repairs. Readers are sent to other nodes at once, except in a blackout, in which they may take a week's part in a day. |
+| at nine tenths | hands its chunks over, and rests. It keeps its disk, and comes back by itself next month, or when you allow it more. |
+
+So readers alone never make it rest, and neither does rubbish, unless it comes from thousands of addresses. If your provider's month begins on another day, the even spread still holds, but a large repair may fall twice into one
+of its months. Packets that strangers send without being connected cannot be counted, or stopped.

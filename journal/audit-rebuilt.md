@@ -123,3 +123,30 @@ Release 0.3.0 documents that exit code, and scripts that watch the map through a
 ## Seen up to 0.4.0, and not mended
 
 - **A first `audit` that fails keeps nothing,** and no failed audit keeps a section that has merged, has a gap or was re-founded.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+One node can prove a section's history, but not that nothing has followed. So `status`, `audit` and `checkpoint` have a quorum
+of each section's elders confirm its generation, as a write does. If none does within five seconds, the section may be out of date.
+`status` and `audit` then mark it `UNCONFIRMED`, list its prefix under `"unconfirmed"` in their JSON, and warn on standard error.
+`audit` also fails. `status` does not, so a script that needs a current answer must check that the list is empty.
+A sealed section has no elders, so it is unconfirmed until its merge is done.
+
+- A *gap* is an entry that no member gives. It is no failure if two thirds of the members say that they lack it, and it is old or was an absorbed side's:
+  nodes drop entries after about a month, or after a day where a name or a register is busy, so audit daily. The histories are then `INCOMPLETE` (`gaps` in the JSON), and the entries behind the gap are checked
+  only for certificates, links and conflicts.
+- Later audits ask for the entry again (`open_gaps`), until they have replayed what lay behind it, or every member lacks it.
+- Any other gap fails the audit, and the next one reads the same entries again. So does a section whose entries take over two hours.
+  After five minutes, the audit no longer waits for an old entry that two thirds lack.
+- What a failed audit has verified of other sections is not read again, unless it has found a fork, or those sections have a gap, a merge with another or a re-founding.
+
+- Without a link, the chunks are those that any version of a name or any listed record leads to, and those that members have or remember
+  having lost. One member alone must show the chunk's stamp. What no newest version has is not missed once it is withdrawn.
+- Before it calls a chunk short, the audit looks again, with the section and the takedowns as they are then. It does not wait for repair, so a shortfall
+  breaks a promise only if it is still there after three calm minutes.
+- Without a link, it also fails if five adults of a section are silent, or all of a smaller one (`unheard`), or if it cannot read a name's manifests (`unwalked`).
+
+Without a link, the audit counts a few thousand chunks at a time. It needs 33 bytes of the temporary folder for each chunk that a name or a register leads to: 8 GB for 250 million, so point `TMPDIR` at a disk.
+For each of four names at once, it takes about 20 bytes of memory for each folder, and up to 70 MB for files' manifests. With a link it holds all of its chunks' addresses, and refuses over 16 million: audit the parts.

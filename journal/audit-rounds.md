@@ -51,3 +51,11 @@ The files took 1.1 and 4.5 MB.
 - **A withdrawal still goes through every manifest,** from its own disk, and **still fetches every member's list:** 24 GB at 60 TB ([calculated](adoption.md#cost)), which is more than the manifests were. `--force` cuts the lists short.
 - The members of other sections that have strays are found once in each run, so a long run misses later ones.
 - A resumed run does not know what the last one found short. Like any new audit, it misses a chunk that no name or register leads to and no member remembers.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+- At the end of a round, the audit counts again what was short, until repair has stood still for three minutes (`--patience`). So ordinary churn does not fail it. A slice that was found sound is not looked at again, however long ago the round began.
+- If sections were out of reach, it fails but stays open, for 30 days at most, and the next run counts only what is left.
+- `DIR/manifests` spares later runs from fetching the manifests again. It has the names of all files, and may be deleted between runs.

@@ -49,3 +49,21 @@ An idle section's empty entries now come at doubling gaps, from 10 to 80 minutes
   so one that has slept for over a month waits up to a day, unless its program is started again.
 - The thief of the service's key can sign any number of checkpoints, and each node fetches and stores each one.
 - Between the root's replacing the key and the new key's first checkpoint, a party without a map cannot get in.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+The first signer signs where every section stands, once a day (`--every SECONDS`, or `--once`), and the network passes that on. The second looks for that every ten minutes, checks it against
+the sections, and countersigns it. Only then does it count, so one stolen key misleads nobody. New readers and nodes start from
+there, and nodes then keep only about a month of proofs. Without it nothing stops, but each newcomer verifies the whole past. The keys are copies of
+`steward/service-key` and `steward/second-key`. Keep each `--map-dir`: a signer follows each section from its own map, and remembers there what it has signed.
+
+A section keeps its last point, with a warning, if it has a fork alarm, if no quorum confirms it, or if it shows the two signers different histories. So do the sections that have split from it since the last checkpoint. If two sections do not bear their
+points out, the second signer warns and signs nothing. A captured section can become two, by splitting. Checkpoints' numbers rise, but may skip. Each command ends with an error if the root has
+replaced its key, or if **someone else has signed with it**, so have something watch the processes.
+
+**A fork alarm** stops this machine's writes to that section. A forked past by elders who retired before the last checkpoint raises none, and is only
+logged. For one that has been raised, `steward clear-alarm --ticket TICKET --map-dir DIR` shows what the root would sign, and `--yes` signs it. `DIR` is a map
+that has the alarm and is on the true branch. It refuses while the elders who signed the conflicting entry still sit.
+It also clears, in advance, every ended term in which one key decided alone. Its first run retires the founder's key.

@@ -66,3 +66,18 @@ reasons of its own. Both were slow, and 30 reads of 30 failed although their byt
 No survivor of either round could serve a wrong byte: each mutant of the checks, of what counts as a whole chunk, and of cutting a range failed a test at once. The first round did show
 that nothing tested the bound on memory, the room left on the disk, that a crawl writes nothing, or that a fetch ends with its last reader. Of the last 19, six move a boundary by one,
 four size a table, four change what is logged or counted, two are never called, and three change only whether something is read ahead or fetched again.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/http.md](../docs/http.md) has what users need of them.
+
+| flag | default | |
+|---|---|---|
+| `--cache-mib` | 512 | The cache in memory. **0 turns off both caches and reading ahead.** |
+| `--disk-cache-mib` | 16,384 | The cache on disk, or 0 for none. It takes at most nine tenths of the room that the disk has for it at the start. |
+| `--cache-dir` | `gateway-cache` in `--map-dir` | Its folder. A second gateway with the same one does without until the first has ended. |
+| `--collection` | | A name or a link. All of its folders are read into the cache at the start and for each new version, the top ones first. |
+
+**The cache on disk** outlasts a restart or a crash, and the folder can be deleted at any time. What comes from it is verified against the link again. Once it is full, a chunk is
+written only on its second read, so a crawler neither flushes it nor wears the disk out. It holds whole chunks, so a file that is only ever read in small scattered ranges is cached in memory alone.
+A full, damaged or hanging disk costs only time: the read goes to the network, after half a second at most, and `disk_cache_errors_total` counts it.

@@ -89,3 +89,21 @@ On `dev --nodes 16 --spares 0`, with `put` and `get` of random bytes:
 | `get` 2 GiB, the same, with one node killed and one frozen after 2 s | 9.4 s | 85 MiB |
 | `put` 5,000 files of 16 KiB, fixed window, load 25 | 3.9 s | 109 MiB |
 | `get` of those | 1.1 s | 41 MiB |
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+Once `get` has read anything, it waits up to ten minutes for a section that falls silent, and gives up only if the whole network is silent for so long.
+It goes on past each file that it cannot fetch or write, and in the end names them all, with the causes, and fails.
+A `get` that ends well removes the half files (`.sectionstore-*.part`) that earlier runs have left in its target. So a second `get` of a folder into the same target is refused. Nothing refuses it on Windows or some network disks, nor a `get` into a part of that target.
+
+A few chunks can stand for millions of files. So `get` and `audit` refuse a link that holds over 250,000 files and folders, before they fetch or
+write anything, and say how many it holds. `--max-files N` (`SECTIONSTORE_MAX_FILES`) sets another limit. `diff` gives up at the same number of differences,
+in which each page of a folder that it must read counts too.
+
+`put` fails if a file is written to or replaced before it has been read to its end. A new hard link, owner or mode does no harm.
+But if a file is touched before `put` gets to it, and ends with the count of links, owner and mode that it had, it looks rewritten: run `put` again.
+
+`--exclude` leaves out what a glob matches. `'*.tmp'` or `Thumbs.db` is a name at any depth, `1911/drafts` or `/drafts` a path inside `PATH`, and `cache/` only a folder.
+`*` stays within a name, `**` spans folders, and case matters. A name with brackets also matches itself. A pattern that matches nothing gets a warning. It is an error if the pattern has missed only because it begins above `PATH`.

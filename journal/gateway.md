@@ -66,3 +66,23 @@ all were saved when sent 64 at a time; sent all at once, 77 got 503.
 A test deleted every copy of a saved chunk and waited for 404. It got 503 for ever. The nodes were
 right: they remember a chunk that they have lost, and a saved chunk is never "not found". The test now
 demands 503 there, and 404 for a link that was never saved. Since 0.2.0, [that gives 503 too](handoff.md).
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/http.md](../docs/http.md) has what users need of them.
+
+**Behind a proxy**, give its address or network with `--trusted-proxy 127.0.0.1` (repeat it, or use commas, for several), and let the
+proxy append the reader's address to `X-Forwarded-For`. A request then counts under the last address in that header that is not
+a trusted proxy's. From anyone else the header is ignored. Without this, all readers are one source, and share the fate of the greediest.
+
+- **Types.** Within a folder, the name's extension decides, unless the file begins as a JPEG, PNG, WebP, JPEG 2000, TIFF or PDF. Without an extension, the first KiB decides. A range
+  from the middle goes by the extension alone, and without one has no `Content-Type` if the first KiB does not come within a second. A text's `charset` is guessed from its start, 32 KiB at most.
+- **Stored pages cannot act for the gateway.** Every file but a PDF is sent with
+  `Content-Security-Policy: sandbox`, so HTML and SVG are shown but their scripts do not run. Links in HTML may start downloads and open tabs.
+
+After a wrong token, that address waits a second for its next one to be checked, right or wrong. The log names the address at its 1st, 2nd,
+4th, 8th wrong token and so on. Behind a proxy that is not a `--trusted-proxy`, all uploaders share one address, and so wait behind a guesser.
+
+**Links that are made up.** The up to four chunks that a link names are asked for at once. For 10 s after such a read has failed, that
+address's links are first probed, a byte of one chunk after the other, so that each costs the search for one chunk. Paths within
+folders are not. A link with a wrong length gets at most twice that length fetched, or the 32 KiB of a manifest.

@@ -32,3 +32,14 @@ A profile gave 28% to the kernel, a fifth to walks over the catalog, and most of
 **We could not show that this helped:** a network of the older build, with 19 elders, took 0.23% and 0.32% in the same two minutes as the second line. Why memory and traffic rose was not traced.
 
 An elder costs more because it probes, and is probed, three times as often. Fewer probes would meet the aim, but a dead elder would [sit longer](elders.md#deaths-that-add-up), so we left that.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/volunteers.md](../docs/volunteers.md) has what users need of them.
+
+| | |
+|---|---|
+| The disk is unplugged, or fails a write. | The node says so in its log, keeps off the network, and carries on by itself once the folder is back at the same path. One that is *started* without its disk stops with an error, also with `--invite`. It knows by a note in your home, so where it has none, as in a container, leave out `--invite` after the first start. |
+| `chunks/` has been deleted. | The node makes it anew, and fetches its share again. To take disk back, lower its capacity. |
+| The disk keeps no permissions, as with FAT, exFAT and often NTFS. | The node runs, and warns that other users of the machine may read its key and open its page. On Linux, mounting with `umask=077` cures that. Avoid FAT32, whose folders hold only some 10,000 chunks. |
+| It is a spinning disk. | The node checks 4 MiB of its chunks every 20 seconds. After finding damage it reads on, but keeps the disk busy for a fifth of the time at most. The disk never gets to sleep. |

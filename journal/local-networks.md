@@ -60,3 +60,23 @@ with the entry. The code did that, and no longer does, but the loop still failed
 showed the cause. `put` offers a chunk's address before its bytes, and when four holders had saved the chunk before the fifth
 answered its offer, nobody was left to send the fifth its bytes. No promise was broken, as repair makes that copy, but a
 writer should. It does now, and the loop passed 240 times in 240.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+`dev` also takes the parameters of `steward init` and the limits of `node`. It starts 16 nodes and a gateway unless told
+otherwise, each a process that uses only loopback. Gateways take ports from 8080 up if those are free, and else any. `D` is
+`sectionstore-dev` by default, with the logs in `D/logs`. `--abroad` puts the last N nodes outside a home region, and `dev.json` says of each node whether it is `"abroad"`. `add --zone abroad` starts more there.
+
+It also runs a desk with 1,000 invites, of which one address gets 600 a day. Their label is `desk`.
+
+The network is *ready* when all nodes are adults, no handover or split is due, and each gateway has saved one small file.
+A sample collection has been saved by then, and its originals are in `D/sample`. `--detach` returns then. Without it, Ctrl-C stops everything. So do `dev down` and deleting `D`. Running `dev` on the folder
+again brings the network back, with every node that it ever had.
+
+The commands may overlap. `add` and `restart` return as soon as the processes run. A node that is killed or paused from
+outside stays so. A wiped node keeps its address, and is admitted again once the section has removed its old self.
+
+`D/dev.json` is private, kept current and replaced atomically. Its ticket names up to 16 nodes that are running. `state` is
+`running`, `paused`, `killed`, or `failed` with the reason in `log`. The `pid` of the last two may by now be another process's.

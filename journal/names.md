@@ -68,3 +68,32 @@ A refusal now counts only once a quorum has confirmed its generation. Test: `a_r
 
 - Nodes never look into a version's link. That all of it is saved first is the publisher's doing, and `cp` of a link reads only 16 of its chunks.
 - `ls` gives a folder in the order of its names' bytes, as it streams. Only the readers' pages are in natural order.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+- **`--add`** puts a folder's files beside those that are there, at every depth. It replaces a file of the same name, and removes nothing: it fails if a file and a folder would share a path, or if it would add a second spelling of a name.
+
+- **A version is announced only once all of its chunks are saved.** So `cp` reads every chunk of what it copies and gets fresh receipts, which takes about as long as a `get`. It refuses what has been taken down.
+  `restore` does the same for whatever the newest version lacks, but passes over what has been taken down. What the newest version has already is not read again.
+  With a path, it refuses a part that has something withdrawn in it until that is purged, as `mv` does.
+
+- **After 500 versions in a row,** a name takes one a second, or one in 30 s while its section runs protocol 4. Every member of that section downloads each version's entry, so
+  batch changes where you can. A name ends at 16 million versions, and audits and purges read them all.
+- **The newest version is confirmed by a quorum.** Without one, `get`, `audit`, `diff` and `ls` of a bare name fail, and say which version was last seen. `NAME@VERSION` needs no
+  quorum. `log`, and `ls` of all names, only warn.
+
+- **rclone** compares only lengths and dates, so it gets a `Last-Modified` between 1980 and 1997 that stands for the content. No other program gets that header,
+  so a caching proxy must pass rclone's requests on.
+
+The gateway has a quorum confirm its names every two seconds, in the background. **No request for what exists waits for that,** and the newest version lags by five seconds at most.
+The commands that publish wait so long before they announce a version, so whoever has been told of one finds it at every gateway.
+
+| the name's section | newest version | a version that has been seen | a later one, or an unknown name |
+|---|---|---|---|
+| confirmed within five seconds | served | served | 404 once the next round has confirmed that, which takes up to two seconds |
+| not confirmed | 307 to the last version seen, `no-store` | served | 503 |
+
+A name never goes back to an earlier version, unless a re-founding has undone versions. The log then says how to bring them back. The number of an undone version gives 404, and is never given to another. A gateway follows 64 sections at most: its
+collection's, then those with names, the latest asked for first. So with names in more sections than that, a reader of a quiet one is redirected at first.

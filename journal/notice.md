@@ -78,3 +78,36 @@ the network tests, `relays` in the transport's, and the staff's guide. The rules
 
 Sections also adopt notices that revoke nothing, as their entries are how one copy of the steward's folder sees that it has undone another's.
 An elder ignores a proposal with a join or version that its own newest notices revoke, unless a quorum has backed it in an earlier round. Elders may differ on that, so after f+1 rounds one that has ignored a proposal proposes no joins or versions.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+A ticket or an invite names a few nodes, which will leave, and the network's *stable contacts*, which say who is there today. Every party asks them at its start, daily, and when it
+finds nobody. A contact is a `HOST:PORT` that answers plain HTTP at `/.well-known/sectionstore/`. Every gateway does, and so does `node --stable-contact`, on the TCP port of its `--listen`.
+It has no key, so any machine can take over its name.
+
+| in the steward's folder | |
+|---|---|
+| `key` | The steward's: invites, grants, relays, revocations and withdrawals. |
+| `service-key`, `second-key` | Both sign each checkpoint. Never put both on one server. |
+| `ledger` | Every invite and grant, as lines of JSON. It has no secrets, but **only what it lists survives a change of key**. Every 50,000 lines are set aside as `ledger.1`, `ledger.2` and so on. |
+| `notice`, `ticket` | The newest notices that were signed here, and what goes into new invites. Neither is secret. |
+
+`replace-key steward` needs the root key and not the old one. It voids all that the old key has signed, but for the ledger's invites and grants, and signs this folder's relays and withdrawals again.
+If the network revokes or withdraws more than this folder, it shows that, and needs `--lift` if those are a thief's or `--overrule` to keep them.
+
+- **At most 262,000 invites and grants are kept:** every grant, then the invites of members and of nodes that have joined in about the last ten days, then the newest. The others must be issued again.
+  That choice needs `--ticket`. If it was made without, a delivery that would remove members is refused.
+- **If the ledger is from an old backup,** `--keep-members` adds the invites and grants that the network shows to be in use.
+- **If the folder is lost,** the same command with `--ticket T --overrule` makes it again. It keeps those invites and grants, the relays, zones, revocations and withdrawals. With `--lift` it keeps only
+  the invites and grants. Labels are lost, and so is the record of which chunks each withdrawal had. Unused invites become void, and so do grants that have published to no name or register, such as those without a name that only 0.3.0 has used. The new folder has no service's keys: the signers' copies go on working.
+- The last two also keep what a thief has brought into use, so read the list of grants that they print. All three stop if a section does not answer or lacks its latest entries, unless you add `--partial`.
+
+**Sign from one folder only.** A command that finds a later notice in the network than its own stops, as that means a thief or an old copy. `--overrule` signs all the same. It keeps what the network
+revokes and withdraws, and undoes the rest of what the other said. Only `--lift` ends those two, and no command undoes a purge or a change of key. After the delivery, a command waits until the first section has adopted its notice, and fails if
+another copy's came between. It also fails if that section has not done so within a minute (`--patience SECONDS`, or `SECTIONSTORE_NOTICE_PATIENCE`), as without a quorum. Its error then says that **the notice is delivered**: it spreads and
+takes effect all the same. What is still to be checked stays in the file `notice.unchecked`, also if the command is killed, and the next command checks that too. `steward announce` does so without signing anything.
+
+`steward announce` makes the same comparison and check, and must be able to write beside the file. Nodes take a ticket's notices unchecked, so the folder's ticket and new invites carry no revocation or change of key that was signed offline, nor what was signed after it.
+They catch up once you have announced that, and give `steward invite --ticket` a ticket from `status --fresh-ticket`.

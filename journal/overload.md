@@ -56,3 +56,21 @@ Later runs on quiet machines [did lose up to half of those reads](measurements.m
 
 In the same runs, with a cache of 128 MiB, 20 favourites were read, then a crawler read 1.6 GiB once, and then the favourites
 were read again. None of them had to be fetched, in all six runs. [gateway.md](gateway.md) has the choice of the cache.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/http.md](../docs/http.md) has what users need of them.
+
+The gateway begins at most 4 MiB at a time for each node
+of the network, and other reads queue. A fetch gives up its turn after 2 s. **It is at its capacity** while a request has waited half a
+second for its turn or for memory (a tenth for its turn, if memory is running short). So it is while most chunks arrive later than those 2 s, and more is under way
+than arrives in 5 s and than 512 KiB for each node; and with 12 MiB for each node in any case. These two bounds count only while 32 requests wait for their headers.
+If the gateway's own processor or link fills first, it fetches less at once, and readers wait. That queue may take 20 s at first, and is cut to a tenth of a second in an overload that lasts:
+within about 20 s, or after half a second of a flood. With a longer queue it is at its capacity too. New requests
+then get 503 at once, unless the cache, in memory or on disk, can answer them or they are asked for eight times a second. Those under way go on.
+The bound for late chunks leaves out the reading ahead of the one address that has the most, so one reader's downloads get nobody refused.
+
+A request that finds no room within a second gets 503 too. A connection that moves no byte for 60 s is
+closed. So is one that has been stalled for 2 s when another request needs its room, which takes a smaller `--buffer-mib` than the default. Concurrent
+reads of one chunk share one fetch, also without a cache. In an overload, an address with 16 requests
+or more waiting gets 503 for all of them, if another with a quarter as many at most is held up.

@@ -58,3 +58,18 @@ Three gateways side by side among 400 local nodes in 18 sections, for 90 s, with
 
 The gain should grow with the network, as connections no longer do. The price is that the page no longer warms connections for readers, and
 that its first look says "not yet asked". A small network that is scraped pays a handshake for each member each minute, in place of keep-alives.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/http.md](../docs/http.md) has what users need of them.
+
+Sections, members and histories are verified. Copies and repair are each member's own word, and "silent" means that it did
+not answer this gateway within 4 s. The gateway asks only while a page is open, or `/metrics` has been read in the last
+five minutes, so the first look shows "no answer yet". It then calls one elder of each section every 15 s, and all of them if one is
+silent. It also goes through the members, troubled sections first: 50 a second for a page, and 20 for the metrics. So with 25,000 nodes a
+lost quorum shows within a minute or two, and other figures may be ten or twenty minutes old. `sectionstore audit` takes nobody's word.
+
+The page says how many members have answered, and how long ago. A sum that lacks some member's word is "at least" so much, or "unknown", and never zero.
+Nodes that have gone, and the last sight of a lost quorum or of missing copies, stay on the page for a day, or until the gateway restarts.
+A section is *sound* only if all its members have answered and lack nothing, and none has gone in the last 25 s, during which spares wait before they fetch.
+With a home region, *Short abroad* counts the chunks that lack their copies outside it. Every 5 s the gateway has one section list up to 8,192 copies, so in a large network the figure is "about" so many.

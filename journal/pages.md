@@ -52,3 +52,17 @@ that header decides, with `Vary`. The whole listing is compressed piece by piece
 The recipe's first draft showed nothing: `getAllTileSources` throws unless it is given options, even empty ones. Only following it in a browser found that.
 
 The pages pass axe-core's rules at two widths. Nobody has tried them with a real screen reader, nor in Firefox or Safari.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/http.md](../docs/http.md) has what users need of them.
+
+- Files that differ only in a known extension are forms of one record. Its page offers them all, says if a later version has changed any, and "next" leads past them. An image that browsers cannot show
+  is stood in for by a form that they can. The gateway decodes no images.
+
+- A folder is sorted once and kept. With `--cache-mib 0`, or above about 1,400 entries for each MiB of it, each page reads all manifests of its folder instead: about a tenth of a second for 100,000 files that are in the cache. If they take over 5 s, a record's page goes without its neighbours.
+
+## Deep zoom
+
+`cargo test --features system-tests --test system deep_zoom -- --nocapture` follows [the guide](../docs/deep-zoom.md) in Chromium, with a master of 12,000 by 9,000 pixels.
+Opening the whole map and zooming in to full size took 1.7 MB of the pyramid's 30.

@@ -104,3 +104,22 @@ In the first two, nothing went directly, and no chunk was sent twice.
 - Each confirmation comes with its section's state, about 15 KB. That is little beside a chunk, but small files over hundreds of sections each bring their own. It has not been measured.
 - A second `put` through a gateway ends at four copies, and leaves a missing fifth to repair.
 - The simulator does not run the HTTP exchange, so no sweep covers it.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/put-via.md](../docs/put-via.md) has what users need of them.
+
+A publisher may have a gateway make its writes, so that it sends each chunk once. It stamps the chunk, and draws the nonce that holders sign. It calls the chunk saved only if:
+
+- a quorum of the elders who sit in **its own map** has confirmed a generation. It gets that map from nodes, and never from the gateway;
+- four holders of that generation have signed the chunk's address and the nonce, and the confirmation covers those receipts;
+- it drew the nonce less than 5 s ago. Otherwise it asks again, with a new nonce and without the bytes.
+
+A chunk that has no such proof 20 s after the gateway's answer to its bytes is written directly. So a lying gateway can slow a publisher down, and can leave out the fifth copy, which repair then makes.
+It can also hold a proof back for those 5 s, where a direct write would look again after one.
+
+Once a request with chunks has taken 15 s, the publisher also writes those chunks directly, for a third of that time. If that saves them, the gateway is slow and the link is not, so the gateway is left for five minutes.
+Trials that fail take a twentieth of the time at most.
+
+Each chunk is reserved in the memory for uploads before it is read, and waits up to 20 s for that. Chunks that one grant has yet to finish sending hold half of that memory at most.
+A long upload of a plain file borrows up to 96 MiB there, out of half of what is left, and gives each MiB back once it is saved.

@@ -69,3 +69,22 @@ A viewer's tiles do not follow each other, and fetching whole chunks for them wo
 - A load balancer must send a reader's requests to one gateway, or the next page waits at another.
 - Pages that are opened by their own links, or in ranges, have no next page. Nor does the last page of a folder, and nothing is read backwards.
 - Anyone can use up the buckets. That costs others the gain, and no more.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/http.md](../docs/http.md) has what users need of them.
+
+**Paths.** A quarter of the disk cache, up to 32 GiB, and an eighth of the memory are for manifests, which scans never push out. Folders take about 130 bytes for each file,
+so the default holds those of 30 million. The log says when the collection's have been read, and if they do not fit. Any other tree is read once a reader has opened a path in it:
+16 MiB of folders at once, and then a thirtieth of what readers fetch.
+
+**The next page.** After a whole file has been read by its path, the gateway fetches the first 8 MiB of the next file of the same type, in natural order: `page-10.tiff` after `page-9.tiff`.
+In a folder of over 1,000 entries it finds that file if it has the next number, or is among the next 32 in the listing. Such pages wait in up to half of `--cache-mib`,
+so allow about 8 MiB for each reader who is turning pages of 2 MiB. A load balancer should keep each reader at one gateway. After three ranges of a file that follow each other, it likewise fetches up to 8 MiB of what comes next.
+
+Reading ahead:
+
+- begins only once the reader's own bytes have come, and while less than 512 KiB is under way for each node;
+- stops for a crawler: after three pages in a row that were each asked for within 250 ms of the last, or if `User-Agent` has `bot`, `crawler` or `spider`;
+- stops guessing after a first page for an address that turns fewer than a quarter of them;
+- fetches in vain at most a sixth of what readers needed from the network, plus 32 MiB. With folders that is a fifth. Where runs are short, this limit wins.

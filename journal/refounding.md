@@ -78,3 +78,26 @@ Old elders whom the new ones do know are reminded for two months.
 - States and re-foundings list the re-foundings behind them. Generations alone cannot tell a section that lags from one on another branch.
 - A re-founding closes the numbers of each name in the stopped states or the steward's ledger. It closes none if half of the old elders confirm the stopped state, just before it is signed and again before it is delivered.
 - A sealed section needs no quorum, so only its merge target is re-founded.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+A section that is not ready holds up no other, and `steward refound` then fails after it has done the rest.
+
+As many nodes must consent as a section has elders. Each does so once it has called the elders in vain for an hour, **counted from the first
+run of the command**, which says how long is left. A node that restarts begins again at the next run. `node --refound-after SECONDS` sets
+another time, and `dev` passes that flag on. If too few members are left, or none, the command says how many nodes to add.
+
+If a section's absent elders are a quorum and its sibling has stopped too, the two may have merged among the absent nodes. The command then refuses, as two sections would own those addresses
+when the nodes return. Name the prefix that the two share instead. If you know that they have not merged, or that the absent nodes are gone for good, add `--unmerged`, also to `--deliver`.
+If they had merged after all, the merged section stops when it hears of the re-founding, and its nodes report two histories. Then re-found the shared prefix, with a ticket that names those nodes, or else with `--force`. Never re-found one of its halves alone, or two sections can own that half.
+
+Delivery is refused if the quorum is back by then. Old members who return later need only be started.
+
+**A re-founding can undo the last versions** of a name, or all if no node of its section is left. Their links keep working, and their numbers are not given again.
+Numbers go on as before if half of the old elders confirm to `steward refound` that they have decided nothing more. Otherwise, after re-founding n, the next new version of each name in that section has the number n × 1,073,741,824 + 1.
+That is also so after `--force` or `--sign`, if the section has not obeyed the last order that was signed, and for a name that an earlier re-founding has made skip. A skipped number gives "not found". A name that is granted later starts at 1.
+Nodes that come back with undone versions announce them again by themselves, under their old numbers, unless the name has skipped those. So publish nothing to the name while they may yet return.
+If they are gone, `sectionstore bring-back RECORD --ticket T` does the same, as long as nobody has published since. It needs no grant. Give it only a version that was decided, as any other would give its number a second meaning. `RECORD` is in the JSON of `ls`, `log` and `put`, and in the log of a gateway that
+has seen the name go back, or of a node whose versions stay out. If it fails, it lists their links, and `cp LINK NAME` makes the same content the next version.

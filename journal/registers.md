@@ -79,3 +79,10 @@ On a busier machine, that took the median of 25 runs from 191 to 158 ms and the 
 
 A link may be listed twice. Once a register's newest version is withdrawn, audits pass over the register, and what it lists spares only as far as it is stored.
 After 500 versions of a register in a burst, elders take one in 30 s.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+Without `--into`, `put` then lists the link in the grant's register, so that `audit` would miss the record. If that takes over 3 s (up to 30 s after a long `put`), it warns, gives
+`"listed": false` in its JSON, and still succeeds. The link then waits on disk, and goes with a later `put`.

@@ -87,3 +87,14 @@ exFAT under FUSE has neither hard links nor a rename that spares its target, so 
 ## Seen up to 0.4.0, and not mended
 
 With an offline root, new keys are still made on the gathering machine. A rebuilt folder voids a nameless grant that only 0.3.0 has used.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+`sign` shows the whole notice, and asks. The fingerprint shows only that the file is the one that was gathered. A thief of that machine can build on an old notice, so read what is taken over as well as what changes.
+Lists are shown only by their sizes. New keys are made where you gather, so gather those on a machine that you trust.
+For a release it needs `--programs FOLDER`, shows their checksums, and refuses a file that names any other programs.
+The last step makes all of the command's checks again, and refuses if the root has signed anything else since, or if the result would now differ. Use one release for all three steps.
+
+While a new steward's key waits in `next-key`, the folder issues nothing. Gathering a key again skips a number, so that it outranks the earlier file, and `sign` refuses a jump of over 32.

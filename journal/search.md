@@ -89,3 +89,29 @@ Each answer was one of the 10,000 saved texts. The figures are p99 in ms, of alt
 
 So indexing raised p99 by a half to a whole. It now pauses 8 ms between reads for a second after it has seen a reader. A gateway that always has readers then needs about 2.5 hours for a million pages, in place of 12 minutes.
 **The aim of a tenth is not shown.** The last row is one run, and its cached reads miss the aim. Twenty more runs were spoilt by other work on those cores: p99 from the nodes was 85 to 645 ms without indexing, and 28 to 857 with it.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/folders.md](../docs/folders.md) has what users need of them.
+
+- **A hit is a file that has all the words,** in its text or its path. Case and accents do not matter, and nor does the kind of apostrophe. Words in quotation marks must follow each other.
+  There are no wildcards or operators. A search has 16 words at most.
+- **Texts** are plain text, CSV, JSON, ALTO, hOCR, SVG, HTML and other XML such as METS, of up to 16 MiB. Other files, PDFs too, are found only by their paths.
+  So is UTF-16 without a byte order mark. An old encoding that no XML declaration names is guessed, which can fail if a text has few accents.
+- **A snippet** shows the words in their text. Once a page's hits have had 16 MiB of text, the rest get a snippet only from their first 64 KiB.
+- **`page` leads to the scan,** if there is one. For `7.txt` or `7.alto.xml`, that is an image named `7` beside it. For a text in a folder named `alto`, `fulltext`, `hocr`, `ocr`, `text`, `transcripts`, `txt` or `xml`,
+  it may also be in the folder above, or in one of the first 16 in that.
+- **`complete` is false** while hits may be missing, and the page then says so. A search waits for an index until that has been behind for 10 s.
+
+| what is searched | its index |
+|---|---|
+| `--collection` | Made from the gateway's start, or with `--cache-mib 0` at the first search. It follows each new version by reading only what differs. |
+| another name's newest version | The same, from its first search. It stops growing at 8 GiB. |
+| a folder of up to 20,000 items, by its link or in an earlier version | Made in memory for the search, up to 32 MiB. The last four are kept. |
+| a larger folder of an earlier version | The newest version's, so what has changed since is not found. |
+| a larger folder by its link | None: the answer is 400. |
+
+Indexes lie in `--index-dir`, by default `gateway-index` in `--map-dir`. They are read from the network only while readers leave it room, more slowly while there are readers, and on Linux at a lower priority.
+Words that are taken down are erased from them within a minute of any work under way, and read again if the takedown ends. The index of a name that nobody has searched since the start waits for that search.
+
+For a ZIP, the gateway holds about 500 bytes for each item.

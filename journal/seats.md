@@ -115,3 +115,13 @@ or else the /16 (/32 in IPv6) that its packets come from.
 
 - **The odds for 43 elders leave zones out.** A section with only 13 to 28 adults outside one zone seats 19 to 40.
 - **A section that merges or splits several times in a row can list a dead adult for over 40 s** ([seats](seats.md)).
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+With `--elders 31` or fewer, every section that has so many adults seats that number, and `--split-at` is 45 or twice `--merge-at` by default. So `--elders 19` gives the sections of 0.3.0.
+With more, a section seats 19, and further elders as far as they are within two thirds of its adults, and it bears the loss of a zone as well as 19 would.
+
+- **No sections merge for it.** So 25,000 nodes that have split at 45 stay in about 390 sections, which then seat 28 to 43. A sudden loss of a tenth stops one of them with a chance of 2.8%. That was 49%, and is 0.25% in a network
+  that has split at 64. Resize early.

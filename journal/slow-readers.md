@@ -101,3 +101,27 @@ borrowed, and fast readers were left with single blocks. Then a presumed window 
   seconds, where fewer used to be let in and were served sooner.
 - A proxy's own socket buffers take megabytes at once, so behind one a slow reader looks fast until those are full.
 - Thousands of slow readers also fill the cache's memory of what it has evicted, so a record needs more reads to count as popular (by reading).
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/http.md](../docs/http.md) has what users need of them.
+
+| part | bound |
+|---|---|
+| the chunk cache | `--cache-mib`. With 0, no chunk is kept once it has been sent. |
+| sorted folders | a quarter as much again |
+| decoded pages of folders, the order of small folders, and files' types | about 80 MiB, or up to five times that with folders that were made to be costly. With `--cache-mib 0`, only the types are kept: 20 MiB. |
+| the cache on disk | 32 MiB waiting to be written, and an index of about 200 bytes for each chunk |
+| indexes | about 350 MiB while two are written, 128 MiB for folders outside a name, and what the system caches of the files |
+| reading folders ahead | up to 30 MiB for each of five trees at a time |
+| responses under way | 1 GiB by default. Each reserves 96 KiB, so all connections together reserve three quarters. Reading ahead borrows up to half of what is left. |
+| uploads under way | A quarter as much, each reserving its length up to 12 MiB. A longer one borrows up to 96 MiB more, and `put --via` reserves each chunk. |
+| connections | 8,192, with 64 KiB of buffer each way; beyond that, the address with the most loses its oldest |
+| freed memory that is kept for reuse | 16 MiB for each thread; the rest is given back every 10 s. With 32 threads and 5,000 readers, about 600 MiB. |
+
+The kernel's socket buffers come on top: on Linux, what is in flight and about 50 KiB more for each reader.
+
+**A slow reader costs next to no memory.** Its file is fetched in blocks of 64 KiB, as it takes them. A fast one's is fetched in
+whole chunks, up to 4 MiB ahead, and a new reader is taken to be fast while there is memory to lend. One who has proved fast gets up to 32 MiB
+of a large file at once, while all readers together have borrowed less than 512 KiB for each node. When others need that memory,
+a reader who has kept the gateway waiting for 2 s loses what was read ahead, and keeps its connection.

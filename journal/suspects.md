@@ -15,3 +15,11 @@ first holder got honest witnesses against that holder. Now only two that name ea
 
 A node keeps its last 1,024 notes, in memory. One that has restarted, is silent or still runs protocol 4 ends a trail, and may be named by four honest members. So may the last holder after a real loss. Neither count goes on growing,
 unless the thief keeps using that node. That is why the command advises and does not revoke.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/takedowns.md](../docs/takedowns.md) has what users need of them.
+
+Each node names the members that have brought its last 1,024 chunks under a revoked grant since its start, apart from those of which it knew four copies. The command follows each chunk back past those who
+only passed it on, and prints the addresses at which the trails end, which `steward revoke` takes. Any node can name any other, so a row says UNPROVEN unless four members bear it out.
+An honest member is named too if it had the last copies after a loss, or has forgotten where it got them. Revoke one whose count goes on growing.

@@ -64,3 +64,49 @@ A real gateway must also fetch the manifests, about 75 bytes for each file. That
   hundred times its own size there.
 - A walk remembers the last 200,000 to 400,000 manifests. A publisher who saves more than that can build a folder that is never read to its end. Its
   paths are refused all the same, but no other line's chunks are settled while it is listed: those of new lines answer 503.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/takedowns.md](../docs/takedowns.md) has what users need of them.
+
+| request | answer |
+|---|---|
+| a covered path, wherever it begins | 451, from the moment that the line is read |
+| any other path that begins at the collection's link | served |
+| anything else with a covered chunk: a file's own link, a copy in another folder, a large file with a byte added | 451. In a file of over 1,000 chunks, the connection may be cut short at that chunk instead. |
+| the same, while the collection is being searched after a new line | 503 |
+| anything that does not begin at the collection's link, until each line has once been followed to its end | 503, as it may be under that line. For a line of over 200,000 chunks, that lasts until the search is over. |
+| the listing of a folder with a denied entry | the entry's name, without its link or size. In JSON it is `{"kind": "denied", "name": "..."}`. |
+
+While the list has any line, listings are sent with `Cache-Control: no-store`.
+
+A path denies that one place in the collection, so an identical file elsewhere in it is still served. To deny a record wherever it is,
+give its own link, which `/a/LINK/folder/` shows in JSON. A line for an earlier version of the collection goes on covering the same path
+in the present one, as long as it leads to the same link.
+
+**`NAME/path` denies that path in every version,** earlier and later, and covers each file or folder that it has ever led to. To serve a corrected record at the same path, deny
+`NAME@VERSION/path`, which stands for that version's link. A collection with a name spares what its newest version reaches, and is searched again for each version.
+Until a new version of `NAME` has been read down to that path, only the collection is served. A spared chunk under a path that the collection has dropped gives 503 elsewhere, until that search has ended.
+
+| mistake | what happens meanwhile |
+|---|---|
+| A line is malformed, or the file cannot be read. | No line is lifted, and a gateway will not start with such a list. Each record that the line has amid quotes, cells or a remark is denied. |
+| The same, and any record may be meant: a link is mistyped, the encoding is unknown, or the file is there but cannot be read. | **Every record that is not denied gives 503,** and so does `/readyz`. |
+| A path is not in its folder, or that folder is unavailable. | No line is lifted. If the line has a remark, another cell or a second line run into it, the records in it are denied. |
+| A line has been appended to an unended comment, as by `echo >>`. | That record is denied, and no line is lifted. The gateway tells by having read the comment before, or by a word that runs into the record's name. Any other comment that ends with a record denies nothing, and the log warns. |
+| A manifest under a line is unavailable. | The line keeps the chunks that it had. It is tried again, after 30 s or more. **If the line is new, only the collection is served meanwhile.** If the manifest is lost for good, replace the line with its files' own links. |
+| A manifest of the collection is unavailable. | That part spares nothing, though its paths in the collection are served. It is tried again. |
+| All of a line's chunks are spared. | Its path is refused, and the same bytes are served by the path in the log. |
+| The line is for an earlier version, and the collection has other content at that path. | That content is served. |
+
+A restart lifts no line either, as the lines in force and their chunks are kept in a `.denied` file beside the saved map.
+A line cannot be followed through a folder that the steward has withdrawn. When that withdrawal ends, the line counts as new again.
+
+The gateway reads all of the collection's manifests when it starts with a list that has lines, and after each change of the list or of the withdrawals. That takes about
+100 MiB, up to 60 bytes for each manifest, and 64 for each covered chunk, within the same bounds as a withdrawal. Lines with over 250,000 chunks under them also take a file in `TMPDIR`, of up to 36 bytes for
+each of those and of the collection's.
+
+**The list knows chunks, and no more.** A file smaller than a chunk with one byte added is another chunk, and so is all of a large file with a
+byte put in front. A file outside the collection that shares a whole chunk with a denied one is refused too.
+The chunks stay
+on the nodes, `sectionstore get` still reads them, and browsers and proxies keep what they have cached. The gateway deletes them from its own cache on disk.

@@ -83,3 +83,11 @@ their client can try again.
 - A holder can tell a forwarded write by its nonce, if the publisher has shown it that nonce directly. Two that refuse those and satisfy inquiries block
   the writes that they share. An inquiry that used the publisher's nonce, and kept the receipt for it, would close this.
 - Only writes and confirmations have a way round. A reader has other copies to try.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+`put` slows down when nodes are busy. While a section cannot take writes, it says which and why, and goes on with the other chunks, for which it may
+read `PATH` more than once. It gives up when no chunk has been saved for ten minutes, or for `--patience SECONDS`. When disks are full it waits only 20 s, unless that may be because nodes are away.
+A section that has adults to spare first gets three minutes to replace full holders. If it has saved nothing yet, full disks, too few adults and a network that does not answer end it at once.

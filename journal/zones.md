@@ -32,3 +32,13 @@ More elders do not cure it. Nor does the table save any *chunk*: holders are sti
 The cap helps liars who are alone in their zones, once a provider has over a third of the honest homes: see [the odds](nineteen-elders.md#the-odds). A thief of the steward's key can
 publish a table that favours its nodes, but could as well label their invites. A relayed joiner's address is the relay's word. The parser has read one real table, of ranges in CSV;
 its other two forms are tested on rows that we wrote.
+
+## The exact rules and bounds
+
+These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need of them.
+
+`steward zones` makes one zone of each provider. It reads iptoasn.com's TSV file and the CSV files of GeoLite2 ASN and DB-IP ASN Lite: any whose rows begin
+with two addresses, or a network, and then an AS number, with tabs, commas or semicolons between. Lines above the first row that have no address are headings, and any other line stops the command. Give IPv4 and IPv6 together, as each run replaces the whole table. `--none` removes it.
+
+- Only providers with 262,144 IPv4 addresses or more are kept (`--least-addresses`). For the whole world that is 3 MB on each node, and 1,400 more characters in a ticket.
+  If your volunteers live in one country, give only its rows.
