@@ -1,4 +1,4 @@
-//! What the operator has taken down. `docs/http.md` describes the list, and
+//! What the operator has taken down. `docs/takedowns.md` describes the list, and
 //! [`sectionstore_client::cover`] says what a line covers.
 //!
 //! This file judges requests. A covered path is refused. Any other path in the collection is served
