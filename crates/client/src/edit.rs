@@ -17,7 +17,7 @@ use crate::file::{Builder, Shape};
 use crate::folder::{self, MAX_NESTING, Page, Run, is_safe_name};
 use crate::link::Size;
 use crate::manifest::Manifest;
-use crate::{ChunkSource, Error, Flaw, FolderEntry, FolderLink, Link, Reader};
+use crate::{ChunkSource, Error, Flaw, FolderEntry, FolderLink, Link, Publisher, Reader};
 
 /// A folder of 10 million entries has about 50 index pages, which then take one round trip.
 const PAGES_AT_ONCE: usize = 64;
@@ -149,26 +149,51 @@ impl Edit {
         Link::File(built.and_then(|()| builder.finish(emit)).expect("keeping a chunk cannot fail"))
     }
 
-    /// The chunks that it has made and still uses. The folder as it was between two steps would pass for a record.
-    pub(crate) fn unsaved(&self) -> Vec<Bytes> {
-        let (pages, mut met, mut unsaved) = (lock(&self.pages), HashSet::new(), Vec::new());
-        let roots = self.attributes.iter().flatten().chain([&self.root]);
-        let mut backlog = Vec::from_iter(roots.flat_map(Link::top).copied());
-        while let Some(address) = backlog.pop() {
-            let page = pages.get(&address).filter(|page| !page.is_saved && met.insert(address));
-            let Some(CachedManifest { bytes, .. }) = page else { continue };
-            unsaved.push(bytes.clone());
-            match Manifest::decode(bytes) {
-                Ok(Manifest::Entries(all)) => {
-                    backlog.extend(all.iter().flat_map(|it| it.link.top()))
-                }
-                Ok(Manifest::Index(runs)) => backlog.extend(runs.iter().map(|(_, run)| run.page)),
-                Ok(Manifest::File { children, .. }) => backlog.extend(children),
-                // A small file's own bytes.
-                Err(_) => {}
-            }
+    /// Saves a version's `record`, and then its new chunks from the top down. However early that ends, the record
+    /// leads to all that has been saved. A page that nothing names would spare its files from takedowns.
+    pub(crate) async fn save_under(
+        &self,
+        record: Bytes,
+        publisher: &Publisher,
+    ) -> Result<(), Error> {
+        for level in [vec![record]].into_iter().chain(self.unsaved_levels()) {
+            publisher.put_chunks(level).await?;
         }
-        unsaved
+        Ok(())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn unsaved(&self) -> Vec<Bytes> {
+        self.unsaved_levels().concat()
+    }
+
+    /// The chunks that it has made and still uses, by their depth. The folder as it was between two steps would pass
+    /// for a record.
+    fn unsaved_levels(&self) -> Vec<Vec<Bytes>> {
+        let (pages, mut met, mut levels) = (lock(&self.pages), HashSet::new(), Vec::new());
+        let roots = self.attributes.iter().flatten().chain([&self.root]);
+        let mut below = Vec::from_iter(roots.flat_map(Link::top).copied());
+        loop {
+            let mut level = Vec::new();
+            for address in std::mem::take(&mut below) {
+                let page = pages.get(&address).filter(|page| !page.is_saved && met.insert(address));
+                let Some(CachedManifest { bytes, .. }) = page else { continue };
+                level.push(bytes.clone());
+                match Manifest::decode(bytes) {
+                    Ok(Manifest::Entries(all)) => {
+                        below.extend(all.iter().flat_map(|it| it.link.top()))
+                    }
+                    Ok(Manifest::Index(runs)) => below.extend(runs.iter().map(|(_, run)| run.page)),
+                    Ok(Manifest::File { children, .. }) => below.extend(children),
+                    // A small file's own bytes.
+                    Err(_) => {}
+                }
+            }
+            if level.is_empty() {
+                return levels;
+            }
+            levels.push(level);
+        }
     }
 
     async fn set_entry(

@@ -293,7 +293,7 @@ impl Client {
         let closed = self.locate(name.address(network)).await?.closed_numbers(network, name);
         let stamped = grant.version_above(network, closed, previous, link, now());
         let stamped = stamped.ok_or(Error::NamelessGrant)?;
-        publisher.put_chunks(edit.unsaved().into_iter().chain([stamped.version.encode()])).await?;
+        edit.save_under(stamped.version.encode(), publisher).await?;
         Ok(stamped)
     }
 

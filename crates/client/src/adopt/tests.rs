@@ -243,18 +243,45 @@ async fn a_purge_deletes_a_folder_that_has_filled_over_several_versions() {
     assert_eq!(purged, all, "the folder's own earlier state spares its files");
 }
 
-#[tokio::test]
-#[should_panic(expected = "a page of a half-saved version spares")]
+#[tokio::test(start_paused = true)]
 async fn a_version_whose_publisher_was_killed_while_saving_it_spares_nothing() {
+    use sectionstore_protocol::Prefix;
+    use sectionstore_protocol::client::WriteError;
+
     let mut store = Store::new();
     let (version, link, line) = filled_box(&mut store).await;
-    let mut edit = Edit::new(&store.memory.reader(), Some(version.link()));
-    edit.set("box/c", Some(store.file(10).await)).await.unwrap();
-    let inner = edit.get("box").await.unwrap().unwrap().top()[0];
-    let page = edit.unsaved().into_iter().find(|page| Address::of_chunk(page) == inner).unwrap();
-    store.memory.write(inner, page, Default::default()).await.unwrap();
+    let (reader, file) = (store.memory.reader(), store.file(10).await);
+    let mut edit = Edit::new(&reader, Some(version.link()));
+    edit.set("box/c", Some(file.clone())).await.unwrap();
+    let mut attributes = crate::Attributes::of(&reader, Some(&version));
+    attributes.set("box/c", &file, Some(b"row"));
+    attributes.attach_to(&mut edit).await.unwrap();
+    let before = store.memory.state().chunks.clone();
+    let record = store.memory.publish("maps", Some(&version), &edit).record.encode();
+    let mut new = store.memory.state().chunks.clone();
+    new.retain(|chunk, _| !before.contains_key(chunk));
+    assert!(new.len() >= 5);
+    for never_saved in new.into_keys() {
+        store.memory.state().chunks = before.clone();
+        store.memory.state().stalled = Some((Prefix::of(&never_saved, 32), WriteError::NoQuorum));
+        let publisher = store.memory.publisher();
+        timeout(Duration::from_secs(10), edit.save_under(record.clone(), &publisher))
+            .await
+            .unwrap_err();
+        let withdrawn = store.covered(line.clone(), &seeking(&[])).await;
+        assert_eq!(withdrawn, store.chunks(&link).await, "a page of a half-saved version spares");
+    }
+}
+
+/// `put` saves a folder before the version that is to have it. Until then the folder is a record like any other.
+#[tokio::test]
+#[should_panic(expected = "the folder of a killed put spares")]
+async fn a_put_that_was_killed_before_its_version_spares_nothing() {
+    let mut store = Store::new();
+    let ((_, link, line), new) = (filled_box(&mut store).await, store.file(10).await);
+    store.folder(&[("a", &store.memory.reader().resolve(&link, "a").await.unwrap()), ("c", &new)]);
     let withdrawn = store.covered(line, &seeking(&[])).await;
-    assert_eq!(withdrawn, store.chunks(&link).await, "a page of a half-saved version spares");
+    assert_eq!(withdrawn, store.chunks(&link).await, "the folder of a killed put spares");
 }
 
 #[tokio::test(start_paused = true)]
