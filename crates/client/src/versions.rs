@@ -119,6 +119,11 @@ impl CollectionVersion {
         Duration::from_nanos(self.record.time).as_secs()
     }
 
+    /// The same in milliseconds.
+    pub fn time_ms(&self) -> u64 {
+        self.record.time / 1_000_000
+    }
+
     /// The key of the publisher's grant.
     pub fn publisher(&self) -> PublicKey {
         self.record.publisher

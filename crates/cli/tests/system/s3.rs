@@ -37,11 +37,9 @@ fn aws_and_rclone_sync_check_move_and_delete_and_the_link_is_that_of_put() -> Re
     let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 2")?;
     let (shell, other) = (Shell::of(&network), &network.dev()?.gateways[1].url);
     let run = |lines: &str| script(&network, &shell, lines);
-    // An object's time is in whole seconds, so aws would take a file from the same second for a newer one.
     run("mkdir -p 'box/Öl & <b>50% +1' box/a; touch box/empty
          for name in a.txt a-b a/1 a/2 'Öl & <b>50% +1/x y'; do echo \"$name\" > \"box/$name\"; done
          head -c 9000000 /dev/urandom > box/a/scan.tiff
-         find box -type f -exec touch -d yesterday {} +
          aws s3 sync box s3://sample --delete")?;
     assert_eq!(run("aws s3 sync box s3://sample --delete")?, "");
     let link = shell.run("put box")?;

@@ -18,6 +18,8 @@ mod read;
 mod refusal;
 mod snapshot;
 mod spool;
+#[cfg(test)]
+mod tests;
 mod unfinished;
 mod whole;
 mod write;

@@ -90,7 +90,7 @@ impl Key {
 pub(super) struct Record {
     /// Without quotes.
     pub etag: String,
-    /// Seconds since 1970.
+    /// Milliseconds since 1970. By whole seconds, a sync would take a file that it has just sent for a newer one.
     pub time: u64,
     pub headers: Headers,
     pub checksum: Option<Checksum>,
@@ -131,13 +131,14 @@ pub(super) fn length(link: &Link) -> u64 {
     if let Link::File(file) = link { file.bytes() } else { 0 }
 }
 
+/// Milliseconds since 1970.
 pub(super) fn now() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
-pub(super) fn timestamp(seconds: u64) -> Option<Timestamp> {
+pub(super) fn timestamp(ms: u64) -> Option<Timestamp> {
     // Publishers choose times, and one after the year 9999 cannot be written.
-    Some((SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.min(253_402_300_799))).into())
+    Some((SystemTime::UNIX_EPOCH + Duration::from_millis(ms.min(253_402_300_799_000))).into())
 }
 
 pub(super) fn is_kept(name: &HeaderName) -> bool {

@@ -35,8 +35,9 @@ impl Conditions<'_> {
         let matches = |name| text(name).map(|list| list.split(',').any(is_own));
         let is_older = |name| {
             let date = httpdate::parse_http_date(text(name)?).ok()?;
+            // A header has only whole seconds.
             Some(
-                Duration::from_secs(record.time)
+                Duration::from_secs(record.time / 1000)
                     <= date.duration_since(SystemTime::UNIX_EPOCH).ok()?,
             )
         };

@@ -120,6 +120,6 @@ impl Snapshot<'_> {
                 _ => without = number,
             }
         }
-        with.time()
+        with.time_ms()
     }
 }
