@@ -63,6 +63,14 @@ def until(condition: Callable[[], bool]) -> None:
         time.sleep(0.2)
 
 
+def decided(ask: Callable[[], str]) -> str:
+    """The first answer that is not "try again"."""
+    deadline = time.monotonic() + 300
+    while (answer := ask()).startswith("503") and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return answer
+
+
 def read(key: str, **more: str) -> bytes:
     return bytes(TWO.get_object(**at(key), **more)["Body"].read())
 
@@ -245,7 +253,7 @@ def takedowns() -> None:
 
     def holds(s3: Any, folder: str) -> None:
         key, refused = f"{folder}/a", "451 AccessDenied"
-        until(lambda: outcome(s3.get_object, **at(key)) == refused)
+        same(decided(lambda: outcome(s3.get_object, **at(key))), refused)
         until(lambda: outcome(s3.head_object, **at("t/kept")) == "ok")
         same(outcome(s3.copy_object, **at("t/new"), CopySource=at(key)), refused)
         same(outcome(s3.put_object, **at("t/new"), Body=bodies[key]), refused)
@@ -256,13 +264,16 @@ def takedowns() -> None:
         same(s3.head_object(**at("t/kept"))["ETag"], etag(bodies["t/kept"]))
 
     shell("sectionstore steward withdraw sample/t/withdrawn --yes --dir $DEV/steward")
+    until(lambda: outcome(ONE.get_object, **at("t/withdrawn/a")) == "451 AccessDenied")
     holds(ONE, "t/withdrawn")
     denied = shell("sectionstore ls sample/t/denied --json | grep -o 'link1[0-9a-z]*' | tail -1")
     Path("denied").write_text("sample/t/denied\n")
     with gateway("--s3", f"{os.environ['DEV']}/dev.json", "--deny-list", "denied", "--collection", "sample") as url:
-        # A gateway is ready before it has found a line's chunks.
-        until(lambda: status(f"{url}/a/{denied}") == "451")
+        # A path is refused from the start. Its bytes get 503 until the line has been followed, and never 200.
+        same(status(f"{url}/c/sample/t/denied/a"), "451")
+        by_link = ThreadPoolExecutor().submit(decided, lambda: status(f"{url}/a/{denied}"))
         holds(client(url), "t/denied")
+        same(by_link.result(), "451")
         same(listed("t/", s3=client(url)), ["t/kept"])
 
 

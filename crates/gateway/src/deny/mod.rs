@@ -313,21 +313,26 @@ impl DenyList {
 
     /// The takedowns, once they are current. It waits for that as long as a reader would.
     pub(crate) async fn current_takedowns(&self) -> Result<Takedowns, Problem> {
-        let deadline = Instant::now() + DOUBT.0;
-        while !self.has_notices() && Instant::now() < deadline {
-            sleep(DOUBT.1).await;
-        }
-        self.has_notices().then(|| self.takedowns()).ok_or(Problem::CutOff)
+        once_known(|| self.has_notices().then(|| self.takedowns()).ok_or(Problem::CutOff)).await
     }
 
-    /// Fails if a record under `root` may be taken down without this list knowing it.
-    fn can_judge(&self, root: &Link) -> Result<(), Problem> {
+    /// Fails if `link` has a chunk that is covered, or may be. A new path in the collection would spare that chunk.
+    pub(crate) async fn check_new(&self, link: &Link, reader: &Reader) -> Result<(), Problem> {
+        once_known(|| self.can_judge(None)).await?;
+        if !self.is_empty() {
+            reader.chunks(link).await?.into_iter().try_for_each(|chunk| self.check(chunk))?;
+        }
+        Ok(())
+    }
+
+    /// Fails if a record, under `root` or anywhere, may be taken down without this list knowing it.
+    fn can_judge(&self, root: Option<&Link>) -> Result<(), Problem> {
         let denied = self.denied();
         if !denied.heard.is_current() {
             Err(Problem::CutOff)
         } else if denied.is_unclear {
             Err(Problem::UnclearDenyList)
-        } else if denied.has_unwalked && denied.collection.as_ref() != Some(root) {
+        } else if denied.has_unwalked && (root.is_none() || denied.collection.as_ref() != root) {
             Err(Problem::Unwalked)
         } else {
             Ok(())
@@ -340,14 +345,10 @@ impl DenyList {
         place: &Location,
         reader: &Reader,
     ) -> Result<Admitted, Problem> {
-        if self.can_judge(&place.root).is_err() {
+        if self.can_judge(Some(&place.root)).is_err() {
             // What is known to be denied is still refused as such.
             self.follow_path(place, reader).await?;
-            let deadline = Instant::now() + DOUBT.0;
-            while self.can_judge(&place.root).is_err() && Instant::now() < deadline {
-                sleep(DOUBT.1).await;
-            }
-            self.can_judge(&place.root)?;
+            once_known(|| self.can_judge(Some(&place.root))).await?;
         }
         let (admitted, list) = (self.follow_path(place, reader).await?, self.clone());
         // A download may last for hours.
@@ -416,6 +417,17 @@ impl DenyList {
 
     fn denied_mut(&self) -> RwLockWriteGuard<'_, Denied> {
         self.denied.write().expect("nothing panics under this lock")
+    }
+}
+
+/// Asks until there is an answer, for as long as a request waits in [`DOUBT`].
+async fn once_known<T>(ask: impl Fn() -> Result<T, Problem>) -> Result<T, Problem> {
+    let deadline = Instant::now() + DOUBT.0;
+    loop {
+        match ask() {
+            Err(_) if Instant::now() < deadline => sleep(DOUBT.1).await,
+            answer => return answer,
+        }
     }
 }
 

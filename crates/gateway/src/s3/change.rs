@@ -42,9 +42,7 @@ impl Change {
         let (path, attributes) = (&self.key.path, Attributes::of(reader, base));
         if let Some((link, _)) = &self.object {
             deny.check_name(name, None, path)?;
-            if !deny.is_empty() {
-                reader.chunks(link).await?.into_iter().try_for_each(|chunk| deny.check(chunk))?;
-            }
+            deny.check_new(link, reader).await?;
             attributes.get(path, link).await?;
         }
         let Some(root) = base.map(CollectionVersion::link) else { return Ok(()) };

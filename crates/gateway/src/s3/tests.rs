@@ -4,13 +4,25 @@ use std::time::{Duration, SystemTime};
 
 use axum::http::HeaderMap;
 use s3s::dto::Timestamp;
+use sectionstore_client::testing::Memory;
+use sectionstore_client::{FolderEntry, Link};
+use sectionstore_protocol::Params;
+use sectionstore_protocol::testing::Cast;
+use tokio::time::Instant;
 
-use super::object::{Headers, Record, timestamp};
+use super::change::Change;
+use super::object::{Headers, Key, Record, timestamp};
 use super::read::Conditions;
 use super::*;
+use crate::deny::DenyList;
 
 fn record() -> Record {
     Record::new("etag".into(), Headers::new(), None)
+}
+
+fn put(key: &str, link: &Link, record: Record) -> Change {
+    let (key, object) = (Key::new(key).unwrap(), Some((link.clone(), record)));
+    Change { key, object, if_match: None, if_none_match: None }
 }
 
 #[test]
@@ -32,4 +44,29 @@ fn an_object_is_unchanged_since_the_whole_second_in_its_header() {
         let headers = &HeaderMap::from_iter([(header::IF_MODIFIED_SINCE, date.parse().unwrap())]);
         assert_eq!(Conditions { headers, prefix: "" }.is_news(&record).unwrap(), is_news);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn denied_bytes_get_no_new_key_before_their_line_has_been_followed() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(1024));
+    let save = async |bytes: &[u8]| memory.publisher().put_stream(bytes).await.unwrap();
+    let (secret, other, reader) = (save(b"secret").await, save(b"other").await, memory.reader());
+    std::fs::write(dir.path().join("list"), "box/denied\n").unwrap();
+    let deny = DenyList::open(dir.path().join("list"), None).unwrap().into();
+    let config = Config { deny, collection: Some("box".parse().unwrap()), ..Config::default() };
+    let client = Client::connect(&Cast::new(Params::default()).ticket(), None).await.unwrap();
+    let shared = Shared::new(memory.clone(), client, &config);
+    let root = memory.save_folder([FolderEntry { name: "denied".into(), link: secret.clone() }]);
+    let version = memory.save_version("box", None, &root);
+    shared.names.note(version.clone(), 1, Instant::now());
+
+    let status = async |link| {
+        let base = (version.name(), Some(&version));
+        let answer = put("new", link, record()).admit(&shared, &reader, base).await;
+        answer.map_or_else(|refusal| refusal.status.unwrap().as_u16(), |()| 200)
+    };
+    assert_eq!(status(&secret).await, 503);
+    let follow = shared.deny.keep_current(reader.clone(), &shared.names, &shared.metrics);
+    tokio::time::timeout(Duration::from_secs(3), follow).await.unwrap_err();
+    assert_eq!([status(&secret).await, status(&other).await], [451, 200]);
 }
