@@ -285,6 +285,13 @@ async fn what_is_taken_down_leaves_no_hit_and_no_words_on_the_disk_until_it_is_b
         site.rolls(&site.folder(&[("a.txt", "Aldous Xqzvkjw"), ("box/d.txt", "Mr Aldous")]).await);
     assert_eq!(site.paths(&top, "aldous").await, ["box/d.txt"]);
     site.withdraw([]);
+    // No search has asked for the words.
+    until_on_disk(true).await;
+    assert_eq!(site.paths(&top, "aldous").await, ["a.txt", "box/d.txt"]);
+    // A search that comes before the index has caught up misses nothing either.
+    site.withdraw([Address::of_chunk(b"Aldous Xqzvkjw")]);
+    until_on_disk(false).await;
+    site.withdraw([]);
     assert_eq!(site.paths(&top, "aldous").await, ["a.txt", "box/d.txt"]);
     until_on_disk(true).await;
 
