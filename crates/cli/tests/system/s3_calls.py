@@ -233,6 +233,8 @@ def restart() -> None:
         upload["MultipartUpload"] = {"Parts": [*parts, send(s3, 4)]}
         crc = base64.b64encode(zlib.crc32(whole).to_bytes(4, "big")).decode()
         tag = etag(b"".join(hashlib.md5(body).digest() for body in bodies))[:-1] + '-4"'
+        new = {**upload, "ChecksumCRC32": crc, "IfNoneMatch": "*"}
+        same(list(ThreadPoolExecutor(4).map(lambda _: s3.complete_multipart_upload(**new)["ETag"], range(4))), [tag] * 4)
         same([s3.complete_multipart_upload(**upload, ChecksumCRC32=crc)["ETag"] for _ in range(2)], [tag] * 2)
     same(read("m/film"), whole)
     Path("film").write_bytes(whole)

@@ -76,6 +76,11 @@ impl Change {
         };
         let record = Record::read(&draft.attributes, path, &old).await?;
         let record = record.or_else(|| (old.entries() == 0).then(|| Record::plain(&old, 0)));
+        // Another completion of the same upload has met the condition, and has made the object.
+        let upload = self.object.as_ref().and_then(|(_, new)| new.upload.as_ref());
+        if upload.is_some() && record.as_ref().is_some_and(|it| it.upload.as_ref() == upload) {
+            return Ok(Some(old));
+        }
         let matches = |condition| record.as_ref().is_some_and(|record| record.matches(condition));
         if !self.if_match.iter().all(matches) || self.if_none_match.iter().any(matches) {
             return Err(refuse!(

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::HeaderMap;
 use data_encoding::HEXLOWER;
 use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
@@ -224,25 +225,47 @@ impl Store {
         }))
     }
 
+    /// A completion may be repeated, after its answer was lost or while it is still under way. The one that ends
+    /// first deletes the parts, so the other's failure counts only if the object is not there.
     async fn finish(&self, request: S3Request<CompleteMultipartUploadInput>) -> Answer<Record> {
         let S3Request { input, headers, credentials, .. } = request;
-        let CompleteMultipartUploadInput {
-            bucket, key, upload_id, if_match, if_none_match, ..
-        } = input;
-        let open = self.open(credentials.as_ref(), [&bucket, &key, &upload_id]).await;
-        // The answer to an earlier completion may have been lost.
-        if open.as_ref().err().is_none_or(|it| it.code == S3ErrorCode::NoSuchUpload) {
-            match async { self.snapshot(&bucket).await?.object(&key).await }.await {
-                Ok((_, record)) if record.upload.as_ref() == Some(&upload_id) => {
-                    let folder = open.ok().map(|open| open.folder);
-                    blocking(move || folder.iter().try_for_each(Folder::remove)).await?;
-                    return Ok(record);
+        let [bucket, key, id] = [&input.bucket, &input.key, &input.upload_id].map(String::clone);
+        let open = match self.open(credentials.as_ref(), [&bucket, &key, &id]).await {
+            Err(cause) if cause.code != S3ErrorCode::NoSuchUpload => return Err(cause),
+            open => open,
+        };
+        let folder = open.as_ref().ok().map(|open| open.folder.clone());
+        let record = match (self.completed([&bucket, &key, &id]).await, open) {
+            (Ok(Some(record)), _) => record,
+            (Err(cause), Err(_)) | (_, Err(cause)) => return Err(cause),
+            (_, Ok(open)) => match self.assemble(open, input, &headers).await {
+                Err(cause) if !cause.may_pass() => {
+                    self.completed([&bucket, &key, &id]).await?.ok_or(cause)?
                 }
-                Err(cause) if cause.may_pass() && open.is_err() => return Err(cause),
-                _ => {}
-            }
+                record => record?,
+            },
+        };
+        blocking(move || folder.iter().try_for_each(Folder::remove)).await?;
+        Ok(record)
+    }
+
+    /// The key's record, if this upload has made it.
+    async fn completed(&self, [bucket, key, id]: [&str; 3]) -> Answer<Option<Record>> {
+        match async { self.snapshot(bucket).await?.object(key).await }.await {
+            Ok((_, record)) if record.upload.as_deref() == Some(id) => Ok(Some(record)),
+            Err(cause) if cause.may_pass() => Err(cause),
+            _ => Ok(None),
         }
-        let Open { writer, folder, upload } = open?;
+    }
+
+    /// Makes the object from the parts that a completion lists.
+    async fn assemble(
+        &self,
+        Open { writer, folder, upload }: Open<'_>,
+        input: CompleteMultipartUploadInput,
+        headers: &HeaderMap,
+    ) -> Answer<Record> {
+        let CompleteMultipartUploadInput { key, upload_id, if_match, if_none_match, .. } = input;
         let listed = input.multipart_upload.and_then(|it| it.parts).unwrap_or_default();
         let parts = listed_parts(&folder, listed).await?;
 
@@ -259,7 +282,7 @@ impl Store {
                 },
             )
         };
-        if !Checksum::claimed(&headers)?.is_none_or(is_true) {
+        if !Checksum::claimed(headers)?.is_none_or(is_true) {
             return Err(refuse!(BadDigest, "the parts do not match the object's checksum"));
         } else if input.mpu_object_size.is_some_and(|claimed| claimed.try_into() != Ok(bytes)) {
             return Err(refuse!(InvalidRequest, "the parts have {bytes} bytes in all"));
@@ -273,7 +296,6 @@ impl Store {
         writer
             .commit(Change { key: writable(&key, true)?, object, if_match, if_none_match })
             .await?;
-        blocking(move || folder.remove()).await?;
         Ok(record)
     }
 

@@ -3,14 +3,14 @@
 use std::time::{Duration, SystemTime};
 
 use axum::http::HeaderMap;
-use s3s::dto::Timestamp;
+use s3s::dto::{ETagCondition, Timestamp};
 use sectionstore_client::testing::Memory;
-use sectionstore_client::{FolderEntry, Link};
+use sectionstore_client::{Attributes, Edit, FolderEntry, Link};
 use sectionstore_protocol::Params;
 use sectionstore_protocol::testing::Cast;
 use tokio::time::Instant;
 
-use super::change::Change;
+use super::change::{Change, Draft};
 use super::object::{Headers, Key, Record, timestamp};
 use super::read::Conditions;
 use super::*;
@@ -69,4 +69,23 @@ async fn denied_bytes_get_no_new_key_before_their_line_has_been_followed() {
     let follow = shared.deny.keep_current(reader.clone(), &shared.names, &shared.metrics);
     tokio::time::timeout(Duration::from_secs(3), follow).await.unwrap_err();
     assert_eq!([status(&secret).await, status(&other).await], [451, 200]);
+}
+
+#[tokio::test]
+async fn a_repeated_completion_does_not_fail_on_the_object_that_its_upload_has_made() {
+    let memory = Memory::new(1024);
+    let (reader, film) =
+        (memory.reader(), memory.publisher().put_stream(&b"film"[..]).await.unwrap());
+    let mut draft =
+        Draft { edit: Edit::new(&reader, None), attributes: Attributes::of(&reader, None) };
+    let mut create = async |key, upload: Option<&str>| {
+        let record = Record { upload: upload.map(Into::into), ..record() };
+        let change = Change { if_none_match: Some(ETagCondition::Any), ..put(key, &film, record) };
+        let old = change.judge(&draft).await.map_err(|refusal| refusal.code)?;
+        change.apply(&mut draft, old).await.map_err(|refusal| refusal.code)
+    };
+    let refused = Err(s3s::S3ErrorCode::PreconditionFailed);
+    assert_eq!([create("a", Some("1")).await, create("a", Some("1")).await], [Ok(()), Ok(())]);
+    assert_eq!(create("a", Some("2")).await, refused);
+    assert_eq!([create("b", None).await, create("b", None).await], [Ok(()), refused]);
 }
