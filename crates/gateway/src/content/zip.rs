@@ -126,7 +126,8 @@ impl Content {
             left_out: String::new(),
             note: "LEFT OUT.txt".to_owned(),
             held_bytes: 0,
-            loans: vec![self.shared.budget.lend(STEP_BYTES, false).ok_or(Problem::Busy)?],
+            // Reads that wait for the network hold all but the last quarter, and a ZIP cannot do without this.
+            loans: vec![self.shared.budget.lend(STEP_BYTES, true).ok_or(Problem::Busy)?],
         };
         let first = zip.next().await?.unwrap_or_default();
         let plain = name.replace(|c: char| !c.is_ascii_alphanumeric() && !" -,.".contains(c), "_");

@@ -56,6 +56,16 @@ async fn a_zip_is_cut_before_its_directory_if_a_file_is_on_no_node_and_a_vast_on
     assert_eq!(site.get(&format!("/a/{vast}?zip"), &[]).await.status(), 400);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_zip_is_served_while_waiting_reads_have_borrowed_all_that_they_may() {
+    let site = Site::new(8, 64).await;
+    let link = site.folder(&[("a", "first")]).await;
+    let _loans = Vec::from_iter(std::iter::from_fn(|| site.budget.lend(MIB as u64, false)));
+    let zip = site.get(&format!("/a/{link}?zip"), &[]).await;
+    assert_eq!(zip.status(), 200);
+    assert_eq!(unzip(body(zip).await), [("a".into(), b"first".into())]);
+}
+
 #[tokio::test]
 async fn what_is_withdrawn_or_denied_is_in_no_zip_manifest_or_hit() {
     let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
