@@ -662,6 +662,20 @@ async fn a_line_that_is_appended_to_an_unended_comment_holds_also_after_a_restar
     }
 }
 
+/// The file is the same as one whose comment only mentions the record.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the appended line passes for a part of the comment")]
+async fn a_line_holds_that_was_appended_to_a_comment_which_the_gateway_never_saw_alone() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let root = folder(&memory, &[("letter", b"letter".into())]).await;
+    fs::write(dir.path().join("denied"), "# Complaint 17: box/letter\n").unwrap();
+    let site = start_in(dir.path(), &memory, &root).await;
+    let _following = site.follow_deny_list();
+    sleep(Duration::from_secs(10)).await;
+    let status = site.get("/c/box@1/letter", &[]).await.status();
+    assert_ne!(status, 200, "the appended line passes for a part of the comment");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_twin_is_not_served_by_its_own_link_while_any_page_is_unavailable() {
     let memory = Memory::new(CHUNK);

@@ -75,6 +75,21 @@ async fn a_download_without_a_number_is_resumed_without_a_validator() {
     assert_ne!(file, "1805", "two versions are spliced");
 }
 
+/// rclone compares lengths and dates, and a date that stands for the content would mislead other programs.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Mirror/1 sees no change")]
+async fn a_mirror_under_another_user_agent_sees_a_correction_of_the_same_length() {
+    let site = Site::new(64, 64).await;
+    for agent in ["rclone/v1.60", "Mirror/1"] {
+        let seen = async |year| {
+            site.publish("maps", &folder(&site, &[("a", year)]).await);
+            let answer = site.get("/c/maps/a", &[("user-agent", agent)]).await;
+            ["content-length", "last-modified"].map(|name| answer.headers().get(name).cloned())
+        };
+        assert_ne!(seen("1884").await, seen("1905").await, "{agent} sees no change");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn if_match_ignored() {
     let site = Site::new(64, 64).await;
