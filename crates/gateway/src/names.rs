@@ -25,7 +25,6 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, interval, sleep, timeout, timeout_at};
 use tracing::warn;
 
-use crate::deny::DenyList;
 use crate::place::Location;
 use crate::problem::Problem;
 
@@ -54,11 +53,26 @@ const LOOKUPS_AT_ONCE: usize = 8;
 /// Earlier versions that are kept at hand, of under 1 KiB each.
 const EARLIER_VERSIONS: usize = 4096;
 
+/// Hears that a name has moved before any reader can, and so must not wait or call [`Names`].
+pub(crate) trait Watcher: Send + Sync {
+    /// The collection has a new version.
+    fn set_collection(&self, version: &CollectionVersion);
+
+    /// Notes the `heads` of a state of some generation, which was asked for then. Of the names that it `covers`,
+    /// it has no others. This does not wait for a version's record, which may be lost.
+    fn note_heads(
+        &self,
+        heads: &BTreeMap<Name, Head>,
+        covers: &dyn Fn(&Name) -> bool,
+        asked: (Generation, Instant),
+    );
+}
+
 pub(crate) struct Names {
     client: Client,
     /// Through the cache, for earlier versions.
     reader: Reader,
-    deny: Arc<DenyList>,
+    watcher: Arc<dyn Watcher>,
     collection: Option<Root>,
     state: Mutex<NamesState>,
     /// The collection's link. It is sent again whenever any name has moved.
@@ -129,14 +143,14 @@ impl Names {
     pub fn new(
         client: Client,
         reader: Reader,
-        deny: Arc<DenyList>,
+        watcher: Arc<dyn Watcher>,
         collection: Option<Root>,
     ) -> Self {
         let link = if let Some(Root::Link(link)) = &collection { Some(link.clone()) } else { None };
         Self {
             client,
             reader,
-            deny,
+            watcher,
             collection,
             state: Mutex::default(),
             moved: watch::Sender::new(link),
@@ -180,7 +194,6 @@ impl Names {
             Root::Link(link) => return Ok(at(link, None)),
             Root::Name(name, number) => (name, *number),
         };
-        self.deny.check_name(name, number, &asked.path)?;
         let (latest, is_current) =
             self.reaching_within(name, number.unwrap_or(1), FIND_WITHIN).await?;
         let version = match number {
@@ -188,7 +201,6 @@ impl Names {
             None if is_current => latest,
             None => return Ok(Start::Unconfirmed(Reference::new(latest.root(), &asked.path))),
         };
-        self.deny.check_name(name, Some(version.number()), &asked.path)?;
         Ok(at(&version.link().clone(), Some(version)))
     }
 
@@ -383,7 +395,7 @@ impl Names {
         let heads = section.collections().map(|(name, head)| (name.clone(), *head)).collect();
         let (reader, network) = (&self.client.reader(), self.client.network());
         let covers = |name: &Name| section.prefix().covers(&name.address(network));
-        self.deny.note_heads(&heads, covers, (section.generation, asked));
+        self.watcher.note_heads(&heads, &covers, (section.generation, asked));
         let moved = {
             let mut state = self.state();
             state.seen.retain(|name, seen| {
@@ -420,13 +432,12 @@ impl Names {
             _ => {}
         }
         let link = (self.collection_name() == Some(&name)).then(|| version.link().clone());
-        // Before any reader gets the new link, as the deny list's paths must hold in it.
         if link.is_some() {
-            self.deny.set_collection(&version);
+            self.watcher.set_collection(&version);
         }
-        self.deny.note_heads(
+        self.watcher.note_heads(
             &[(name.clone(), version.head())].into(),
-            |_| false,
+            &|_| false,
             (generation, asked),
         );
         state.seen.insert(name, LastSeen { version, generation, at: Instant::now() });

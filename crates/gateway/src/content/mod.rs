@@ -143,7 +143,7 @@ impl Content {
         // rclone puts `./` before a name with a colon in it. No entry has that name.
         let path = Vec::from_iter(asked.path.split('/').filter(|name| *name != ".")).join("/");
         let asked = Reference { path, ..asked };
-        let (place, version) = match names.start(&asked).await? {
+        let (place, version) = match deny.start(names, &asked).await? {
             Start::At { place, version } => (place, version),
             Start::Unconfirmed(last_seen) => {
                 let why = format!(

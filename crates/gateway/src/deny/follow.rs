@@ -23,7 +23,7 @@ use tracing::{error, info, warn};
 
 use super::list::ParsedList;
 use super::named::{Expansion, NamedLine};
-use super::{DenyList, Reach, Walk, saved};
+use super::{DenyList, Reach, Walk, saved, unless_withdrawn};
 use crate::metrics::Metrics;
 use crate::names::Names;
 use crate::place::Location;
@@ -260,12 +260,8 @@ impl<'a> DenyFollower<'a> {
         }
     }
 
-    /// One that says which manifests are taken down. A node would only say that they are not there.
     fn reader(&self) -> Reader {
-        let takedowns = self.takedowns.clone();
-        let check =
-            move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
-        self.reader.clone().with_filter(check)
+        unless_withdrawn(&self.reader, self.takedowns.clone())
     }
 
     /// Finds how the paths of the lines with links are stored, and counts those that may have unknown twins.

@@ -30,8 +30,8 @@ use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::cover::{PathCursor, Paths, TakedownLine};
 use sectionstore_client::{
-    CollectionVersion, Error, FileLink, Flaw, FolderEntry, FolderLink, Link, MAX_NESTING, Name,
-    Reader,
+    Error, FileLink, Flaw, FolderEntry, FolderLink, Link, MAX_NESTING, Name, Reader, Reference,
+    Root,
 };
 use sectionstore_protocol::Address;
 use sectionstore_protocol::names::Head;
@@ -45,8 +45,9 @@ use self::list::ParsedList;
 use self::moves::Standing;
 use self::named::NamedLine;
 use self::notices::Heard;
+pub(crate) use self::notices::unless_withdrawn;
 use crate::metrics::Metrics;
-use crate::names::Names;
+use crate::names::{Names, Start};
 use crate::place::Location;
 use crate::problem::Problem;
 
@@ -227,12 +228,16 @@ impl DenyList {
         Self { saved_in: Some(file), ..self }
     }
 
-    /// The collection has a new version. The lines' paths hold in it at once.
-    pub(crate) fn set_collection(&self, version: &CollectionVersion) {
-        let mut denied = self.denied_mut();
-        denied.collection = Some(version.link().clone());
-        denied.version = Some((version.name().clone(), version.number()));
-        denied.find_paths();
+    /// Finds where `asked` starts, unless a line with its name covers it.
+    pub(crate) async fn start(&self, names: &Names, asked: &Reference) -> Result<Start, Problem> {
+        if let Root::Name(name, number) = &asked.root {
+            self.check_name(name, *number, &asked.path)?;
+        }
+        let start = names.start(asked).await?;
+        if let Start::At { version: Some(version), .. } = &start {
+            self.check_name(version.name(), Some(version.number()), &asked.path)?;
+        }
+        Ok(start)
     }
 
     /// Fails if a line with this name covers `path` in that version.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use sectionstore_client::{Difference, Error, Link, Name, Reader};
+use sectionstore_client::{CollectionVersion, Difference, Error, Link, Name, Reader};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::history::Generation;
 use sectionstore_protocol::names::Head;
@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use super::DenyList;
 use super::named::{Expansion, NamedLine};
-use crate::names::Names;
+use crate::names::{Names, Watcher};
 
 /// A name's move is taken up at once. This is for what has failed, or has come about otherwise.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -30,13 +30,19 @@ pub(super) struct Standing {
     at: Instant,
 }
 
-impl DenyList {
-    /// Notes the `heads` of a state of `generation`, which was `asked` for then. Of the names that it `covers`,
-    /// it has no others. This does not wait for a version's record, which may be lost.
-    pub(crate) fn note_heads(
+impl Watcher for DenyList {
+    /// The lines' paths hold in the new version at once.
+    fn set_collection(&self, version: &CollectionVersion) {
+        let mut denied = self.denied_mut();
+        denied.collection = Some(version.link().clone());
+        denied.version = Some((version.name().clone(), version.number()));
+        denied.find_paths();
+    }
+
+    fn note_heads(
         &self,
         heads: &BTreeMap<Name, Head>,
-        covers: impl Fn(&Name) -> bool,
+        covers: &dyn Fn(&Name) -> bool,
         (generation, asked): (Generation, Instant),
     ) {
         if self.file.is_none() {
@@ -58,7 +64,9 @@ impl DenyList {
             denied.find_unwalked();
         }
     }
+}
 
+impl DenyList {
     /// Follows `lines` into each new version. Ends once one of them leads to something new there.
     pub(super) async fn until_a_line_grows(
         &self,

@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use sectionstore_client::{Client, Error};
+use sectionstore_client::{Client, Error, Reader};
+use sectionstore_protocol::notice::Takedowns;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tracing::{info, warn};
 
@@ -50,6 +51,12 @@ impl Heard {
             }
         }
     }
+}
+
+/// A reader that says which chunks are taken down. A node would only say that they are not there.
+pub(crate) fn unless_withdrawn(reader: &Reader, takedowns: Takedowns) -> Reader {
+    let check = move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
+    reader.clone().with_filter(check)
 }
 
 impl DenyList {

@@ -41,7 +41,7 @@ pub(super) async fn get(
     let find = async {
         let (deny, most) = (&site.shared.deny, CHUNKS_SHOWN + 1);
         let place = loop {
-            match site.shared.names.start(&asked).await? {
+            match deny.start(&site.shared.names, &asked).await? {
                 Start::At { place, .. } => break place,
                 Start::Unconfirmed(last_seen) => asked = last_seen,
             }

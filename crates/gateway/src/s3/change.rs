@@ -3,7 +3,6 @@
 use s3s::dto::ETagCondition;
 use sectionstore_client::{Attributes, CollectionVersion, Edit, Error, Link, Name, Reader};
 use sectionstore_protocol::codec;
-use sectionstore_protocol::notice::Takedowns;
 
 use super::object::{self, Key, Place, Record};
 use super::refusal::{Answer, refuse};
@@ -23,11 +22,6 @@ pub(super) struct Change {
 pub(super) struct Draft {
     pub edit: Edit,
     pub attributes: Attributes,
-}
-
-pub(super) fn unless_withdrawn(reader: &Reader, takedowns: Takedowns) -> Reader {
-    let check = move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
-    reader.clone().with_filter(check)
 }
 
 impl Change {

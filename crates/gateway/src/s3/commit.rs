@@ -16,8 +16,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::warn;
 
-use super::change::{Change, Draft, unless_withdrawn};
+use super::change::{Change, Draft};
 use super::refusal::{Answer, Refusal, refuse};
+use crate::deny::unless_withdrawn;
 use crate::shared::Shared;
 
 /// Of one version. Each leaves up to about 100 KiB of pages in the edit, until that is saved.

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::Store;
 use super::object::{Key, Place, Record};
 use super::refusal::{Answer, refuse};
-use crate::deny::Admitted;
+use crate::deny::{Admitted, unless_withdrawn};
 use crate::place::Location;
 
 /// The names whose last round is remembered.
@@ -53,7 +53,7 @@ impl Store {
         if version.is_none() && !self.is_granted(&name) {
             return Err(Error::NoSuchName(name).into());
         }
-        let reader = super::change::unless_withdrawn(&self.reader, self.shared.deny.takedowns());
+        let reader = unless_withdrawn(&self.reader, self.shared.deny.takedowns());
         let attributes = Attributes::of(&reader, version.as_ref());
         Ok(Snapshot { store: self, name, version, attributes, earlier: Default::default() })
     }
@@ -101,8 +101,7 @@ impl Snapshot<'_> {
     /// a sync would take an old file for one that is newer than its correction. A version that cannot be
     /// read counts as one without the file, so that old damage holds up no read.
     async fn since(&self, newest: &CollectionVersion, path: &str, link: &Link) -> u64 {
-        let reader =
-            super::change::unless_withdrawn(&self.store.reader, self.store.shared.deny.takedowns());
+        let reader = unless_withdrawn(&self.store.reader, self.store.shared.deny.takedowns());
         let earlier = self.earlier.get_or_init(|| Cache::new(EARLIER_VERSIONS));
         let (mut without, mut with) = (0, newest.clone());
         // By binary digits, so that all files and all later listings ask for the same few versions.

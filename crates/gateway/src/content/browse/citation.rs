@@ -91,7 +91,8 @@ impl PageRequest<'_> {
     /// What the same path leads to in another version.
     async fn link_in(&self, version: &CollectionVersion) -> Result<(Link, Location), Problem> {
         let (shared, reader) = (&self.content.shared, &self.content.reader);
-        match shared.names.start(&Reference::new(version.root(), &self.place.path)).await? {
+        let asked = Reference::new(version.root(), &self.place.path);
+        match shared.deny.start(&shared.names, &asked).await? {
             Start::At { place, .. } => Ok((shared.deny.admit(&place, reader).await?.link, place)),
             Start::Unconfirmed(_) => Err(Problem::Late),
         }
