@@ -77,10 +77,24 @@ Of Garage's 71, most are for encryption, forms, lifecycles, or making and deleti
   None of 601 acknowledged writes was lost, none of 183 refused ones took effect, and no read was stale or had another's ETag. No version stayed undecided for a minute, so that path has only been read.
 - **Access held:** unsigned calls, another bucket's keys, presigned URLs of both kinds with another method, key or header or after their end, a bucket with a route's name, and a copy of a withdrawn file into another bucket.
 
+## Three eased tests, and what they hid
+
+Each had been changed to pass. Each is strict again, and an in-process test fails without each mend.
+
+- **The second sync.** Times are now in milliseconds, so no file is backdated. Rounding up would hide a correction, and holding the answer until the next second would cost half a second a write. By reading, `aws s3 sync --exact-timestamps` now fetches files again, as aws gives them whole seconds.
+- **The wait for a denied link hid a leak.** Until a line's chunks were found, a write of the same bytes into the collection was taken, and its new path then spared them for good. Such a write now waits, or gets 503. So a line that cannot be followed stops S3's writes.
+  By reading, so can a line under a withdrawn folder of a name with very many versions, as all are read again for each new one.
+- **The index** did take words back unprompted. The test has both orders now.
+
+Two completions of one upload both succeed now: the later is not judged by its condition, and its failure counts only if the object is not there. A lock would not have covered a completion that timed out and was decided later.
+
+A version is now saved from its record down, so a killed gateway leaves only a draft, which spares nothing from a withdrawal. That takes a round of writes for each level, three or more in place of one, and is not timed.
+Guessing which stray pages are a version's would have cost writers nothing, but could take a real record down.
+
 ## Limits
 
 Both have an expected failure in [adopt/tests.rs](../crates/client/src/adopt/tests.rs).
 
-- A gateway that is killed while it saves a version can leave pages that nothing names, as `put` can. They spare from takedowns until they are withdrawn too. Saving from the top down would end that, at one round of writes for each level.
+- A `put` that is killed before its version leaves a folder that nothing names. That spares from takedowns until it is withdrawn too.
 - A purge of a folder that had filled over 30 versions deleted 2 of its 61 chunks. The earlier versions have other links at that path, and so spare. They cannot be told from the honest folder to which a thief has added junk.
   A purge of the thief's folder must leave that one whole, so the rule stays, and the steward names each file.
