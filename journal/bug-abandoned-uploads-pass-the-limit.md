@@ -22,7 +22,7 @@ account of whoever began it. Charged to everyone at once, they would let a stran
 | `limits` 1001, where the judge allows 131% | 140%, and 120% in a second run | 117% |
 
 Each figure is one run. The scenario had passed before, so the first row says more.
-**With the fix, `limits` 1001 has since failed again, at 139%,** on busy cores and with up to 41 writes in a second ([the twelfth check](../testing/promises/RESULTS.md)).
+**With the fix, `limits` 1001 has since failed again, at 139%,** on busy cores and with up to 41 writes in a second ([the twelfth check](outside-checks.md)).
 
 **Cost.** Under a download limit, what is given up now takes time from what is not. QUIC does not say how much it has thrown away, so a sender that was slower than the limit is charged too much, by up to an eighth of a second.
 `many_puts_at_once_on_slow_nodes_all_finish` took 172 to 178 s in three runs, and 165 to 176 s without the fix. Nothing changes without a download limit, and no format has changed.

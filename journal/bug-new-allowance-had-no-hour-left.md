@@ -2,7 +2,7 @@
 
 **P27. Fixed.** What one address had read in an hour before an allowance was set, or lowered, counted against that hour's budget, so all other readers were refused until it ended.
 
-**How it showed.** In the scenario `greedy` of the [outside check](../testing/promises/RESULTS.md), at seed 702, each node had moved 22 MB when its owner gave it 20 GB a month. That leaves 20.7 MB for an hour.
+**How it showed.** In the scenario `greedy` of the [outside check](outside-checks.md), at seed 702, each node had moved 22 MB when its owner gave it 20 GB a month. That leaves 20.7 MB for an hour.
 Another address then got no record from any node.
 
 **Cause.** The new limit was put into the running hour, which had been shared out under the old one, or not at all.

@@ -2,7 +2,7 @@
 
 **P26. Fixed.** Past its capacity a gateway is to refuse at once, but it did not notice an overload in which each fetch took over two seconds.
 
-**How it showed.** In the scenario `crowded` of the [outside check](../testing/promises/RESULTS.md), twelve nodes sent 100 KB/s each, which is five records of 256 KiB a second, and readers asked for fifty.
+**How it showed.** In the scenario `crowded` of the [outside check](outside-checks.md), twelve nodes sent 100 KB/s each, which is five records of 256 KiB a second, and readers asked for fifty.
 Of 700 requests 624 got 503, none sooner than after 4.6 s, and 227 after 20 s. The gateway served again once the overload was over, and gave no wrong answer.
 
 **Cause.** A gateway was at its capacity only while a request waited for its turn to fetch. But a fetch gives up its turn after two seconds, and goes on without one, so that missing chunks hold up no others.

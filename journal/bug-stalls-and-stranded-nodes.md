@@ -45,7 +45,7 @@ None got under the test's 30 s, and small changes of a constant brought the coll
 succeed in the end, where a real dial gives up after 4 s. So none of it was kept, as it would slow the joins of healthy networks whenever a lookup meets a few dead nodes. The next thing to try is to let a lookup
 take answers that come after its 5 s, and to slow down the lookups of newcomers too.
 
-Two runs of the [outside check](../testing/promises/RESULTS.md), both at seed 303, met other stalls. Both are traced and fixed: [H20](bug-dead-elder-after-a-restart.md) in `clocks`, and [H21](bug-leavers-starve-their-proofs.md) in `slow-wild`.
+Two runs of the [outside check](outside-checks.md), both at seed 303, met other stalls. Both are traced and fixed: [H20](bug-dead-elder-after-a-restart.md) in `clocks`, and [H21](bug-leavers-starve-their-proofs.md) in `slow-wild`.
 
 ## The abort
 

@@ -266,7 +266,7 @@ It was done by someone who had written none of the code, and who then wrote the 
 Two ran at a time, on a machine of 32 cores with other work, at a load of 50 to 320.
 
 **Where the older checks were blind.** `lab run` seats 7 elders unless told otherwise, and neither it nor `outside.py` signs a notice, drops history, limits traffic, pauses a node through its own
-command or takes a disk away. On one machine nothing lost an unsynced write. So [`upkeep.py`](../testing/promises/README.md) was written from the documents. Its 23 doctored records all fail. With the syncs of chunks
+command or takes a disk away. On one machine nothing lost an unsynced write. So `upkeep.py`, now the scenario `upkeep` of [the outside check](../testing/promises), was written from the documents. Its 23 doctored records all fail. With the syncs of chunks
 turned off by a preloaded library, its power cuts left 61 of 74 saved files on no disk; that run was then stopped.
 
 `lab run --isolate --seed S --rounds 2 --name-rate 3 --leavers-stay-away --file-rate 10`, with 4 spares. *19* is `--nodes 260 --parameters '--elders 19 --split-at 30 --merge-at 22'`, and *defaults* is

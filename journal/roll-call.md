@@ -65,7 +65,7 @@ An entry that lies two or more beyond the node's own, in the same term, proves n
 
 ## On real disk images
 
-No fork in ten runs of each scenario ([the table](../testing/promises/RESULTS.md)). The founder's passed ten times, and `snapshot-seven` eight times: the other two ended in [a stall](#the-stall-of-the-forgetful), which is mended.
+No fork in ten runs of each scenario ([the table](outside-checks.md)). The founder's passed ten times, and `snapshot-seven` eight times: the other two ended in [a stall](#the-stall-of-the-forgetful), which is mended.
 
 ## What is left
 

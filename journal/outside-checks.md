@@ -1,6 +1,7 @@
-# Results
+# The outside check: earlier runs
 
-The newest check comes first. The ids of bugs, such as L10, are those in the heads of the [journal](../../journal)'s `bug-*.md` files.
+These are the verdicts of [the outside check](../testing/promises) before [that of the release 0.4.0](release-check.md).
+The newest check comes first. The ids of bugs, such as L10, are those in the heads of the [journal](.)'s `bug-*.md` files.
 
 ## The check of 0.4.0, on a66afece
 
@@ -128,7 +129,7 @@ after its command had ended, so four seconds with two histories were judged as o
 The audit rightly failed for that chunk, which the judge did not know of. 02d4692f had only the first half of the fix.
 
 "forced" is `snapshot-seven` with a seventh elder cut off from the first partition to the last, and "late" cuts it off only after the version. Seven elders abstained in 3433, 3434, 3436 and 3438, and in no other run.
-3433 stalled, which led to the second half ([journal](../../journal/roll-call.md#the-stall-of-the-forgetful)).
+3433 stalled, which led to the second half ([journal](roll-call.md#the-stall-of-the-forgetful)).
 
 | run | seed | commit | nodes | seconds | faults | writes | reads | load | cores | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -213,9 +214,9 @@ No read gave a wrong byte, no saved chunk was lost, and no honest process crashe
 
 **61 of the 73 scenarios ran,** each once, and 57 passed. There was no time for these: `movers` `detours` `crowded` `greedy` `starved` `mishaps` `no-room` `edits` `small-disks` `splits` `wild` `hoods`.
 Nor for second seeds: `liars` 1, `slow-wild` 303, `notices` 1101 and `drained` 1101. `doctor.py` was not run, and the judge has not changed since the twelfth check.
-Two small changes to `audit` came after this check. With each, `slow-audit` 1301 and `audit` 1 ran again and passed, on 24ea2aa and 1ab0e90, at loads of 10 to 59 ([journal](../../journal/bug-audit-pages-too-long.md#the-sixth-attack)).
+Two small changes to `audit` came after this check. With each, `slow-audit` 1301 and `audit` 1 ran again and passed, on 24ea2aa and 1ab0e90, at loads of 10 to 59 ([journal](bug-audit-pages-too-long.md#the-sixth-attack)).
 
-"Held here, broken by" names an [open bug](../../docs/known-issues.md) that breaks the promise in a way which these runs did not meet. Those bugs were matched to the promises by their descriptions, and this check did not run their tests.
+"Held here, broken by" names an [open bug](../docs/known-issues.md) that breaks the promise in a way which these runs did not meet. Those bugs were matched to the promises by their descriptions, and this check did not run their tests.
 
 | | verdict | evidence |
 |---|---|---|
@@ -267,13 +268,13 @@ These are release builds. Up to `drops`, four ran at a time on eight cores, whil
 | came-back | 702 | c6f02ea | 20 | 131 | 40 | 119 | 122 | 35 | 37%, 55% | passed |
 
 - (a) `worst-drops`: after seven neighbours had gone, 533 chunks had the same four sources, of which one was an elder. Their uplinks carry about 440 chunks in three minutes. **Only 48 were mended in 181 s, and 94 in 261 s,** which is a seventh of what the links carry.
-  That is [P29](../../journal/bug-repair-stalls-on-slow-uplinks.md), but slower than its "three times", and more chunks were late than in the tenth check: 485, against 314 and 401. The keys differ from run to run, so one run neither shows nor excludes that a later fix has made it worse.
+  That is [P29](bug-repair-stalls-on-slow-uplinks.md), but slower than its "three times", and more chunks were late than in the tenth check: 485, against 314 and 401. The keys differ from run to run, so one run neither shows nor excludes that a later fix has made it worse.
   The traffic was not traced. After seven elders had gone too, 374 were still short. All had five copies soon after the limits were lifted.
 - (b) `drops`: the drop of 5% left no chunk short. After 30 more had gone within a minute, 454 chunks had the same four sources, none an elder. 223 chunks were short after 181 s, and 108 after 261 s.
-  The links carry about 440 in three minutes, so that is [P9](../../journal/bug-large-drops.md), and as only half of that was mended, P29 too. It failed in the same way on 16b4a0b, and had passed in its last four runs.
-- (c) `limits`: a node with a limit of 100 KB/s received 2.73 MB in 20 s. That is 137%, where the judge allows 131%. Up to 41 chunks were acknowledged in a second, as in the twelfth check. That is the open part of [P33](../../journal/bug-abandoned-uploads-pass-the-limit.md).
+  The links carry about 440 in three minutes, so that is [P9](bug-large-drops.md), and as only half of that was mended, P29 too. It failed in the same way on 16b4a0b, and had passed in its last four runs.
+- (c) `limits`: a node with a limit of 100 KB/s received 2.73 MB in 20 s. That is 137%, where the judge allows 131%. Up to 41 chunks were acknowledged in a second, as in the twelfth check. That is the open part of [P33](bug-abandoned-uploads-pass-the-limit.md).
 - (d) `slow-wild` waits for as long as leavers keep going, and the check's time ran out. Of 83 leavers on uplinks of 30 to 200 KB/s, 13 had not gone 1,059 s after the last fault. No chunk was short at the end, but the limits were never lifted, and nothing was read back.
-  All nodes that stay were adults after 46 s, so this is not what [P38](../../journal/bug-newcomers-hold-each-other-up.md) describes, and no expected failure shows just this. The cause was not traced. The slow links and the small disks are the likely ones.
+  All nodes that stay were adults after 46 s, so this is not what [P38](bug-newcomers-hold-each-other-up.md) describes, and no expected failure shows just this. The cause was not traced. The slow links and the small disks are the likely ones.
   The cut record, with the entries from the nodes' logs added by hand, breaks only the rule that a leaver gets to go. Without those entries the judge goes by stale holders, and wrongly names B1 too.
 - `slow-audit` passed. Of its 18 audits on bad links, two passed and eight failed. The other eight were killed after 200 s, so what they would have said is not known.
 
@@ -281,14 +282,14 @@ These are release builds. Up to `drops`, four ran at a time on eight cores, whil
 
 That is the commit "promises: record the eleventh check". It is ff4875c with the fixes to `audit` (P37), countersigned checkpoints (S20), leaving and handing over (L24, P35, P28), vouchers (L17),
 restored elders and re-foundings (L10, W1), liveness (H27), H23 and P36.
-P36's fix has [since been undone](../../journal/bug-lone-elder-repeats-itself.md#two-fixes-that-failed), and attacks led to further changes for P37, W30, S16, L12, L17, W1 and H27, which these runs did not have.
+P36's fix has [since been undone](bug-lone-elder-repeats-itself.md#two-fixes-that-failed), and attacks led to further changes for P37, W30, S16, L12, L17, W1 and H27, which these runs did not have.
 
 **Broken: D28, by the limit on downloads (a).** That is the open part of P33. Nothing else broke: no read gave a wrong byte, no saved chunk was lost, and no process crashed. The only forks were the three that are made on purpose.
 `slow-audit` 1301, which failed on ff4875c, passes (b). So does `clocks` 303, but a seed does not fix the keys, so one pass does not show that its failure is gone.
 
 **Only 21 of the 73 scenarios ran,** each once, as the check stopped at the broken promise. `worst-drops` 1 did not, so its failure (P29) stands.
 Nor did these, which the fixes touch: `withdrawn` `purged` `false-alarms` `forgotten` `outcast` `undone` `came-back` `audit-liars` `stolen` `besieged` `old-contact` `old-founder` `slow-leavers` `last-copy`.
-The [open bugs](../../docs/known-issues.md) break further promises, in ways that these runs did not meet.
+The [open bugs](../docs/known-issues.md) break further promises, in ways that these runs did not meet.
 
 These are release builds, four runs at a time on eight cores, which were often all busy. Builds and tests ran on the machine's other 24.
 21 runs, 67 minutes in all: 2,119 faults, 15,451 writes and 61,410 reads.
@@ -317,12 +318,12 @@ These are release builds, four runs at a time on eight cores, which were often a
 | far-fork | 1401 | 0cb6b74 | 10 | 122 | 29 | 190 | 0 | 32 | 13%, 24% | passed |
 | two-owners | 1401 | 0cb6b74 | 20 | 114 | 29 | 3 | 0 | 32 | 13%, 24% | passed |
 
-- (a) `limits`: a node with a limit of 100 KB/s received 2.79 MB in 20 s. That is 139%, where the judge allows 131%, and as much as before [P33](../../journal/bug-abandoned-uploads-pass-the-limit.md)'s fix. The pacer has not changed since ff4875c.
+- (a) `limits`: a node with a limit of 100 KB/s received 2.79 MB in 20 s. That is 139%, where the judge allows 131%, and as much as before [P33](bug-abandoned-uploads-pass-the-limit.md)'s fix. The pacer has not changed since ff4875c.
   In those 20 s, 148 chunks were acknowledged, up to 41 in a second, and that node had one of them by then. Each upload to it that is given up brings a window of 12.5 KB, which makes up to 92% of the limit,
   and the pacer makes up for at most 32 windows of a burst. That is the likely cause, by the record and by reading. The packets were not traced.
 - (b) Of 18 audits on bad links, three passed, each with all 168 entries replayed. Seven failed, and after those and the other eight the next audit replayed all 168.
   Those eight were killed after 200 s, so what they would have said is not known. On ff4875c one was.
-- The judge was [made stricter](../../journal/changed-tests.md#the-scenarios-of-the-eleventh-check) for the last three rows. `false-founder` passes by both versions, and the other two ran with the new one.
+- The judge was [made stricter](changed-tests.md#the-scenarios-of-the-eleventh-check) for the last three rows. `false-founder` passes by both versions, and the other two ran with the new one.
   `doctor.py` caught 160 of 161. The miss was a new falsification, which put its rival entry after the restore and not before. It was corrected, run alone, and caught.
 
 ## The eleventh check, of ff4875c
@@ -442,7 +443,7 @@ The last code is 2b60f8b, which differs from 683cf66 by one condition in the pro
 The other 34 have not run on them, though many of those have failed in earlier checks. With the ninth check's twelve, all 58 have been run on 2eb75a7, which is before the last fixes. There `drained` broke off (g).
 
 A verdict is of 2b60f8b, unless it is marked: † is of 683cf66, and ‡ of 2eb75a7 or 3be72ec.
-"Held" means that no run on that commit or a later one broke it. "Held here, broken by" names an [open bug](../../docs/known-issues.md) that breaks it in a way which these runs did not meet, and which has a test that is expected to fail.
+"Held" means that no run on that commit or a later one broke it. "Held here, broken by" names an [open bug](../docs/known-issues.md) that breaks it in a way which these runs did not meet, and which has a test that is expected to fail.
 Those bugs were matched to the promises by their descriptions. So were the tests that are named for what is not checked from outside, which this check did not run.
 
 | | verdict | evidence, or what else checks it |
@@ -472,31 +473,31 @@ Those bugs were matched to the promises by their descriptions. So were the tests
 | D55 | held, after a fix | It broke on 2eb75a7 (c), which is P37. Read (d) too. |
 | D73† | held | `old-steward`. W11 is fixed. |
 | B2, B3, B5, B10‡ | held | No read gave a wrong byte, and no entry came without a quorum. |
-| B8, B9, B11 | held, scaled down | By the rules for B2, B4 and B7, with under 200 nodes and about a dozen sections. [The simulator](../../journal/simulator.md) has larger networks. |
+| B8, B9, B11 | held, scaled down | By the rules for B2, B4 and B7, with under 200 nodes and about a dozen sections. [The simulator](simulator.md) has larger networks. |
 | D2 to D5, D10, D12, D13, D15, D18, D20, D21, D24, D30, D34, D40, D43 to D46, D53, D70†, D80 | held | Each has a rule in the judge. Several are tried only in part, as the scenarios and the earlier checks describe. |
 | D19, D27, D29, D31, D32, D35 to D39, D42, D48, D56, D58, D60 to D62, D65, D66, D68, D69, D82, D102, D116 | held‡ | The same. |
 | D83, D87, D88, D90, D96, D98, D101, D115 | held in the ninth check | No run of this check reached their rules. |
 | D33, D49†, D74‡, D78‡, D86, D89†, D91‡, D94‡, D106‡ | held, by another promise's rule | D33 by B3; D49 in `notices`; D74 in `last-copy`; D78 in `second-put`; D86 by B5; D89 in `detours`; D91, D94 and D106 in `forgotten`. |
 | D97 | held in the ninth check, by another promise's rule | `refusals`. |
-| D57‡ | held for keys and secrets | Upgrades are not checked from outside, but by [`testing/upgrade/run`](../../docs/upgrades.md#the-tests). |
+| D57‡ | held for keys and secrets | Upgrades are not checked from outside, but by [`testing/upgrade/run`](../docs/upgrades.md#the-tests). |
 | D71 | not checked from outside | `a_proof_of_saving_holds_only_as_it_is`, and the checker's **Receipts**. |
 | D76 | not checked from outside | `s43`, `a_quick_write_is_not_acknowledged`. |
 | D79 | not checked from outside | `audit::tests::liars`, `one_neighbour_that_invents_chunks_does_not_stop_repair`. |
 | D85 | not checked from outside, but for one case in `old-disk` | `a_node_with_an_old_disk_gives_a_stranger_no_map_and_no_record`. |
 | D92 | not checked from outside | `a_fork_raises_the_alarm_however_far_apart_its_branches_are`, `a_captured_section_cannot_absorb`. |
 | D93 | not checked from outside | `false_alarms_cost_no_quorum_for_good`. |
-| D95, D114 | not checked from outside | `put_does_not_go_by_old_takedowns`, and [W20](../../journal/bug-old-lists-of-takedowns.md)'s other tests. |
+| D95, D114 | not checked from outside | `put_does_not_go_by_old_takedowns`, and [W20](bug-old-lists-of-takedowns.md)'s other tests. |
 | D99 | not checked from outside | `a_replaced_key_cannot_give_a_kept_grant_another_name`. |
 | D100 | not checked from outside | `a_merged_section_stops_after_a_side_is_wrongly_re_founded`, `the_founders_key_alone_stops_no_writes_once_the_root_has_retired_it`. W1 and S16 are open beside it. |
 | D103 | not checked from outside | `strangers_alone_never_make_a_node_step_aside`. |
-| D104 | not checked from outside | [H6](../../journal/bug-liars-keep-a-leaver.md)'s tests. |
+| D104 | not checked from outside | [H6](bug-liars-keep-a-leaver.md)'s tests. |
 | D105 | not checked from outside | `late_messages_do_not_cost_each_entry_a_minute_of_failed_rounds`. H12 is open for starved machines. |
 | D107 | not checked from outside | `a_holder_that_claims_nothing_is_stood_in_for`, `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room`. |
 | D108 | not checked from outside | `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_its_holders_miss`. |
 | D109 | not checked from outside | `a_publisher_that_writes_to_single_holders_cannot_take_the_room_for_repair`, `a_write_is_refused_for_full_disks_only_if_they_stay_full`. |
 | D110 | not checked from outside | `no_excuse_lets_two_holders_that_pass_inquiries_block_a_patient_write`. S14 is open for other writes. |
 | D112 | not checked from outside | `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder`. P13 is open. |
-| D113 | not checked from outside | The simulation in [P9](../../journal/bug-large-drops.md). |
+| D113 | not checked from outside | The simulation in [P9](bug-large-drops.md). |
 
 These are release builds, with two runs at a time on six cores, and at the end one more on four others. `doctor.py` caught 135 of 135.
 24 runs, 87 minutes in all: 2,830 faults, 25,384 writes and 77,199 reads.
@@ -586,18 +587,18 @@ Before those came 2eb75a7, and 3be72ec, which has the first form of the last fix
 | forgotten | 1102 | 3be72ec | 20 | 267 | 167 | 123 | 126 | 49 | 13%, 36% | passed |
 | refound | 1102 | 3be72ec | 45 | 134 | 57 | 862 | 4163 | 50 | 20%, 35% | passed |
 
-- (a) [P29](../../journal/bug-repair-stalls-on-slow-uplinks.md). On 683cf66, 314 chunks lacked a holder 182 s after seven neighbours had gone, and 191 after 261 s. On 2eb75a7 it was 401 and 297, and 248 after the elders had gone too.
+- (a) [P29](bug-repair-stalls-on-slow-uplinks.md). On 683cf66, 314 chunks lacked a holder 182 s after seven neighbours had gone, and 191 after 261 s. On 2eb75a7 it was 401 and 297, and 248 after the elders had gone too.
   All could be read at the end. Both are worse than the ninth check's 141 and 87. The keys differ from run to run, and why it was worse was not traced.
-- (b) **New: [P38](../../journal/bug-newcomers-hold-each-other-up.md).** On uplinks of 30 to 200 KB/s, 68 leavers waited, and none went for 410 s. 24 nodes that stay were no adults 320 s after the last fault, and five of them had been demoted.
+- (b) **New: [P38](bug-newcomers-hold-each-other-up.md).** On uplinks of 30 to 200 KB/s, 68 leavers waited, and none went for 410 s. 24 nodes that stay were no adults 320 s after the last fault, and five of them had been demoted.
   All leavers had gone about a minute after the limits were lifted. Nothing was lost. The same seed has now failed three times, each time in another way.
-- (c) **New, and fixed: [P37](../../journal/bug-audit-pages-too-long.md).** An audit said that no member gives an entry, while six elders on slow uplinks had it. That breaks D55. The judge's rule names B4 too, but there was no fork, and the next audit passed.
+- (c) **New, and fixed: [P37](bug-audit-pages-too-long.md).** An audit said that no member gives an entry, while six elders on slow uplinks had it. That breaks D55. The judge's rule names B4 too, but there was no fork, and the next audit passed.
   On 683cf66 no audit of the same seed found such a fault.
 - (d) The same message, but here it was true: all nine nodes that had the entry were cut off from 150 s to 208 s, and the audit ended at 205 s. D54 demands a failure then, so this is not counted as a bug.
   The judge's rule makes no exception for a cut, and has not been changed. So it can fail such a run again.
-- (e) [P31](../../journal/bug-no-elder-in-reach.md), as in the ninth check. It passes on 3be72ec and 683cf66.
-- (f) The download was 120% of its limit on 2eb75a7, 110% on 3be72ec and 118% on 683cf66, where the judge allows 131%. As it passed without the fix too, these runs do not show that [P33](../../journal/bug-abandoned-uploads-pass-the-limit.md)'s fix works.
-- (g) The harness's fault, before any fault: the keys made more than two sections. The set-up is [mended](../../journal/changed-tests.md), and the same seed passes on 2b60f8b.
-- (h) With the recorder [mended](../../journal/changed-tests.md) for the ninth check's race. Of six nodes that were asked to leave straight after their start, five met that race before, and none after.
+- (e) [P31](bug-no-elder-in-reach.md), as in the ninth check. It passes on 3be72ec and 683cf66.
+- (f) The download was 120% of its limit on 2eb75a7, 110% on 3be72ec and 118% on 683cf66, where the judge allows 131%. As it passed without the fix too, these runs do not show that [P33](bug-abandoned-uploads-pass-the-limit.md)'s fix works.
+- (g) The harness's fault, before any fault: the keys made more than two sections. The set-up is [mended](changed-tests.md), and the same seed passes on 2b60f8b.
+- (h) With the recorder [mended](changed-tests.md) for the ninth check's race. Of six nodes that were asked to leave straight after their start, five met that race before, and none after.
 
 ## The ninth check, of afa53a5 and 2eb75a7
 
@@ -606,7 +607,7 @@ These are release builds. **All 58 scenarios ran on afa53a5.** 2eb75a7 has one m
 
 **Broken: B7 (P29), D17 (P31), D28 and D9.** No read gave a wrong byte, no saved chunk was lost, no history forked, and no honest process crashed.
 
-"Held" means that no run on these two commits broke it. "Held here, broken by" names an [open bug](../../docs/known-issues.md) that breaks it in a way which these runs did not meet, and which has a test that is expected to fail.
+"Held" means that no run on these two commits broke it. "Held here, broken by" names an [open bug](../docs/known-issues.md) that breaks it in a way which these runs did not meet, and which has a test that is expected to fail.
 Those bugs were matched to the promises by their descriptions. So were the tests that are named for what is not checked from outside, which this check did not run.
 
 | | verdict | evidence, or what else checks it |
@@ -632,29 +633,29 @@ Those bugs were matched to the promises by their descriptions. So were the tests
 | D67, D111 | held here, **broken by P26** | `crowded`. Nothing here tries 512 sources. |
 | D73 | held here, **broken by W11** | `old-steward`. |
 | B2, B3, B5, B10 | held | No read gave a wrong byte, and no entry came without a quorum. |
-| B8, B9, B11 | held, scaled down | By the rules for B2, B4 and B7, with under 200 nodes and about 14 sections. [The simulator](../../journal/simulator.md) has larger networks. |
+| B8, B9, B11 | held, scaled down | By the rules for B2, B4 and B7, with under 200 nodes and about 14 sections. [The simulator](simulator.md) has larger networks. |
 | D22, D40 | held, but for two faults of the harness | (e) and (f). No leaver left too few copies, but H6 and H25 can keep one from going. |
 | D2 to D6, D10 to D13, D15, D18 to D21, D24, D27, D29 to D32, D34 to D39, D42 to D46, D48, D53, D55, D56, D58, D60 to D62, D65, D66, D68 to D70, D72, D77, D80, D82, D83, D87, D88, D90, D96, D98, D101, D102, D115, D116 | held | Each has a rule in the judge. Several are tried only in part, as the scenarios and the earlier checks describe. |
 | D33, D49, D74, D78, D86, D89, D91, D94, D97, D106 | held, by another promise's rule | D33 by B3; D49 in `notices`; D74 in `last-copy`; D78 in `second-put`; D86 by B5; D89 in `detours`; D91, D94 and D106 in `forgotten`; D97 in `refusals`. |
-| D57 | held for keys and secrets | Upgrades are not checked from outside, but by [`testing/upgrade/run`](../../docs/upgrades.md#the-tests). |
+| D57 | held for keys and secrets | Upgrades are not checked from outside, but by [`testing/upgrade/run`](../docs/upgrades.md#the-tests). |
 | D71 | not checked from outside | `a_proof_of_saving_holds_only_as_it_is`, and the checker's **Receipts**. |
 | D76 | not checked from outside | `s43`, `a_quick_write_is_not_acknowledged`. |
 | D79 | not checked from outside | `audit::tests::liars`, `one_neighbour_that_invents_chunks_does_not_stop_repair`. |
 | D85 | not checked from outside, but for one case in `old-disk` | `a_node_with_an_old_disk_gives_a_stranger_no_map_and_no_record`. |
 | D92 | not checked from outside | `a_fork_raises_the_alarm_however_far_apart_its_branches_are`, `a_captured_section_cannot_absorb`. |
 | D93 | not checked from outside | `false_alarms_cost_no_quorum_for_good`. |
-| D95, D114 | not checked from outside | `put_does_not_go_by_old_takedowns`, and [W20](../../journal/bug-old-lists-of-takedowns.md)'s other tests. |
+| D95, D114 | not checked from outside | `put_does_not_go_by_old_takedowns`, and [W20](bug-old-lists-of-takedowns.md)'s other tests. |
 | D99 | not checked from outside | `a_replaced_key_cannot_give_a_kept_grant_another_name`. |
 | D100 | not checked from outside | `a_merged_section_stops_after_a_side_is_wrongly_re_founded`, `the_founders_key_alone_stops_no_writes_once_the_root_has_retired_it`. W1 and S16 are open beside it. |
 | D103 | not checked from outside | `strangers_alone_never_make_a_node_step_aside`. |
-| D104 | not checked from outside | [H6](../../journal/bug-liars-keep-a-leaver.md)'s tests. |
+| D104 | not checked from outside | [H6](bug-liars-keep-a-leaver.md)'s tests. |
 | D105 | not checked from outside | `late_messages_do_not_cost_each_entry_a_minute_of_failed_rounds`. H12 is open for starved machines. |
 | D107 | not checked from outside | `a_holder_that_claims_nothing_is_stood_in_for`, `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room`. |
 | D108 | not checked from outside | `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_its_holders_miss`. |
 | D109 | not checked from outside | `a_publisher_that_writes_to_single_holders_cannot_take_the_room_for_repair`, `a_write_is_refused_for_full_disks_only_if_they_stay_full`. |
 | D110 | not checked from outside | `no_excuse_lets_two_holders_that_pass_inquiries_block_a_patient_write`. |
 | D112 | not checked from outside | `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder`. P13 is open. |
-| D113 | not checked from outside | The simulation in [P9](../../journal/bug-large-drops.md). |
+| D113 | not checked from outside | The simulation in [P9](bug-large-drops.md). |
 
 | run | seed | commit | nodes | seconds | faults | writes | reads | load | cores | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -770,15 +771,15 @@ Before those, fixes were checked as they came, in 21 runs, 58 minutes in all: 1,
 | purged | 1 | 1297f3d | 16 | 177 | 17 | 74 | 352 | 448 | 23%, 60% | passed |
 | detours | 901 | 1297f3d | 44 | 200 | 55 | 637 | 2155 | 414 | 12%, 31% | **broke D17** (b) |
 
-- (a) [P29](../../journal/bug-repair-stalls-on-slow-uplinks.md). On afa53a5, 141 of 232 chunks were still short 181 s after seven neighbours had gone, and 87 after 261 s. 53 were short 182 s after the elders had gone too. All could be read at the end.
+- (a) [P29](bug-repair-stalls-on-slow-uplinks.md). On afa53a5, 141 of 232 chunks were still short 181 s after seven neighbours had gone, and 87 after 261 s. 53 were short 182 s after the elders had gone too. All could be read at the end.
   On 1297f3d it was 40 of 258, and none after 207 s. The keys differ, so one run of each does not show whether a change in between has made it worse.
 - (b) P31's open part. After its fix had passed on 71e6eaa, the scenario was given a version to publish too. With all seven elders out of reach, that ends after a minute as "not known to be published". With three it works.
 - (c) **New, and not traced.** A node with a limit of 100 KB/s received 2.80 MB in 20 s, from 6 s after the limit was set. That is 140%, where the judge allows 131%. On 8f69dae it was 121%, and in the fourth check 122%.
-  It may be that the limit slows only the node's reading, while QUIC's windows let the senders run ahead. (It has since been traced, as [P33](../../journal/bug-abandoned-uploads-pass-the-limit.md).)
+  It may be that the limit slows only the node's reading, while QUIC's windows let the senders run ahead. (It has since been traced, as [P33](bug-abandoned-uploads-pass-the-limit.md).)
 - (d) **Not traced.** A healthy elder with an uplink of 30 KB/s was removed 220 s after the last fault, while dozens were leaving. It had called itself cut off for 25 s, and was an adult again 50 s later.
-  The cores were 90% busy on average, so this may be P17, or else its full uplink. Nothing was lost. But 84 of 85 leavers took over three minutes, so the run says little of B7. (It is now [P34](../../journal/bug-leavers-overload-a-starved-elder.md).)
+  The cores were 90% busy on average, so this may be P17, or else its full uplink. Nothing was lost. But 84 of 85 leavers took over three minutes, so the run says little of B7. (It is now [P34](bug-leavers-overload-a-starved-elder.md).)
 - (e) **Very likely the harness's fault.** One upload had no answer in 100 s, and its chunk reached no disk. The recorder's connection could inherit the mark of a cut-off node's failed call to the same gateway, and was then dropped too.
-  A side experiment shows that. One node had just made such a call, and was cut off at each time that the kernel would have tried again. The record has no ports, so this is not proved. The recorder is [mended](../../journal/changed-tests.md).
+  A side experiment shows that. One node had just made such a call, and was cut off at each time that the kernel would have tried again. The record has no ports, so this is not proved. The recorder is [mended](changed-tests.md).
 - (f) The harness's fault, and mended only for the tenth check. It ran `node leave` 22 ms after it had started that node, and the command said that no node runs there. So the node was never asked to leave.
 - (g) 130 addresses had made only nine sections, so it gave up before any fault. The set-up now adds nodes until there are ten, and the next row of `scattered` is with that.
 - (h) The set-up's `put` of 3,000 chunks was ended after 100 s, on cores that were 100% busy throughout. It was not traced further.
@@ -852,10 +853,10 @@ This is a release build. Every scenario ran but `worst-drops`, which was known t
 | undone | 901 | 8f69dae | 20 | 114 | 51 | 119 | 122 | 419 | 29%, 36% | passed |
 | unseated | 901 | 8f69dae | 26 | 105 | 37 | 541 | 1444 | 424 | 25%, 41% | passed |
 
-- (a) [W10](../../journal/bug-nodes-serve-what-is-taken-down.md). The node that woke on 20 KB/s had the purge's notice within 21 ms, and still had its copy 20.5 s later. Nothing was served. So the third attack's changes have not cured this.
+- (a) [W10](bug-nodes-serve-what-is-taken-down.md). The node that woke on 20 KB/s had the purge's notice within 21 ms, and still had its copy 20.5 s later. Nothing was served. So the third attack's changes have not cured this.
 - (b) **New: P31.** A publisher that reached all five holders, but none of the seven elders, failed after a minute. It asked for a confirmation only through elders that had signed.
 - (c) **W29,** which another developer had just found by reading. With no fault, six of 14 sections served withdrawn records 22 s later, and kept purged copies. Two still had them at the run's end. Three of 20 writes under a revoked grant were acknowledged.
-- (d) The harness's fault. A handover unseated one of the seven victims 0.4 s before the kill, so the quorum stayed, and the gateway was right. The set-up now sees to it that seven who sit are dead ([the change](../../journal/changed-tests.md)).
+- (d) The harness's fault. A handover unseated one of the seven victims 0.4 s before the kill, so the quorum stayed, and the gateway was right. The set-up now sees to it that seven who sit are dead ([the change](changed-tests.md)).
   In the second run no handover came between, so the mended case itself has not run.
 - (e) It had only eight sections when the key was replaced, too few to meet W29. Its sections have since been made smaller.
 
@@ -881,9 +882,9 @@ These are release builds, checked by another developer than the sixth. 04f38c8 i
 | relayed | 801 | 99c7363 | 16 | 156 | 18 | 546 | 1873 | 71 | 16%, 30% | passed |
 | came-back | 801 | 99c7363 | 20 | 128 | 40 | 119 | 122 | 75 | 13%, 26% | passed |
 
-- (a) **New: [P29](../../journal/bug-repair-stalls-on-slow-uplinks.md).** The scenario now takes seven neighbours ([the change](../../journal/changed-tests.md)). 182 s later 145 of 324 chunks were still short, and 183 s after the loss of seven elders 496 of 508.
+- (a) **New: [P29](bug-repair-stalls-on-slow-uplinks.md).** The scenario now takes seven neighbours ([the change](changed-tests.md)). 182 s later 145 of 324 chunks were still short, and 183 s after the loss of seven elders 496 of 508.
   The links would have carried all of them. A side run with 75 nodes on 04f38c8, made to trace this, broke B7 too.
-- (b) **New: [W28](../../journal/bug-undecided-version-called-not-published.md).** A `put` was told that its version "is not published, as it is not decided yet, though it may still be". It appeared 8 s later.
+- (b) **New: [W28](bug-undecided-version-called-not-published.md).** A `put` was told that its version "is not published, as it is not decided yet, though it may still be". It appeared 8 s later.
 
 ## The sixth check, of 2d5658e and later commits
 
@@ -891,7 +892,7 @@ These are release builds. 2d5658e is what had landed, and the other five follow 
 65 runs, 209 minutes in all: 6,397 faults, 60,945 writes and 181,845 reads. They had four or seven cores, for two or three runs at a time. "Cores" says how busy those were: on average, and in the worst ten seconds.
 
 **Still broken on a0e0073: D50, and so B12.** B7, D65 and D69 were broken, and their scenarios have passed since their fixes. No read gave a wrong byte, no saved chunk was lost, no history forked, and no process crashed.
-"Held" means that no run here broke it. The [known issues](../../docs/known-issues.md) have open bugs that no scenario tries.
+"Held" means that no run here broke it. The [known issues](../docs/known-issues.md) have open bugs that no scenario tries.
 
 | | verdict | evidence |
 |---|---|---|
@@ -976,7 +977,7 @@ These are release builds. 2d5658e is what had landed, and the other five follow 
   In a side experiment that link was full for 15 s or more even with no reader and no list to fetch. The recorder's link drops packets and has no queue, which is harsher than a real one.
 - (b) **New: W26.** The guide's `wget` decodes a file's name twice, so it saves `a%20b` as `a b`. Here that was a folder, and it failed. Otherwise it ends with 0, and can overwrite another file. It does so with any web server.
 - (c) P9. 182 s after 30 of 142 nodes had gone, 171 chunks had four copies, and at 261 s 38 had. All had the same four sources, which sent them at 26 of their 40 KB/s. At the full rate that would have taken about 180 s.
-- (d) The harness's fault. The founder was among the lost nodes, so no ticket or gateway named a survivor, and `steward refound` found nobody. The set-up now keeps the founder ([the change](../../journal/changed-tests.md)).
+- (d) The harness's fault. The founder was among the lost nodes, so no ticket or gateway named a survivor, and `steward refound` found nobody. The set-up now keeps the founder ([the change](changed-tests.md)).
   In the next run the founder happened to be no elder, so the mended case itself has not run.
 - (e) **New: P27,** and a fault of the harness too. From 12 s after the allowances were set, another address's reads failed, and later its writes. By a second developer's reading, what the nodes had sent before that counted against the hour.
   But the recorder's own `status` came from that address, and in a side experiment it had a `put` refused with no greedy reader at all. It now has its own, and the run on 479ba8d, before the fix, failed all the same. In two side experiments with few reads before the allowances, the greedy reader stopped nobody.
@@ -1010,7 +1011,7 @@ A scenario that ran on two commits has both verdicts here. On c3241c9 no run use
 **Broken: B7, B12, D1, D2, D6, D22, D26, D50 and D54.** No read gave a wrong byte, no saved chunk was lost, no history forked, and no process crashed.
 **Not run on 94f3429:** `drops`, `ghosts`, `hoods`, `notices`, `slow-leavers`, `slow-wild`, `splits`, `storm`, `worst-drops`.
 
-"Held" means that no run here broke it. The [known issues](../../docs/known-issues.md) have open bugs that break several such promises in ways that no scenario tries.
+"Held" means that no run here broke it. The [known issues](../docs/known-issues.md) have open bugs that break several such promises in ways that no scenario tries.
 
 | | verdict | evidence |
 |---|---|---|
@@ -1325,3 +1326,12 @@ Violations that were not the system's:
   corrected after these runs had failed. The records now pass, but **say nothing of B7**, as churn lasted to their end. Run 38 shows that such leavers are
   slow because the uplinks of those who stay are full, and that they are not stuck.
 - (e) One copy also outlasted the purge by over 20 s. The harness was then dropping all packets to that node beyond 20 KB/s, so that is not counted.
+
+## Seeds that had failed by c6f02ea
+
+| at c6f02ea | scenarios, with their own seeds |
+|---|---|
+| fail | `worst-drops` 1 (B7, P29), `drops` 303 (B7, P9 and P29), `limits` 1001 (D28, P33). `slow-wild` 1002 was stopped after 23 minutes, with 13 leavers still waiting. |
+| have failed on earlier commits | At 1: `purged`, whose bug W10 is open, `old-seven` `full` `revoked` `audit` `waves` `old-steward` `ghosts` `movers` `old-contact` `old-disk` `drained` `withdrawn` `name-lag` `spared` `second-put` `meddled` `denied` `mirrored` `crowded` `liars`. At 303: `clocks` `slow-wild`. At 702: `came-back` `greedy` `relayed` `notices`. At 801: `storm`. At 901: `detours` `scattered` `quorum`. At 1001: `liars` `smoke`. At 1002: `slow-wild` (P38). At 1101: `notices` `drained`. At 1301: `slow-audit`. |
+| pass | the 57 that the sections above name |
+| passed on ff4875c or 0cb6b74, some only by a report whose records are lost, and not run since | `movers` `detours` `crowded` `greedy` `starved` `mishaps` `no-room` `edits` `small-disks` `splits` `wild` `hoods` |
