@@ -1,5 +1,5 @@
 """More scenarios: paths that fail, disks that go or fill up, records that are lost, and commands that must refuse."""
-import fcntl, glob, os, shutil, struct, time
+import glob, os, shutil, time
 
 from common import owner
 from recorder import SetupFailed, sh
@@ -84,15 +84,10 @@ def mishaps(net):
     net.load(writes=2, reads=8, folders=False)
     node = net.nodes[12]
     home = os.path.dirname(node.dir)
-    # It keeps off the network meanwhile, and so may be removed.
-    net.note('fault', kind='owner pause', who=node.name)
-    net.note('disk', who=node.name, kind='unplugged')
-    fcntl.ioctl(disk := os.open(home, os.O_RDONLY), 0x8004587D, struct.pack('I', 2))
-    os.close(disk)
-    sh(f'umount -l {home}')
+    net.unplug(node)
     time.sleep(30)
     net.note('mount point', who=node.name, what='while it runs', code=1, files=os.listdir(home))
-    sh(f'cp --sparse=always {home}.img {home}.again && mv {home}.again {home}.img && mount -o loop {home}.img {home}')
+    net.plug(node)
     net.settle('the disk is back', at_least=10)
 
     net.phase('the node is started without its disk')

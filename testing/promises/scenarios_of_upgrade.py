@@ -78,9 +78,7 @@ def fill(net: Network) -> tuple[list[Record], Record, set[str]]:
 
 def read(net: Network, gateway: Party, record: Record, path: str) -> None:
     began = net.now()
-    status, body, headers, is_cut = net.http(gateway, record.url(path), timeout=60)
-    if status == 307:
-        status, body, headers, is_cut = net.http(gateway, headers['Location'], timeout=60)
+    status, body, _, is_cut = net.fetch(gateway, record.url(path))
     net.note('real read', by=gateway.name, a=began, b=net.now(), url=record.url(path), status=status, is_cut=is_cut, length=len(body),
              digest=digest(body), original=record.tree[path], said='' if status == 200 else body[:140].decode(errors='replace'))
 

@@ -1,0 +1,113 @@
+"""Each key of a bucket must behave as one register, whichever gateway is asked. A write without a clear answer may take effect at any later time."""
+from collections import defaultdict
+from dataclasses import dataclass
+from itertools import combinations
+from typing import TYPE_CHECKING
+
+from common import NEVER, Event
+
+if TYPE_CHECKING:
+    from judge import Judge
+
+NEWEST = 'D139 S3 reads and lists the newest write'
+CONDITIONS = 'D140 a condition is decided once, and rightly'
+REFUSALS = (412, 404)  # S3 gives the second to If-Match for a key that is not there.
+
+
+@dataclass
+class Span:
+    """A write had taken effect by `since`, and its value was the key's at some moment from `until` on."""
+    write: Event
+    since: float
+    until: float
+
+
+def sightings(judge: 'Judge', writes: dict[str, list[Event]]) -> dict[str, list[Event]]:
+    """What each key was seen to hold. A listing reads every key under its prefix, and None is for a key that is not there."""
+    seen = defaultdict(list)
+    for read in judge.of['s3 read'] + [w for w in judge.of['s3 write'] if w['status'] == 404]:
+        if read['status'] in (200, 404):
+            seen[read['key']].append({**read, 'value': read['value'] if read['status'] == 200 else None})
+    for listing in judge.of['s3 listing']:
+        etags = listing['etags']
+        for key in {*writes, *etags} if listing['status'] == 200 else ():
+            if key in etags:
+                values = [w['value'] for w in writes.get(key, []) if w['value'] and (w['etag'] == etags[key] or not w['etag'])]
+                seen[key].append({**listing, 'value': values[0] if values else 'the ETag ' + etags[key]})
+            elif key.startswith(listing['prefix']):
+                seen[key].append({**listing, 'value': None})
+    return seen
+
+
+def register(judge: 'Judge', key: str, writes: list[Event], reads: list[Event]) -> list[Span]:
+    """Two values cannot each come before the other. Gives the writes that are known to have taken effect."""
+    spans = {w['value']: Span(w, w['b'] if w['status'] == 200 else NEVER, w['a']) for w in writes if w['value']}
+    for read in [r for r in reads if r['value']]:
+        span = spans.get(read['value'])
+        judge.check('B3 the right bytes', span and span.write['a'] <= read['b'], read, f"nobody had written {read['value']} to {key}")
+        if span:
+            span.since, span.until = min(span.since, read['b']), max(span.until, read['a'])
+        if span and span.write['etag'] and 'etag' in read:
+            judge.check('D141 an object keeps its ETag and metadata', (read['etag'], read['metadata']) == (span.write['etag'], read['value']), read, key)
+    applied = [span for span in spans.values() if span.since < NEVER]
+    for one, other in combinations(applied, 2):
+        judge.check(NEWEST, not (one.since < other.until and other.since < one.until), other.write,
+                    f'{key} had one value from {one.since} to {one.until} s, and another from {other.since} to {other.until} s')
+    deletions = [(-NEVER, -NEVER)] + [(w['a'], w['b'] if w['status'] == 200 else NEVER) for w in writes if not w['value']]
+    for read in [r for r in reads if not r['value']]:
+        last_there = max((span.until for span in applied if span.since < read['a']), default=-NEVER)
+        judge.check('B14 D138 an acknowledged object is there', any(a <= read['b'] and b >= last_there for a, b in deletions), read, f'{key} is missing')
+    for a, b in deletions[1:] + [(r['a'], r['b']) for r in reads if not r['value']]:
+        judge.check(NEWEST, not any(span.since < a and b < span.until for span in applied), {'t': a}, f'{key} was gone, and its old value came back')
+    return applied
+
+
+def conditions(judge: 'Judge', key: str, writes: list[Event], applied: list[Span]) -> None:
+    """No value is written twice, and no key that is claimed with If-None-Match is deleted. So each condition can hold only once."""
+    won = [str(span.write['condition']) for span in applied if span.write.get('condition')]
+    for write in [w for w in writes if w.get('condition')]:
+        is_applied = any(span.write is write for span in applied)
+        matched = next((span for span in applied if f'"{span.write["value"]}"' == write['condition'].get('IfMatch')), None)
+        if write['status'] in REFUSALS:
+            rivals = [w for w in writes if w['status'] not in REFUSALS and w['a'] <= write['b']]
+            if matched:
+                rivals = [w for w in rivals if w is not matched.write and not (w['status'] == 200 and w['b'] < matched.until)]
+            judge.check(CONDITIONS, rivals and not is_applied, write, f'{key}: refused, but it ' + ('was saved' if is_applied else 'had no rival'))
+        elif is_applied:
+            between = [w for w in writes if matched and w['status'] == 200 and matched.since < w['a'] and w['b'] < write['a']]
+            could_hold = 'IfMatch' not in write['condition'] or matched and not between
+            judge.check(CONDITIONS, could_hold and won.count(str(write['condition'])) == 1, write, f"{key}: {write['condition']} was false")
+
+
+def buckets(judge: 'Judge') -> None:
+    writes = defaultdict(list)
+    for write in judge.of['s3 write']:
+        writes[write['key']].append(write)
+    seen = sightings(judge, writes)
+    for key in sorted({*writes, *seen}):
+        conditions(judge, key, writes[key], register(judge, key, writes[key], seen[key]))
+    for kind, answers in (('s3 write', (200,)), ('s3 read', (200, 404)), ('s3 listing', (200,))):
+        for call in judge.of[kind]:
+            status, what = call['status'], f"{kind} {call.get('key', '')}: {call['status']} {call['said']}"
+            judge.notes[f'{kind}: {status}'] += 1
+            judge.check('D142 S3 answers, or says to try again', status in (*answers, 503, 0, -1) or status in REFUSALS and call.get('condition'), call, what)
+            if judge.was_sound(call['by'], call['a'], call['b']):
+                judge.check('D40 nothing hangs', status != -1, call, what)
+            if call.get('must'):
+                judge.check('D141 parts outlast a restart' if kind == 's3 write' else 'B14 D5 readable once the faults allow', status in answers, call, what)
+
+
+def publishers(judge: 'Judge') -> None:
+    """A `put --via` is otherwise judged as any write is."""
+    for put in judge.of['write']:
+        if put.get('via'):
+            judge.notes['put --via: ' + ('failed' if not put['ok'] else 'saved, in part directly' if 'direct' in put['said'] else 'saved')] += 1
+    for e in judge.of['sent once']:
+        judge.check('D145 put --via sends each byte once', e['sent'] <= 1.15 * e['bytes'], e, f"{e['sent']} bytes for {e['bytes']}")
+        judge.notes[f"put --via sent {e['sent'] / e['bytes']:.3f} bytes for each"] += 1
+    for e in judge.of['rewritten file']:
+        judge.check('D35 put refuses a file that changes', e['code'] == 1 or e['saved'] == e['listed'], e, f"it saved a file that was rewritten {e['how']}")
+        judge.notes[f"a file was rewritten {e['how']}: {e['said'] or ('it had been read' if e['saved'] == e['listed'] else 'saved')}"] += 1
+
+
+RULES = [buckets, publishers]
