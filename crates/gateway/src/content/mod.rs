@@ -133,6 +133,20 @@ async fn respond(
 }
 
 impl Content {
+    /// Whether the version in `asked` lacks its path. It fails if that cannot be told.
+    async fn is_missing(&self, asked: &Reference) -> Result<bool, Problem> {
+        let Shared { budget, deny, names, .. } = &self.shared;
+        if asked.path.is_empty() {
+            return Ok(false);
+        }
+        let Start::At { place, .. } = deny.start(names, asked).await? else { return Ok(false) };
+        let _lease = budget.lease(0).await?;
+        match deny.admit(&place, &self.reader).await {
+            Err(Problem::Client(Error::NoSuchPath(_))) => Ok(true),
+            admitted => admitted.map(|_| false),
+        }
+    }
+
     async fn answer(&self, whole_path: &str, request: &Parts) -> Result<Response, Problem> {
         let (began, Shared { budget, deny, names, .. }) = (Instant::now(), &self.shared);
         let asked = match request.uri.path().get(..3) {
@@ -146,6 +160,12 @@ impl Content {
         let (place, version) = match deny.start(names, &asked).await? {
             Start::At { place, version } => (place, version),
             Start::Unconfirmed(last_seen) => {
+                // A later version may have the path, so the reader must not be sent to a 404.
+                if let Root::Name(name, seen) = &last_seen.root
+                    && Box::pin(self.is_missing(&last_seen)).await?
+                {
+                    return Err(Error::Unconfirmed { name: name.clone(), seen: *seen }.into());
+                }
                 let why = format!(
                     "the newest version cannot be confirmed now: {} is the last that was seen",
                     last_seen.root

@@ -91,6 +91,16 @@ async fn a_mirror_under_another_user_agent_sees_a_correction_of_the_same_length(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_path_that_the_last_seen_version_lacks_is_unavailable_while_its_name_is_unconfirmed() {
+    let site = Site::new(64, 64).await;
+    site.publish("maps", &folder(&site, &[("a", "one")]).await);
+    let paths = ["/c/maps/a", "/c/maps/b", "/c/maps/a/b", "/c/maps@1/b"];
+    assert_eq!(statuses(&site, paths).await, [200, 404, 404, 404]);
+    sleep(Duration::from_secs(6)).await;
+    assert_eq!(statuses(&site, paths).await, [307, 503, 503, 404]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn if_match_ignored() {
     let site = Site::new(64, 64).await;
     site.publish("maps", &folder(&site, &[("a", "one")]).await);
