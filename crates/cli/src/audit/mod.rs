@@ -179,7 +179,8 @@ impl Args {
 
     async fn go_round(&self, client: &Client, record: &Record) -> Result<Copies> {
         let note = |prefix, copies: &Copies| record.note(prefix, copies);
-        let round = Round::new(&note, Duration::from_secs(self.patience.into()));
+        let note_short = |chunks: &[_]| record.note_short(chunks);
+        let round = Round::new(&note, &note_short, Duration::from_secs(self.patience.into()));
         record.resume(&round)?;
         let takedowns = client.fresh_takedowns().await?;
         let kept = KeptManifests::open(&record.manifests(), Arc::new(client.clone()), &takedowns)?;

@@ -3,30 +3,33 @@
 //! | file | holds |
 //! |---|---|
 //! | `under-way.jsonl` | a line for the round's beginning, and one for each slice of addresses that was found sound |
+//! | `once-short` | a line for each chunk that the newest round has found short, and that no name or register leads to |
 //! | `DATE.json`, `DATE.slices.jsonl` | the report of a round that has ended, and those lines |
 //! | `manifests` | the manifests that rounds have read |
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use jiff::{SignedDuration, Timestamp};
 use sectionstore_client::audit::{Copies, LackingAbroad, Round};
 use sectionstore_client::{Error, Name, text};
-use sectionstore_protocol::{Network, Prefix};
+use sectionstore_protocol::{Address, Network, Prefix};
 use serde::{Deserialize, Serialize};
 
 use crate::console::{count, note};
 
 const UNDER_WAY: &str = "under-way.jsonl";
+const ONCE_SHORT: &str = "once-short";
 /// A section that stays out of reach must not keep the others from being counted again.
 const LONGEST_WAIT: SignedDuration = SignedDuration::from_hours(30 * 24);
 
 pub struct Record {
     dir: PathBuf,
     lines: File,
+    once_short: File,
     pub began: Timestamp,
     _lock: File,
 }
@@ -56,7 +59,9 @@ impl Record {
         let lock = lock.with_context(|| format!("cannot write in {}", dir.display()))?;
         lock.try_lock().map_err(|_| anyhow!("another audit is using {}", dir.display()))?;
         let (path, network) = (dir.join(UNDER_WAY), network.id().to_string());
+        let once_short = File::options().append(true).create(true).open(dir.join(ONCE_SHORT))?;
         if !path.try_exists()? {
+            File::create(dir.join(ONCE_SHORT))?.sync_all()?;
             let first = Beginning { network: network.clone(), began: date(Timestamp::now()) };
             replace(&path, &serde_json::to_string(&first)?)?;
         }
@@ -68,7 +73,7 @@ impl Record {
         if !text.ends_with('\n') {
             lines.write_all(b"\n")?;
         }
-        Ok(Self { dir: dir.into(), lines, began: first.began.parse()?, _lock: lock })
+        Ok(Self { dir: dir.into(), lines, once_short, began: first.began.parse()?, _lock: lock })
     }
 
     pub fn manifests(&self) -> PathBuf {
@@ -77,6 +82,9 @@ impl Record {
 
     /// Tells `round` what earlier runs have found. A line that a power cut has torn is counted again.
     pub fn resume(&self, round: &Round) -> Result<()> {
+        for chunk in self.read_short()? {
+            round.recall_short(chunk?)?;
+        }
         let mut in_all = 0;
         for line in text::read(&self.dir.join(UNDER_WAY))?.lines() {
             let Ok(slice) = serde_json::from_str::<SoundSlice>(line) else { continue };
@@ -100,6 +108,20 @@ impl Record {
             note(format_args!("Resuming the round of {began}, which has checked {chunks}."));
         }
         Ok(())
+    }
+
+    fn read_short(&self) -> Result<impl Iterator<Item = io::Result<Address>> + use<>> {
+        let lines = BufReader::new(File::open(self.dir.join(ONCE_SHORT))?).split(b'\n');
+        let parse = |line: Vec<u8>| str::from_utf8(&line).ok()?.trim().parse().ok();
+        Ok(lines.filter_map(move |line| line.map(parse).transpose()))
+    }
+
+    /// It is synced, as nothing else may remember these chunks. It begins a new line, as the last may be torn.
+    pub fn note_short(&self, chunks: &[Address]) -> Result<(), Error> {
+        let lines = String::from_iter(chunks.iter().map(|chunk| format!("\n{chunk}")));
+        let mut file = &self.once_short;
+        let written = file.write_all((lines + "\n").as_bytes()).and_then(|()| file.sync_data());
+        written.map_err(|cause| Error::Io { path: self.dir.join(ONCE_SHORT), cause: cause.into() })
     }
 
     /// It is not synced, as a lost line only costs its slice's time again.
@@ -144,4 +166,25 @@ pub fn date(time: Timestamp) -> String {
 fn replace(path: &Path, line: &str) -> Result<()> {
     sectionstore_store::replace(&path.with_extension("new"), path, &[line.as_bytes(), b"\n"])
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::testing::Cast;
+
+    use super::*;
+
+    #[test]
+    fn short_chunks_outlast_a_run_and_a_torn_line_but_not_their_round() -> Result<()> {
+        let (dir, cast) = (tempfile::tempdir()?, Cast::new(Default::default()));
+        let open = || Record::open(dir.path(), &cast.network);
+        let chunks = [b"a", b"b", b"c"].map(|bytes| Address::of_chunk(bytes));
+        open()?.note_short(&chunks[..2])?;
+        open()?.once_short.write_all(b"12ab\xff")?;
+        open()?.note_short(&chunks[2..])?;
+        assert_eq!(open()?.read_short()?.collect::<io::Result<Vec<_>>>()?, chunks);
+        open()?.finish(&(), &Copies::default())?;
+        assert_eq!(open()?.read_short()?.count(), 0);
+        Ok(())
+    }
 }

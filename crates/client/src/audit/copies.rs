@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use super::member::Member;
 use super::pace::Pace;
-use super::published::{Duty, Published};
+use super::published::Published;
 use super::round::{Counted, Round};
 use super::slice::{SLICE_CHUNKS, Slice, is_unheard};
 use super::{LackingAbroad, Nodes, SECTIONS_AT_ONCE};
@@ -154,8 +154,6 @@ pub(super) async fn go_round(
     let mut deadline = Instant::now() + round.patience;
     while !unsound.is_sound() && Instant::now() < deadline {
         tokio::time::sleep_until(deadline.min(Instant::now() + RECOUNT_AFTER)).await;
-        // Or a chunk whose last copy has gone meanwhile would be on no list, and its slice sound.
-        published.add(unsound.short.iter().map(|it| it.chunk), Duty::UntilWithdrawn)?;
         let before = round.slices();
         unsound = count.all(sections, &guests).await?;
         if round.slices() > before {
@@ -280,7 +278,9 @@ impl<N: Nodes> Count<'_, N> {
     async fn slice(&self, prefix: Prefix, sweep: &mut Sweep<'_>) -> Result<Option<Copies>, Error> {
         let most = if prefix.children().is_some() { SLICE_CHUNKS } else { usize::MAX };
         let named = self.scope.chunks.as_ref().map(|named| named.range(prefix.range()));
-        let published = self.published.under(prefix, SLICE_CHUNKS)?;
+        let once_short = self.round.map(|round| round.once_short.under(prefix, SLICE_CHUNKS));
+        let mut published = once_short.transpose()?.unwrap_or_default();
+        published.append(&mut self.published.under(prefix, SLICE_CHUNKS)?);
         if published.len() > most || named.clone().is_some_and(|mut it| it.nth(most).is_some()) {
             return Ok(None);
         }
@@ -323,6 +323,10 @@ impl<N: Nodes> Count<'_, N> {
             } else if look > 1 && sweep.section.head() == head {
                 break;
             }
+        }
+        if let Some(round) = self.round {
+            let short = found.short.iter().map(|it| it.chunk);
+            round.add_short(short.filter(|chunk| !published.contains_key(chunk)).collect())?;
         }
         Ok(Some(found))
     }

@@ -244,7 +244,8 @@ async fn a_round_that_is_cut_short_again_and_again_counts_each_chunk_once() {
         if noted.len() % 10 == 0 { Err(Error::Closed) } else { Ok(()) }
     };
     for run in 0..100 {
-        let (round, before) = (Round::new(&note, Duration::ZERO), noted.lock().unwrap().clone());
+        let (round, before) =
+            (Round::new(&note, &|_| Ok(()), Duration::ZERO), noted.lock().unwrap().clone());
         before.iter().for_each(|(prefix, copies)| round.recall(*prefix, copies.clone()));
         let outcome = archive.round(&archive, &round).await;
         for (_, chunk) in archive.proofs.take() {
@@ -277,7 +278,7 @@ async fn a_round_waits_for_repair_and_reports_what_outlasts_that() {
     let (away, held) = archive.held.iter().max_by_key(|(_, held)| held.len()).unwrap();
     for (seconds, short) in [(170, 0), (1000, held.len())] {
         let until = tokio::time::Instant::now() + Duration::from_secs(seconds);
-        let round = Round::new(&|_, _| Ok(()), Duration::from_secs(180));
+        let round = Round::new(&|_, _| Ok(()), &|_| Ok(()), Duration::from_secs(180));
         let copies = archive.round(&Away(&archive, *away, until), &round).await.unwrap();
         assert_eq!((copies.chunks, copies.all_short()), (300, short));
     }
@@ -306,7 +307,29 @@ async fn a_short_chunk_that_vanishes_before_it_is_counted_again_is_not_taken_for
     after.destroy(&chunk);
     before.held.entry(last).or_default().insert(chunk);
     let nodes = Changing(before, after, tokio::time::Instant::now() + Duration::from_secs(30));
-    let round = Round::new(&|_, _| Ok(()), Duration::from_secs(180));
+    let round = Round::new(&|_, _| Ok(()), &|_| Ok(()), Duration::from_secs(180));
     let copies = nodes.0.round(&nodes, &round).await.unwrap();
     assert_eq!((copies.chunks, short(&copies)), (300, vec![(chunk, 0)]));
+}
+
+/// They are more than a report names.
+#[tokio::test(start_paused = true)]
+async fn nor_are_those_that_vanish_before_the_round_is_resumed() {
+    let (story, heads) = Story::eventful();
+    let (mut archive, noted) = (Archive::new(story, heads, 1200), Mutex::new(Vec::new()));
+    for chunk in archive.chunks.keys() {
+        archive.held.values_mut().any(|held| held.remove(chunk));
+    }
+    let note = |chunks: &[Address]| {
+        noted.lock().unwrap().extend_from_slice(chunks);
+        Ok(())
+    };
+    for copies in [4, 0] {
+        let round = Round::new(&|_, _| Ok(()), &note, Duration::from_secs(1));
+        noted.lock().unwrap().iter().for_each(|chunk| round.recall_short(*chunk).unwrap());
+        let found = archive.round(&archive, &round).await.unwrap();
+        assert_eq!((found.all_short(), found.chunks_by_copies), (1200, [(copies, 1200)].into()));
+        assert_eq!(noted.lock().unwrap().len(), 1200, "each is noted once");
+        archive.held.values_mut().for_each(BTreeSet::clear);
+    }
 }
