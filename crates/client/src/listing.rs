@@ -5,18 +5,19 @@ use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
 
 use sectionstore_os::names;
 
 use crate::error::blocking;
 use crate::folder::{MAX_NESTING, is_safe_name};
-use crate::scan::{FileIdentity, Tree};
+use crate::scan::{ListedFile, Tree};
 use crate::{Error, Exclusion, Obstacle, spelling};
 
 /// A file or folder of which all can be saved.
 pub struct Listing {
     pub(crate) path: PathBuf,
-    pub(crate) tree: Tree,
+    pub(crate) tree: Arc<Tree>,
     excluded: usize,
 }
 
@@ -36,7 +37,7 @@ impl Listing {
             walk.report_unused();
             let Walk { excluded, obstacles, .. } = walk;
             let tree = tree.filter(|_| obstacles.is_empty()).ok_or(Error::Unsavable(obstacles))?;
-            Ok(Self { path, tree, excluded })
+            Ok(Self { path, tree: tree.into(), excluded })
         })
         .await
     }
@@ -69,7 +70,7 @@ impl Walk<'_> {
     fn tree(&mut self, path: &Path, metadata: &Metadata, nesting: u32) -> Option<Tree> {
         let reason = if metadata.is_file() {
             self.read(path, File::open(path))?;
-            return Some(Tree::File(FileIdentity::of(path, metadata)));
+            return Some(Tree::File(ListedFile::of(metadata)));
         } else if metadata.is_symlink() {
             "is a symbolic link: remove it, or replace it with a copy of what it points to"
         } else if !metadata.is_dir() {

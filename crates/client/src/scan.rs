@@ -2,11 +2,12 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{Read, Seek};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use sectionstore_os::names;
-use sectionstore_protocol::Address;
+use sectionstore_protocol::{Address, Hash};
 
 use crate::file::{Builder, Shape};
 use crate::folder;
@@ -18,14 +19,21 @@ const MOST_READINGS: u32 = 4;
 
 /// What is to be saved. It is listed first, so that nothing is sent unless all of it can be.
 pub(crate) enum Tree {
-    File(FileIdentity),
+    File(ListedFile),
     /// With the names that they have on disk, in the order of those that they are saved under.
     Folder(Vec<(String, Tree)>),
 }
 
+/// A file as it was when it was listed.
+pub(crate) struct ListedFile {
+    identity: FileIdentity,
+    /// The hash of its link, once it has been read with that identity.
+    content: OnceLock<Hash>,
+}
+
 /// What tells a file from its later self, and from another that has been put in its place.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct FileIdentity {
+struct FileIdentity {
     bytes: u64,
     modified: Option<SystemTime>,
     /// A tool that rewrites a file may put its time of modification back, but not this. A new link, owner or
@@ -33,34 +41,26 @@ pub(crate) struct FileIdentity {
     changed: Option<(i64, i64)>,
     /// Its links, owner and mode. Whoever swaps a file for a link to someone else's cannot copy the owner.
     attributes: Option<[u64; 4]>,
-    /// Its device and inode. On some disks the inode changes by itself.
-    place: Option<(u64, u64)>,
+}
+
+impl ListedFile {
+    pub fn of(file: &Metadata) -> Self {
+        Self { identity: FileIdentity::of(file), content: OnceLock::new() }
+    }
 }
 
 impl FileIdentity {
-    pub fn of(path: &Path, file: &Metadata) -> Self {
-        let place = |device| Some((device, sectionstore_os::number(path, file).ok()??));
+    fn of(file: &Metadata) -> Self {
         Self {
             bytes: file.len(),
             modified: file.modified().ok(),
             changed: sectionstore_os::changed(file),
             attributes: sectionstore_os::attributes(file),
-            place: sectionstore_os::device(file).and_then(place),
         }
     }
 
     fn has_length_and_time_of(&self, other: &Self) -> bool {
         (self.bytes, self.modified) == (other.bytes, other.modified)
-    }
-
-    /// Whether it is the file that was `listed`, and is untouched, or has other links, owner or mode to show for it.
-    fn is_still(&self, listed: &Self) -> bool {
-        let is_explained = if self.attributes == listed.attributes {
-            self.changed == listed.changed
-        } else {
-            self.place.is_some() && self.place == listed.place
-        };
-        is_explained && self.has_length_and_time_of(listed)
     }
 }
 
@@ -68,15 +68,49 @@ impl Tree {
     /// The length of all its files.
     pub fn bytes(&self) -> u64 {
         match self {
-            Self::File(version) => version.bytes,
+            Self::File(file) => file.identity.bytes,
             Self::Folder(entries) => entries.iter().map(|(_, tree)| tree.bytes()).sum(),
+        }
+    }
+
+    /// Learns the content of a folder's files at the disk's speed, on a thread that ends when nobody else has the
+    /// tree. A backup that links to a file leaves the same trace as a rewrite that puts the time back, and
+    /// only the content tells them apart. See `journal/bug-torn-file.md`.
+    pub fn read_ahead(self: Arc<Self>, path: PathBuf, shape: Shape) {
+        if let Self::Folder(_) = *self {
+            std::thread::spawn(move || self.learn(&path, shape, &|| Arc::strong_count(&self) > 1));
+        }
+    }
+
+    /// It begins with the files that have longest to wait. [`Self::cut`] reports what is wrong with any.
+    fn learn(&self, path: &Path, shape: Shape, is_wanted: &dyn Fn() -> bool) {
+        match self {
+            Self::File(file) if file.identity.changed.is_none() || file.content.get().is_some() => {
+            }
+            Self::File(file) => drop(cut_file(path, file, shape, &mut |chunk| {
+                is_wanted().then(|| Address::of_chunk(&chunk)).ok_or(Error::Closed)
+            })),
+            Self::Folder(trees) => {
+                for (name, tree) in trees.iter().rev().take_while(|_| is_wanted()) {
+                    tree.learn(&path.join(name), shape, is_wanted);
+                }
+            }
+        }
+    }
+
+    /// Whether the content of every file is known.
+    #[cfg(test)]
+    pub fn is_learnt(&self) -> bool {
+        match self {
+            Self::File(file) => file.content.get().is_some(),
+            Self::Folder(trees) => trees.iter().all(|(_, tree)| tree.is_learnt()),
         }
     }
 
     /// Emits every chunk of the tree, which lies at `path`. It goes on past obstacles, so as to name them all.
     pub fn cut(&self, path: &Path, shape: Shape, emit: Emit) -> Result<Link, Error> {
         let link = match self {
-            Self::File(version) => cut_file(path, *version, shape, emit).map(Link::File),
+            Self::File(file) => cut_file(path, file, shape, emit).map(Link::File),
             Self::Folder(trees) => {
                 let (mut entries, mut obstacles) = (Vec::new(), Vec::new());
                 for (name, tree) in trees {
@@ -113,8 +147,8 @@ pub(crate) fn link_of(
     shape: Shape,
     mut note: impl FnMut(Address),
 ) -> Result<FileLink, Error> {
-    let version = FileIdentity::of(path, &fs::metadata(path).map_err(Error::at(path))?);
-    cut_file(path, version, shape, &mut |chunk| {
+    let listed = ListedFile::of(&fs::metadata(path).map_err(Error::at(path))?);
+    cut_file(path, &listed, shape, &mut |chunk| {
         Ok(Address::of_chunk(&chunk)).inspect(|it| note(*it))
     })
 }
@@ -122,22 +156,28 @@ pub(crate) fn link_of(
 /// Emits nothing of a file that is no longer as it was `listed` when it is opened.
 fn cut_file(
     path: &Path,
-    listed: FileIdentity,
+    ListedFile { identity: listed, content }: &ListedFile,
     shape: Shape,
     emit: Emit,
 ) -> Result<FileLink, Error> {
-    let mut file = &File::open(path).map_err(Error::at(path))?;
+    let file = &File::open(path).map_err(Error::at(path))?;
+    let reads_as = |known: &Hash| {
+        let link = cut_once((path, file), *listed, shape, &mut |it| Ok(Address::of_chunk(&it)))?;
+        Ok(hash_of(&link) == *known)
+    };
     let opened = identify(path, file)?;
-    if !opened.is_still(&listed) {
+    if opened != *listed && !content.get().map_or(Ok(false), reads_as)? {
         return Err(Error::Changed(path.to_owned()));
     }
-    let link = cut_once((path, file), listed, shape, emit)?;
-    ensure_whole((path, file), opened, || {
-        file.rewind().map_err(Error::at(path))?;
-        let again = cut_once((path, file), listed, shape, &mut |it| Ok(Address::of_chunk(&it)));
-        Ok(again? == link)
-    })?;
-    Ok(link)
+    let link = cut_once((path, file), *listed, shape, emit)?;
+    let hash = hash_of(&link);
+    ensure_whole((path, file), opened, || reads_as(&hash))?;
+    let is_same = *content.get_or_init(|| hash) == hash;
+    is_same.then_some(link).ok_or_else(|| Error::Changed(path.to_owned()))
+}
+
+fn hash_of(link: &FileLink) -> Hash {
+    Hash::of("file", &link.top)
 }
 
 /// A backup that links to a file leaves the same trace as a rewrite that puts the time back. So a file that has
@@ -160,7 +200,7 @@ fn ensure_whole(
 }
 
 fn identify(path: &Path, file: &File) -> Result<FileIdentity, Error> {
-    Ok(FileIdentity::of(path, &file.metadata().map_err(Error::at(path))?))
+    Ok(FileIdentity::of(&file.metadata().map_err(Error::at(path))?))
 }
 
 fn cut_once(
@@ -169,6 +209,7 @@ fn cut_once(
     shape: Shape,
     emit: Emit,
 ) -> Result<FileLink, Error> {
+    file.rewind().map_err(Error::at(path))?;
     let mut builder = Builder::new(shape);
     let mut left = listed.bytes;
     loop {

@@ -7,6 +7,9 @@ use tempfile::{TempDir, tempdir};
 use super::*;
 use crate::{Listing, TransferProgress};
 
+/// The kernel's clock for files ticks only every few milliseconds.
+const FILE_CLOCK_TICK: std::time::Duration = std::time::Duration::from_millis(50);
+
 fn folder_of<'a>(paths: impl IntoIterator<Item = &'a str>) -> TempDir {
     let dir = tempdir().unwrap();
     for name in paths {
@@ -65,21 +68,38 @@ async fn a_pattern_that_begins_above_the_folder_does_not_let_its_file_out() {
 
 #[tokio::test]
 async fn a_new_link_or_mode_does_not_end_a_put() {
-    let (memory, dir, bytes) = (Memory::new(KIB), tempdir().unwrap(), random(2000 * KIB));
+    let (memory, [dir, backup]) = (Memory::new(KIB), [(); 2].map(|()| tempdir().unwrap()));
     let path = dir.path().join("file");
-    fs::write(&path, &bytes).unwrap();
-    // Once between listing and reading, and once while it is read.
+    fs::write(&path, random(2000 * KIB)).unwrap();
+    // Once between listing and sending, and once while it is sent.
     for after_bytes in [0, KIB as u64] {
-        let back_up = |progress: TransferProgress| {
-            if progress.done_bytes == after_bytes {
-                // The kernel's clock for files ticks only every few milliseconds.
-                std::thread::sleep(std::time::Duration::from_millis(50));
-                fs::hard_link(&path, dir.path().join(after_bytes.to_string())).unwrap();
-                fs::set_permissions(&path, PermissionsExt::from_mode(0o400)).unwrap();
+        let listing = Listing::of(dir.path(), &[]).await.unwrap();
+        let back_up = once_read_ahead(&listing, after_bytes, || {
+            fs::hard_link(&path, backup.path().join(after_bytes.to_string())).unwrap();
+            fs::set_permissions(&path, PermissionsExt::from_mode(0o400)).unwrap();
+        });
+        let link = memory.publisher().put_listing(listing, back_up).await.unwrap();
+        assert_eq!(link, memory.publisher().put(dir.path(), |_| {}).await.unwrap());
+    }
+    assert_eq!(fs::read_dir(backup.path()).unwrap().count(), 2);
+}
+
+/// Holds a `put` up `after_bytes`, until it has read ahead to the end, and then has `meddle` run.
+fn once_read_ahead<F: Fn()>(
+    listing: &Listing,
+    after_bytes: u64,
+    meddle: F,
+) -> impl Fn(TransferProgress) + use<F> {
+    let (tree, began) = (listing.tree.clone(), std::time::Instant::now());
+    move |progress| {
+        if progress.done_bytes == after_bytes {
+            while !tree.is_learnt() {
+                assert!(began.elapsed().as_secs() < 300, "nothing reads ahead");
+                std::thread::sleep(FILE_CLOCK_TICK);
             }
-        };
-        let link = memory.publisher().put(&path, back_up).await.unwrap();
-        assert_eq!(link, Link::File(save(&memory, &bytes).await));
+            std::thread::sleep(FILE_CLOCK_TICK);
+            meddle();
+        }
     }
 }
 
@@ -101,16 +121,27 @@ async fn a_name_with_brackets_excludes_the_file_of_that_name() {
 
 /// Rewrites a listed file as a tag editor does, with its length and time kept, and then does `more`.
 async fn assert_rewrite_is_refused(more: fn(&Path)) {
-    let dir = folder_of(["file"]);
-    let (path, listing) = (dir.path().join("file"), Listing::of(dir.path(), &[]).await.unwrap());
-    let modified = fs::metadata(&path).unwrap().modified().unwrap();
-    // The kernel's clock for files ticks only every few milliseconds.
-    std::thread::sleep(std::time::Duration::from_millis(50));
-    fs::write(&path, "FILE").unwrap();
-    fs::File::open(&path).unwrap().set_modified(modified).unwrap();
-    more(&path);
-    let put = Memory::new(KIB).publisher().put_listing(listing, |_| {}).await;
-    assert!(matches!(put, Err(Error::Changed(_))), "the rewrite goes unseen: {put:?}");
+    for is_read_ahead in [false, true] {
+        let (memory, dir) = (Memory::new(KIB), folder_of(["file"]));
+        let (path, listing) =
+            (dir.path().join("file"), Listing::of(dir.path(), &[]).await.unwrap());
+        let modified = fs::metadata(&path).unwrap().modified().unwrap();
+        let rewrite = || {
+            fs::write(&path, "FILE").unwrap();
+            fs::File::open(&path).unwrap().set_modified(modified).unwrap();
+            more(&path);
+        };
+        let put = if is_read_ahead {
+            let meddle = once_read_ahead(&listing, 0, rewrite);
+            memory.publisher().put_listing(listing, meddle).await
+        } else {
+            std::thread::sleep(FILE_CLOCK_TICK);
+            rewrite();
+            memory.publisher().put_listing(listing, |_| {}).await
+        };
+        assert!(matches!(put, Err(Error::Changed(_))), "the rewrite goes unseen: {put:?}");
+        assert_eq!(memory.state().sent_bytes, 0);
+    }
 }
 
 #[tokio::test]
@@ -118,9 +149,7 @@ async fn a_rewrite_that_keeps_the_time_is_refused_before_the_file_is_opened_too(
     assert_rewrite_is_refused(|_| {}).await;
 }
 
-/// Only a reading of every file before the first is sent could tell this from a new link alone.
 #[tokio::test]
-#[should_panic(expected = "the rewrite goes unseen")]
 async fn a_rewrite_that_keeps_the_time_is_refused_although_the_file_gets_a_link_too() {
     assert_rewrite_is_refused(|path| fs::hard_link(path, path.with_file_name("2")).unwrap()).await;
 }
