@@ -52,6 +52,9 @@ pub struct Purge {
     /// Delete even the chunks that another grant had saved first. A record without a name may lose them
     #[arg(long)]
     whoever_saved: bool,
+    /// Delete even what earlier versions of the name have at the same path, as of a folder that has filled over time. Not for a folder to which a thief has added
+    #[arg(long)]
+    with_earlier_states: bool,
     #[command(flatten)]
     root: RootSteps,
     #[command(flatten)]
@@ -139,6 +142,8 @@ impl Purge {
             shown.push(withdrawal.describe(outcome.spared));
             if !line.holds_in_versions && outcome.spared > 0 {
                 warnings.push(editable(withdrawal));
+            } else if !self.with_earlier_states {
+                warnings.extend(kept_by_earlier_states(withdrawal, line, outcome));
             }
             warnings.extend(kept_by_records(&withdrawal.what, outcome));
         }
@@ -191,6 +196,7 @@ impl Purge {
             links: [withdrawals.spare(), self.spare.clone()].concat(),
             nameless: Some(seeking),
             earlier_versions: true,
+            but_for_earlier_states: self.with_earlier_states,
             given_up: self.give_up.iter().cloned().collect(),
             ..Sparing::default()
         };
@@ -325,6 +331,22 @@ fn small_files_at_risk(client: &Client, pieces: usize) -> String {
         count(pieces, "chunk"),
         ByteSize(4 * client.network().params().chunk_bytes() as u64)
     )
+}
+
+/// The advice for a `withdrawal` of which other versions spare a part, perhaps by its own path.
+fn kept_by_earlier_states(
+    Withdrawal { number, what, .. }: &Withdrawal,
+    line: &TakedownLine,
+    outcome: &LineOutcome,
+) -> Option<String> {
+    let Some(Root::Name(name, Some(2..))) = &line.named else { return None };
+    (outcome.spared > 0 && (outcome.has_namesake || line.path.is_empty())).then(|| {
+        format!(
+            "withdrawal {number} ({what}) purges nothing that an earlier version of {name} has in another state of \
+             that path. If all of it should go, and no thief has added to an honest folder, run this again with \
+             --with-earlier-states."
+        )
+    })
 }
 
 /// Why versions spare what `withdrawal` has, even by the paths that it names.

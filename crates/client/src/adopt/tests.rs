@@ -233,14 +233,41 @@ async fn filled_box(store: &mut Store) -> (CollectionVersion, Link, TakedownLine
 }
 
 #[tokio::test]
-#[should_panic(expected = "the folder's own earlier state spares its files")]
 async fn a_purge_deletes_a_folder_that_has_filled_over_several_versions() {
     let mut store = Store::new();
     let (_, link, line) = filled_box(&mut store).await;
     let all = store.chunks(&link).await;
     assert_eq!(store.covered(line.clone(), &seeking(&[])).await, all);
-    let purged = store.covered(line, &Sparing { earlier_versions: true, ..seeking(&[]) }).await;
-    assert_eq!(purged, all, "the folder's own earlier state spares its files");
+    let first = store.memory.reader().resolve(&link, "a").await.unwrap();
+    let by_default = store.covered(line.clone(), &purging(false)).await;
+    assert_eq!(by_default, &all - &store.chunks(&first).await);
+    assert_eq!(store.covered(line, &purging(true)).await, all);
+}
+
+fn purging(but_for_earlier_states: bool) -> Sparing {
+    Sparing { earlier_versions: true, but_for_earlier_states, ..seeking(&[]) }
+}
+
+#[tokio::test]
+async fn a_purge_with_earlier_states_spares_by_other_paths_other_names_and_later_versions() {
+    let (mut store, mut files) = (Store::new(), Vec::new());
+    for name in ["a", "b", "c", "d"] {
+        files.push((name, store.file(10).await));
+    }
+    let files = Vec::from_iter(files.iter().map(|(name, link)| (*name, link)));
+    let [a, b, c, d] = [0, 1, 2, 3].map(|at| store.folder(&files[at..=at]));
+    let full = store.folder(&files);
+    let mut publish = |name, last: Option<&CollectionVersion>, entries: &[(&str, &Link)]| {
+        store.decide(store.memory.save_version(name, last, &store.folder(entries)))
+    };
+    let first = publish("maps", None, &[("box", &a), ("other", &b)]);
+    let second = publish("maps", Some(&first), &[("box", &full)]);
+    publish("maps", Some(&second), &[("box", &c)]);
+    publish("deeds", None, &[("box", &d)]);
+    let mut line = TakedownLine::new(second.link().clone(), "box".into());
+    (line.named, line.target) = (Some(second.root()), Target::Found(full.clone()));
+    let purged = store.covered(line, &purging(true)).await;
+    assert_eq!(purged, [full.top()[0], files[0].1.top()[0]].into());
 }
 
 #[tokio::test(start_paused = true)]
