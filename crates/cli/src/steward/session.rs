@@ -5,7 +5,7 @@ use sectionstore_client::Client;
 
 use super::folder::{Steward, StewardDir, lock};
 use super::rivals::Patience;
-use super::undone::Undone;
+use super::undone::{Undone, ensure_not_late};
 use super::withdrawals::Withdrawals;
 use crate::access::Access;
 
@@ -41,7 +41,9 @@ impl SharedFlags {
         let access = self.access.clone().with_key(steward.key.secret.clone());
         let work = async |client: &Client| {
             client.fetch_notices().await?;
-            steward.take_roots(&client.notices().await?);
+            let theirs = client.notices().await?;
+            ensure_not_late(&steward.notices, &theirs, false)?;
+            steward.take_roots(&theirs);
             let withdrawals = Withdrawals::load(dir)?.without_unsigned_purges(&steward.notices);
             work(client, steward, withdrawals).await
         };

@@ -91,3 +91,16 @@ impl Undone {
         Ok(())
     }
 }
+
+/// Fails if the root's notice in `own` was made before the one in `theirs`, or beside it, and would win all the
+/// same as it purges or changes a key. The root's numbers run on through those, so a true successor has a higher one.
+pub fn ensure_not_late(own: &Notices, theirs: &Notices, lift: bool) -> Result<()> {
+    let (own, theirs) = (own.versions().root, theirs.versions().root);
+    ensure!(
+        lift || own.epoch <= theirs.epoch || own.number > theirs.number,
+        "this would undo a notice that the root has signed since this one was gathered: gather again in the \
+         newest copy of the steward's folder. If a stolen key cannot wait, run `steward announce` with --lift, \
+         and then repeat the root's later commands"
+    );
+    Ok(())
+}

@@ -289,6 +289,26 @@ fn a_change_of_key_outranks_one_that_was_signed_before_and_never_delivered() -> 
 }
 
 #[test]
+fn no_command_hands_over_a_signed_file_that_a_later_notice_has_overtaken() -> Result<()> {
+    let staff = Staff::new()?;
+    staff.sign("replace-key service")?;
+    staff.office.script("cp -a steward old; mv draft late")?;
+    staff.in_three_steps("require-protocol 4", "requires protocol 4")?;
+    let before = staff.notices()?;
+
+    let deliver = "steward replace-key service --deliver late --dir old";
+    staff.fails(deliver, "has signed another notice");
+    staff.office.script(&format!("env -u SECTIONSTORE_TICKET sectionstore {deliver}"))?;
+    for action in ["announce old/notice", "contacts --none --dir old", "withdraw --again --dir old"]
+    {
+        staff.fails(&format!("steward {action}"), "since this one was gathered");
+    }
+    assert_eq!(staff.notices()?, before);
+    staff.office.run("steward announce old/notice --lift").map(drop)
+}
+
+/// Nodes would take it from a program that makes no such check.
+#[test]
 #[should_panic(expected = "the undelivered file outranks the later notice")]
 fn a_signed_file_that_was_never_delivered_is_void_once_the_root_signs_anything_else() {
     let shell = founded().unwrap();
