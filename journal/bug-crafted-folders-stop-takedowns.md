@@ -6,7 +6,7 @@
 
 **Cause.** On the way to a line the search skipped no repeats. It kept a whole path for each waiting manifest, to any depth. And it forgot all but the last 200,000 to 400,000 manifests (K24).
 
-**Fix.** Each name and each line has a walk of its own, with a `Budget` (`cover/budget.rs`). A walk remembers every manifest together with its place among the lines' paths. It ends at fixed numbers of
+**Fix.** Each name and each line has a walk of its own, with a `Budget` (`budget.rs`). A walk remembers every manifest together with its place among the lines' paths. It ends at fixed numbers of
 manifests, named chunks, missing manifests, flawed or repeated ones, and waiting bytes, and goes 128 folders deep. A path is kept up to 512 bytes.
 
 A trial simply stopped at that depth, so a purge would have deleted what lay below. Now whatever a bound cuts off is *unread*: a purge refuses until the steward gives that version up, and a withdrawal needs `--force`.

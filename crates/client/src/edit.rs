@@ -6,7 +6,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -17,6 +17,7 @@ use crate::file::{Builder, Shape};
 use crate::folder::{self, MAX_NESTING, Page, Run, is_safe_name};
 use crate::link::Size;
 use crate::manifest::Manifest;
+use crate::sync::lock;
 use crate::{ChunkSource, Error, Flaw, FolderEntry, FolderLink, Link, Publisher, Reader};
 
 /// A folder of 10 million entries has about 50 index pages, which then take one round trip.
@@ -317,8 +318,4 @@ impl ChunkSource for Overlay {
             Ok(bytes)
         })
     }
-}
-
-fn lock<T>(pages: &Mutex<T>) -> MutexGuard<'_, T> {
-    pages.lock().expect("nothing panics under this lock")
 }

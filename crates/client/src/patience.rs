@@ -17,7 +17,7 @@ use sectionstore_protocol::{Address, Prefix};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
-use crate::cover::lock;
+use crate::sync::lock;
 use crate::{ChunkSource, Client, Error, Reader};
 
 /// As long as a `put` waits. A router restarts in a fraction of this time.

@@ -5,6 +5,13 @@ use std::io::{self, Write};
 
 use sectionstore_os::FileExt;
 
+use crate::Error;
+
+/// The error for a temporary file, which has no name to show.
+pub(crate) fn temporary(cause: io::Error) -> Error {
+    Error::at(&std::env::temp_dir())(cause)
+}
+
 pub(crate) struct Spill<const ROW: usize> {
     /// What a partition holds in memory.
     block_rows: usize,

@@ -15,7 +15,7 @@ use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::wire::{Call, Response, custody};
 
 use crate::Client;
-use crate::cover::lock;
+use crate::sync::lock;
 
 /// Beside a larger chunk, an offer costs little.
 const SMALL_BYTES: usize = 64 * 1024;

@@ -1,15 +1,16 @@
 //! Files and folders as one tree of chunks, for the walks that visit all of them.
 
 use std::collections::BTreeSet;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Mutex;
 
 use sectionstore_protocol::{Address, Hash};
 
-use crate::cover::{Budget, PathCursor};
+use crate::budget::Budget;
 use crate::file::{Shape, Span};
 use crate::folder::{Page, Run};
 use crate::manifest::Manifest;
 use crate::reader::walk;
+use crate::sync::lock;
 use crate::{Error, Flaw, FolderEntry, Link};
 
 /// The most chunks that a walk collects: 16 TiB of full ones, whose addresses take about 1 GiB.
@@ -95,7 +96,7 @@ pub(crate) struct Bounds(pub Mutex<Budget>);
 impl Bounds {
     /// Notes that a manifest names `branch`, and says whether that is a manifest which must be opened.
     pub fn meet(&self, branch: &Branch) -> bool {
-        lock(&self.0).meet(branch, (&PathCursor::default(), 0), 0)
+        lock(&self.0).meet(branch, (&(), 0), 0)
     }
 
     /// Notes how that went. Fails once the walk has to end.
@@ -136,8 +137,4 @@ impl Bounds {
         };
         walk(meet(tops)?, visit).await
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("nothing panics under this lock")
 }

@@ -12,8 +12,8 @@ use sectionstore_protocol::names::{self, Head, STRIDE, StampedVersion};
 use sectionstore_protocol::wire::{Call, Response, custody};
 use sectionstore_protocol::{Address, Grant, Name, PublicKey, Stamp, codec};
 
+use crate::history::History;
 use crate::link::Size;
-use crate::takedown::History;
 use crate::{
     Client, Edit, Error, FileLink, Flaw, FolderLink, Link, Publisher, Reader, Reference, Root,
 };

@@ -14,7 +14,7 @@ use serde_json::json;
 use super::folder::Steward;
 use super::ledger::{self, Issued};
 use super::session::SharedFlags;
-use super::withdrawals::Withdrawals;
+use super::takedown::Withdrawals;
 use crate::console::{self, Console, count, note};
 
 /// The ledger's label for those grants. It finds the grants of keys that have been replaced.

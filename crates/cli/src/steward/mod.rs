@@ -12,7 +12,6 @@ mod formats;
 mod home;
 mod kept;
 mod ledger;
-mod purge;
 mod rebuild;
 mod refound;
 mod release;
@@ -26,10 +25,9 @@ mod session;
 mod sign;
 mod steps;
 mod suspects;
+mod takedown;
 mod undone;
 mod via;
-mod withdraw;
-mod withdrawals;
 mod zones;
 
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -84,9 +82,9 @@ pub enum Command {
     /// Name the home region, so that each chunk also has four copies outside it
     Home(home::Args),
     /// Have all nodes and gateways refuse a record to readers. This can be undone
-    Withdraw(withdraw::Withdraw),
+    Withdraw(takedown::Withdraw),
     /// Have all nodes delete what has been withdrawn, for good. This needs the root key
-    Purge(purge::Purge),
+    Purge(takedown::Purge),
     /// List the records that 0.3.0 or the library has saved without a name
     Adopt(adopt::Adopt),
     /// Sign a release, to which nodes then update themselves. This needs the root key

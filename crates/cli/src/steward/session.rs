@@ -5,8 +5,8 @@ use sectionstore_client::Client;
 
 use super::folder::{Steward, StewardDir, lock};
 use super::rivals::Patience;
+use super::takedown::Withdrawals;
 use super::undone::{Undone, ensure_not_late};
-use super::withdrawals::Withdrawals;
 use crate::access::Access;
 
 #[derive(clap::Args)]

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 
 use futures_util::{StreamExt, stream};
 
-use crate::cover::lock;
+use crate::sync::lock;
 use crate::{Difference, Link, Reader};
 
 /// Two versions that differ in more are not from one `mv` or `rm`.

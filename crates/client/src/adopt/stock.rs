@@ -19,7 +19,8 @@ use sectionstore_protocol::{Address, PublicKey};
 use tokio::time::{Instant, timeout_at};
 
 use crate::audit::{Nodes, read_list};
-use crate::cover::{lock, temporary};
+use crate::spill::temporary;
+use crate::sync::lock;
 use crate::{Client, Error};
 
 /// A saved chunk has had four holders. So the search bears with this many members that are silent or lie.

@@ -14,12 +14,12 @@ use sectionstore_protocol::{Address, Name, codec};
 
 use super::leftovers;
 use super::stock::{Mark, Stock, Stored};
-use crate::cover::lock;
 use crate::file::Shape;
+use crate::history::History;
 use crate::link::Size;
 use crate::manifest::{self, Manifest};
 use crate::reader::walk;
-use crate::takedown::History;
+use crate::sync::lock;
 use crate::tree::{Below, Bounds, Branch};
 use crate::versions::unpack_links;
 use crate::{Error, FileLink, FolderLink, Link, Reader, Root, attributes, register};

@@ -10,7 +10,7 @@ use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::{Address, Hash};
 
 use super::Copies;
-use crate::cover::Budget;
+use crate::budget::Budget;
 use crate::file::Shape;
 use crate::folder::MAX_NESTING;
 use crate::manifest::Manifest;

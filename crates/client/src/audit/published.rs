@@ -12,11 +12,11 @@ use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::{Address, Name, Prefix};
 
-use crate::cover::{lock, temporary};
+use crate::history::History;
 use crate::reader::walk;
 use crate::register::Page;
-use crate::spill::Spill;
-use crate::takedown::History;
+use crate::spill::{Spill, temporary};
+use crate::sync::lock;
 use crate::tree::{Below, Bounds, Branch};
 use crate::{Client, Error, Link, Reader};
 

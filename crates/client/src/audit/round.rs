@@ -15,7 +15,7 @@ use sectionstore_protocol::{Address, Name, Prefix};
 use super::Copies;
 use super::published::{Duty, Published};
 use crate::Error;
-use crate::cover::lock;
+use crate::sync::lock;
 
 /// Stores the count of a slice that has been found sound.
 type Note<'a> = &'a (dyn Fn(Prefix, &Copies) -> Result<(), Error> + Sync);

@@ -20,10 +20,10 @@ use sectionstore_protocol::{Address, Name};
 use self::withdrawn::take_back;
 use crate::adopt::stock::{Mark, Stock, Stored};
 use crate::adopt::strays::Search;
-use crate::cover::lock;
 use crate::get::HalfFiles;
+use crate::history::History;
 use crate::link::Size;
-use crate::takedown::History;
+use crate::sync::lock;
 use crate::{
     ChunkSource, Difference, Error, FileLink, FolderEntry, Link, Reader, folder, manifest,
 };

@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::exchange::{Gateway, Question, Verdict};
 pub use self::url::{BadUrl, GatewayUrl};
-use crate::cover::lock;
+use crate::sync::lock;
 use crate::{Client, Error, Publisher, Sink};
 
 /// With writes that take two seconds, this carries 64 MB/s. A gateway's default budget holds two such publishers.

@@ -17,8 +17,8 @@ use sectionstore_protocol::notice::{Takedown, Takedowns};
 use sectionstore_protocol::{Address, codec};
 use tracing::warn;
 
-use super::lock;
 use crate::manifest::Manifest;
+use crate::sync::lock;
 use crate::{ChunkSource, Error};
 
 const TABLE: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("manifests");

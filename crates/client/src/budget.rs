@@ -7,8 +7,8 @@
 use std::collections::HashSet;
 
 use sectionstore_protocol::Hash;
+use serde::Serialize;
 
-use super::PathCursor;
 use crate::Error;
 use crate::tree::Branch;
 
@@ -28,7 +28,7 @@ const REPEATS_PER_PAGE: usize = 4;
 /// Twice what a walk of the widest honest archive has waiting.
 const MOST_WAITING_BYTES: usize = if cfg!(test) { 4 << 20 } else { 96 << 20 };
 /// A folder is opened once for all depths up to this, as honest versions move folders about there.
-pub(super) const SHALLOW: u32 = 16;
+pub(crate) const SHALLOW: u32 = 16;
 
 #[derive(Default)]
 pub(crate) struct Budget {
@@ -50,12 +50,12 @@ impl Budget {
     }
 
     /// Notes that a manifest names `branch`, and says whether that must be opened. It then waits, with
-    /// `other_bytes` beside it. On the way to a line a part of it is covered, so it counts as new there.
+    /// `other_bytes` beside it. It counts as new at another `position`, from which a walk may visit other parts of it.
     /// So it does far down, where the walk may end inside it.
     pub fn meet(
         &mut self,
         branch: &Branch,
-        (position, depth): (&PathCursor, u32),
+        (position, depth): (&impl Serialize, u32),
         other_bytes: usize,
     ) -> bool {
         self.chunks += 1;

@@ -15,14 +15,14 @@ use sectionstore_protocol::notice::List;
 use sectionstore_protocol::{Address, Name, Notices};
 use serde_json::json;
 
-use super::adopt;
-use super::announce::store_and_deliver;
-use super::folder::Steward;
-use super::session::SharedFlags;
-use super::steps::{Draft, RootSteps};
 use super::withdraw::kept_by_records;
 use super::withdrawals::{LOST, UNRECORDED, Withdrawal, Withdrawals};
 use crate::console::{self, Console, count, note};
+use crate::steward::adopt;
+use crate::steward::announce::store_and_deliver;
+use crate::steward::folder::Steward;
+use crate::steward::session::SharedFlags;
+use crate::steward::steps::{Draft, RootSteps};
 
 /// How old a withdrawal must be. By then publishers have heard of it, and gateways have sent the notes of
 /// what they had acknowledged before. A small file can be seen in no other way.

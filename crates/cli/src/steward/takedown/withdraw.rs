@@ -17,12 +17,12 @@ use sectionstore_protocol::notice::{List, Takedown, Takedowns};
 use sectionstore_protocol::{Address, Name, Notices, PublicKey};
 use serde_json::json;
 
-use super::announce::store_and_deliver;
-use super::folder::Steward;
-use super::session::SharedFlags;
 use super::withdrawals::{LOST, UNRECORDED, Withdrawal, Withdrawals};
-use super::{adopt, ledger};
 use crate::console::{self, Console, count, note, program};
+use crate::steward::announce::store_and_deliver;
+use crate::steward::folder::Steward;
+use crate::steward::session::SharedFlags;
+use crate::steward::{adopt, ledger};
 
 /// How long a withdrawal, which may be urgent, looks into its chunks for those that must stay readable.
 /// With `--force`, each step of its search for unlisted records gets as long.

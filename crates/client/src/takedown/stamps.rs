@@ -11,8 +11,9 @@ use sectionstore_protocol::network::{HOLDERS, RECEIPTS};
 use sectionstore_protocol::wire::{Call, Response, custody};
 use sectionstore_protocol::{Address, PublicKey};
 
+use super::lists::TIMEOUT;
 use crate::cover::TakedownLine;
-use crate::takedown::{History, TIMEOUT};
+use crate::history::History;
 use crate::{Client, Error, Root};
 
 /// Each has a call to every holder and spare under way.

@@ -13,7 +13,6 @@
 //! beside that. If the lines have more than about 250,000 chunks under them, it also takes a temporary
 //! file of 36 bytes for each, and as much for each of the collections' chunks.
 
-mod budget;
 mod join;
 mod kept;
 mod paths;
@@ -25,14 +24,15 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::{Address, Name};
 
-pub(crate) use self::budget::Budget;
-use self::budget::SHALLOW;
 use self::join::HashJoin;
 pub use self::kept::KeptManifests;
 pub use self::paths::{PathCursor, Paths};
+use crate::budget::{Budget, SHALLOW};
 use crate::error::blocking;
 use crate::folder::MAX_NESTING;
 use crate::reader::walk;
+use crate::spill::temporary;
+use crate::sync::lock;
 use crate::tree::{Below, Branch};
 use crate::{Error, FileLink, Flaw, Link, Reader, Root};
 
@@ -494,10 +494,6 @@ impl SearchState {
     }
 }
 
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("nothing panics under this lock")
-}
-
 /// Keeps the first reason why a manifest could not be read, and lets the walk go on without it.
 fn note(unread: &mut Option<Error>, cause: Error) -> Result<(), Error> {
     match cause {
@@ -507,8 +503,4 @@ fn note(unread: &mut Option<Error>, cause: Error) -> Result<(), Error> {
         _ => drop(unread.get_or_insert(cause)),
     }
     Ok(())
-}
-
-pub(crate) fn temporary(cause: std::io::Error) -> Error {
-    Error::at(&std::env::temp_dir())(cause)
 }

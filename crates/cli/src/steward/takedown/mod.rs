@@ -1,0 +1,9 @@
+//! The steward's commands that take records down, and the folder's record of what they have done.
+
+mod purge;
+mod withdraw;
+mod withdrawals;
+
+pub use purge::Purge;
+pub use withdraw::Withdraw;
+pub use withdrawals::Withdrawals;
