@@ -42,7 +42,7 @@ By someone who did not write it.
 | 0.2.0 with 1 MiB chunks, and lengths on both sides of 16 KiB and 1 MiB | Every file was right. |
 | An old backup beside a newer folder without its journal | **Version 2 was written as the newest, with no word of version 3.** |
 | A second run with newer folders | **A removed file stayed in the newest version.** It is now moved to the version that last had it. |
-| A second run with folders that know of a withdrawal | **The file stayed, and was not named.** It is now deleted and named. |
+| A second run with folders that know of a withdrawal | **The file stayed, and was not named.** It is now deleted and named. The search goes by the names on disk, as a listing ends at its first lost page, which at first hid the files after it. |
 | A journal that cannot be read | **The note advised moving it away,** though a running node's may only have been read in mid-write. |
 | A reader of 48 lines in Python, from the page's formats alone | It read names, indexed folders, a file with manifests, and 0.2.0. The page lacked registers, and the jump in numbers. |
 

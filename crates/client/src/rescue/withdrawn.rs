@@ -42,11 +42,13 @@ pub(super) async fn take_back(
                     fs::remove_file(&on_disk).map_err(Error::at(&on_disk))?;
                 }
             }
-            Ok(Link::Folder(folder)) if found.is_dir() => {
-                let mut entries = reader.list(&folder);
-                while let Some(Ok(entry)) = entries.next().await {
-                    let path = format!("{path}/{}", entry.name).trim_start_matches('/').to_owned();
-                    todo.extend(names::to_disk(entry.name).map(|name| (path, on_disk.join(name))));
+            // By the names on disk, as the folder's own listing ends at its first page that is lost.
+            Ok(Link::Folder(_)) if found.is_dir() => {
+                for entry in fs::read_dir(&on_disk).map_err(Error::at(&on_disk))? {
+                    let entry = entry.map_err(Error::at(&on_disk))?;
+                    let Ok(name) = entry.file_name().into_string() else { continue };
+                    let path = format!("{path}/{}", names::from_disk(name));
+                    todo.push((path.trim_start_matches('/').to_owned(), entry.path()));
                 }
                 folders.extend(is_hidden.then_some(on_disk));
             }
@@ -56,4 +58,31 @@ pub(super) async fn take_back(
     // Their names are withdrawn too. One that still holds a file of the user's stays.
     folders.iter().rev().for_each(|folder| drop(fs::remove_dir(folder)));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use sectionstore_protocol::Address;
+
+    use super::*;
+    use crate::testing::Memory;
+
+    #[tokio::test]
+    async fn a_file_is_taken_back_although_an_earlier_page_of_its_folder_is_lost() {
+        let (memory, dir) = (Memory::new(1024), tempfile::tempdir().unwrap());
+        for number in 100..200 {
+            fs::write(dir.path().join(format!("letter-{number}")), number.to_string()).unwrap();
+        }
+        let link = memory.publisher().put(dir.path(), |_| {}).await.unwrap();
+        memory.state().chunks.retain(|_, bytes| !bytes.windows(10).any(|it| it == b"letter-101"));
+        assert!(memory.reader().resolve(&link, "letter-101").await.is_err());
+        let is_withdrawn: IsWithdrawn = Arc::new(|chunk| *chunk == Address::of_chunk(b"199"));
+        take_back(&memory.reader(), &is_withdrawn, (&link, dir.path()), Path::new(""))
+            .await
+            .unwrap();
+        assert!(!dir.path().join("letter-199").exists());
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 99);
+    }
 }
