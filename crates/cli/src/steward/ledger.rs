@@ -310,6 +310,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the loss goes unseen")]
+    fn a_ledger_that_has_lost_the_newest_file_that_was_set_aside_is_not_read_without_it() {
+        let (dir, line) =
+            (tempfile::tempdir().unwrap(), || super::super::census::line("invite", [1; 32]));
+        create(dir.path(), &line()).unwrap();
+        for lines in [FILE_LINES, 1] {
+            append(dir.path(), &Vec::from_iter((0..lines).map(|_| line()))).unwrap();
+        }
+        std::fs::remove_file(set_aside(dir.path()).unwrap().last().unwrap()).unwrap();
+        assert!(read(dir.path(), |_| true).is_err(), "the loss goes unseen");
+    }
+
+    #[test]
     fn the_ledger_has_the_terms_that_elders_look_for() {
         let cast = Cast::new(Params::default());
         let (network, named) = (&cast.network, Some(key("node", 1).public()));

@@ -321,6 +321,32 @@ fn a_signed_file_that_was_never_delivered_is_void_once_the_root_signs_anything_e
     assert!(later >= dropped, "the undelivered file outranks the later notice");
 }
 
+#[test]
+#[should_panic(expected = "the signer takes the old notice for the newest")]
+fn the_signer_refuses_a_file_that_follows_an_old_notice() {
+    let shell = founded().unwrap();
+    let script = "cp -a steward old; sectionstore steward require-protocol 4
+                  sectionstore steward contacts --none --dir old --gather draft";
+    shell.script(script).unwrap();
+    let signed = shell.run("steward sign draft --yes");
+    assert!(signed.is_err(), "the signer takes the old notice for the newest");
+}
+
+#[test]
+#[should_panic(expected = "the old setting is back")]
+fn an_old_stewards_folder_brings_back_no_setting_however_often_it_signs() {
+    let shell = founded().unwrap();
+    let script = "cp -a steward old; sectionstore steward require-protocol 4
+                  for _ in 1 2; do sectionstore steward contacts --none --dir old; done";
+    shell.script(script).unwrap();
+    let read = |file| shell.script(&format!("cat {file}")).unwrap();
+    let genesis = read("steward/ticket").parse::<Ticket>().unwrap().genesis;
+    let both: [Notices; 2] =
+        ["steward/notice", "old/notice"].map(|it| codec::from_word("notice", &read(it)).unwrap());
+    let newest = Notices::newest(&sectionstore_protocol::Network::new(genesis).unwrap(), &both);
+    assert_eq!(newest.root().least_protocol, 4, "the old setting is back");
+}
+
 /// What orders the root's notice in the folder `dir` before its number.
 fn rank(shell: &Shell, dir: &str) -> Result<u32> {
     let notices: Notices =
