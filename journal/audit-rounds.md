@@ -30,6 +30,9 @@ The attack, by reasoning:
 A second attack, on the built code, let a short chunk's last copy vanish while the round waited for repair. If no name or register led to the chunk, it was then on no list, and **the round said sound** of 299 chunks
 where it had seen 300. What a run has found short now stays due.
 
+That first mend kept the report's list in memory, so a resumed run forgot it, and so did one run beyond the report's 65,536 chunks. Each slice's short chunks now go to the file `once-short`, which is synced.
+Chunks that a name or register leads to are due anyway and are left out, and none is noted twice. So an outage costs at most 65 bytes for each unlisted chunk, and not the tens of GB feared above.
+
 ## Measured
 
 Eight nodes and the audit shared four cores, on loopback, in the default build. Chunks had 1 KiB and six copies. One node was killed and started again about every ten seconds. One run each.
@@ -50,7 +53,6 @@ The files took 1.1 and 4.5 MB.
 
 - **A withdrawal still goes through every manifest,** from its own disk, and **still fetches every member's list:** 24 GB at 60 TB ([calculated](adoption.md#cost)), which is more than the manifests were. `--force` cuts the lists short.
 - The members of other sections that have strays are found once in each run, so a long run misses later ones.
-- A resumed run does not know what the last one found short. Like any new audit, it misses a chunk that no name or register leads to and no member remembers.
 
 ## The exact rules and bounds
 
@@ -59,3 +61,4 @@ These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need
 - At the end of a round, the audit counts again what was short, until repair has stood still for three minutes (`--patience`). So ordinary churn does not fail it. A slice that was found sound is not looked at again, however long ago the round began.
 - If sections were out of reach, it fails but stays open, for 30 days at most, and the next run counts only what is left.
 - `DIR/manifests` spares later runs from fetching the manifests again. It has the names of all files, and may be deleted between runs.
+- A new round does not know what the last one found short, or two liars' invented chunk would fail every round. Like any new audit, it misses a chunk that no name or register leads to and no member remembers.

@@ -19,11 +19,13 @@ If `ctime` moves while a file is read, the file is now read again, up to three t
 | option | |
 |---|---|
 | Pass if the inode, length and time of modification are the same. | Built first. It saved a file that had been rewritten since its listing, which `put` promises to refuse. |
-| **Pass only if its count of links, owner, group or mode has changed too.** | Chosen. A backup that adds one link and drops another still ends the `put`. A rewrite that keeps the time, together with such a change, is saved as it then is, whole. |
+| Pass only if its count of links, owner, group or mode has changed too. | Built second. A rewrite that kept the time, together with such a change, was still saved. |
+| Always refuse, as 0.3.0 does. | Exact, but every night's backup ends the `put`. |
 | Hash every file while listing. | Exact, but 60 TB at 200 MB/s are 3.5 days before the first byte goes, and again at each resumption. Not built. |
+| Hash only the first GiB while listing. | It would pass the tests, and do nothing for the long transfers that a backup meets. Not built. |
+| **Hash every file on another thread, beside the transfer, from the last to the first.** | Chosen. A touched file passes only if it reads as it did while untouched. That is exact, and nothing waits for it. |
+
+The price: a folder's files are read twice, and three times after a backup. A backup still ends the `put` if it touches a file before the thread has read that file. By calculation that is so during the first 6% of a transfer,
+with a disk of 200 MB/s and 11.5 MB/s sent. What the second reader costs on a spinning disk was not measured.
 
 Tests: `a_new_link_or_mode_does_not_end_a_put`, `a_rewrite_that_keeps_the_time`, `only_a_reading_that_nothing_has_disturbed`.
-
-## The attack
-
-Both of the reviewer's scripts pass. Reading found nothing beyond the two limits above.

@@ -37,7 +37,11 @@ purge, and the next change of key takes that rank too. A lost folder loses the n
 | Name a key with the highest epoch, which nothing can follow. | Refused. |
 | A change of key that was signed and dropped had the same epoch as the next one, so a hash chose between them. If it won, all that the steward had signed since was void. | Gathering again takes the next epoch. |
 
-Any other signed file that outranks the newest notice still wins, and has an expected failure. Raising `purges` for every later notice would stop that, but then an old folder's offline notice could outrank a real purge.
+Any other signed purge or change of key outranks later notices of a lower rank. `--deliver` with a ticket refused such a file. But delivered offline into an old folder, `announce` or that folder's next command handed it over without a word.
+The root's numbers run on through all ranks, so a notice with a higher rank and no higher number than the network's was made without knowing the network's. Every command now refuses that, unless `--lift` says that a stolen key cannot wait.
+An old folder that signs again offline gets past the check, [as with any setting](bug-old-copy-of-the-stewards-folder.md).
+
+Nodes still take such a file from a holder who means harm, which has an expected failure. Raising `purges` for every later notice would stop that, but then an old folder's offline notice could outrank a real purge.
 A note beside the root key of what it has signed was not built, as the stick may be read-only, and cannot tell a delivered file from a dropped one.
 
 ## A list for 4.4 million invites
