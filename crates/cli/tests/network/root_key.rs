@@ -337,6 +337,7 @@ fn the_signer_refuses_a_file_that_follows_an_old_notice() {
 fn an_old_stewards_folder_brings_back_no_setting_however_often_it_signs() {
     let shell = founded().unwrap();
     let script = "cp -a steward old; sectionstore steward require-protocol 4
+                  cp -p steward.root-key old.root-key
                   for _ in 1 2; do sectionstore steward contacts --none --dir old; done";
     shell.script(script).unwrap();
     let read = |file| shell.script(&format!("cat {file}")).unwrap();
