@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
-use sectionstore_lab::{Address, Node, wait_for, wait_until};
+use sectionstore_lab::{Address, Map, Node, wait_for, wait_until};
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::notice::{List, StewardKey, StewardNotice, Swap};
 use sectionstore_protocol::relays::Relay;
@@ -63,7 +63,7 @@ fn s45_a_ticket_an_invite_and_a_sleeper_get_in_when_all_that_they_knew_has_gone(
     }
     founder.says("stopped")?;
     drop(founder);
-    await_adults(&shell, &ticket, 5)?;
+    let stayed = await_adults(&shell, &ticket, 5)?.adults();
     let fresh = shell.run(&format!("status --fresh-ticket --ticket {ticket}"))?;
 
     // While no contact answers, only a fresh ticket helps.
@@ -72,7 +72,16 @@ fn s45_a_ticket_an_invite_and_a_sleeper_get_in_when_all_that_they_knew_has_gone(
     let readyz = format!("{}/readyz", gateway.says("http://")?);
     let _sleeper = shell.spawn("node --dir sleeper", "sleeper.log");
     let _helped = shell.spawn(&format!("node --dir helped --ticket {fresh}"), "helped.log");
-    await_adults(&shell, &fresh, 6)?;
+    // No count of adults lasts: the sleeper may hear the way from its old neighbour a moment later.
+    let mut status = wait_for("its status", || status_of(&shell.path("helped")))?;
+    let helped: Address = serde_json::from_value(status["address"].take())?;
+    wait_for("the helped node", || {
+        let map: Map = serde_json::from_value(shell.json(&format!("status --ticket {fresh}"))?)?;
+        let adults = map.adults();
+        ensure!(adults.contains(&helped) && adults.is_superset(&stayed), "{map:?}");
+        ensure!(map.elders().is_subset(&adults), "{map:?}");
+        Ok(())
+    })?;
     assert_eq!(http_status(&readyz)?, "503");
 
     // Another machine, with another key, takes over the contact's address.
