@@ -217,10 +217,10 @@ impl Network {
         })
     }
 
-    /// The same for one who has added nodes, and will choose by who has a seat. A new adult can take
-    /// an elder's seat, or set off a split, in the entry after its promotion.
+    /// The same for one who will choose by who has a seat. A new adult can take an elder's seat, or set
+    /// off a split, in the entry after its promotion. A death can set off a merge.
     pub fn settle_seats(&self) -> Result<Map> {
-        wait_for("the handovers and splits that are due", || {
+        wait_for("the handovers, splits and merges that are due", || {
             let (map, ticket) = (self.settle()?, self.dev()?.ticket.parse()?);
             let (sections, params) = RUNTIME.block_on(async {
                 let client = Client::connect(&ticket, None).await?;
@@ -233,6 +233,8 @@ impl Network {
                 ensure!(map.sections.iter().any(|shown| shown.hash == hash), "{prefix} has moved");
                 ensure!(section.due_handover(&params).is_none(), "{prefix} has yet to hand over");
                 ensure!(section.due_split(&params).is_none(), "{prefix} has yet to split");
+                let merge = section.prepared_merge.or(section.due_merge_depth(&params));
+                ensure!(merge.is_none(), "{prefix} has yet to merge");
             }
             Ok(map)
         })

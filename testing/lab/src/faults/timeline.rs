@@ -61,7 +61,7 @@ impl<'a> Victims<'a> {
     /// and copy `chunks` in between.
     pub fn shrink(&mut self, prefix: &str, left: usize, chunks: &BTreeSet<Address>) -> Result<()> {
         loop {
-            let map = self.network.settle()?;
+            let map = self.network.settle_seats()?;
             let inside = |address: &Address| address.starts_with(prefix);
             let excess = map.adults().into_iter().filter(inside).count().saturating_sub(left);
             if excess == 0 {
