@@ -1,7 +1,7 @@
 # Copies abroad
 
 The steward's notice lists the zones outside a home region, and the first four adults there keep each chunk as well. Nothing in a state or an
-entry changes, so a running network takes it up after an upgrade. [docs/blackouts.md](../docs/blackouts.md) has the rules and today's figures.
+entry changes, so a running network takes it up after an upgrade. [docs/blackouts.md](../docs/blackouts.md) has the rules.
 
 ## The problem
 

@@ -55,7 +55,7 @@ P29 is unchanged: on uplinks of 10 KB/s, its test still misses promise 5.
 
 ## A blackout on 600 real processes
 
-[docs/blackouts.md](abroad.md#measured-on-real-processes) has the run with 55% dark. The run with 80% dark gave no figures, as we had allowed it too little time:
+[abroad.md](abroad.md#measured-on-real-processes) has the run with 55% dark. The run with 80% dark gave no figures, as we had allowed it too little time:
 with 120 of 600 abroad, the last copies were made 171 s after the writes, against 36 s with 270 abroad. That is not traced.
 
 ## The attack
