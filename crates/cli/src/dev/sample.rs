@@ -6,7 +6,9 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use sectionstore_client::{Client, Edit, Grant};
 
+use super::ready::STALL;
 use super::roster::{NetworkDir, Roster};
+use crate::console::note;
 
 /// The name of the collection, which the network's grant is for.
 pub const NAME: &str = "sample";
@@ -57,7 +59,8 @@ pub async fn save(home: &NetworkDir) -> Result<()> {
 }
 
 async fn publish(client: &Client, grant: &Grant, folder: &Path) -> Result<()> {
-    let publisher = client.publisher(grant.clone())?;
+    // Small disks take a grant's chunks only a few at a time, so one write can wait for over a minute.
+    let publisher = client.publisher(grant.clone())?.with_patience(STALL, note);
     let edit = Edit::new(&client.reader(), Some(&publisher.put(folder, |_| {}).await?));
     match client.publish((grant, &publisher), None, &edit).await {
         Ok(_) | Err(sectionstore_client::Error::Overtaken { .. }) => Ok(()),
