@@ -7,7 +7,7 @@ use std::time::Instant;
 use std::{fs, thread};
 
 use anyhow::Result;
-use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 use sectionstore_lab::{Network, wait_for_repair, wait_until};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
 
@@ -25,9 +25,21 @@ fn processes(dir: &Path) -> Vec<(i32, String)> {
         .collect()
 }
 
-/// As scripts ask it, so that a zombie counts.
-fn exists(pid: i32) -> bool {
-    test_kill_process(Pid::from_raw(pid).unwrap()).is_ok()
+fn keeper(network: &Network) -> Pid {
+    let keeper = processes(network.dir()).into_iter().find(|(_, line)| line.contains("dev keep"));
+    Pid::from_raw(keeper.unwrap().0).unwrap()
+}
+
+/// Tells whether a process of `network` has an id. A zombie counts, as it does for scripts. A stranger that
+/// has been given the id since does not: it is outside the keeper's session.
+fn existence(network: &Network) -> impl Fn(i32) -> bool + use<> {
+    let id = |pid: i32| sysinfo::Pid::from_u32(pid.cast_unsigned());
+    let session = id(keeper(network).as_raw_pid());
+    move |pid| {
+        let (mut system, facts) = (System::new(), ProcessRefreshKind::nothing().without_tasks());
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[id(pid)]), true, facts);
+        system.process(id(pid)).and_then(sysinfo::Process::session_id) == Some(session)
+    }
 }
 
 fn dev(network: &Network, line: &str) -> String {
@@ -53,7 +65,7 @@ fn detach_returns_with_every_node_an_adult_and_every_gateway_taking_writes() -> 
     shell.refuses("dev down --dir elsewhere", "no local network");
     shell.refuses("dev --dir elsewhere --elders 13 --split-at 8", "split-at");
     assert!(!shell.path("elsewhere").exists());
-    assert!(listed.nodes.iter().all(|node| exists(node.pid)));
+    assert!(listed.nodes.iter().map(|node| node.pid).all(existence(&network)));
     Ok(())
 }
 
@@ -63,6 +75,7 @@ fn commands_overlap_and_nodes_disturbed_from_outside_stay_so() -> Result<()> {
     let (before, elders, shell) = (network.nodes()?, network.map()?.elders(), Shell::new());
     let adults = Vec::from_iter(before.iter().filter(|node| !elders.contains(&node.address)));
     let [killed, paused, restarted, _] = adults[..] else { panic!("{adults:?}") };
+    let exists = existence(&network);
     network.kill(killed)?;
     network.pause(paused)?;
     wait_until("the killed node to be no zombie", || Ok(!exists(killed.pid)))?;
@@ -83,7 +96,8 @@ fn commands_overlap_and_nodes_disturbed_from_outside_stay_so() -> Result<()> {
     assert_eq!(processes(network.dir()).len(), 14);
 
     shell.run(&dev(&network, "down"))?;
-    assert!(processes(network.dir()).is_empty() && !after.iter().any(|node| exists(node.pid)));
+    assert_eq!(processes(network.dir()), []);
+    assert!(!after.iter().any(|node| exists(node.pid)));
     shell.refuses(&dev(&network, "add 1"), "not running");
     Ok(())
 }
@@ -149,8 +163,7 @@ fn dev_brings_a_stopped_network_back_with_its_files() -> Result<()> {
 #[test]
 fn down_ends_what_a_killed_keeper_left_and_no_stranger_with_a_listed_pid() -> Result<()> {
     let network = start("--nodes 2");
-    let keeper = processes(network.dir()).into_iter().find(|(_, line)| line.contains("dev keep"));
-    kill_process(Pid::from_raw(keeper.unwrap().0).unwrap(), Signal::KILL)?;
+    kill_process(keeper(&network), Signal::KILL)?;
     wait_until("the keeper's end", || Ok(processes(network.dir()).len() == 4))?;
 
     let (reused, path) = (&network.nodes()?[1], network.dir().join("dev.json"));
