@@ -17,7 +17,7 @@ use crate::lease::Lease;
 use crate::process::output;
 use crate::{
     Address, Census, Content, Gateway, Map, Process, Record, Routes, Section, lock, wait_for,
-    wait_for_repair,
+    wait_for_repair, wait_until,
 };
 
 /// What `dev.json` says.
@@ -251,6 +251,12 @@ impl Network {
             ensure!(self.map()? == map, "another entry has come");
             Ok(map)
         })
+    }
+
+    /// Waits until the gateways have listed their uploads, also the one with which `dev` has tried each out.
+    /// Until then, two more chunks can come at any moment.
+    pub fn await_listing(&self) -> Result<()> {
+        wait_until("the gateways to list their uploads", || Ok(!self.has_unlisted_uploads()))
     }
 
     /// A gateway lists its uploads by an entry, up to half a minute after it has noted them as files.

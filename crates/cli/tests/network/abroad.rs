@@ -40,6 +40,7 @@ fn blackout(returning_together: usize) -> Result<()> {
     assert_eq!((abroad.len(), home.len()), (5, 20));
     shell.write("scan", random(300_000));
     shell.run("put scan --into sample/scan")?;
+    network.await_listing()?;
     await_short(&network, &shell, || Ok(0))?;
     let (census, abroad) =
         (network.census()?, BTreeSet::from_iter(abroad.iter().map(|it| it.address)));

@@ -150,6 +150,8 @@ fn a_node_that_runs_low_refuses_readers_then_steps_aside_and_comes_back() -> Res
     assert_eq!(stranger(3)?.read(chunk), Some(Response::Refused(Refusal::Busy)));
     // It still does its part.
     let (_, later) = network.fill(3, 500_000, 7)?;
+    network.await_listing()?;
+    network.follow_copies(&network.census()?.chunks(), 7)?;
     let had = bytes_on_disk(&node)?;
 
     limit(&network, &node, just_above(Level::Spent, USED + 50 * MIB))?;

@@ -17,7 +17,8 @@ fn audit_replays_every_section_and_counts_the_copies_that_are_on_disk() -> Resul
     let network = start_split("--chunk-kib 4");
     let shell = Shell::of(&network);
     shell.write("scan", Vec::from_iter((0..30_000u32).flat_map(u32::to_le_bytes)));
-    let sample = network.census()?.chunks().len();
+    network.await_listing()?;
+    let sample = crate::registers::chunks_of_records(&network)?.len();
     let link = shell.run("put scan")?;
     let chunks = network.census()?.chunks();
     network.await_copies(&chunks, 7)?;
@@ -274,6 +275,7 @@ fn a_lost_record_fails_no_more_audits_once_it_is_withdrawn() -> Result<()> {
 fn a_lost_file_whose_manifests_are_lost_too_can_be_withdrawn_by_what_the_audit_shows() -> Result<()>
 {
     let network = start("--nodes 5 --elders 1 --chunk-kib 1");
+    network.await_listing()?;
     let (shell, before) = (Shell::of(&network), network.census()?.chunks());
     shell.write("scan", random(40_000));
     let link = shell.run("put scan")?;

@@ -156,6 +156,7 @@ fn a_gateway_that_was_killed_serves_from_its_disk_what_no_node_has() -> Result<(
     fs::create_dir_all(shell.path("scans/book"))?;
     shell.write("scans/book/page-9.tiff", &pages[0]);
     shell.write("scans/book/page-10.tiff", &pages[1]);
+    network.await_listing()?;
     let sample = network.census()?.chunks();
     let root = shell.run("put scans")?;
     let book = &crate::registers::chunks_of_records(&network)? - &sample;
