@@ -14,7 +14,7 @@ use sectionstore_protocol::{Grant, Hash, Network};
 use crate::access::Access;
 use crate::console::{Console, note};
 use crate::signals::Interrupts;
-use crate::transfer::LISTING_LIMIT;
+use crate::transfer::ListingPatience;
 use crate::words;
 
 pub const USUAL_PORT: u16 = 8080;
@@ -54,6 +54,8 @@ pub struct Args {
     /// The grant to save uploads with, or a file that holds it
     #[arg(long, env = "SECTIONSTORE_GRANT", hide_env_values = true)]
     grant: Option<String>,
+    #[command(flatten)]
+    listing: ListingPatience,
     /// Speak S3 too, at the same address, with the keys in this file from `s3-keys`. May be repeated
     #[arg(long, value_name = "FILE")]
     s3: Vec<PathBuf>,
@@ -142,7 +144,8 @@ impl Args {
         if notes.waiting().await?.is_empty() {
             return Ok(());
         }
-        self.access.run(async |client| Ok(notes.send(client, grant, LISTING_LIMIT).await?)).await
+        let limit = self.listing.limit();
+        self.access.run(async |client| Ok(notes.send(client, grant, limit).await?)).await
     }
 
     fn open_deny_list(&self, file: &Path, collection: Option<Link>) -> Result<DenyList> {
