@@ -7,7 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use axum::http::{StatusCode, header};
+use axum::body::to_bytes;
+use axum::extract::{Request, State};
+use axum::http::{Method, StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
 use axum::routing::get;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
@@ -18,9 +22,11 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use sectionstore_net::Places;
 use sectionstore_protocol::io::Source;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::{spawn_blocking, yield_now};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{debug, info, warn};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -40,6 +46,10 @@ pub const PAGE_HEADERS: [(&str, &str); 5] = [
 const CONNECTIONS: usize = 4;
 /// Half of what Prometheus waits.
 const LONGEST_VISIT: Duration = Duration::from_secs(5);
+/// A `POST` that has come whole in that time is given this long for its work, which may wait for a slow disk.
+const LONGEST_WORK: Duration = Duration::from_secs(120);
+/// No form has more.
+const MOST_POSTED_BYTES: usize = 64 << 10;
 
 #[derive(clap::Args)]
 #[group(id = "Metrics")]
@@ -137,10 +147,62 @@ async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     }
 }
 
-/// Answers one request, if that comes in time.
-async fn serve_once(stream: TcpStream, routes: axum::Router) {
+/// Answers one request, if that comes in time. The work for a `POST` does not count against the visitor:
+/// it goes on if we hang up, and its answer may be an invite that is given only once.
+async fn serve_once(stream: impl AsyncRead + AsyncWrite + Unpin, routes: axum::Router) {
+    let (deadline, mut moved) = watch::channel(Instant::now() + LONGEST_VISIT);
+    let routes = routes.layer(from_fn_with_state(deadline.clone(), give_time_for_work));
     let (stream, service) = (TokioIo::new(stream), TowerToHyperService::new(routes));
     let visit = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
-    let ended = timeout(LONGEST_VISIT, visit).await;
-    debug!("an HTTP request has ended: {ended:?}");
+    let latest = || *deadline.borrow();
+    let expiry = async { while timeout_at(latest(), moved.changed()).await.is_ok() {} };
+    tokio::select! {
+        biased;
+        ended = visit => debug!("an HTTP request has ended: {ended:?}"),
+        () = expiry => debug!("an HTTP request has run out of time"),
+    }
+}
+
+async fn give_time_for_work(
+    State(deadline): State<watch::Sender<Instant>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, StatusCode> {
+    if request.method() != Method::POST {
+        return Ok(next.run(request).await);
+    }
+    let (head, body) = request.into_parts();
+    let body = to_bytes(body, MOST_POSTED_BYTES).await.or(Err(StatusCode::PAYLOAD_TOO_LARGE))?;
+    deadline.send_replace(Instant::now() + LONGEST_WORK);
+    let response = next.run(Request::from_parts(head, body.into())).await;
+    deadline.send_replace(Instant::now() + LONGEST_VISIT);
+    Ok(response)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+
+    /// What a visitor who sends this much of a form of four bytes hears, and after how many seconds.
+    async fn post(body: &str) -> (String, u64) {
+        let slow = async |form: String| {
+            sleep(Duration::from_secs(20)).await;
+            form
+        };
+        let ((mut visitor, ours), began, mut heard) = (duplex(1024), Instant::now(), String::new());
+        let request = format!("POST / HTTP/1.1\r\nHost: desk\r\nContent-Length: 4\r\n\r\n{body}");
+        visitor.write_all(request.as_bytes()).await.unwrap();
+        serve_once(ours, axum::Router::new().fallback(slow)).await;
+        visitor.read_to_string(&mut heard).await.unwrap();
+        (heard, began.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_work_is_answered_and_a_slow_visitor_is_not() {
+        let (heard, seconds) = post("form").await;
+        assert!(heard.ends_with("\r\n\r\nform") && seconds == 20, "{seconds} s: {heard}");
+        assert_eq!(post("for").await, (String::new(), 5));
+    }
 }
