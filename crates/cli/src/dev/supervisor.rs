@@ -62,7 +62,10 @@ pub async fn run(home: NetworkDir, owner: Option<u32>) -> Result<()> {
     let mut supervisor = Supervisor { home, program, steward, saved: roster.clone(), roster };
     let result = tokio::select! {
         result = supervisor.serve(listener, owner) => result,
-        () = interrupts.next() => Ok(()),
+        () = interrupts.next() => {
+            note("a signal has stopped the network");
+            Ok(())
+        }
     };
     process::end_children(supervisor.roster.processes())?;
     if supervisor.home.roster().exists() {
