@@ -92,7 +92,11 @@ async fn lie(State(liar): State<Arc<Liar>>, Path(kind): Path<String>, body: Byte
     match &*kind {
         "three-receipts" => proof.holders = proof.holders.into_iter().take(3).collect(),
         "an-earlier-confirmation" => proof.holders = liar.write(&kind, nonce).await.holders,
-        "no-quorum" => drop(Arc::make_mut(&mut proof.confirmed).signatures.pop_first()),
+        "no-quorum" => {
+            // One short of the three that four elders need, also if all four have signed.
+            let signatures = &mut Arc::make_mut(&mut proof.confirmed).signatures;
+            *signatures = std::mem::take(signatures).into_iter().take(2).collect();
+        }
         "a-proof-held-back" => tokio::time::sleep(Duration::from_secs(5)).await,
         _ => {}
     }
