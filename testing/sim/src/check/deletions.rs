@@ -55,11 +55,22 @@ impl Deletions {
                 prefix.covers(&chunk) && ahead.any(|(_, key)| key == *prover)
             })
         };
+        // A section may split and merge again, or merge and split, and so get its prefix back. In between
+        // the chunk has another section, or none in the generations that a merge skips.
+        let stays_ahead = |generation, prover: &PublicKey| {
+            let mut prefixes = (0..=Prefix::MAX_DEPTH).map(|depth| Prefix::of(&chunk, depth));
+            let own =
+                prefixes.find(|&prefix| history.section_at(Tip { prefix, generation }).is_some());
+            own.is_none_or(|prefix| is_ahead(prefix, generation, prover))
+        };
         let count_beside = |&(prefix, _, _, last): &Proof| {
             let counts = |(its_prefix, first, prover, latest): &&Proof| {
                 *its_prefix == prefix
                     && *latest <= last
-                    && (*first..=last).all(|generation| is_ahead(prefix, generation, prover))
+                    && [*first, last]
+                        .into_iter()
+                        .all(|generation| is_ahead(prefix, generation, prover))
+                    && (first + 1..last).all(|generation| stays_ahead(generation, prover))
             };
             BTreeSet::from_iter(proofs.iter().filter(counts).map(|proof| proof.2)).len()
         };

@@ -157,13 +157,20 @@ impl Signatures<'_> {
         let Confirmed { section, covers, signatures } = &**confirmed;
         self.section(section)?;
         let holders = BTreeMap::from_iter(holders(section, &receipt.address));
+        let mut receipts = 0;
         for (holder, signature) in signed {
-            let key = section.members.get(holder).map(|member| &member.key);
-            // One that is gone by the confirmed generation counts for nothing.
-            let fields = (receipt.address, receipt.nonce);
-            key.map_or(Ok(()), |key| self.signed(key, "receipt", fields, signature))?;
+            let as_of = |section: &Section| {
+                let key = &section.members.get(holder)?.key;
+                Some(self.signed(key, "receipt", (receipt.address, receipt.nonce), signature))
+            };
+            // One that is gone by the confirmed generation counts for nothing, even if it is back with a new key.
+            let mut earlier = self.history.decisions().iter().filter_map(|it| as_of(&it.before));
+            match as_of(section) {
+                Some(Ok(())) => receipts += usize::from(holders.contains_key(holder)),
+                Some(forged) if earlier.all(|verdict| verdict.is_err()) => return forged,
+                _ => {}
+            }
         }
-        let receipts = signed.keys().filter(|holder| holders.contains_key(holder)).count();
         ensure(receipts >= RECEIPTS, Violation::BadAcknowledgment(receipt.address))?;
         let fields = (slot_fields(section.slot()), Hash::of("round", covers));
         self.quorum(&section.authority, "confirmation", fields, signatures)

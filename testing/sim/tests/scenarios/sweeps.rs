@@ -81,6 +81,33 @@ fn seeds_that_once_failed() {
     ]);
 }
 
+/// The simulator once dropped the proofs from before the merge.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_proof_counts_across_a_merge_and_a_split_that_leave_its_prover_ahead() {
+    sweep([1041000730]);
+}
+
+/// The simulator once checked it against the new key.
+#[test]
+fn a_fifth_receipt_is_no_forgery_when_its_holder_comes_back_with_a_new_key() {
+    sweep([1041002661]);
+}
+
+/// An open bug: see journal/release-sweep.md.
+#[test]
+#[should_panic(expected = "was deleted after proofs from only 4 adults ahead of it")]
+fn a_proof_is_void_once_a_split_has_parted_its_prover_from_the_chunk() {
+    chaos::run(1041000528, Detail::Nothing);
+}
+
+/// An open bug: see journal/release-sweep.md.
+#[test]
+#[should_panic(expected = "healthy h29 was found Unreachable")]
+fn a_joiner_stays_although_three_lookups_through_its_only_contact_are_lost() {
+    chaos::run(41001988, Detail::Nothing);
+}
+
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn every_chunk_returns_after_whole_neighbourhoods_have_come_and_gone() {
