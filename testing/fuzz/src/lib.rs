@@ -2,9 +2,11 @@
 
 pub mod client;
 pub mod decoders;
+pub mod formats;
 pub mod memory;
 pub mod node;
 pub mod proofs;
+pub mod records;
 mod replay;
 mod stage;
 
@@ -31,12 +33,22 @@ mod private {
     pub mod range;
     #[path = "client/src/reference.rs"]
     pub mod reference;
+    #[path = "client/src/via/wire.rs"]
+    pub mod via;
 }
 extern crate self as sectionstore_client;
 use private::error::{Error, Flaw};
 use private::folder::FolderEntry;
 use private::link::{FileLink, FolderLink, Link};
 use private::{link, manifest};
+use records::{self as content, Reader};
+
+mod natural {
+    /// Only for the type of a file's name, which no target asks for.
+    pub fn split(name: &str) -> (&str, &str) {
+        (name, "")
+    }
+}
 
 mod fault {
     #[derive(Debug)]

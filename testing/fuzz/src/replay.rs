@@ -41,9 +41,18 @@ pub fn seeds<'a>(tapes: impl Iterator<Item = &'a Tape>) -> Vec<Vec<u8>> {
         };
         codec::encode(&(scene, Step::Play(before), step, Step::Play(4), Step::Wait(1)))
     };
+    // The fixtures have the variants that no tape has, such as the proof of a fork.
+    fn all<T: serde::de::DeserializeOwned>(names: [&str; 2]) -> impl Iterator<Item = T> {
+        names.into_iter().flat_map(crate::formats::samples).map(|it| codec::decode(&it).unwrap())
+    }
+    let rare = (all(["calls", "abroad-calls"]).map(|call| Step::Call(0, call)))
+        .chain(all(["notes", "notes-5"]).map(|note| Step::Note(0, note)))
+        .chain(all(["replies", "replies-5"]).map(|reply| Step::Reply(0, reply)))
+        .map(|step| codec::encode(&(0_u8, Step::Play(0), step, Step::Play(4), Step::Wait(1))));
     (0..)
         .zip(tapes)
         .flat_map(|(scene, tape)| (0..).zip(tape).map(move |(at, heard)| seed(scene, at, heard)))
+        .chain(rare)
         .collect()
 }
 

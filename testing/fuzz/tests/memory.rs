@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use sectionstore_fuzz::formats::samples;
 use sectionstore_fuzz::memory::bounded;
 use sectionstore_protocol::history::{Observation, Report};
 use sectionstore_protocol::lookup::Directions;
@@ -10,15 +11,6 @@ use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::{Call, MAX_CONTROL_BYTES, Note, Reply};
 use sectionstore_protocol::{Hash, Notices, codec};
 use serde::de::DeserializeOwned;
-
-/// The samples of a fixture. Between them, they have every variant of every enum.
-fn samples(name: &str) -> Vec<Vec<u8>> {
-    let path = format!("{}/../fixtures/data/{name}.txt", env!("CARGO_MANIFEST_DIR"));
-    let text = std::fs::read_to_string(path).unwrap();
-    let byte = |hex| u8::from_str_radix(str::from_utf8(hex).unwrap(), 16).unwrap();
-    let lines = text.lines().filter(|line| !line.starts_with('#'));
-    lines.map(|line| line.as_bytes().chunks(2).map(byte).collect()).collect()
-}
 
 /// Takes each small byte of each sample for a list's length, and makes that list as long as a message
 /// allows. Its items are the shortest that there are: zeros, or a variant's number and a zero.
@@ -42,16 +34,19 @@ fn inflate<T: DeserializeOwned>(name: &str) {
 #[test]
 fn no_list_in_a_call_takes_far_more_than_its_bytes() {
     inflate::<Call>("calls");
+    inflate::<Call>("abroad-calls");
 }
 
 #[test]
 fn no_list_in_a_reply_takes_far_more_than_its_bytes() {
     inflate::<Reply>("replies");
+    inflate::<Reply>("replies-5");
 }
 
 #[test]
 fn no_list_in_a_note_or_in_directions_takes_far_more_than_its_bytes() {
     inflate::<Note>("notes");
+    inflate::<Note>("notes-5");
     inflate::<Directions>("directions");
 }
 

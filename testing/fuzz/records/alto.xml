@@ -1,0 +1,1 @@
+<?xml version="1.0" encoding="ISO-8859-1"?><a:alto><Description>x</Description><String CONTENT="Mü" SUBS_TYPE="HypPart1" SUBS_CONTENT="Mühle"/><![CDATA[a]]></a:alto>
