@@ -201,4 +201,15 @@ mod formats {
         ];
         sectionstore_fixtures::assert_lines("attributes", lines);
     }
+
+    #[test]
+    fn mutants_of_a_shard_give_the_true_row_or_none() {
+        let key = Hash([1; 32]);
+        let shard = Shard::from([([2; 20], seal(key, [7; NONCE_LEN], b"a row"))]);
+        sectionstore_fixtures::mutate(&[codec::encode(&shard)], 20_000, |bytes| {
+            let rows = codec::decode::<Shard>(bytes).unwrap_or_default().into_values();
+            rows.filter_map(|row| open(key, row)).inspect(|row| assert_eq!(row, "a row")).count()
+                > 0
+        });
+    }
 }

@@ -183,3 +183,36 @@ fn peek<const N: usize>(dir: &Path, names: [&str; N]) -> Result<[Option<Vec<u8>>
 fn start_of<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::take_from_bytes(bytes).ok().map(|(value, _)| value)
 }
+
+#[test]
+fn mutants_of_each_releases_files_give_what_was_stored_or_nothing() {
+    use sectionstore_fixtures::{mutate, path};
+
+    for release in ["53fe7d7", "9196d54", "bbedf5e5"] {
+        let (dir, mut tar) = (tempfile::tempdir().unwrap(), std::process::Command::new("tar"));
+        tar.arg("xf").arg(path(&format!("rescue-{release}.tar.gz"))).current_dir(&dir);
+        assert!(tar.status().unwrap().success());
+        let dir = dir.path().join("node");
+        let damage = |file: PathBuf, count, check: &dyn Fn() -> bool| {
+            let sound = fs::read(&file).unwrap();
+            mutate(&[&sound], count, |bytes| fs::write(&file, bytes).map(|()| check()).unwrap());
+            fs::write(file, sound).unwrap();
+        };
+        let remains = Remains::open(&dir).unwrap();
+        damage(dir.join("format"), 100, &|| Remains::open(&dir).is_ok());
+        let (chunk, _) = remains.list().flatten().max_by_key(|&(chunk, len)| (len, chunk)).unwrap();
+        let (bytes, names) = (remains.read(chunk).unwrap().0, remains.recollect().unwrap().names);
+        damage(remains.paths(chunk).next().unwrap(), 200, &|| {
+            remains.read(chunk).inspect(|read| assert!(read.0 == bytes)).is_some()
+        });
+        damage(dir.join(journal::FILE), 100, &|| {
+            remains.recollect().is_ok_and(|it| it.names == names)
+        });
+        // The database's checksums keep damage from the decoders, so they get their own.
+        if let (false, Ok([Some(head)])) = (names.is_empty(), peek(&dir, ["head"])) {
+            mutate(&[head], 2000, |head| {
+                codec::decode::<Section>(head).is_ok() | start_of::<EarlySection>(head).is_some()
+            });
+        }
+    }
+}

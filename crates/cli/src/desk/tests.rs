@@ -171,3 +171,26 @@ fn an_applicant_gets_one_invite_and_only_once_approved() {
     let gone = Err(Refusal::NoApplication);
     assert_eq!([ada, ada, eve].map(is_invited), [Ok(true), gone, gone]);
 }
+
+#[test]
+fn mutants_of_forms_get_an_answer_or_a_refusal() {
+    let mut desk = Desk::new(false);
+    let word = desk.enrol("192.0.2.1").unwrap();
+    desk.needs_approval = true;
+    let (claim, proof) = (desk.address(&word.invite), word.claim.as_ref().unwrap().proof());
+    let forms = [
+        format!("claim={claim}&proof={proof}&machine={proof}"),
+        format!("old=It was:\n{word}. Thanks"),
+        format!("application={proof}"),
+        "who=Zoë <z@a.example>".into(),
+    ];
+    sectionstore_fixtures::mutate(&forms, 200, |form| {
+        let form = String::from_utf8_lossy(form);
+        let fields = form.split('&').filter_map(|pair| pair.split_once('='));
+        let fields = fields.map(|(name, value)| (name.into(), value.into())).collect();
+        // `ask` panics on any error that is no refusal.
+        let answer =
+            desk.ask("192.0.2.1", |counter, visit| super::web::decide(counter, visit, &fields));
+        answer.err() != Some(Refusal::Unknown)
+    });
+}

@@ -112,7 +112,7 @@ async fn post(
     tokio::task::spawn_blocking(decide).await?
 }
 
-fn decide(counter: &mut Counter, visit: &Visit, fields: &Fields) -> Result<Answer> {
+pub(super) fn decide(counter: &mut Counter, visit: &Visit, fields: &Fields) -> Result<Answer> {
     let outcome = if fields.contains_key("claim") {
         let hash = |name| field(fields, name, Refusal::Unknown);
         let invite = (field(fields, "claim", Refusal::Unknown)?, hash("proof")?);

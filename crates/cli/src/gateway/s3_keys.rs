@@ -112,3 +112,17 @@ fn for_buckets(grants: impl Iterator<Item = Result<Grant>>) -> Result<Vec<Grant>
     }
     Ok(grants)
 }
+
+#[test]
+fn mutants_of_the_file_are_refused_without_showing_its_secret() {
+    let cast = sectionstore_protocol::testing::Cast::new(Default::default());
+    let s3 = Pair { access_key: "SS1".into(), secret_key: "hush".repeat(10) };
+    let [grant, other] = ["maps", "rolls"].map(|name| cast.grant_for(name).to_string());
+    let text = serde_json::to_string(&KeysFile { s3, grant, more_grants: vec![other] }).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    sectionstore_fixtures::mutate(&[text], 1000, |text| {
+        std::fs::write(&file, text).unwrap();
+        let key = read(file.path(), &cast.network);
+        key.inspect_err(|error| assert!(!format!("{error:#}").contains("hushhush"))).is_ok()
+    });
+}

@@ -335,4 +335,18 @@ mod tests {
         let terms = Issued::of_grant(&cast.grant_for("maps"), None).terms().unwrap();
         assert_eq!(terms, cast.version("maps", None, "link").credential().terms);
     }
+
+    #[test]
+    fn mutants_of_a_ledger_are_read_or_refused() {
+        let cast = sectionstore_protocol::testing::Cast::new(Default::default());
+        let invite = Issued::of_invite(&cast.network, &cast.invite(1, None), Some("Müller".into()));
+        let lines = [invite, Issued::of_grant(&cast.grant_for("maps"), None)]
+            .map(|it| serde_json::to_string(&Issued { issued: None, ..it }).unwrap() + "\n");
+        let file = tempfile::NamedTempFile::new().unwrap();
+        sectionstore_fixtures::mutate(&[lines.concat()], 2000, |text| {
+            std::fs::write(&file, text).unwrap();
+            load(file.path())
+                .is_ok_and(|(_, entries)| entries.iter().all(|it| it.kept_by().is_ok()))
+        });
+    }
 }

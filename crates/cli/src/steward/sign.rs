@@ -185,3 +185,20 @@ fn items(list: &List, notices: &Notices, new: &[Piece]) -> Result<BTreeSet<Item>
     );
     Ok(items)
 }
+
+#[test]
+fn mutants_of_a_draft_are_refused_or_have_another_fingerprint() {
+    let cast = sectionstore_protocol::testing::Cast::new(Default::default());
+    let words = std::fs::read_to_string(sectionstore_fixtures::path("root-words.txt")).unwrap();
+    let sample: Draft = words.lines().find_map(|it| codec::from_word(GATHERED, it).ok()).unwrap();
+    sectionstore_fixtures::mutate(&[codec::encode(&sample)], 2000, |bytes| {
+        let Ok(draft) = codec::decode::<Draft>(bytes) else { return false };
+        assert!(draft.next == sample.next || draft.fingerprint() != sample.fingerprint());
+        let Ok(network) = Network::new(draft.genesis.clone()) else { return false };
+        describe(&draft, &network).is_ok() && draft.sign(&network, cast.root()).is_ok()
+    });
+    let signed = codec::encode(&(&sample, sample.sign(&cast.network, cast.root()).unwrap()));
+    sectionstore_fixtures::mutate(&[signed], 2000, |bytes| {
+        codec::decode::<(Draft, steps::Signatures)>(bytes).is_ok()
+    });
+}

@@ -308,4 +308,19 @@ mod tests {
         let kept = ["1.0.0.0 1.1.1.255 7", "1.9.0.0 1.9.255.255 7", "1.10.0.0 1.11.255.255 9"];
         assert_eq!(table(rows, 1 << 16), kept);
     }
+
+    #[test]
+    fn mutants_of_a_table_give_ranges_in_order_or_an_error() {
+        let tables = [
+            "1.0.0.0\t1.0.0.255\t7\tUS\t\"A\n1.0.0.9\t255.255.255.255\t8\tde\tB\n",
+            "network;number\n\n2001:db8::/32;AS7;\"ü, Inc.\"\n::/0;8\n1.0.0.0/24;7",
+        ];
+        sectionstore_fixtures::mutate(&tables, 5000, |text| {
+            let Ok((rows, _)) = parse(&String::from_utf8_lossy(text)) else { return false };
+            let blocks = condense(rows, 0);
+            assert!(blocks.iter().all(|it| it.first <= it.last));
+            assert!(blocks.is_sorted_by(|one, next| one.last < next.first));
+            true
+        });
+    }
 }

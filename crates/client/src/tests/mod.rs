@@ -7,6 +7,7 @@ mod files;
 mod folders;
 mod formats;
 mod hostile;
+mod mutants;
 mod outages;
 mod real_folders;
 mod spellings;

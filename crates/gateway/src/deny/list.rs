@@ -176,3 +176,18 @@ fn ending(comment: &str, names: &[String]) -> Option<(Reference, bool)> {
         Some((record, !is_in_path && before.ends_with(|c: char| c.is_alphanumeric() || c == '.')))
     })
 }
+
+#[test]
+fn mutants_of_other_lines_never_hide_a_sound_one() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let link = sectionstore_protocol::codec::to_word("link", &(0_u8, 1, vec![[7_u8; 32]]));
+    let list = format!(
+        "# See maps/a\n\"{link}/a b\", why\nmaps@2/Mühle # b\nhttps://a.example/c/maps/%41?view\n# c"
+    );
+    sectionstore_fixtures::mutate(&[list], 2000, |lines| {
+        std::fs::write(&file, [b"\n", lines, b"\nmaps/secret\n"].concat()).unwrap();
+        let list = ParsedList::read(file.path(), None, &["# c".into()]);
+        assert!(list.has(&parse("maps/secret").unwrap()));
+        !list.is_unclear
+    });
+}

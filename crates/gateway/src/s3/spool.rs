@@ -163,3 +163,20 @@ fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         result => result.map(Some),
     }
 }
+
+#[test]
+fn mutants_of_an_uploads_files_are_read_or_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let (folder, headers) = (Folder(dir.path().into()), [("a".into(), vec![1])].into());
+    let algorithm = Some(Algorithm::Sha1);
+    let upload = Upload { key: "a/b".into(), time: 1, headers, algorithm, sums_whole: true };
+    let summary = Summary { bytes: 5, md5: [1; 16], checksum: None };
+    let part = Part { summary, time: 1, chunks: vec![Address([2; 32])] };
+    folder.keep(folder.draft(0).unwrap(), "1", &upload).unwrap();
+    folder.keep(folder.draft(0).unwrap(), "2", &part).unwrap();
+    let files = ["1", "2"].map(|name| fs::read(folder.0.join(name)).unwrap());
+    sectionstore_fixtures::mutate(&files, 2000, |file| {
+        fs::write(folder.0.join("1"), file).unwrap();
+        folder.read::<Upload>("1").is_ok() | folder.part(1).is_ok()
+    });
+}

@@ -164,3 +164,26 @@ fn the_head_of_the_largest_batch_is_taken() {
         Batch { challenge: u64::MAX, nonce: Hash([1; 32]), chunks: vec![chunk; wire::MAX_CHUNKS] };
     assert!(frame(&batch.sign(&cast.network, &cast.grant())).len() <= wire::MAX_HEAD_BYTES);
 }
+
+#[test]
+fn mutants_of_what_follows_a_head_are_refused_unless_the_chunk_is_whole() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_all().start_paused(true).build().unwrap();
+    let cast = Cast::new(Params::default());
+    let site = runtime.block_on(Site::new(0, 64));
+    let address = Address::of_chunk(b"abc");
+    let chunks = vec![(address, Some(3)), (Address([2; 32]), None)];
+    let batch = Batch { chunks, ..runtime.block_on(batch(&site, &cast)).0 };
+    let rest = [&frame(&grant_of(&cast, 0).stamp(&cast.network, address))[..], b"abc"].concat();
+    let is_taken = |head: &[u8], rest: &[u8]| {
+        let pieces = stream::iter([head, rest].map(Bytes::copy_from_slice));
+        let status = runtime.block_on(async { send(site.router.clone(), pieces).await.status() });
+        assert!(status == 200 || status.is_client_error(), "{status}");
+        status == 200
+    };
+    sectionstore_fixtures::mutate(&[&rest], 300, |rest| {
+        let is_taken = is_taken(&frame(&signed_anew(&batch, &cast, 0)), rest);
+        assert!(!is_taken || rest.windows(3).any(|it| it == b"abc"));
+        is_taken
+    });
+}
