@@ -37,6 +37,9 @@ enum Command {
     /// Runs a command while the nodes of a local network are behind home links
     #[cfg(target_os = "linux")]
     Homes(sectionstore_lab::homes::Homes),
+    /// On several machines: run this one's command while all their nodes are behind home links. Needs root
+    #[cfg(target_os = "linux")]
+    Overlay(sectionstore_lab::homes::Overlay),
     /// Prints a table of reads from many homes, for one build or several: calm, under faults, in blackouts
     #[cfg(target_os = "linux")]
     Reads(sectionstore_lab::reads::Reads),
@@ -161,6 +164,8 @@ fn main() -> Result<()> {
         Command::Homes(homes) => {
             homes.run(&binary).map(|carried| println!("{}", serde_json::json!(carried)))
         }
+        #[cfg(target_os = "linux")]
+        Command::Overlay(overlay) => overlay.run(),
         #[cfg(target_os = "linux")]
         Command::Routers(_) if env::var_os(ISOLATED).is_none() => isolate(),
         #[cfg(target_os = "linux")]

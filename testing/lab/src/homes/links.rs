@@ -178,7 +178,7 @@ impl Links {
 
     /// What is carried for as long as `goes_on` says so.
     pub fn watch(&self, mut goes_on: impl FnMut(&Self) -> Result<bool>) -> Result<Carried> {
-        let (overflowed_before, mut queues) = (overflowed()?, BTreeMap::<u32, Vec<_>>::new());
+        let (overflowed_before, mut queues) = (overflowed("self")?, BTreeMap::<u32, Vec<_>>::new());
         *lock(&self.carried) = Carried::default();
         while goes_on(self)? {
             for home in self.numbers().filter_map(|number| self.home(number)) {
@@ -188,12 +188,17 @@ impl Links {
             }
             thread::sleep(LOOK_EVERY);
         }
-        let mut carried = mem::take(&mut *lock(&self.carried));
-        let overflowed = overflowed()? - overflowed_before;
-        carried.packets += overflowed;
-        carried.packets_delivered_late += overflowed;
+        let mut carried = self.take_carried(overflowed("self")? - overflowed_before);
         carried.queue_ms = queues.into_iter().map(|(mbit, waits)| (mbit, summary(waits))).collect();
         Ok(carried)
+    }
+
+    /// What has been carried since the last time, in which devices have dropped `overflowed` packets.
+    pub(super) fn take_carried(&self, overflowed: u64) -> Carried {
+        let mut carried = mem::take(&mut *lock(&self.carried));
+        carried.packets += overflowed;
+        carried.packets_delivered_late += overflowed;
+        carried
     }
 }
 
@@ -220,13 +225,21 @@ impl Emulator {
         mut receive: impl FnMut() -> Option<Vec<u8>> + Send + 'static,
         mut send: impl FnMut(&[u8]) -> io::Result<()> + Send + 'static,
     ) {
+        self.add_turns(move |lane| {
+            let is_drained = lane.take(Instant::now, &mut receive);
+            lane.deliver(Instant::now, &mut send);
+            is_drained
+        });
+    }
+
+    /// Adds a lane that takes a `turn` in each tick, and more until one says that no packet waits.
+    pub(super) fn add_turns(&mut self, mut turn: impl FnMut(&mut Lane) -> bool + Send + 'static) {
         let links = self.links.clone();
         self.lanes.push(thread::spawn(move || {
             go_first();
             let mut lane = Lane::new(&links);
             while !links.is_over.load(Relaxed) {
-                let is_drained = lane.take(Instant::now, &mut receive);
-                lane.deliver(Instant::now, &mut send);
+                let is_drained = turn(&mut lane);
                 // A lane never waits for a watcher, who may have lost its core.
                 if let Ok(mut carried) = links.carried.try_lock() {
                     carried.add(mem::take(&mut lane.carried));
@@ -248,34 +261,34 @@ impl Drop for Emulator {
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Packet {
-    due: Instant,
+pub(super) struct Packet {
+    pub due: Instant,
     /// Keeps those that are due together in order.
-    number: u64,
+    pub number: u64,
     /// The home whose downlink it has yet to pass.
-    downlink: Option<u16>,
+    pub downlink: Option<u16>,
     /// The longest that it can have waited for its lane to read it.
-    waited: Duration,
-    bytes: Vec<u8>,
+    pub waited: Duration,
+    pub bytes: Vec<u8>,
 }
 
-struct Lane<'a> {
+pub(super) struct Lane<'a> {
     links: &'a Links,
-    under_way: BinaryHeap<Reverse<Packet>>,
+    pub under_way: BinaryHeap<Reverse<Packet>>,
     numbered: u64,
     /// When it last found no packet waiting.
     drained: Instant,
-    carried: Carried,
+    pub carried: Carried,
 }
 
 impl<'a> Lane<'a> {
-    fn new(links: &'a Links) -> Self {
+    pub fn new(links: &'a Links) -> Self {
         let (under_way, numbered, carried) = Default::default();
         Self { links, under_way, numbered, drained: links.epoch, carried }
     }
 
     /// Takes the packets that wait, and says whether those were all.
-    fn take(
+    pub fn take(
         &mut self,
         clock: impl Fn() -> Instant,
         mut receive: impl FnMut() -> Option<Vec<u8>>,
@@ -289,13 +302,17 @@ impl<'a> Lane<'a> {
             if let Some(ends @ [_, to]) = (self.links.ends)(&bytes)
                 && let Some(due) = self.cross(now, ends, bytes.len())
             {
-                self.numbered += 1;
-                let (number, waited) = (self.numbered, now - self.drained);
-                let packet = Packet { due, number, downlink: Some(to), waited, bytes };
-                self.under_way.push(Reverse(packet));
+                self.hold(due, to, now - self.drained, bytes);
             }
         }
         false
+    }
+
+    /// Keeps a packet that is `due` at the downlink of the party `to`.
+    pub fn hold(&mut self, due: Instant, to: u16, waited: Duration, bytes: Vec<u8>) {
+        self.numbered += 1;
+        let packet = Packet { due, number: self.numbered, downlink: Some(to), waited, bytes };
+        self.under_way.push(Reverse(packet));
     }
 
     /// When a packet gets to its receiver's downlink, unless it is dropped or lost.
@@ -320,7 +337,7 @@ impl<'a> Lane<'a> {
     }
 
     /// Moves on the packets that are due.
-    fn deliver(
+    pub fn deliver(
         &mut self,
         clock: impl Fn() -> Instant,
         mut send: impl FnMut(&[u8]) -> io::Result<()>,
@@ -343,9 +360,9 @@ impl<'a> Lane<'a> {
     }
 }
 
-/// The packets that the devices of this namespace have dropped, as no lane read them in time.
-fn overflowed() -> Result<u64> {
-    let devices = fs::read_to_string("/proc/net/dev")?;
+/// The packets that the devices of a `process`'s namespace have dropped, as no lane read them in time.
+pub(super) fn overflowed(process: &str) -> Result<u64> {
+    let devices = fs::read_to_string(format!("/proc/{process}/net/dev"))?;
     let dropped =
         |line: &str| line.split_once(':')?.1.split_whitespace().nth(11)?.parse::<u64>().ok();
     Ok(devices.lines().filter_map(dropped).sum())
@@ -386,11 +403,11 @@ pub(crate) fn go_last<T: Send>(start: impl FnOnce() -> Result<T> + Send) -> Resu
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
     /// Party 1 is a home that sends one packet of 1,250 bytes in a millisecond. Party 0 is a client.
-    fn links() -> Links {
+    pub fn links() -> Links {
         let link = HomeLink {
             up: 10.0,
             fifth_up: None,

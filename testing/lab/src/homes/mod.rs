@@ -6,6 +6,7 @@
 //! It changes the routes, so it runs only in a network namespace that has nothing but loopback.
 
 mod links;
+mod overlay;
 
 use std::fs;
 use std::net::SocketAddr;
@@ -15,10 +16,11 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
-use tun_rs::DeviceBuilder;
+use tun_rs::{DeviceBuilder, SyncDevice};
 
 pub use self::links::Carried;
 pub(crate) use self::links::{Emulator, HomeLink, Links, go_first, go_last};
+pub use self::overlay::Overlay;
 use crate::Network;
 
 pub(crate) const MTU: u16 = 1500;
@@ -65,15 +67,8 @@ impl Homes {
 pub(crate) fn detour(link: HomeLink) -> Result<Emulator> {
     let devices = fs::read_to_string("/proc/net/dev")?.matches(':').count();
     ensure!(devices == 1, "run this under `unshare --net --map-root-user`, with the network");
-    // The kernel deals packets to the device's queues by their two ports.
-    let mut queues =
-        vec![DeviceBuilder::new().name("homes").mtu(MTU).multi_queue(true).build_sync()?];
-    for _ in 1..Emulator::lanes_wanted() {
-        queues.push(queues[0].try_clone()?);
-    }
     let mut emulator = Emulator::new(link, ports, None);
-    for queue in queues.into_iter().map(Arc::new) {
-        queue.set_nonblocking(true)?;
+    for queue in queues("homes", Emulator::lanes_wanted())?.into_iter().map(Arc::new) {
         let (source, mut buffer) = (queue.clone(), [0; MTU as usize]);
         emulator.add_lane(
             move || source.recv(&mut buffer).ok().map(|len| buffer[..len].to_vec()),
@@ -82,6 +77,16 @@ pub(crate) fn detour(link: HomeLink) -> Result<Emulator> {
     }
     ensure!(Command::new("sh").args(["-c", DETOUR]).status()?.success(), "cannot set routes");
     Ok(emulator)
+}
+
+/// The queues of a new device. The kernel deals packets to them by their two ports.
+fn queues(name: &str, count: usize) -> Result<Vec<SyncDevice>> {
+    let mut queues = vec![DeviceBuilder::new().name(name).mtu(MTU).multi_queue(true).build_sync()?];
+    for _ in 1..count {
+        queues.push(queues[0].try_clone()?);
+    }
+    queues.iter().try_for_each(|queue| queue.set_nonblocking(true))?;
+    Ok(queues)
 }
 
 /// Gives each node of `network` its home link.
