@@ -29,6 +29,8 @@ const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct GatewayProcess {
     pub http: Gateway,
+    /// The same, called from another address. A gateway is slower for one that has asked for a missing link.
+    pub apart: Gateway,
     chunk_bytes: usize,
     pub process: Child,
 }
@@ -65,7 +67,8 @@ impl GatewayProcess {
         command.arg("--map-dir").arg(out.join(map)).stdout(log.try_clone()?).stderr(log);
         let http = Gateway::new(&url, Some(TOKEN), Routes::default());
         let chunk_bytes = ticket.genesis.params.chunk_bytes();
-        Ok(Self { http, chunk_bytes, process: Child::spawn(&mut command)? })
+        let apart = http.called_from([127, 0, 1, 1].into());
+        Ok(Self { http, apart, chunk_bytes, process: Child::spawn(&mut command)? })
     }
 
     /// Ends it as its operator would, so that it closes its connections and saves what it has learnt.
@@ -103,9 +106,17 @@ impl GatewayProcess {
 
     /// Reads the file that is `bytes`, without having been told its link.
     pub async fn read(&self, bytes: &[u8], range: Option<Range<u32>>) -> Result<Answer> {
+        Self::read_link(&self.http, &self.link(bytes).await?, range).await
+    }
+
+    pub async fn read_link(
+        http: &Gateway,
+        link: &str,
+        range: Option<Range<u32>>,
+    ) -> Result<Answer> {
         let range = range.map(|range| range.start.into()..range.end.into());
-        let request = self.http.read_request(&self.link(bytes).await?, range.as_ref())?;
-        let mut response = timeout(PATIENCE, self.http.send(request, Bytes::new())).await??;
+        let request = http.read_request(link, range.as_ref())?;
+        let mut response = timeout(PATIENCE, http.send(request, Bytes::new())).await??;
         match response.status() {
             StatusCode::OK | StatusCode::PARTIAL_CONTENT => {}
             StatusCode::NOT_FOUND => return Ok(Answer::NotFound),

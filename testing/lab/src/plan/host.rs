@@ -257,6 +257,7 @@ impl Host<'_> {
         for index in self.shuffled() {
             if index == 0
                 || zone.is_some_and(|zone| index % ZONES != zone)
+                || matches!(step, Step::Off(_, spared) if index % ZONES < spared)
                 || !self.may_die(index)?
             {
                 continue;
@@ -265,7 +266,7 @@ impl Host<'_> {
             node.process = None;
             let (recorder, victim) = (&self.share.recorder, [node.address].into());
             match step {
-                Step::Off(until) => {
+                Step::Off(until, _) => {
                     let fault = recorder.began(Kind::Kill, victim, start);
                     self.off.push((self.share.start + until, fault, index));
                 }

@@ -55,7 +55,7 @@ pub struct Plan {
     /// Machines that run a gateway and its load
     #[arg(long, default_value_t = 1, value_parser = at_least_one)]
     gateways: usize,
-    /// The phases, each as KIND[=NUMBER[+JOINS]]:SECONDS
+    /// The phases, each as KIND[=NUMBER[+JOINS]]:SECONDS[@READSxGATEWAYS]
     #[arg(long, required = true, value_delimiter = ',', long_help = script::HELP)]
     phases: Vec<Phase>,
     /// Decides who joins and leaves when, and what is read
@@ -64,6 +64,9 @@ pub struct Plan {
     /// Reads of records each second, at each gateway
     #[arg(long, default_value_t = 50.0)]
     reads: f64,
+    /// The share of those that are of any record. The others favour popular ones
+    #[arg(long, default_value_t = 0.2)]
+    crawled: f64,
     /// Other operations each second, beside each gateway. Three in ten are writes
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
@@ -109,7 +112,9 @@ impl Plan {
         );
         let has_zones = self.speeds.len() == self.hosts && self.hosts.is_multiple_of(ZONES);
         ensure!(self.speeds.is_empty() || has_zones, "give a speed for each of 5, 10, … hosts");
-        ensure!(plants.iter().enumerate().all(|(nth, is)| !is || nth == 1), "plant comes second");
+        let grown = self.phases.iter().take_while(|phase| phase.kind == Kind::Grow).count().max(1);
+        let is_in_place = plants.iter().enumerate().all(|(nth, is)| !is || nth == grown);
+        ensure!(is_in_place, "plant comes right after the growth");
         kit.scans(self.scans(kit.network.params().copies()))?;
         let joins = self.joins();
         ensure!(joins <= kit.invites.len(), "found the network with `--invites {joins}`");

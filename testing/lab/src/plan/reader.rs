@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
 use sectionstore_checker::content::{self, PAGE_BYTES, SCANS};
 use sectionstore_checker::record::{
     Acknowledgment, Answer, Event, Millis, Read, Span, Written, now,
@@ -22,8 +23,9 @@ use tokio::time::sleep;
 
 use super::script::Kind;
 use super::usage::{self, Look, Meter};
-use super::{Plan, Share, last_fetch, until};
+use super::{Phase, Plan, Share, last_fetch, until};
 use crate::gateway::GatewayProcess;
+use crate::load::names::Names;
 use crate::load::recorded::{CLIENTS, RecordedLoad, TRIES};
 use crate::observer::Observer;
 use crate::process::number_after;
@@ -32,14 +34,14 @@ use crate::recorder::Recorder;
 const PAGES: usize = 3;
 /// The scans in a record, which is then as long as the mean one that readers open.
 const SCANS_EACH: usize = 2;
-/// The crawler's share of the reads.
-const CRAWLED: f64 = 0.2;
 /// The record of rank k is read in proportion to 1/k^SKEW.
 const SKEW: f64 = 0.9;
 /// Reads under way in a rush.
 const RUSHERS: usize = 256;
 /// Reads under way, beyond which more are misses.
 const UNDER_WAY: usize = 8192;
+/// Links that are worked out at once, each with its record in memory.
+const LINKS_AT_ONCE: usize = 16;
 /// The folder of the map for a `stale` phase.
 const OLD_MAP: &str = "old-map";
 
@@ -49,7 +51,8 @@ struct Reader<'a> {
     rng: fastrand::Rng,
     /// How many there are so far.
     records: usize,
-    is_planted: bool,
+    /// Of the planted records. Working one out takes milliseconds, which no read should include.
+    links: Vec<String>,
     under_way: Arc<Semaphore>,
 }
 
@@ -71,7 +74,7 @@ pub fn play(share: &Share) -> Result<()> {
         let meter = tokio::spawn(measure(load.clone(), share.recorder.clone(), share.start));
         let under_way = Arc::new(Semaphore::new(UNDER_WAY));
         let (mut reader, mut is_loaded) =
-            (Reader { share, load, rng, records: 0, is_planted: false, under_way }, false);
+            (Reader { share, load, rng, records: 0, links: Vec::new(), under_way }, false);
         let mut histories = Vec::new();
         for ((phase, span), nth) in phases {
             if share.plan.has_homes() && matches!(phase.kind, Kind::Census | Kind::Finish) {
@@ -88,7 +91,9 @@ pub fn play(share: &Share) -> Result<()> {
                 _ => {}
             }
             match phase.kind {
-                Kind::Cold => reader.load.replace_gateway(share.gateway(&format!("map-{nth}"))?),
+                Kind::Cold | Kind::New => {
+                    reader.load.replace_gateway(share.gateway(&format!("map-{nth}"))?)
+                }
                 Kind::Stale => reader.load.replace_gateway(share.gateway(OLD_MAP)?),
                 _ => {}
             }
@@ -97,12 +102,16 @@ pub fn play(share: &Share) -> Result<()> {
                     reader.records =
                         share.plan.pages(kit.network.params().copies()) / share.pages_each()
                 }
-                Kind::Plant => reader.note_scans(span),
+                Kind::Plant => reader.note_scans(span).await?,
+                Kind::Names if share.number + 1 == share.plan.gateways => {
+                    reader.publish(&observer, span).await?
+                }
                 Kind::Survey => share.scan_network().await?,
                 Kind::Cold => reader.rush(span).await?,
                 Kind::Rush if share.number < phase.number => reader.rush(span).await?,
                 Kind::Finish => reader.finish(&observer, span).await?,
-                _ if wants_load => reader.arrivals(span).await,
+                Kind::New => reader.arrivals(phase, reader.once_ready(span).await).await,
+                _ if wants_load => reader.arrivals(phase, span).await,
                 _ => {}
             }
             sleep(until(span.end)).await;
@@ -138,24 +147,57 @@ impl Share<'_> {
 
 impl Reader<'_> {
     /// The hosts plant them, and the first gateway tells the judge.
-    fn note_scans(&mut self, span: Span) {
+    async fn note_scans(&mut self, span: Span) -> Result<()> {
         let Share { plan, kit, number, recorder, .. } = self.share;
         let scans = plan.scans(kit.network.params().copies());
-        (self.records, self.is_planted) = (scans / SCANS_EACH, true);
+        self.records = scans / SCANS_EACH;
         for seed in SCANS.take(scans).filter(|_| *number == 0) {
             let outcome = Ok(Acknowledgment::Planted);
             recorder.add(Event::Write(Written { seed, span, due: false, outcome }));
         }
+        let link = |record: usize| {
+            let (gateway, scans) = (self.load.gateway(), scans_of(record));
+            tokio::spawn(async move { gateway.link(&content::file(scans)).await })
+        };
+        let mut links = stream::iter(0..self.records).map(link).buffered(LINKS_AT_ONCE);
+        while let Some(link) = links.next().await {
+            self.links.push(link??);
+        }
+        Ok(())
     }
 
-    async fn arrivals(&mut self, span: Span) {
+    async fn publish(&mut self, observer: &Observer, span: Span) -> Result<()> {
+        let Share { plan, kit, recorder, .. } = self.share;
+        let (load, observer) = (self.load.clone(), observer.clone());
+        let names = Names::new(&plan.paths.binary, kit, load, observer, recorder.clone())?;
+        names.clone().run(1, span.start + (span.end - span.start) / 3, self.rng.fork()).await;
+        names.sweep(&mut self.rng).await;
+        Ok(())
+    }
+
+    /// What is left of `span` when the gateway calls itself ready.
+    async fn once_ready(&self, span: Span) -> Span {
+        let gateway = self.load.gateway();
+        while now() < span.end && !matches!(gateway.fetch("/readyz").await, Ok((200, ..))) {
+            sleep(Duration::from_millis(20)).await;
+        }
+        eprintln!("waited {} ms for the new gateway", now().saturating_sub(span.start));
+        Span { start: now(), ..span }
+    }
+
+    async fn arrivals(&mut self, phase: Phase, span: Span) {
+        let rate = match phase.reads {
+            Some((_, gateways)) if self.share.number >= gateways => return,
+            Some((rate, _)) => rate.into(),
+            None => self.share.plan.reads,
+        };
         let mut due = span.start as f64;
         loop {
-            due -= (1.0 - self.rng.f64()).ln() * 1000.0 / self.share.plan.reads;
+            due -= (1.0 - self.rng.f64()).ln() * 1000.0 / rate;
             if self.records == 0 || due >= span.end as f64 {
                 return;
             }
-            let skew = if self.rng.f64() < CRAWLED { 0.0 } else { SKEW };
+            let skew = if self.rng.f64() < self.share.plan.crawled { 0.0 } else { SKEW };
             // The inverse of the distribution, as if ranks were continuous.
             let top = (self.records as f64 + 1.0).powf(1.0 - skew);
             let rank = (1.0 + self.rng.f64() * (top - 1.0)).powf(1.0 / (1.0 - skew)) as usize;
@@ -207,13 +249,15 @@ impl Reader<'_> {
         let pages = Vec::from_iter((0..each).map(|nth| plan.page(record * each + nth)));
         let (gateway, recorder) = (self.load.gateway(), self.share.recorder.clone());
         let permit = self.under_way.clone().try_acquire_owned();
-        let scans = self.is_planted.then(|| SCANS.skip(record * SCANS_EACH).take(SCANS_EACH));
+        let link = self.links.get(record).cloned();
+        let scans = link.is_some().then(|| scans_of(record));
         async move {
             let seeds: Vec<_> = scans
                 .map_or_else(|| pages.into_iter().map(|page| page()).collect(), Vec::from_iter);
-            let answer = match &permit {
-                Ok(_) => gateway.read(&content::file(seeds.iter().copied()), None).await,
-                Err(_) => Ok(Answer::Error("too many reads under way".into())),
+            let answer = match (&permit, link) {
+                (Ok(_), Some(link)) => GatewayProcess::read_link(&gateway.apart, &link, None).await,
+                (Ok(_), None) => gateway.read(&content::file(seeds.iter().copied()), None).await,
+                (Err(_), _) => Ok(Answer::Error("too many reads under way".into())),
             };
             recorder.add(Event::Read(Read {
                 seed: seeds[0],
@@ -226,6 +270,10 @@ impl Reader<'_> {
             }));
         }
     }
+}
+
+fn scans_of(record: usize) -> impl Iterator<Item = u64> {
+    SCANS.skip(record * SCANS_EACH).take(SCANS_EACH)
 }
 
 async fn measure(load: Arc<RecordedLoad>, recorder: Recorder, start: Millis) {

@@ -12,17 +12,19 @@ use crate::kit::ZONES;
 
 pub const HELP: &str = "\
 The phases, each as KIND[=NUMBER[+JOINS]]:SECONDS. A killed node is gone for good.
+With @READSxGATEWAYS at its end, only so many gateways read records, each at that rate.
 
   grow=N   nodes join until there are N, while one is killed for every 40 that join
   idle     no load
   fill=N   pages of 16 KiB are saved, until each node has about N
   plant=N  instead of that, scans of 1 MiB go straight to the disks, until each node has
            about N. Then all nodes restart, and their disks are watched from there on. It
-           must be the second phase, after `grow`. There is no load
+           must come right after the growth, which then kills no node. There is no load
   calm     load, which also runs in all that follow here, and in `grow` after the first
   churn=N  N nodes are killed, and as many join
   storm=N  N nodes are killed; with storm=N+J, J nodes join meanwhile
   off=N    N nodes are switched off at once, and come back with their disks at the end
+  dark=N   the same, but none of zones 0 and 1, which you have named as abroad
   wipe=N   N nodes start again with empty disks; with wipe=N+J, J nodes join meanwhile
   loss=N   N nodes of the last zone are killed at once
   cut      the time in which you cut the last zone off, and bring it back; with cut=N,
@@ -31,6 +33,9 @@ The phases, each as KIND[=NUMBER[+JOINS]]:SECONDS. A killed node is gone for goo
            fault, and each must be over within 180 s of the fault before it
   rush=N   N gateways read records as fast as they can, and the others rest
   cold     a rush of all gateways, which have just started without a map
+  new      the gateways start again without a map, and are read from once they are ready
+  names    the last gateway's publishers change named collections for a third of the time, and
+           then fetch every version
   survey   a map is made for `stale`, without load
   stale    the gateways start again with that map, or one from after the first phase;
            stale=N adds churn in the same way
@@ -43,6 +48,8 @@ const JOINS_PER_KILL: usize = 40;
 const NODES_BEFORE_KILLS: usize = 100;
 /// The zone that is lost or cut off. The founder, whom the tickets name, is in another.
 pub const LAST_ZONE: usize = ZONES - 1;
+/// So many of the first zones stay on in a blackout.
+const ZONES_ABROAD: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Kind {
@@ -54,12 +61,15 @@ pub enum Kind {
     Churn,
     Storm,
     Off,
+    Dark,
     Wipe,
     Loss,
     Cut,
     Census,
     Rush,
     Cold,
+    New,
+    Names,
     Survey,
     Stale,
     Finish,
@@ -73,13 +83,20 @@ pub struct Phase {
     /// Nodes that join beside a storm or a wipe.
     pub(super) joins: usize,
     pub(super) millis: Millis,
+    /// In place of the plan's own: the reads each second at a gateway, and how many gateways have any.
+    pub(super) reads: Option<(u32, usize)>,
 }
 
 impl FromStr for Phase {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        use Kind::{Churn, Cut, Fill, Grow, Loss, Off, Plant, Rush, Stale, Storm, Wipe};
+        use Kind::{Churn, Cut, Dark, Fill, Grow, Loss, Off, Plant, Rush, Stale, Storm, Wipe};
+        let (text, reads) = text.split_once('@').map_or((text, None), |(a, b)| (a, Some(b)));
+        let reads = reads.map(|reads| {
+            let (rate, gateways) = reads.split_once('x').context("write @READSxGATEWAYS")?;
+            anyhow::Ok((rate.parse()?, gateways.parse()?))
+        });
         let (what, seconds) =
             text.split_once(':').context("write KIND[=NUMBER[+JOINS]]:SECONDS")?;
         let (kind, number) = what.split_once('=').unwrap_or((what, "0"));
@@ -88,11 +105,12 @@ impl FromStr for Phase {
         let (kind, number) =
             (Kind::from_str(kind, false).map_err(anyhow::Error::msg)?, number.parse()?);
         let is_counted =
-            matches!(kind, Grow | Fill | Plant | Churn | Storm | Off | Wipe | Loss | Rush);
+            matches!(kind, Grow | Fill | Plant | Churn | Storm | Off | Dark | Wipe | Loss | Rush);
         let is_fit = is_counted == (number > 0) || matches!(kind, Cut | Stale);
         ensure!(is_fit, "see --help for the phases that take a number");
         ensure!(joins == 0 || matches!(kind, Storm | Wipe), "only storm and wipe take joins");
-        Ok(Self { kind, number, joins, millis: u64::from(seconds.parse::<u32>()?) * 1000 })
+        let millis = u64::from(seconds.parse::<u32>()?) * 1000;
+        Ok(Self { kind, number, joins, millis, reads: reads.transpose()? })
     }
 }
 
@@ -103,7 +121,8 @@ impl fmt::Display for Phase {
             (0, _) => Ok(()),
             (number, 0) => write!(f, "={number}"),
             (number, joins) => write!(f, "={number}+{joins}"),
-        }
+        }?;
+        self.reads.map_or(Ok(()), |(rate, gateways)| write!(f, "@{rate}x{gateways}"))
     }
 }
 
@@ -114,8 +133,8 @@ pub enum Step {
     Join(usize),
     /// Kills any one, or one of this zone.
     Kill(Option<usize>),
-    /// Switches any one off, until this time after the start.
-    Off(Millis),
+    /// Switches one off until this time after the start, but none of so many first zones.
+    Off(Millis, usize),
     /// Starts any one again with an empty disk.
     Wipe,
 }
@@ -129,17 +148,21 @@ impl Plan {
         // that join beside a storm or a wipe may be fetching their shares for long.
         let mut able = vec![0_usize; self.hosts];
         let mut deal = self.deal();
-        for &Phase { kind, number, joins, millis } in &self.phases {
+        let plants = self.most(Kind::Plant) > 0;
+        for &Phase { kind, number, joins, millis, .. } in &self.phases {
             let (joins, hits) = match kind {
                 Kind::Grow => {
                     let nodes = joined - killed;
                     let growth = number.saturating_sub(nodes);
-                    let kills =
-                        if nodes < NODES_BEFORE_KILLS { 0 } else { growth / JOINS_PER_KILL };
+                    let kills = if plants || nodes < NODES_BEFORE_KILLS {
+                        0
+                    } else {
+                        growth / JOINS_PER_KILL
+                    };
                     (growth + kills, kills)
                 }
                 Kind::Churn | Kind::Cut | Kind::Stale => (number, number),
-                Kind::Storm | Kind::Loss | Kind::Off | Kind::Wipe => (joins, number),
+                Kind::Storm | Kind::Loss | Kind::Off | Kind::Dark | Kind::Wipe => (joins, number),
                 _ => (0, 0),
             };
             let time = |nth: usize, of: usize| start + millis * nth as u64 / of as u64;
@@ -163,14 +186,18 @@ impl Plan {
                         let host = (index - index % ZONES + LAST_ZONE) % self.hosts;
                         (start, host, Step::Kill(Some(LAST_ZONE)))
                     }
-                    Kind::Off => (start, host, Step::Off(start + millis)),
+                    Kind::Off => (start, host, Step::Off(start + millis, 0)),
+                    // In turn, as a draw could ask a host for more nodes than it has at home.
+                    Kind::Dark => {
+                        (start, nth % self.hosts, Step::Off(start + millis, ZONES_ABROAD))
+                    }
                     Kind::Wipe => (at, host, Step::Wipe),
                     _ => (at, host, Step::Kill(None)),
                 };
                 left[host] = left[host].saturating_sub(1);
                 moves.push((at, host, step));
             }
-            if kind != Kind::Off {
+            if !matches!(kind, Kind::Off | Kind::Dark) {
                 able = left;
             }
             if !matches!(kind, Kind::Storm | Kind::Wipe) {
@@ -178,7 +205,7 @@ impl Plan {
                 joiners.iter().filter(|(index, _)| *index > 0).for_each(|(_, h)| able[*h] += 1);
             }
             (start, joined) = (start + millis, joined + joins);
-            let kills = if matches!(kind, Kind::Off | Kind::Wipe) { 0 } else { hits };
+            let kills = if matches!(kind, Kind::Off | Kind::Dark | Kind::Wipe) { 0 } else { hits };
             killed = joined.min(killed + kills);
         }
         moves.sort_by_key(|(time, ..)| *time);
@@ -243,10 +270,22 @@ mod tests {
                 BTreeSet::from_iter(plan.moves().filter(|(.., s)| is(s)).map(|(_, host, _)| host))
             };
             let lasting = hosts(|step| matches!(step, Step::Kill(_) | Step::Wipe));
-            let away = hosts(|step| matches!(step, Step::Kill(_) | Step::Off(_)));
+            let away = hosts(|step| matches!(step, Step::Kill(_) | Step::Off(..)));
             assert_eq!((lasting.len(), away.len(), plan.joins()), (10, 15, 29));
             assert!(lasting.union(&away).all(|host| (1..20).contains(host)));
         }
+    }
+
+    #[test]
+    fn a_blackout_hits_all_hosts_alike_and_growth_before_planting_kills_nobody() {
+        let line = "fleet --kit k --out o --data d --hosts 3 \
+                    --phases grow=100:1,grow=300:1,plant=5:1,dark=165:9@62x1";
+        let (plan, mut dark) = (Plan::parse_from(line.split(' ')), [0; 3]);
+        for (time, host, step) in plan.moves().filter(|(.., s)| !matches!(s, Step::Join(_))) {
+            assert_eq!((time, step), (3000, Step::Off(12_000, ZONES_ABROAD)));
+            dark[host] += 1;
+        }
+        assert_eq!((dark, plan.phases[3].to_string()), ([55; 3], "dark=165@62x1".into()));
     }
 
     #[test]
