@@ -199,6 +199,8 @@ class Kubo:
         # `lab homes` diverts only UDP. Cluster's own traffic stays unlimited.
         for end in "sport", "dport":
             run(f"ip rule add pref 1 iif lo ipproto tcp {end} {SWARM}-{SWARM + n} lookup 9")
+        # Its QUIC dials from the emulator's own address, and the answers must pass the links too.
+        run("ip route add 127.0.0.2 dev homes table 9")
         self.init_kubo(n)
         settings: dict[str, object] = {"Peering.Peers": self.peers, "Addresses.Gateway": "/ip4/127.0.0.1/tcp/9001"}
         configure(NET / f"{n}/config", settings)
@@ -235,8 +237,10 @@ def measure(options: argparse.Namespace) -> None:
     gateway = store.start_gateway()
     time.sleep(5)
     print("row reads failed p50 p99 max gateway_s_a_GiB busy_%")
+    served = 0
     for seed, row in enumerate(options.rows):
         reads = options.records // 2 if row == "warm-up" else options.records
+        served += reads << 21
         store.empty_cache()
         if row == "churn":
             Thread(target=churn, args=(store.pids, reads / options.rate), daemon=True).start()
@@ -254,6 +258,8 @@ def measure(options: argparse.Namespace) -> None:
     print(f"{carried['bytes_to_clients'] / 1e6:.0f} MB from homes to gateways; {late:.2f}% of packets late")
     if late > 1:
         sys.exit("VOID: the machine was too busy")
+    if carried["bytes_to_clients"] < served:
+        sys.exit("VOID: the links carried fewer bytes than were asked for")
 
 
 def main() -> None:
@@ -265,7 +271,7 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=12, help="reads a second")
     rows = ["warm-up", "calm", "churn"]
     parser.add_argument("--rows", nargs="+", choices=rows, default=rows)
-    parser.add_argument("--block-kib", type=int, default=256, help="the size of Kubo's blocks")
+    parser.add_argument("--block-kib", type=int, default=64, help="the size of Kubo's blocks")
     parser.add_argument("--quic", action="store_true", help="give Kubo QUIC, in place of TCP with BBR")
     options = parser.parse_args()
     if os.getpid() != 1:
