@@ -348,7 +348,7 @@ The runs with slow censuses show nothing about promise 5 in those rounds, either
 
 - **Stopped, and not counted.** At d038f33, `colluding-elders` and `full` after 2 minutes, as they took too many cores, and `homes` twice, for the reason below. At 81d67b3, `unequal-disks` after three rounds and `notices`
   after two, for lack of time. Those rounds were settled, but after up to 174 s. A trial of `--homes` for one round of 60 s, with four kinds of fault, passed.
-- **Power cuts** followed [the recipe](../docs/lab.md#power-cuts) with seed 19017, on three hosts of six cores: 90 to 114 nodes with 19 elders. All three lost power six times, and one alone six times more.
+- **Power cuts** followed [the recipe](lab.md#power-cuts) with seed 19017, on three hosts of six cores: 90 to 114 nodes with 19 elders. All three lost power six times, and one alone six times more.
   One was cut off for 30 s. Every write was saved, and 156 entries were decided under the faults.
 
 **The first bug: a full disk kept its spares, and had no room for a holder's copy.** A full section lost its quorum during a night. Nodes stayed at 97% with up to 142 copies that they could have deleted, as they were waiting for a

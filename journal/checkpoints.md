@@ -32,7 +32,7 @@ An idle section's empty entries now come at doubling gaps, from 10 to 80 minutes
 
 ## What measuring changed
 
-[performance.md](../docs/performance.md#an-old-network) has the figures.
+[before-the-release.md](before-the-release.md#an-old-network) has the figures.
 
 - **4,096 entries took 19 MB on disk with 13 elders, and 27 MB with 19**, which also make 117 entries a day and not 102. So nodes keep 3,072, and an eighth more.
 - **We had guessed that entries would fill an audit's memory. It was connections.** Confirming 512 sections kept one to each elder for five minutes, and the audit took 907 MiB

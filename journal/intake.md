@@ -64,7 +64,7 @@ were cancelled, and asked again by the plain read. Once three sources have denie
 
 ## Beside 0.3.0
 
-All changes together, by [these commands](../docs/performance.md#among-many-homes), on one network of 600 new nodes. The rows are in their order, and none is void. A second run of the last ran out of time.
+All changes together, by [these commands](before-the-release.md#among-many-homes), on one network of 600 new nodes. The rows are in their order, and none is void. A second run of the last ran out of time.
 
                            reads miss p50  p99 max   gw nodes wire hedge n2n busy late
     new faults, 48/s        1045    0 150  297 378 15.7  55.0 1.11    92 6.5   38 0.10
@@ -199,3 +199,38 @@ Times are seconds, of the served reads only. Others failed with 503 unless noted
 - **A gateway whose own link is full has been tried only in a model.** If that link drops packets without first queueing them, the gateway does not notice, and reads take seconds.
 - **A gateway that is short of processor refuses new, uncached reads** for the sake of slow downloads. 5,000 downloads at 0.9 Mbit/s need about four cores, and about 600 MiB beyond the buffers and cache
   ([slow readers](slow-readers.md#limits)). For that reason `five_thousand_slow_readers…` failed once while three test suites shared a machine, with 384 answers of 503.
+
+## The same two builds among 600 homes
+
+    lab --binary BUILD reads --mixed --nodes 600 --records 250 faults,rate=48,seconds=73
+
+Old is bbedf5e5 and new is c7f884ec, in turn on 32 idle cores. Times are in ms.
+
+    run build reads miss p50 p99 max   gw nodes fetch wire hedge n2n busy late five_holders_s | wall_s processor_s waited_s
+    1   old    3430    0 141 227 414 19.2  51.6  0.98 1.09    85 3.3   36 0.00 1              | 173 1930  2
+    2   new    3430    0 135 239 363 15.0  44.5  0.97 1.09   125 3.0   32 0.00 1.1            | 184 2357  4
+    3   old    3430    0 149 271 390 21.7  57.7  0.97 1.09    80 3.3   40 0.00 1              | 181 2113 42
+    4   new    3430    0 137 243 446 13.6  40.4  0.97 1.09   112 3.2   24 0.00 1.1            | 183 2324  5
+    5   old    3430    0 144 264 970 19.7  57.3  0.97 1.09   101 3.4   33 0.00 0.9            | 182 1914  2
+    6   new    3430    0 141 245 307 13.4  37.6  0.97 1.09   114 3.0   25 0.00 1.2            | 183 2237  2
+
+| pooled | reads | misses | p99.9 | max |
+|---|---|---|---|---|
+| old | 10,290 | 0 | 358 | 970 |
+| new | 10,290 | 0 | 310 | 446 |
+
+The p99.9 is by nearest rank: the 11th slowest. Each run's slowest eleven:
+
+    1 old 414 339 293 285 267 267 265 264 263 262 260
+    3 old 390 378 358 351 329 322 313 312 312 309 304
+    5 old 970 547 520 515 506 462 375 349 348 340 339
+    2 new 363 342 334 297 286 277 276 275 265 264 259
+    4 new 446 397 359 353 324 313 310 310 294 293 291
+    6 new 307 305 293 290 288 287 287 278 274 273 272
+
+- No run is void. **A gain in the tail is not shown:** the runs' own p99.9 overlap (old 285, 351, 515; new 297, 353, 290), and so do their p99.
+  The gain in p50 (7 ms) is no larger than the old build's range (8).
+- The gateway takes 31% less processor time a GiB, and the nodes 29% less beyond idling (medians). Both gains exceed the old range.
+- The new gateway hedges more. Whole runs of the new build cost 20% more processor time, apparently outside the measured reads. Not traced.
+- Each run has one round of faults (2 killed, 2 frozen, 2 added) and the same schedule, with new data and a new network.
+  Traffic was even (skew 0) in both parts. Each build had its own default section sizes.

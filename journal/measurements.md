@@ -183,7 +183,7 @@ To compare two versions, give each its own `SECTIONSTORE`, `KIT`, `WORK` and `PO
 `found-like` draws the second kit to match. For 0.2.0, whose kits today's `lab` cannot read, we printed that list from its own code.
 `shape N IP mixed` and `distance N` make mixed homes, and `save-collection` and `readers` give the readers' other figures.
 
-On one machine, [`lab reads`](../docs/lab.md#the-table-of-reads) passes the nodes' packets through emulated links: `--records 1000` gives `storm` its data, and `--fifth-up 5` makes `slow`.
+On one machine, [`lab reads`](../testing/lab/README.md#the-table-of-reads) passes the nodes' packets through emulated links: `--records 1000` gives `storm` its data, and `--fifth-up 5` makes `slow`.
 The figures for 60 nodes on this page are from an earlier emulator, with one thread. The journal's comparisons of [stripes](striping.md) and of
 [BBR3 with Cubic](congestion.md) were made so. At `ec7c616`, on a machine of its own and with 2 to 4% of the packets over 10 ms
 late, p99 was 363 ms for `faults`, 394 for `slow`, and 434 for `storm` (419 with limits), whose holders were back 24 s after its last round.
@@ -278,7 +278,7 @@ The journal has each step: [parity](parity.md), [the uplink's speed](bursts.md) 
 ### 30 of 250 nodes drop within a minute
 
 250 nodes have a virtual machine with one core each, the home links above, and 2 GB on average. They form four sections. Within a minute 30 are lost for good, while a gateway with
-8 cores and no cache serves 20 reads of 2 MiB a second. This is one run of `65fb469`, which still seated 13 elders, with the second plan of [lab.md](../docs/lab.md#repair-at-full-size) and `--reads 20`.
+8 cores and no cache serves 20 reads of 2 MiB a second. This is one run of `65fb469`, which still seated 13 elders, with the second plan of [lab.md](lab.md#repair-at-full-size) and `--reads 20`.
 
 | from the first kill on | | aim |
 |---|---|---|
@@ -328,7 +328,7 @@ and the sixth was still fetching after 548 s. The two slow returns each fetched 
   moved between about 200 and 380 ms, and was 371 before any fault.
 - The load also reads chunks that nobody has saved yet. Those reads are answered "unavailable", and are not counted here.
 
-To repeat it, give 110 machines their delay and loss, and number them from 0, with the gateway's last. [lab.md](../docs/lab.md#repair-at-full-size) explains the plan and the figures.
+To repeat it, give 110 machines their delay and loss, and number them from 0, with the gateway's last. [lab.md](lab.md#repair-at-full-size) explains the plan and the figures.
 
     lab found --binary sectionstore --kit kit --founder IP_OF_MACHINE_0:10000 --invites 300 \
         --parameters '--chunk-kib 1024' --scans 70000        # once; copy kit/ to every machine

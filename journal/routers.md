@@ -65,7 +65,7 @@ for each second and connection, both ways together. The home's and the relay's a
 | 140 nodes | 2.0; 322 | 2.2; 490 | 2.1; 346 | 73 MiB, 0.024 |
 
 iroh sends a keep-alive every 5 s on each path, keeps the relayed path beside the direct one, and looks for a better path each minute.
-None of that can be turned down. [performance.md](../docs/performance.md#behind-routers-and-without-open-connections) scales this up.
+None of that can be turned down. [before-the-release.md](before-the-release.md#behind-routers-and-without-open-connections) scales this up.
 
 ## What is left
 

@@ -55,7 +55,7 @@ does answer such stalls with four times the traffic.
 
 *Old* is 0.3.0 (`bbedf5e`), with 19 elders and splits at 45. *New* is `3516329`, with up to 43 and splits at 64. They took turns, old first, on a virtual machine of 32 cores that
 ran nothing else. The `lab` of `3516329` drove both, and each run drew a new layout. No run is left out, and no read was wrong.
-[lab.md](../docs/lab.md#the-table-of-reads) explains the columns.
+[The lab's page](../testing/lab/README.md#the-table-of-reads) explains the columns.
 
     faults,seconds=65: 795 reads
            miss   p50  p99  max   gw nodes fetch wire hedge n2n busy  late  five_holders_s

@@ -1,5 +1,5 @@
 #!/bin/bash
-# One machine's share of the measurements on home links: docs/performance.md has the steps.
+# One machine's share of the measurements on home links: journal/before-the-release.md has the steps.
 #
 #     found IP                makes $KIT, for a network whose machine 0 is at IP
 #     found-like IP FILE      the same, with the nodes at the addresses that `lab addresses` wrote to FILE

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Measures a gateway past its capacity, under a crawler and with stalled readers: see docs/performance.md.
+# Measures a gateway past its capacity, under a crawler and with stalled readers: see journal/measurements.md.
 #
 # The network gets the cores in $CPUS and the readers those in $READER_CPUS, so that readers can ask for
 # more than it can give. Needs Linux, curl and jq, and 22 GB in $TMPDIR.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Plays the power cuts of docs/lab.md on one machine, and judges the records.
+# Plays the power cuts of journal/lab.md on one machine, and judges the records.
 #
 #     testing/lab/power-cuts.sh OUT SEED [SECONDS]
 #

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Measures what readers do besides opening a link: see "Caches and reading ahead" in docs/performance.md.
+# Measures what readers do besides opening a link: see docs/performance.md.
 # Each figure starts gateways of its own with empty caches, so to them nobody has read anything.
 #
 #     export TICKET=ticket DIR=scratch                         # home-links.sh does all this on one machine

@@ -1,4 +1,4 @@
-//! The `lab` command: load, faults and figures on real processes. See `docs/lab.md`.
+//! The `lab` command: load, faults and figures on real processes. See `README.md`.
 
 use std::io::Write;
 use std::net::SocketAddr;

@@ -1,4 +1,4 @@
-//! The table of reads from many homes, for one build or several: see `docs/lab.md`.
+//! The table of reads from many homes, for one build or several: see `README.md`.
 //!
 //! Rows share a network, as setting one up takes longer than most rows. Each network is played by a
 //! copy of this command in namespaces of its own, so that nothing of it outlasts its rows.

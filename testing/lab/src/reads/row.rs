@@ -55,7 +55,7 @@ pub enum Kind {
     Blackout,
 }
 
-/// Written as `KIND[,OPTION[=VALUE]]...`. `docs/lab.md` explains the kinds and the options.
+/// Written as `KIND[,OPTION[=VALUE]]...`. `README.md` explains the kinds and the options.
 #[derive(Clone, Debug, Parser)]
 #[command(no_binary_name = true, override_usage = "KIND[,OPTION[=VALUE]]...")]
 pub struct Row {
