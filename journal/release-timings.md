@@ -32,7 +32,7 @@ Trials chose the size of its blocks: 50 homes, 150 calm reads at 3 a second, one
 
 **The QUIC trial seemed to tie with us, and was the harness's fault.** In a small repeat, 50 MB were served and the links carried 0 MB from homes. The answers went to the emulator's own address, which had no route through it.
 With that route, QUIC had a p50 of 6,477 against TCP's 2,326 (14 homes, 8 reads each, a busy machine). The script now voids a run whose links carried fewer bytes than were asked for.
-A mistyped option then cost the first session's three runs of Kubo, and made that session fall back to 100 homes.
+A mistyped option kept Kubo from starting in our first three tries, and made the comparison with the first version fall back to 100 homes.
 
 ## Beside Kubo with Cluster, at 200 homes
 
@@ -53,7 +53,7 @@ Each row has 500 reads. `gw` is the gateway's processor seconds a GiB when calm.
 - **Kubo's failures were not traced,** and their messages were not kept. A read fails by an error or after 30 s. None failed in the warm-ups (p50 2,087, 2,106, 2,133; p99 4,252, 4,271, 4,936),
   which came before the cache was first emptied of anything. So `repo gc` may have a part in them, and the claim should rest on the times. Our warm-ups had a p99 of 379, 390 and 451.
 - The whole machine was 48 to 59% busy in Kubo's rows, and 10 to 22% in ours. That includes the rows of 60 homes below, on the other six cores. We did not try Kubo with more than 200 homes.
-- No node joined, as an empty Kubo node would do nothing. Kubo's nodes and Cluster's had two threads each.
+- No node joined, as an empty Kubo node would do nothing. Kubo's nodes and Cluster's had `GOMAXPROCS=2`.
 - The cores together waited 737, 11 and 32 s for the host in the three rounds.
 
 ## Beside the first complete version, at 100 homes
@@ -70,6 +70,32 @@ Each row has 600 reads. Each build had its defaults, so the first kept seven cop
     2   new          0  145  256   286        0  155  364   531    20 3535  0.22       460
     3   first        0  633 2960  3552        0  657 3160  4921    41 3435  0.00         2
     3   new          0  135  232   318        0  144  380   750    16 3524  0.00        10
+
+## Beside 0.3.0, at 600 homes
+
+    lab --binary BUILD reads --mixed --records 200 new faults,seconds=50
+
+    new: 128 reads
+          miss p50 p99 max   gw nodes wire hedge n2n busy late ready_s
+    old 1    0 210 491 602 34.4  61.5 1.21   239 1.5   17 0.00     3.9
+    new 1    0 191 413 467 20.4  33.4 1.18   226 1.1   11 0.00     6.2
+    old 2    0 213 537 538 34.6  76.6 1.19   212 1.5   15 0.00     4.2
+    new 2    0 188 369 404 20.6  36.3 1.18   194 1.0   11 0.00     6.4
+    old 3    0 204 543 704 33.8 102.2 1.20   213 2.7   16 0.00     4.2
+    new 3    0 185 379 439 20.6  43.5 1.18   202 1.0   16 0.00     6.5
+
+    faults,seconds=50: 621 reads
+          miss p50 p99 max   gw nodes wire hedge n2n busy late five_holders_s   processor s of the whole run
+    old 1    0 144 329 490 26.7  68.2 1.13    47 3.4   17 0.00            0.9   1402
+    new 1    0 145 257 294 17.6  94.2 1.13    38 3.7   16 0.00            0.9   2022
+    old 2    0 144 335 614 25.8  76.1 1.13    30 3.5   14 0.00            1.0   1373
+    new 2    0 138 236 407 18.0  85.8 1.13    30 3.4   15 0.00            1.1   1942
+    old 3    0 151 284 334 26.1  73.8 1.13    33 3.4   13 0.00            0.9   1245
+    new 3    0 141 228 408 17.0  81.8 1.13    30 3.2   19 0.00            1.1   1902
+
+- The p99 under faults is 28% lower (medians), which is more than the old build's range. **It is not halved:** 0.3.0's 458 to 603 came from [the older harness](table-of-reads.md). The p50 shows no gain.
+- 1,863 reads are too few for a p99.9.
+- **The costs:** the new gateway is ready 2 s later, and whole runs take 41% more processor time. Under faults the new nodes' figure is higher too, though it is rough at this rate. Neither was traced.
 
 ## Idle gateways and routers, at 60 homes
 
@@ -109,3 +135,7 @@ Three such networks shared six cores, while the runs against Kubo had the others
 | the crawler's MB/s | 2,409; 1,956; 2,453 | 2,691; 2,459; 2,472 |
 
 Small reads show no gain. `wrk` had counted 49,000 a second at `38e208c`, so the client matters too.
+
+## Not run
+
+Blackouts, 300 reads a second, skewed traffic, a restarted gateway without routers, and a restarted or idle one among 600 homes.
