@@ -160,7 +160,7 @@ These were the results until 25,000 processes had run. They had smaller sections
     checker judge --figures figures.json out/*/record
 
 5,400 real processes in 444 to 463 sections, on 32 cores, with their disks in memory and the nodes at `nice` 10
-([how it works](../docs/lab.md#a-fleet); [figures](../docs/plots/one-machine.jsonl)). The churn lasts 10 minutes, and not 30. Every node that goes is
+([how it works](../testing/lab/README.md#a-fleet); [figures](../docs/plots/one-machine.jsonl)). The churn lasts 10 minutes, and not 30. Every node that goes is
 killed, but never while its section has a dead elder. Other work used the machine too. The build was `cc8356c` with `e86e090`.
 
 **The lab found no violation** in 15,000 entries, 224,000 acceptances, 40,000 writes and 180,000 reads. All 36,427 chunks were
