@@ -258,7 +258,7 @@ def takedowns() -> None:
         same(decided(lambda: outcome(s3.get_object, **at(key))), refused)
         until(lambda: outcome(s3.head_object, **at("t/kept")) == "ok")
         same(outcome(s3.copy_object, **at("t/new"), CopySource=at(key)), refused)
-        same(outcome(s3.put_object, **at("t/new"), Body=bodies[key]), refused)
+        same(decided(lambda: outcome(s3.put_object, **at("t/new"), Body=bodies[key])), refused)
         same(outcome(s3.put_object, **at(f"{folder}/b")), refused)
         part = {**at("t/new"), "UploadId": s3.create_multipart_upload(**at("t/new"))["UploadId"], "PartNumber": 1}
         same(outcome(s3.upload_part_copy, **part, CopySource=at(key)), refused)
