@@ -238,6 +238,7 @@ impl<'a> DenyFollower<'a> {
             error!("cannot find the chunks under the deny list's lines: {cause}");
             (1, true)
         });
+        self.note_tried();
         self.metrics.deny_mistakes.set((unresolved + mistakes) as i64);
         let is_done = !must_retry
             && self.lines.iter().all(|line| line.target != Target::Unknown)
@@ -337,6 +338,12 @@ impl<'a> DenyFollower<'a> {
     fn note_walked(&self, lines: impl Iterator<Item = (String, Walk)>) {
         let mut denied = self.list.denied_mut();
         lines.for_each(|(url, walk)| denied.note_walked(url, walk));
+        denied.find_unwalked();
+    }
+
+    fn note_tried(&self) {
+        let mut denied = self.list.denied_mut();
+        denied.tried = denied.urls().collect();
         denied.find_unwalked();
     }
 
@@ -451,6 +458,7 @@ impl<'a> DenyFollower<'a> {
         // A line that is lifted forgets its chunks, and is new if it comes back.
         let in_force: HashSet<_> = denied.urls().collect();
         denied.walked.retain(|url, _| in_force.contains(url));
+        denied.tried.retain(|url| in_force.contains(url));
         denied.find_paths();
     }
 }

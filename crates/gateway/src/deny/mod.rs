@@ -117,6 +117,10 @@ struct Denied {
     held_back: HashSet<String>,
     /// Whether there is a line that is neither walked nor held back.
     has_unwalked: bool,
+    /// The lines that the last search followed as far as it could.
+    tried: HashSet<String>,
+    /// Whether there is a line that is neither walked, held back nor tried.
+    has_untried: bool,
     /// Whether the file has a line that may have been meant for any record, or cannot be read at all.
     is_unclear: bool,
     /// What the network's notices have taken down.
@@ -133,11 +137,14 @@ impl Denied {
     }
 
     fn find_unwalked(&mut self) {
-        let is_known =
-            |url: String| self.is_walked(&url, Reach::Whole) || self.held_back.contains(&url);
-        let are_all_known = self.lines.iter().all(|line| is_known(follow::place(line).url()))
-            && self.named.iter().all(|(line, _)| self.is_up_to_date(line));
-        self.has_unwalked = !are_all_known;
+        let places = self.lines.iter().map(|line| follow::place(line).url());
+        let named = self.named.iter().filter(|(line, _)| !self.is_up_to_date(line));
+        let mut unwalked = places
+            .filter(|url| !self.is_walked(url, Reach::Whole) && !self.held_back.contains(url))
+            .chain(named.map(|(line, _)| line.url()))
+            .peekable();
+        (self.has_unwalked, self.has_untried) =
+            (unwalked.peek().is_some(), unwalked.any(|url| !self.tried.contains(&url)));
     }
 
     /// Unless it has met a chunk that is no longer withdrawn.
@@ -322,22 +329,27 @@ impl DenyList {
     }
 
     /// Fails if `link` has a chunk that is covered, or may be. A new path in the collection would spare that chunk.
+    /// It waits for only one attempt at each line, or a line whose record is lost would stop all writes.
     pub(crate) async fn check_new(&self, link: &Link, reader: &Reader) -> Result<(), Problem> {
-        once_known(|| self.can_judge(None)).await?;
+        once_known(|| self.is_sure(|denied| denied.has_untried)).await?;
         if !self.is_empty() {
             reader.chunks(link).await?.into_iter().try_for_each(|chunk| self.check(chunk))?;
         }
         Ok(())
     }
 
-    /// Fails if a record, under `root` or anywhere, may be taken down without this list knowing it.
-    fn can_judge(&self, root: Option<&Link>) -> Result<(), Problem> {
+    /// Fails if a record under `root` may be taken down without this list knowing it.
+    fn can_judge(&self, root: &Link) -> Result<(), Problem> {
+        self.is_sure(|denied| denied.has_unwalked && denied.collection.as_ref() != Some(root))
+    }
+
+    fn is_sure(&self, awaits_a_line: impl Fn(&Denied) -> bool) -> Result<(), Problem> {
         let denied = self.denied();
         if !denied.heard.is_current() {
             Err(Problem::CutOff)
         } else if denied.is_unclear {
             Err(Problem::UnclearDenyList)
-        } else if denied.has_unwalked && (root.is_none() || denied.collection.as_ref() != root) {
+        } else if awaits_a_line(&denied) {
             Err(Problem::Unwalked)
         } else {
             Ok(())
@@ -350,10 +362,10 @@ impl DenyList {
         place: &Location,
         reader: &Reader,
     ) -> Result<Admitted, Problem> {
-        if self.can_judge(Some(&place.root)).is_err() {
+        if self.can_judge(&place.root).is_err() {
             // What is known to be denied is still refused as such.
             self.follow_path(place, reader).await?;
-            once_known(|| self.can_judge(Some(&place.root))).await?;
+            once_known(|| self.can_judge(&place.root)).await?;
         }
         let (admitted, list) = (self.follow_path(place, reader).await?, self.clone());
         // A download may last for hours.

@@ -48,10 +48,24 @@ fn an_object_is_unchanged_since_the_whole_second_in_its_header() {
 
 #[tokio::test(start_paused = true)]
 async fn denied_bytes_get_no_new_key_before_their_line_has_been_followed() {
+    only_other_bytes_are_taken_under("box/denied\n").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_whose_record_is_lost_does_not_stop_the_collections_writes() {
+    let elsewhere = Memory::new(1024);
+    let link = elsewhere.publisher().put_stream(&b"lost"[..]).await.unwrap();
+    let lost = elsewhere.save_folder([FolderEntry { name: "a".into(), link }]);
+    for line in [format!("{lost}"), format!("{lost}/a"), "box/mistyped".into()] {
+        only_other_bytes_are_taken_under(&format!("box/denied\n{line}\n")).await;
+    }
+}
+
+async fn only_other_bytes_are_taken_under(list: &str) {
     let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(1024));
     let save = async |bytes: &[u8]| memory.publisher().put_stream(bytes).await.unwrap();
     let (secret, other, reader) = (save(b"secret").await, save(b"other").await, memory.reader());
-    std::fs::write(dir.path().join("list"), "box/denied\n").unwrap();
+    std::fs::write(dir.path().join("list"), list).unwrap();
     let deny = DenyList::open(dir.path().join("list"), None).unwrap().into();
     let config = Config { deny, collection: Some("box".parse().unwrap()), ..Config::default() };
     let client = Client::connect(&Cast::new(Params::default()).ticket(), None).await.unwrap();
