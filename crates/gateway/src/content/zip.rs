@@ -126,8 +126,7 @@ impl Content {
             left_out: String::new(),
             note: "LEFT OUT.txt".to_owned(),
             held_bytes: 0,
-            // Reads that wait for the network hold all but the last quarter, and a ZIP cannot do without this.
-            loans: vec![self.shared.budget.lend(STEP_BYTES, true).ok_or(Problem::Busy)?],
+            loans: vec![self.shared.budget.lend_to_keep(STEP_BYTES).ok_or(Problem::Busy)?],
         };
         let first = zip.next().await?.unwrap_or_default();
         let plain = name.replace(|c: char| !c.is_ascii_alphanumeric() && !" -,.".contains(c), "_");

@@ -66,6 +66,17 @@ async fn a_zip_is_served_while_waiting_reads_have_borrowed_all_that_they_may() {
     assert_eq!(unzip(body(zip).await), [("a".into(), b"first".into())]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_unread_zips_leaves_memory_for_a_fast_reader() {
+    let site = Site::new(8, 64).await;
+    let (link, mut unread) = (site.folder(&[("a", "first")]).await, Vec::new());
+    for _ in 0..20 {
+        unread.push(site.get(&format!("/a/{link}?zip"), &[]).await);
+    }
+    assert_eq!([unread[0].status(), unread[19].status()], [200, 503]);
+    assert!(site.budget.lend(3 * MIB as u64, true).is_some());
+}
+
 #[tokio::test]
 async fn what_is_withdrawn_or_denied_is_in_no_zip_manifest_or_hit() {
     let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
