@@ -108,6 +108,13 @@ fn a_joiner_stays_although_three_lookups_through_its_only_contact_are_lost() {
     chaos::run(41001988, Detail::Nothing);
 }
 
+/// A limit: see journal/release-sweep.md.
+#[test]
+#[should_panic(expected = "h8 is still leaving")]
+fn a_leaver_goes_although_every_copy_of_a_failed_write_is_torn() {
+    chaos::run(1041004189, Detail::Nothing);
+}
+
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn every_chunk_returns_after_whole_neighbourhoods_have_come_and_gone() {
