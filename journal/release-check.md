@@ -5,7 +5,19 @@ No failed run was repeated on the same program. "cores" is how busy the runs' si
 
 ## After the last changes
 
-Not run.
+This was a debug build with optimisation, and there were only nine minutes for it. `s3` and `rewritten` ran at the seed at which they had failed.
+
+| run | seed | commit | nodes | seconds | faults | writes | reads | load | cores | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| s3 | 9111 | e358a531 |  |  |  |  |  |  |  | no verdict: a time limit ended it |
+| rewritten | 9111 | e358a531 | 10 | 77 | 9 | 26 | 26 | 73 | 98%, 100% | passed |
+| upgrade-ingest | 9201 | e358a531 | 34 | 321 | 88 | 718 | 4873 | 118 | 99%, 100% | passed |
+| via | 9201 | e358a531 | 50 | 511 | 95 | 731 | 4039 | 161 | 99%, 100% | **broke D1, D6** |
+| searched | 9201 | e358a531 | 20 | 187 | 49 | 333 | 1436 | 131 | 100%, 100% | passed |
+| rescue | 9201 | e358a531 | 42 | 91 | 228 | 285 | 445 | 164 | 100%, 100% | passed |
+| blackout-55 | 9201 | e358a531 |  |  |  |  |  |  |  | no verdict: a time limit ended it |
+| images | 9201 | e358a531 |  |  |  |  |  |  |  | no verdict: a time limit ended it |
+| desk | 9201 | e358a531 |  |  |  |  |  |  |  | no verdict: a time limit ended it |
 
 ## On 4d170276, before the last changes
 
