@@ -1,7 +1,7 @@
 //! A user at a terminal, in a folder of their own.
 
 use std::fs;
-use std::net::UdpSocket;
+use std::net::{TcpListener, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -177,6 +177,9 @@ pub fn is_private(path: &Path) -> bool {
 pub fn free_port() -> u16 {
     static TRIED: AtomicU32 = AtomicU32::new(0);
     let next = || std::process::id() * 8 + TRIED.fetch_add(1, Ordering::Relaxed);
-    let mut ports = std::iter::repeat_with(|| 20_000 + (next() % 12_000) as u16);
-    ports.find(|port| UdpSocket::bind(("127.0.0.1", *port)).is_ok()).unwrap()
+    // The two suites run side by side, and a test may bind its port long after it has chosen it.
+    let first = if env!("CARGO_CRATE_NAME") == "system" { 26_000 } else { 20_000 };
+    let mut ports = std::iter::repeat_with(|| first + (next() % 6_000) as u16);
+    let is_free = |socket| UdpSocket::bind(socket).is_ok() && TcpListener::bind(socket).is_ok();
+    ports.find(|port| is_free(("127.0.0.1", *port))).unwrap()
 }
