@@ -29,3 +29,7 @@ The price: a folder's files are read twice, and three times after a backup. A ba
 with a disk of 200 MB/s and 11.5 MB/s sent. What the second reader costs on a spinning disk was not measured.
 
 Tests: `a_new_link_or_mode_does_not_end_a_put`, `a_rewrite_that_keeps_the_time`, `only_a_reading_that_nothing_has_disturbed`.
+
+**Attack,** by someone who did not write it. Reading the code showed no way to torn bytes, and the thread keeps only a hash for each file. Ctrl-C ended the `put` of a sparse 200 GiB at once.
+With five nodes on a busy machine and files in memory, a folder with one file of 100 MiB took 0.74 and 0.72 s before, and 0.73 and 0.75 s after. 5,000 small files took 1.55 s before and 1.61 s after, in one run each.
+Promise D146, new in this release, had said that a new link, owner or mode never fails a `put`. It now names the condition. A file that is put by itself is not read ahead.
