@@ -1,0 +1,39 @@
+# Tests that failed by chance
+
+## The problem
+
+CI twice refused a commit on which it had passed before, each time for one test on real processes. One or two green runs say little about 330 such tests.
+
+## What we did
+
+Most of those tests wait, and one pass of the `network` suite costs well under a core-hour. So we ran each test in a process of its own, in random order, on ten cores, at `4d170276`.
+
+| at once | runs | failed |
+|---|---|---|
+| 48 tests and more, at a load of up to 1,200 | about 535 | 15 |
+| 21 tests, without the judged storms, the router tests, the folder of 100,000 files and `s45` | 12 passes of `network` and 8 of `system`: 3,612 | 3 |
+| `s45` alone, which CI had failed | about 125 | 4 |
+
+The first density was a mistake: about half of its failures were mere starvation. But it brought out more races in 20 minutes than the second did in an hour.
+
+## The causes
+
+| test | cause | fault of |
+|---|---|---|
+| `s45` | It waited for exactly six adults. The seventh came a millisecond after the sixth. | the test |
+| `s14` | Victims were drawn by a map from before a merge, and two had just taken seats. | the lab |
+| two counts of chunks | The gateway lists its uploads 30 s after `dev` starts, which adds two chunks. | the tests |
+| a process is left | Probably another process had got a dead node's id. | the test |
+| `no-quorum` | Dropping one of four signatures leaves a quorum. | the test |
+| a thief's purge | By reading, `put` gave up listing its link after 3 s. The tests now set `--listing-patience` to 30 s. | the test |
+| an upgrade | Two processes chose one port. | the tests |
+| tiny chunks | `dev` gave up on its sample while a tiny disk's credit was used up. | the product |
+| the desk | It cut a connection after 5 s, even while it recorded a reissue. | the product |
+| a keeper stopped | Probably our own loop, which signalled a process id that had been given out again. | the loop |
+
+Our first guess for `s45` was that the stable contact's port had been taken. The nodes' logs showed that the test had never got so far.
+
+## What is left
+
+On starved cores, four judged storms, three router tests, `s41` and one audit failed. Newcomers then fetch too slowly (P38), or a healthy node is removed (P17). A write that was refused on unequal disks was not traced.
+None of those tests was changed. CI now runs the storms apart from the other suites. It never runs a failed test again.
