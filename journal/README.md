@@ -18,11 +18,15 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [forgery.md](forgery.md) | A liar that forges every signed field, and a checker that does not ask the protocol what is genuine. |
 | [mutants.md](mutants.md) | A test for every check, and the small bugs that still get past the unit tests. |
 | [changed-tests.md](changed-tests.md) | Each fault test that was changed, with a reviewer's verdict. |
+| [release-check.md](release-check.md) | The outside check of 0.4.0: each run and its verdict. |
+| [outside-checks.md](outside-checks.md) | The verdicts of the earlier outside checks. |
+| [release-sweep.md](release-sweep.md) | The sweep, the planted bugs and the fuzzing of 0.4.0. |
 | [test-time.md](test-time.md) | Building less, running tests side by side, and which are left to `.ci/run`. |
 | [release-review.md](release-review.md) | An attack on the last changes before 0.3.0. |
 | [hostile-input.md](hostile-input.md) | Fuzzing, floods, and what a stranger may cost. |
 | [load.md](load.md) | A load generator that hides nothing. |
 | [fleets.md](fleets.md) | Running thousands of real processes without a conductor. |
+| [thousands-of-homes.md](thousands-of-homes.md) | Whether the aims for reading hold when one gateway faces thousands of mixed homes. |
 | [v0.1.0.md](v0.1.0.md) | The first whole version, which later ones are measured against. |
 | [simplifying.md](simplifying.md) | What was merged, removed or left alone once the features were done. |
 | [words.md](words.md) | Replacing our private words with the field's. |
@@ -131,6 +135,8 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [history-window.md](history-window.md) | How much history a node keeps when a name is busy. |
 | [intake.md](intake.md) | A congestion window for a gateway, and fewer hedges. |
 | [measurements.md](measurements.md) | The runs that the page on performance showed up to 0.3.0. |
+| [before-the-release.md](before-the-release.md) | The figures that the manual showed between 0.3.0 and 0.4.0. |
+| [release-timings.md](release-timings.md) | Timing 0.4.0 beside earlier releases and Kubo, with every run. |
 | [slow-links.md](slow-links.md) | What filled slow links when a crowd joined. |
 | [upkeep.md](upkeep.md) | What an elder's upkeep is made of. |
 | [bursts-of-lookups.md](bursts-of-lookups.md) | A new client's lookups run side by side. |

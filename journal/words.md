@@ -29,7 +29,7 @@ Eight type names still repeat, each with one meaning: `BindError`, `Client`, `Dr
 - **Seal.** Logs are sealed in the same sense in Corfu and Delos. "Absorb" is left as the ordinary verb.
 - **Seat and keeper.** "Voter" is the part of an elder that runs consensus, and a seat can outlast its elder. "Replica" would
   suggest the five holders of the promises, and not nine.
-- **"Link" still has two senses,** a file's name and a volunteer's connection. Both are in the project's brief.
+- **"Link" still has two senses,** a file's name and a volunteer's connection. Both are in the project's requirements.
 
 ## What went wrong
 
