@@ -3,9 +3,12 @@
 These are the verdicts of [the outside check](../testing/promises), by someone who wrote none of the product. [Earlier ones](outside-checks.md) are kept apart.
 No failed run was repeated on the same program. "cores" is how busy the runs' six cores were, on average and in the worst ten seconds: **from 90% on average, a run was starved.** "load" is the whole machine's.
 
-## After the last changes
+## On e358a531, after the mends
 
 This was a debug build with optimisation, and there were only nine minutes for it. `s3` and `rewritten` ran at the seed at which they had failed.
+**Every run was starved. The code has changed since, in the gateway's deny list among other places, and those changes are not checked.**
+
+**D1 broke in `via`:** ten running nodes were not adults 198 s after the storm. The cause was not traced.
 
 | run | seed | commit | nodes | seconds | faults | writes | reads | load | cores | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -19,7 +22,7 @@ This was a debug build with optimisation, and there were only nine minutes for i
 | images | 9201 | e358a531 |  |  |  |  |  |  |  | no verdict: a time limit ended it |
 | desk | 9201 | e358a531 |  |  |  |  |  |  |  | no verdict: a time limit ended it |
 
-## On 4d170276, before the last changes
+## On 4d170276, before the mends
 
 This was a release build. **No read gave a wrong byte, no saved chunk was lost, and no history forked.** Six of 26 runs broke a promise.
 
