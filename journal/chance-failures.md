@@ -33,6 +33,13 @@ The first density was a mistake: about half of its failures were mere starvation
 
 Our first guess for `s45` was that the stable contact's port had been taken. The nodes' logs showed that the test had never got so far.
 
+The next run of CI then failed two tests that had never failed in the loop:
+
+- A founder decides an entry 200 ms after its start. A test killed it after about 200 ms, and demanded generation 0 later. It now demands that the restarted founder accepts no entry.
+- A test drops a runtime to stand for a crash, and the caller was told all the same. By reading, a second thread sent the goodbye. That runtime now has one thread.
+
+So more rare races are likely.
+
 ## What is left
 
 On starved cores, four judged storms, three router tests, `s41` and one audit failed. Newcomers then fetch too slowly (P38), or a healthy node is removed (P17). A write that was refused on unequal disks was not traced.

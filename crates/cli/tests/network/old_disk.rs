@@ -173,7 +173,8 @@ fn a_founder_that_restarts_admits_nobody_until_its_owner_vouches_for_it() -> Res
     sleep(ALONE);
     let said = shell.command("node status --dir founder").output()?;
     assert!(String::from_utf8(said.stdout)?.contains("Run `node vouch` now"));
-    assert_eq!(status("founder")?.generation, 0);
+    // A founder decides one entry 200 ms after its first start, so the kill may come before it or after.
+    assert_eq!(founder.count("driver: accepted"), 1, "it has gone past the state that it had");
 
     // The inner half alone, as when the node is a service under another user.
     shell.script("touch founder/no-backup")?;

@@ -7,13 +7,14 @@ use sectionstore_protocol::io::CallError;
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::wire::{Request, custody};
 use sectionstore_protocol::{Params, Peer};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::party::*;
 
 /// Stands for a process: when the runtime is dropped, its party goes without a word.
 fn process(config: Config) -> (Runtime, Peer) {
-    let runtime = Runtime::new().unwrap();
+    // A second thread could still send a goodbye while the first drops the tasks.
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let peer = runtime.block_on(async { Party::new(config).await.serve() });
     (runtime, peer)
 }
