@@ -27,6 +27,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [hostile-input.md](hostile-input.md) | Fuzzing, floods, and what a stranger may cost. |
 | [load.md](load.md) | A load generator that hides nothing. |
 | [fleets.md](fleets.md) | Running thousands of real processes without a conductor. |
+| [full-size.md](full-size.md) | The runs of 25,000 nodes, real and simulated, and a million on paper. |
 | [thousands-of-homes.md](thousands-of-homes.md) | Whether the aims for reading hold when one gateway faces thousands of mixed homes. |
 | [v0.1.0.md](v0.1.0.md) | The first whole version, which later ones are measured against. |
 | [simplifying.md](simplifying.md) | What was merged, removed or left alone once the features were done. |

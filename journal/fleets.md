@@ -113,7 +113,7 @@ Next time the versions should swap those halfway.
 
 ## The third try: 25,000
 
-The results are in [scale.md](../docs/scale.md#on-real-processes). It took 410 core-hours: 30 for three rehearsals, about 75 until the plan began, and 305 for the plan.
+The results are in [full-size.md](full-size.md#on-real-processes). It took 410 core-hours: 30 for three rehearsals, about 75 until the plan began, and 305 for the plan.
 
 **What the lab needed** (`fbc4c2c`).
 
@@ -226,7 +226,7 @@ their nodes. Their neighbours had fetched the same history, and no accepted entr
 - **Two sections had no quorum for as long as the cut lasted**, as five or more of their elders were in that site. None lost it otherwise. There were 407 sections at the cut's end.
 - A killed node was removed after 8.5 s in the median, and 22 s at most. 21 splits were decided while a member was dead.
 - **Growth** took 220 s, without the pauses. At its end 54 nodes joined each second, which is the pace of 25,000 in under 8 minutes (aim: 10).
-- Chunks were small and links unlimited. For a zone lost at real sizes, see [the simulator](../docs/scale.md#in-the-simulator).
+- Chunks were small and links unlimited. For a zone lost at real sizes, see [the simulator](full-size.md#in-the-simulator).
 
 | gateways without a cache, 256 reads under way at each | 1 | 2 | 4 |
 |---|---|---|---|
@@ -263,11 +263,11 @@ So 25,000 with the same slack need about 640 cores, and 330 core-hours. Two earl
 ## Seen up to 0.4.0, and not mended
 
 - **Cutting off a fifth of the nodes can starve crowded machines,** and healthy nodes are then removed: 74 of 9,900, with 2.4% of a core each on average, and nearly all on the slowest machine ([fleets](fleets.md#9900-on-34-machines)).
-  Among 25,000 with 2.7% each, none was ([scale](../docs/scale.md)).
+  Among 25,000 with 2.7% each, none was ([the run](full-size.md)).
   Nodes are cheaper since, but of 75 that had under half of the time that they wanted, 18 to 39 were still removed ([churn-cost](churn-cost.md#starved-nodes)).
   In a model it takes under 1.7% of a core. A section that restarts at once on under 1% is slow to calm down ([starved](starved.md), [the bug](bug-starved-machines-and-owners-limits.md)).
-- **Among 25,000 processes, 1% of the reads and writes of new and sleeping clients took 4 s,** against 1 s for busy ones ([scale](../docs/scale.md)). [The mend](bursts-of-lookups.md) has run only in the simulator.
+- **Among 25,000 processes, 1% of the reads and writes of new and sleeping clients took 4 s,** against 1 s for busy ones ([the run](full-size.md)). [The mend](bursts-of-lookups.md) has run only in the simulator.
   Some waits among 9,900 are not traced, and did not come back: 23 s for 1% of the fill's writes, and 22 to 42 s for three of 30 clients to fetch the history after a cut.
 - **Reads under faults miss their aims.** At `f7e2546`, on three fleets of 60 machines, p99 was 338 to 429 ms in a storm, against 320, and 326 to 828 on mixed homes, against 460.
   The worst run was not traced. A gateway takes 14 to 16 processor seconds for a GiB from mixed homes, against 10 ([performance](../docs/performance.md)).
-- **After fast growth, a few old nodes are in everyone's routing table** for some minutes: over 130 peers at 25,000 nodes, against a mean of 10 ([scale](../docs/scale.md)).
+- **After fast growth, a few old nodes are in everyone's routing table** for some minutes: over 130 peers at 25,000 nodes, against a mean of 10 ([the run](full-size.md)).
