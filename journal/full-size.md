@@ -85,7 +85,7 @@ Those are within the same aims, the cut's only just. Their median is two round t
   [performance.md](../docs/performance.md#repair-with-2-gb-on-each-node) has repair with gigabytes, among 250 nodes.
 - **Home links.** There was no loss, no limit on rates, no NAT and no relay. Nodes did not lie, and no section shrank enough to merge.
 - **Promise 5 after the cut.** A census needs a pause in the churn, so the next one came eight minutes later.
-- **Less processor time.** A node that is starved of it is still removed ([known issues](../docs/known-issues.md#under-load)).
+- **Less processor time.** A node that is starved of it is still removed ([known issues](../docs/known-issues.md#speed-and-small-costs)).
 
 ## A tenth is lost at once
 
