@@ -1,13 +1,12 @@
 //! Fresh keys, and files that only their owner can read.
 
 use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail};
-use sectionstore_os::{self as os, HOW_TO_MAKE_PRIVATE};
+use sectionstore_os::{self as os, HOW_TO_MAKE_PRIVATE, durable};
 use sectionstore_protocol::SecretKey;
-use tempfile::NamedTempFile;
 
 use crate::console::{note, quoted};
 
@@ -27,33 +26,23 @@ pub fn is_vacant(dir: &Path) -> bool {
     fs::read_dir(dir).map_or_else(|_| !dir.exists(), |mut entries| entries.next().is_none())
 }
 
-/// Makes a private folder, unless it exists.
+/// Makes a private folder that survives a loss of power, unless it exists.
 pub fn create_dir(dir: &Path) -> Result<()> {
-    let created = os::create_private_dir(dir).map_err(advised);
+    let created = durable::create_dir(dir).map_err(advised);
     created.with_context(|| format!("cannot make the folder {}", dir.display()))
 }
 
 /// Writes a new private file that survives a loss of power. It never overwrites.
 pub fn create(path: &Path, line: &str) -> Result<()> {
-    let write = || {
-        if let Err(failed) = draft(path, line)?.persist_noclobber(path) {
-            // exFAT has neither links nor a rename that spares its target. This fails too if the name is taken.
-            os::create_private_file(path)?;
-            failed.file.persist(path)?;
-        }
-        os::sync_parent(path)
-    };
-    write().map_err(advised).with_context(|| format!("cannot write {}", path.display()))
+    let written = durable::create(path, format!("{line}\n").as_bytes());
+    written.map_err(advised).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Writes a private file so that its readers see all of the old content or all of the new. Once this
 /// has returned, a loss of power does not bring the old back.
 pub fn replace(path: &Path, line: &str) -> Result<()> {
-    let write = || {
-        draft(path, line)?.persist(path)?;
-        os::sync_parent(path)
-    };
-    write().map_err(advised).with_context(|| format!("cannot write {}", path.display()))
+    let written = durable::replace(path, format!("{line}\n").as_bytes());
+    written.map_err(advised).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Fails if anyone but its owner can read or write `path`.
@@ -82,15 +71,6 @@ pub fn has_fixed_permissions(path: &Path) -> bool {
 /// The same for a file that is the user's own, and so is used anyway.
 pub fn warn_unless_private(path: &Path) {
     ensure_private(path).unwrap_or_else(|exposed| note(format_args!("warning: {exposed}")));
-}
-
-/// Temporary files are private from the start. It is synced, so that no name leads to an empty file.
-fn draft(path: &Path, line: &str) -> io::Result<NamedTempFile> {
-    let mut file =
-        tempfile::Builder::new().make_in(os::folder_of(path), os::create_private_file)?;
-    writeln!(file, "{line}")?;
-    file.as_file().sync_all()?;
-    Ok(file)
 }
 
 fn advised(error: io::Error) -> io::Error {

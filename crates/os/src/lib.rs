@@ -1,6 +1,7 @@
-//! What is done differently with files on Unix and on Windows: durable names, private files, reading
+//! What is done differently with files on Unix and on Windows: durable files, private files, reading
 //! at an offset, edited text, and the names that Windows forbids. No other shipped crate should need to know.
 
+pub mod durable;
 pub mod names;
 #[cfg_attr(unix, path = "unix.rs")]
 #[cfg_attr(windows, path = "windows/mod.rs")]
