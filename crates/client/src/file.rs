@@ -28,7 +28,8 @@ pub(crate) struct Shape {
 /// A chunk of a file's tree, and the bytes of the file that it covers.
 #[derive(Clone, Copy, Debug)]
 pub struct Span {
-    pub(crate) address: Address,
+    /// The chunk's own.
+    pub address: Address,
     /// Where in the file they start.
     pub offset: u64,
     /// How many they are.

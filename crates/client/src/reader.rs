@@ -151,6 +151,7 @@ impl Reader {
     }
 
     /// The entries of `folder`, in the order of their names. Pages are fetched as they are needed.
+    /// A page that cannot be read gives an error, and the later pages follow.
     pub fn list(&self, folder: &FolderLink) -> BoxStream<'static, Result<FolderEntry, Error>> {
         self.list_after(folder, "")
     }
@@ -162,17 +163,20 @@ impl Reader {
         name: &str,
     ) -> BoxStream<'static, Result<FolderEntry, Error>> {
         let start = (self.clone(), name.to_owned(), vec![Run::whole(*folder)]);
-        let pages = stream::try_unfold(start, |(reader, name, mut stack)| async move {
-            let Some(run) = stack.pop() else { return Ok(None) };
-            let mut entries = Vec::new();
-            match reader.page(&run).await? {
-                Page::Index(runs) => {
-                    stack.extend(runs.into_iter().rev().filter(|run| run.goes_beyond(&name)));
+        let pages = stream::unfold(start, |(reader, name, mut stack)| async move {
+            let run = stack.pop()?;
+            let entries = reader.page(&run).await.map(|page| {
+                let mut entries = Vec::new();
+                match page {
+                    Page::Index(runs) => {
+                        stack.extend(runs.into_iter().rev().filter(|run| run.goes_beyond(&name)));
+                    }
+                    Page::Entries(found) => entries = found,
                 }
-                Page::Entries(found) => entries = found,
-            }
-            entries.retain(|entry| entry.name > name);
-            Ok::<_, Error>(Some((stream::iter(entries).map(Ok), (reader, name, stack))))
+                entries.retain(|entry| entry.name > name);
+                stream::iter(entries).map(Ok)
+            });
+            Some((entries, (reader, name, stack)))
         });
         pages.try_flatten().boxed()
     }
@@ -222,10 +226,20 @@ impl Reader {
 
     /// The same, but stops at `most`.
     pub async fn explore(&self, link: &Link, most: usize) -> Result<BTreeSet<Address>, Error> {
+        self.explore_past(link, most, |_| false).await
+    }
+
+    /// The same, but goes on past a manifest that cannot be read, if it `passes` that error.
+    pub async fn explore_past(
+        &self,
+        link: &Link,
+        most: usize,
+        passes: fn(&Error) -> bool,
+    ) -> Result<BTreeSet<Address>, Error> {
         let (shape, mut chunks) = (self.shape(), BTreeSet::new());
         let open = |branch| async move { self.open(&branch).await?.branches(shape) };
         let tops = Branch::top(shape, link)?;
-        Bounds::default().collect(tops, (&mut chunks, most), |_| false, open).await?;
+        Bounds::default().collect(tops, (&mut chunks, most), passes, open).await?;
         Ok(chunks)
     }
 

@@ -178,13 +178,6 @@ impl Budget {
         Some(Loan { permit, lent_kib: self.lent_kib.clone() })
     }
 
-    /// Lends `bytes` that a response keeps to its end, however slow its reader. Reads that wait for the network
-    /// must not keep it out, so it may reach into the last quarter. It leaves half of that to the fast readers.
-    pub fn lend_to_keep(&self, bytes: u64) -> Option<Loan> {
-        let (lent, limit) = self.loans_kib();
-        (lent + bytes.div_ceil(1024) as usize <= limit / 8 * 7).then(|| self.lend(bytes, true))?
-    }
-
     /// Lends `bytes` for reading far ahead, as long as all loans together are little for the memory, and
     /// would leave the network quiet. So large files never bring about an overload, and slow down when others come.
     pub fn lend_far(&self, bytes: u64) -> Option<Loan> {

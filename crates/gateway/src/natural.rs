@@ -7,6 +7,8 @@ use sectionstore_client::{FolderEntry, Link, spelling};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
+use crate::content::media::image_rank;
+
 /// Extensions that archives use, and that have no media type.
 const ARCHIVAL: [&str; 14] = [
     "alto", "dng", "ead", "hocr", "j2k", "marc", "md5", "mets", "mods", "sha1", "sha256", "sha512",
@@ -52,14 +54,20 @@ impl SortKey {
 }
 
 /// A name's stem, and its extension with the dot. The ends of `scan.017` and `Letter to J.Smith` are none.
+/// That of a text may have two parts, as in `7.alto.xml` and `7.tif.txt`.
 pub(crate) fn split(name: &str) -> (&str, &str) {
+    let is_archival = |end: &str| ARCHIVAL.iter().any(|known| end.eq_ignore_ascii_case(known));
     let is_extension = |end: &str| {
         end.starts_with(|c: char| c.is_ascii_alphabetic())
-            && (ARCHIVAL.iter().any(|known| end.eq_ignore_ascii_case(known))
-                || !mime_guess::from_ext(end).is_empty())
+            && (is_archival(end) || !mime_guess::from_ext(end).is_empty())
     };
-    let dot = name.rfind('.').filter(|dot| *dot > 0 && is_extension(&name[dot + 1..]));
-    name.split_at(dot.unwrap_or(name.len()))
+    let dot = |name: &str| name.rfind('.').filter(|at| *at > 0 && is_extension(&name[at + 1..]));
+    let Some(last) = dot(name) else { return (name, "") };
+    let is_image = |name| image_rank(name).is_some();
+    let is_part = |at: &usize| {
+        !is_image(name) && (is_image(&name[..last]) || is_archival(&name[at + 1..last]))
+    };
+    name.split_at(dot(&name[..last]).filter(is_part).unwrap_or(last))
 }
 
 /// In lower case and without accents, however the publisher's system has encoded those.

@@ -9,6 +9,11 @@ use std::str::FromStr;
 use axum::http::HeaderMap;
 use ipnet::IpNet;
 
+use crate::problem::Problem;
+
+/// Of the headers that go into each link of an answer. The longest name of a host fits, with its port.
+const MOST_SITE_BYTES: usize = 260;
+
 /// The address of a reverse proxy whose word on its readers is taken, or a network of them.
 #[derive(Clone, Copy, Debug)]
 pub struct TrustedProxy(IpNet);
@@ -48,14 +53,20 @@ tokio::task_local! {
 }
 
 /// What a proxy puts before our paths. Any reader may send this header, so it cannot lead to another site.
-pub(crate) fn folder(headers: &HeaderMap) -> String {
-    let Some(prefix) = headers.get("x-forwarded-prefix") else { return String::new() };
+pub(crate) fn folder(headers: &HeaderMap) -> Result<String, Problem> {
+    let is_long = |name: &&str| headers.get(*name).is_some_and(|it| it.len() > MOST_SITE_BYTES);
+    if let Some(name) = ["host", "x-forwarded-prefix"].into_iter().find(is_long) {
+        return Err(Problem::Limit(format!(
+            "the header {name} can have {MOST_SITE_BYTES} bytes at most"
+        )));
+    }
+    let Some(prefix) = headers.get("x-forwarded-prefix") else { return Ok(String::new()) };
     let is_plain = |c: char| c.is_ascii_alphanumeric() || "-._~%".contains(c);
     let names = prefix.to_str().unwrap_or_default().split('/');
-    names
+    Ok(names
         .filter(|name| !name.is_empty() && name.chars().all(is_plain))
         .flat_map(|name| ["/", name])
-        .collect()
+        .collect())
 }
 
 /// Where the reader who is being answered finds `path`, which starts with a slash.

@@ -58,8 +58,10 @@ async fn finish(State(shared): State<Arc<Shared>>, request: Request, next: Next)
     let Shared { metrics, title, .. } = &*shared;
     let (route, start) = (request.extensions().get::<MatchedPath>().cloned(), Instant::now());
     let browser = html::is_wanted(request.headers()).then(|| request.headers().clone());
-    let folder = proxy::folder(request.headers());
-    let mut response = proxy::FOLDER.scope(folder.clone(), next.run(request)).await;
+    let (mut response, folder) = match proxy::folder(request.headers()) {
+        Ok(folder) => (proxy::FOLDER.scope(folder.clone(), next.run(request)).await, folder),
+        Err(problem) => (problem.into_response(), String::new()),
+    };
     if let Some(headers) = browser.filter(|_| response.status() >= StatusCode::BAD_REQUEST) {
         response = proxy::FOLDER.scope(folder, problem::as_page(response, &headers, title)).await;
     }

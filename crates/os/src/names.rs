@@ -31,7 +31,8 @@ fn from_windows(name: &str) -> String {
     if escape(&unescaped) == name { unescaped } else { name.into() }
 }
 
-fn escape(name: &str) -> String {
+/// `name` with what Windows forbids replaced.
+pub fn escape(name: &str) -> String {
     let stem =
         name.split('.').next().unwrap_or_default().trim_end_matches(' ').to_ascii_uppercase();
     let port = stem.strip_prefix("COM").or(stem.strip_prefix("LPT"));

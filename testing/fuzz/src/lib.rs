@@ -43,13 +43,6 @@ use private::link::{FileLink, FolderLink, Link};
 use private::{link, manifest};
 use records::{self as content, Reader};
 
-mod natural {
-    /// Only for the type of a file's name, which no target asks for.
-    pub fn split(name: &str) -> (&str, &str) {
-        (name, "")
-    }
-}
-
 mod fault {
     #[derive(Debug)]
     pub enum Fault {

@@ -6,7 +6,7 @@ mod dimensions;
 #[path = "../../../crates/gateway/src/content/media.rs"]
 pub(crate) mod media;
 #[allow(dead_code)]
-#[path = "../../../crates/gateway/src/search/text.rs"]
+#[path = "../../../crates/gateway/src/search/text/mod.rs"]
 mod text;
 
 use std::fs;
@@ -33,12 +33,12 @@ pub fn run(file: &[u8]) {
     assert!(label.bytes().all(|byte| matches!(byte, b' '..=b'~')), "{label:?} fits no header");
     if label.starts_with("image/") {
         let (sizes, reader) = (dimensions::Sizes::new(), Reader(Bytes::copy_from_slice(file)));
-        let size = sizes.of(&reader, &link).now_or_never().unwrap().unwrap();
+        let size = sizes.of(&reader, &link, None).now_or_never().unwrap().unwrap();
         assert!(size.is_none_or(|(_, width, height)| width > 0 && height > 0));
         return;
     }
-    for format in [Format::Markup, Format::Json] {
-        let words = format.words(file);
+    for format in [Format::Html, Format::Xml, Format::Json] {
+        let words = format.words(file).shown.text;
         assert!(words.len() <= 4 * file.len() && !words.contains(['\n', '\t']));
     }
 }

@@ -19,13 +19,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
-use sectionstore_client::{Error, FileLink, Reader, Span};
+use sectionstore_client::{Error, FileLink, Link, Span};
 use sectionstore_protocol::io::Source;
 
 use super::body::{PIECE_BYTES, Pieces};
 use crate::backlog::{OWNER, Stage};
 use crate::budget::{Budget, Loan};
 use crate::cache::is_without_network;
+use crate::deny::Admitted;
 
 /// What a slow reader's file is fetched in: 0.6 s at 0.9 Mbit/s. Blocks start at multiples of this,
 /// so that readers of one record share them in the cache.
@@ -49,7 +50,7 @@ const FAR_GROWTH: u64 = 16;
 const FAR_TIME: Duration = Duration::from_millis(500);
 
 pub(crate) struct Download {
-    reader: Reader,
+    admitted: Admitted,
     budget: Arc<Budget>,
     source: Source,
     file: FileLink,
@@ -67,6 +68,7 @@ pub(crate) struct Download {
 }
 
 struct RangeFetch {
+    span: Span,
     range: Range<u64>,
     bytes: MaybeDone<BoxFuture<'static, Result<Bytes, Error>>>,
     /// None for the download's own block.
@@ -77,7 +79,7 @@ struct RangeFetch {
 
 impl Download {
     pub fn new(
-        reader: Reader,
+        admitted: Admitted,
         budget: Arc<Budget>,
         source: Source,
         file: FileLink,
@@ -91,7 +93,7 @@ impl Download {
             spans: Vec::new(),
             fetches: VecDeque::new(),
             waited: Duration::ZERO,
-            reader,
+            admitted,
             budget,
             source,
             file,
@@ -106,10 +108,14 @@ impl Download {
         }
     }
 
+    fn first_span(&self, range: &Range<u64>) -> Option<Span> {
+        self.spans.iter().find(|span| !span.part_of(range).is_empty()).copied()
+    }
+
     fn next_fetch(&self) -> Option<RangeFetch> {
         let start = self.fetches.back().map_or(self.at, |last| last.range.end);
         let rest = start..self.range.end;
-        let span = *self.spans.iter().find(|span| !span.part_of(&rest).is_empty())?;
+        let span = self.first_span(&rest).filter(|it| self.admitted.may_fetch(it.address))?;
         let chunk = start..rest.end.min(span.offset + span.bytes);
         let to_next_block = BLOCK_BYTES - start % BLOCK_BYTES;
         let block = start..chunk.end.min(start.saturating_add(to_next_block));
@@ -150,7 +156,7 @@ impl Download {
     }
 
     fn fetch(&self, span: Span, range: Range<u64>, loan: Option<Loan>) -> RangeFetch {
-        let (reader, wanted) = (self.reader.clone(), range.clone());
+        let (reader, wanted) = (self.admitted.reader.clone(), range.clone());
         let mut bytes = maybe_done(async move { reader.data(&span, &wanted).await }.boxed());
         let stage = match self.fetches.len() {
             _ if self.at > self.range.start => Some(Stage::Body),
@@ -160,7 +166,7 @@ impl Download {
         };
         // The first poll starts the cache's task, which then needs no more.
         OWNER.sync_scope(stage.map(|stage| (self.source, stage)), || (&mut bytes).now_or_never());
-        RangeFetch { range, bytes, loan, began: self.waited }
+        RangeFetch { span, range, bytes, loan, began: self.waited }
     }
 }
 
@@ -172,8 +178,16 @@ fn cost(range: &Range<u64>) -> u64 {
 impl Pieces for Download {
     async fn next(&mut self) -> Result<Option<Bytes>, Error> {
         self.read_ahead();
-        if self.fetches.is_empty() {
-            self.spans = self.reader.spans(&self.file, self.at..self.range.end).await?;
+        while self.fetches.is_empty() {
+            let rest = self.at..self.range.end;
+            if self.first_span(&rest).is_none() {
+                for top in Link::File(self.file.clone()).top() {
+                    self.admitted.until_served(*top).await?;
+                }
+                self.spans = self.admitted.reader.spans(&self.file, rest.clone()).await?;
+            }
+            let Some(span) = self.first_span(&rest) else { return Ok(None) };
+            self.admitted.until_served(span.address).await?;
             self.read_ahead();
         }
         if self.at == self.range.start {
@@ -183,6 +197,8 @@ impl Pieces for Download {
         }
         let Some(first) = self.fetches.front_mut() else { return Ok(None) };
         (&mut first.bytes).await;
+        // It may have been read ahead before a takedown.
+        self.admitted.until_served(first.span.address).await?;
         let fetched = std::pin::Pin::new(&mut first.bytes).output_mut().expect("it has ended");
         let rest = fetched.clone()?.slice((self.at - first.range.start) as usize..);
         let piece = rest.slice(..rest.len().min(PIECE_BYTES));

@@ -22,10 +22,7 @@ impl Inside {
     pub async fn admit(&self, path: &str) -> Result<Option<Admitted>, Problem> {
         let place = Location { root: self.place.root.clone(), path: join(&self.place.path, path) };
         let admit = async {
-            if let Some(version) = &self.version {
-                self.deny.check_name(version.name(), Some(version.number()), &place.path)?;
-            }
-            let admitted = self.deny.admit(&place, &self.reader).await?;
+            let admitted = self.deny.admit(self.version.as_ref(), &place, &self.reader).await?;
             if let Link::File(file) = &admitted.link {
                 admitted.check_around(file, 0).await?;
             }

@@ -82,6 +82,15 @@ impl Listing {
             "" => String::new(),
             name => format!("{}/", escape(name)),
         };
+        // rclone puts `./` before a name with a colon, and follows only links that keep it. Only a plain dot is dropped.
+        let base = match path.split_once("/./") {
+            Some((_, rest)) if base.is_empty() => {
+                let names = rest.split_terminator('/');
+                let start = "../".repeat(names.clone().count()) + "%2E/";
+                names.fold(start, |base, name| base + &escape(name) + "/")
+            }
+            _ => base,
+        };
         let top = match format {
             ListingFormat::Html => html_top(path, &base, numbered),
             ListingFormat::Json => "{\"entries\":[".to_owned(),

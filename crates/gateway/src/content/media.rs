@@ -1,9 +1,9 @@
-//! What kind of content a file is, for `Content-Type`.
-
-use std::borrow::Cow;
+//! What kind of content a file is, for `Content-Type`, pages, searches and IIIF manifests.
+//!
+//! An exact signature outranks the name. Without either, being text outranks the loose signatures of other formats.
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::{Encoding, UTF_8};
+use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
 use html5gum::{StartTag, Token, Tokenizer};
 use quick_cache::sync::Cache;
 use sectionstore_client::FileLink;
@@ -20,9 +20,20 @@ pub(crate) const PICTURES: [&str; 7] = [
     "image/svg+xml",
     "image/bmp",
 ];
-/// Types whose signatures no other file has by chance.
-const SURE: [&str; 6] =
-    ["image/jpeg", "image/png", "image/webp", "image/jp2", "image/tiff", "application/pdf"];
+/// Beginnings that no other file has by chance. A `?` is any byte.
+const SIGNATURES: [(&[u8], &str); 11] = [
+    (b"\xff\xd8\xff", "image/jpeg"),
+    (b"\x89PNG\r\n\x1a\n", "image/png"),
+    (b"RIFF????WEBP", "image/webp"),
+    (b"GIF87a", "image/gif"),
+    (b"GIF89a", "image/gif"),
+    (b"\0\0\0\x0cjP  \r\n\x87\n", "image/jp2"),
+    (b"II*\0", "image/tiff"),
+    (b"MM\0*", "image/tiff"),
+    (b"II+\0", "image/tiff"),
+    (b"MM\0+", "image/tiff"),
+    (b"%PDF-", "application/pdf"),
+];
 /// These take about 20 MiB.
 const LABELS: usize = 1 << 16;
 
@@ -58,20 +69,28 @@ pub(crate) fn image_rank(name: &str) -> Option<usize> {
 
 /// The type of a file that begins with `start`. A scan under a wrong name is still what it is.
 pub(crate) fn kind(named: Option<&'static str>, start: &[u8]) -> &'static str {
-    let sniffed = sniff(start);
-    // A camera's raw file begins as a TIFF does.
-    named
-        .filter(|named| !SURE.contains(&sniffed) || named.starts_with("image/x-"))
-        .unwrap_or(sniffed)
+    let start = &start[..start.len().min(SNIFF_BYTES as usize)];
+    let has = |signature: &[u8]| {
+        start.len() >= signature.len()
+            && signature.iter().zip(start).all(|(a, b)| a == b || *a == b'?')
+    };
+    match (named, SIGNATURES.iter().find(|(signature, _)| has(signature))) {
+        // A camera's raw file begins as a TIFF does.
+        (Some(named), _) if named.starts_with("image/x-") => named,
+        (_, Some((_, mime))) => mime,
+        (named, None) => named.unwrap_or_else(|| guess(start)),
+    }
 }
 
-/// The type of a file that starts with `bytes`.
-pub(crate) fn sniff(bytes: &[u8]) -> &'static str {
-    let start = &bytes[..bytes.len().min(SNIFF_BYTES as usize)];
-    match infer::get(start) {
+fn guess(start: &[u8]) -> &'static str {
+    let is_text = is_text(start);
+    let may_be_text = |kind: &infer::Type| {
+        kind.matcher_type() == infer::MatcherType::Text || ["rtf", "ps"].contains(&kind.extension())
+    };
+    match infer::get(start).filter(|kind| !is_text || may_be_text(kind)) {
         _ if drawing(start).is_some() => "image/svg+xml",
         Some(kind) => kind.mime_type(),
-        None if is_text(start) => "text/plain",
+        None if is_text => "text/plain",
         None => "application/octet-stream",
     }
 }
@@ -93,7 +112,7 @@ pub(crate) fn drawing(start: &[u8]) -> Option<StartTag<()>> {
 /// The `Content-Type` of a file of type `mime` that begins with `start`. For a text, it has the encoding.
 fn labelled(mime: &str, start: &[u8]) -> String {
     let Some(kind) = mime.strip_prefix("text/") else { return mime.to_owned() };
-    let (_, encoding, _) = read(start);
+    let encoding = encodings(start)[0];
     // These can name their own encoding, and the header would overrule that with a guess.
     if ["html", "xml", "css"].contains(&kind) && (start.is_ascii() || encoding != UTF_8) {
         return mime.to_owned();
@@ -103,21 +122,46 @@ fn labelled(mime: &str, start: &[u8]) -> String {
 
 /// The beginning of a text, as a browser would read it from a disk.
 pub(crate) fn decode(start: &[u8]) -> String {
-    read(start).0.into_owned()
+    encodings(start)[0].decode(start).0.into_owned()
 }
 
-fn read(start: &[u8]) -> (Cow<'_, str>, &'static Encoding, bool) {
+/// The encoding of a text that begins with `start`, and another that it may be in. Mostly they are the same.
+pub(crate) fn encodings(start: &[u8]) -> [&'static Encoding; 2] {
+    match (Encoding::for_bom(start), start) {
+        (Some((marked, _)), _) => return [marked; 2],
+        (_, [b'<', 0, b'?', 0, ..]) => return [UTF_16LE; 2],
+        (_, [0, b'<', 0, b'?', ..]) => return [UTF_16BE; 2],
+        _ => {}
+    }
     let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
     detector.feed(start, false);
     let guessed = detector.guess(None, Utf8Detection::Allow);
-    // Whether XML is in UTF-8 is told better by its bytes than by its declaration, which editors leave as it is.
-    let declared = xmldecl::parse(start).filter(|it| *it != UTF_8 && guessed != UTF_8);
-    declared.unwrap_or(guessed).decode(start)
+    // Editors leave a declaration as it is, whatever they save the text in.
+    match xmldecl::parse(start).or_else(|| declared_in_html(start)) {
+        Some(declared) if declared == UTF_8 => [guessed, UTF_8],
+        Some(declared) if guessed != UTF_8 || start.is_ascii() => [declared; 2],
+        _ => [guessed; 2],
+    }
+}
+
+fn declared_in_html(start: &[u8]) -> Option<&'static Encoding> {
+    Tokenizer::new(&start[..start.len().min(4 * SNIFF_BYTES as usize)]).flatten().find_map(
+        |token| {
+            let Token::StartTag(tag) = token else { return None };
+            let get = |name: &str| Some(tag.attributes.get(name.as_bytes())?.to_ascii_lowercase());
+            let label = get("charset").or(get("http-equiv").and(get("content")));
+            let label =
+                String::from_utf8(label.filter(|_| tag.name.as_slice() == b"meta")?).ok()?;
+            let label = label.rsplit("charset=").next()?.trim_matches(['"', '\'', ';']);
+            Some(Encoding::for_label_no_replacement(label.as_bytes())?.output_encoding())
+        },
+    )
 }
 
 fn is_text(start: &[u8]) -> bool {
-    let is_plain = |c: char| !c.is_ascii_control() || c.is_ascii_whitespace();
-    !start.is_empty() && read(start).0.chars().all(is_plain)
+    // DOS ends a text with the last of these.
+    let is_plain = |c: char| !c.is_ascii_control() || c.is_ascii_whitespace() || c == '\x1a';
+    !start.is_empty() && decode(start).chars().all(is_plain)
 }
 
 /// What keeps a browser from running this content as a page of the gateway. A PDF's viewers isolate it

@@ -139,9 +139,11 @@ impl Content {
         if asked.path.is_empty() {
             return Ok(false);
         }
-        let Start::At { place, .. } = deny.start(names, asked).await? else { return Ok(false) };
+        let Start::At { place, version } = deny.start(names, asked).await? else {
+            return Ok(false);
+        };
         let _lease = budget.lease(0).await?;
-        match deny.admit(&place, &self.reader).await {
+        match deny.admit(version.as_ref(), &place, &self.reader).await {
             Err(Problem::Client(Error::NoSuchPath(_))) => Ok(true),
             admitted => admitted.map(|_| false),
         }
@@ -175,7 +177,7 @@ impl Content {
         };
         let newest = version.as_ref().filter(|_| matches!(asked.root, Root::Name(_, None)));
         let lease = if place.path.is_empty() { None } else { Some(budget.lease(0).await?) };
-        let admitted = match deny.admit(&place, &self.reader).await {
+        let admitted = match deny.admit(version.as_ref(), &place, &self.reader).await {
             Err(missing @ Problem::Client(Error::NoSuchPath(_)))
                 if html::is_wanted(&request.headers) =>
             {
@@ -243,7 +245,7 @@ impl Content {
         let mut nearest = "";
         for above in path.match_indices('/').map(|(at, _)| &path[..at]) {
             let place = Location { root: root.clone(), path: above.to_owned() };
-            match self.shared.deny.admit(&place, &self.reader).await {
+            match self.shared.deny.admit(None, &place, &self.reader).await {
                 Ok(Admitted { link: Link::Folder(_), .. }) => nearest = above,
                 _ => break,
             }
@@ -278,7 +280,7 @@ impl Content {
             probed.inspect_err(|error| misses.note(from, error))?;
         }
         let note = move |error: &Error| bare_from.iter().for_each(|from| misses.note(*from, error));
-        let opened = self.open(&admitted.reader, source(request), file, path, fetched).await;
+        let opened = self.open(admitted, source(request), file, path, fetched).await;
         let (mime, first, rest) = opened.inspect_err(&note)?;
         let pieces = body::paced(first, rest, lease).inspect_err(note);
         let pieces = self.timed(pieces, end - start, began);
@@ -308,7 +310,7 @@ impl Content {
     /// Starts on `range`, and finds the file's type at the same time. Gives the first piece too.
     async fn open(
         &self,
-        reader: &Reader,
+        admitted: &Admitted,
         source: io::Source,
         file: &FileLink,
         path: &str,
@@ -316,7 +318,7 @@ impl Content {
     ) -> Result<(Option<String>, Bytes, Download), Error> {
         let begin = async |range| {
             let budget = self.shared.budget.clone();
-            let mut download = Download::new(reader.clone(), budget, source, file.clone(), range);
+            let mut download = Download::new(admitted.clone(), budget, source, file.clone(), range);
             Ok::<_, Error>((download.next().await?.unwrap_or_default(), download))
         };
         let named = media::by_name(path);

@@ -3,25 +3,26 @@
 use std::ops::Range;
 
 use axum::body::Body;
-use sectionstore_client::{FileLink, Reader};
+use sectionstore_client::FileLink;
 use sectionstore_protocol::io::Source;
 
 use super::body::{Pieces, paced};
 use super::download::Download;
+use crate::deny::Admitted;
 use crate::problem::Problem;
 use crate::shared::Shared;
 
 /// It fetches the first bytes of `range`, so that most failures come before the headers.
 pub(crate) async fn stream(
     shared: &Shared,
-    reader: &Reader,
+    admitted: &Admitted,
     source: Source,
     file: &FileLink,
     range: Range<u64>,
 ) -> Result<Body, Problem> {
     let lease = shared.budget.lease(0).await?;
     let mut download =
-        Download::new(reader.clone(), shared.budget.clone(), source, file.clone(), range);
+        Download::new(admitted.clone(), shared.budget.clone(), source, file.clone(), range);
     let first = download.next().await?.unwrap_or_default();
     Ok(super::counted(&shared.metrics, paced(first, download, lease)))
 }

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, info, warn};
 
 use super::list::ParsedList;
-use super::named::{Expansion, NamedLine};
+use super::named::{Expansion, LeadsTo, NamedLine};
 use super::{DenyList, Reach, Walk, saved, unless_withdrawn};
 use crate::metrics::Metrics;
 use crate::names::Names;
@@ -343,7 +343,14 @@ impl<'a> DenyFollower<'a> {
 
     fn note_tried(&self) {
         let mut denied = self.list.denied_mut();
-        denied.tried = denied.urls().collect();
+        let named = self.named.iter().filter(|(line, _)| {
+            denied.standings.get(&line.name).is_none_or(|it| it.head.is_none())
+        });
+        let in_names: HashSet<_> = self.named.values().flat_map(|(_, it)| &it.places).collect();
+        let is_outside =
+            |at: &Location| !in_names.contains(at) && denied.collection.as_ref() != Some(&at.root);
+        let places = self.lines.iter().map(place).filter(is_outside).map(|at| at.url());
+        denied.tried = places.chain(named.map(|(line, _)| line.url())).collect();
         denied.find_unwalked();
     }
 
@@ -388,8 +395,15 @@ impl<'a> DenyFollower<'a> {
             }
         };
         let collection = list.denied().collection.clone();
+        // These cover a path, and no chunk.
+        let unsparing = Vec::from_iter(list.denied().changed_folders().filter_map(|line| {
+            let line = TakedownLine::new(collection.clone()?, line.path.clone());
+            Some(TakedownLine { target: Target::Absent, ..line })
+        }));
+        let lines = [&self.lines[..], &unsparing].concat();
         let cover =
-            cover::compute(&self.reader(), &self.lines, collection.as_slice(), &hold_back).await?;
+            cover::compute(&self.reader(), &lines, collection.as_slice(), &hold_back).await?;
+        drop(lines);
 
         let (mut mistakes, mut must_retry) = (0, false);
         if let Some(cause) = &cover.unread {
@@ -422,6 +436,7 @@ impl<'a> DenyFollower<'a> {
             denied.edition += u64::from(denied.chunks != chunks);
             (denied.chunks, denied.undecided, denied.held_back) =
                 (chunks, HashSet::new(), HashSet::new());
+            denied.is_searched = denied.collection == collection;
             (denied.spared, denied.sparing) = (spared, collection.clone());
             walked.into_iter().for_each(|(url, walk)| denied.note_walked(url, walk));
             denied.find_unwalked();
@@ -449,14 +464,21 @@ impl<'a> DenyFollower<'a> {
             target: line.target.clone(),
             ..TakedownLine::new(line.root.clone(), line.path.clone())
         };
-        let held = |(line, (_, found)): (&NamedLine, &(_, Expansion))| {
-            (line.clone(), !found.places.is_empty())
-        };
+        let held =
+            |(line, (_, found)): (&NamedLine, &(_, Expansion))| (line.clone(), found.leads_to());
         let mut denied = self.list.denied_mut();
+        let before = Vec::from_iter(denied.urls());
         denied.lines = self.lines.iter().map(bare).collect();
         denied.named = self.named.iter().map(held).collect();
+        let folders = denied.named.iter().filter(|(line, leads_to)| {
+            *leads_to == LeadsTo::Folder && line.number.is_some() && !line.path.is_empty()
+        });
+        denied.numbered_folders = folders.map(|(line, _)| line.clone()).collect();
         // A line that is lifted forgets its chunks, and is new if it comes back.
         let in_force: HashSet<_> = denied.urls().collect();
+        if !before.iter().all(|url| in_force.contains(url)) {
+            (denied.edition, denied.is_searched) = (denied.edition + 1, false);
+        }
         denied.walked.retain(|url, _| in_force.contains(url));
         denied.tried.retain(|url| in_force.contains(url));
         denied.find_paths();

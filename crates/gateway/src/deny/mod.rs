@@ -1,12 +1,9 @@
 //! What the operator has taken down. `docs/takedowns.md` describes the list, and
 //! [`sectionstore_client::cover`] says what a line covers.
 //!
-//! This file judges requests. A covered path is refused. Any other path in the collection is served
-//! without a look at its chunks, as a chunk that such a path reaches is never covered. So neither a
-//! failure of the network nor a line for a stranger's folder can take the collection down. All
-//! other requests get a reader that refuses covered chunks, which [`follow`] finds. Until it has
-//! found all under some line, any chunk may be one, so those requests are not served. A new version
-//! makes a line with its name unfinished again, and may end what the collection has spared: see [`moves`].
+//! This file has what is known to be covered, by which [`verdict`] judges requests. [`follow`] finds the chunks under
+//! the lines. A new version makes a line with its name unfinished again, and may end what the collection has
+//! spared: see [`moves`].
 //!
 //! What the steward has withdrawn is refused on every path, the collection's too, and before any cache.
 //! A gateway that cannot know what that is serves no record: see [`notices`]. Nor does one whose
@@ -18,21 +15,17 @@ mod moves;
 mod named;
 mod notices;
 mod saved;
+mod verdict;
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
-use futures_util::stream::BoxStream;
-use futures_util::{StreamExt, TryStreamExt};
-use sectionstore_client::cover::{PathCursor, Paths, TakedownLine};
-use sectionstore_client::{
-    Error, FileLink, Flaw, FolderEntry, FolderLink, Link, MAX_NESTING, Name, Reader, Reference,
-    Root,
-};
+use sectionstore_client::cover::{Paths, TakedownLine};
+use sectionstore_client::{Error, Link, Name, Reader, Reference, Root};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::{Takedown, Takedowns};
@@ -43,12 +36,12 @@ use tokio::time::{Instant, sleep, timeout};
 use self::follow::DenyFollower;
 use self::list::ParsedList;
 use self::moves::Standing;
-use self::named::NamedLine;
+use self::named::{LeadsTo, NamedLine};
 use self::notices::Heard;
 pub(crate) use self::notices::unless_withdrawn;
+pub(crate) use self::verdict::{Admitted, ListedRow};
 use crate::metrics::Metrics;
 use crate::names::{Names, Start};
-use crate::place::Location;
 use crate::problem::Problem;
 
 /// A million covered chunks take a tenth of a second each time.
@@ -98,13 +91,18 @@ struct Denied {
     version: Option<(Name, u64)>,
     /// Those in force. They have their chunks only until the follower has taken them over.
     lines: Vec<TakedownLine>,
-    /// Those in force that start with a name, each with whether it has been found to lead anywhere.
-    /// Until then it holds in every version.
-    named: Vec<(NamedLine, bool)>,
+    /// Those in force that start with a name. Until one has been found to lead anywhere, it holds in every version.
+    named: Vec<(NamedLine, LeadsTo)>,
+    /// Those of them that are for a folder within one version.
+    numbered_folders: Vec<NamedLine>,
     /// What `lines` cover, given `collection`.
-    paths: Arc<Paths>,
+    paths: Paths,
+    /// Counts the changes of `named` and `paths`.
+    paths_edition: u64,
     /// Those that the lines cover, sorted.
     chunks: Vec<Address>,
+    /// Whether `chunks` are those for today's lines and collection. If not, some may turn out to be spared.
+    is_searched: bool,
     /// Those under new lines, while the collection is searched for them.
     undecided: HashSet<Address>,
     /// Those under the lines that the collection `sparing` reaches by other paths, sorted.
@@ -117,7 +115,7 @@ struct Denied {
     held_back: HashSet<String>,
     /// Whether there is a line that is neither walked nor held back.
     has_unwalked: bool,
-    /// The lines that the last search followed as far as it could.
+    /// The lines outside any collection that the last search followed as far as it could.
     tried: HashSet<String>,
     /// Whether there is a line that is neither walked, held back nor tried.
     has_untried: bool,
@@ -126,13 +124,14 @@ struct Denied {
     /// What the network's notices have taken down.
     takedowns: Takedowns,
     heard: Heard,
-    /// Counts the changes of `chunks` and `takedowns`.
+    /// Counts the changes of `chunks` and `takedowns`, and the lifted lines.
     edition: u64,
 }
 
 impl Denied {
     fn find_paths(&mut self) {
-        self.paths = Paths::new(&self.lines, self.collection.as_slice()).into();
+        self.paths = Paths::new(&self.lines, self.collection.as_slice());
+        self.paths_edition += 1;
         self.find_unwalked();
     }
 
@@ -171,6 +170,41 @@ impl Denied {
         }
     }
 
+    /// The lines for a folder within one version of the collection. Once the folder has changed, no line covers its
+    /// path. But that path spares nothing, or adding a file to it would bring all the others back.
+    fn changed_folders(&self) -> impl Iterator<Item = &NamedLine> {
+        let name = self.version.as_ref().map(|(name, _)| name);
+        self.numbered_folders.iter().filter(move |line| Some(&line.name) == name)
+    }
+
+    /// Whether a line with this name covers `path` in that version, or in the newest.
+    fn covers_name(&self, name: &Name, number: Option<u64>, path: &str) -> bool {
+        self.named.iter().any(|(line, leads_to)| {
+            line.covers(
+                name,
+                if *leads_to == LeadsTo::Nothing { line.number } else { number },
+                path,
+            )
+        })
+    }
+
+    fn is_covered(&self, chunk: &Address) -> bool {
+        self.chunks.binary_search(chunk).is_ok()
+    }
+
+    /// Fails if a record may be taken down without this list knowing it.
+    fn is_sure(&self, awaits_a_line: bool) -> Result<(), Problem> {
+        if !self.heard.is_current() {
+            Err(Problem::CutOff)
+        } else if self.is_unclear {
+            Err(Problem::UnclearDenyList)
+        } else if awaits_a_line {
+            Err(Problem::Unwalked)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Whether `chunk` is under a line, and it is not known whether the collection spares it.
     fn is_undecided(&self, chunk: &Address) -> bool {
         self.undecided.contains(chunk)
@@ -184,26 +218,6 @@ impl Denied {
     }
 }
 
-/// A request whose path is not denied.
-pub(crate) struct Admitted {
-    /// What the path leads to.
-    pub link: Link,
-    /// All of the answer must be read with this.
-    pub reader: Reader,
-    paths: Arc<Paths>,
-    position: PathCursor,
-    list: Arc<DenyList>,
-    /// Whether the path is in the collection, whose chunks no line covers.
-    is_spared: bool,
-}
-
-/// A row of a folder's listing.
-pub(crate) enum ListedRow {
-    Served(FolderEntry),
-    /// Only its name.
-    Denied(String),
-}
-
 impl DenyList {
     /// Reads the list in `file`, all of which must be well formed. It spares what `collection`
     /// reaches, or else the newest version of the gateway's collection, if that has a name.
@@ -214,7 +228,7 @@ impl DenyList {
         }
         let lines =
             Vec::from_iter(places.into_keys().map(|at| TakedownLine::new(at.root, at.path)));
-        let named = named.into_keys().map(|line| (line, false)).collect();
+        let named = named.into_keys().map(|line| (line, LeadsTo::Nothing)).collect();
         let mut denied = Denied { collection, lines, named, ..Denied::default() };
         denied.find_paths();
         Ok(Self { file: Some(file), denied: denied.into(), ..Self::default() })
@@ -254,10 +268,7 @@ impl DenyList {
         number: Option<u64>,
         path: &str,
     ) -> Result<(), Problem> {
-        let covers = |(line, is_found): &(NamedLine, bool)| {
-            line.covers(name, if *is_found { number } else { line.number }, path)
-        };
-        let is_covered = self.denied().named.iter().any(covers);
+        let is_covered = self.denied().covers_name(name, number, path);
         if is_covered { Err(Problem::Denied) } else { Ok(()) }
     }
 
@@ -288,7 +299,7 @@ impl DenyList {
         chunks
     }
 
-    /// It changes whenever [`Self::covered`] does.
+    /// It changes whenever [`Self::covered`] does, or a line is lifted.
     pub(crate) fn edition(&self) -> u64 {
         self.denied().edition
     }
@@ -329,103 +340,36 @@ impl DenyList {
     }
 
     /// Fails if `link` has a chunk that is covered, or may be. A new path in the collection would spare that chunk.
-    /// It waits for only one attempt at each line, or a line whose record is lost would stop all writes.
+    /// For a line outside any collection it waits for only one attempt, or a stranger's lost record would stop all writes.
     pub(crate) async fn check_new(&self, link: &Link, reader: &Reader) -> Result<(), Problem> {
-        once_known(|| self.is_sure(|denied| denied.has_untried)).await?;
+        let is_sure = |denied: &Denied| denied.is_sure(denied.has_untried);
+        once_known(|| is_sure(&self.denied())).await?;
         if !self.is_empty() {
             reader.chunks(link).await?.into_iter().try_for_each(|chunk| self.check(chunk))?;
         }
         Ok(())
     }
 
-    /// Fails if a record under `root` may be taken down without this list knowing it.
-    fn can_judge(&self, root: &Link) -> Result<(), Problem> {
-        self.is_sure(|denied| denied.has_unwalked && denied.collection.as_ref() != Some(root))
-    }
-
-    fn is_sure(&self, awaits_a_line: impl Fn(&Denied) -> bool) -> Result<(), Problem> {
-        let denied = self.denied();
-        if !denied.heard.is_current() {
-            Err(Problem::CutOff)
-        } else if denied.is_unclear {
-            Err(Problem::UnclearDenyList)
-        } else if awaits_a_line(&denied) {
-            Err(Problem::Unwalked)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Follows `place` with `reader`, unless it is denied or may be.
-    pub(crate) async fn admit(
-        self: &Arc<Self>,
-        place: &Location,
-        reader: &Reader,
-    ) -> Result<Admitted, Problem> {
-        if self.can_judge(&place.root).is_err() {
-            // What is known to be denied is still refused as such.
-            self.follow_path(place, reader).await?;
-            once_known(|| self.can_judge(&place.root)).await?;
-        }
-        let (admitted, list) = (self.follow_path(place, reader).await?, self.clone());
-        // A download may last for hours.
-        let check = move |chunk| list.has_notices().then_some(()).ok_or(Error::Unavailable(chunk));
-        Ok(Admitted { reader: admitted.reader.with_filter(check), ..admitted })
-    }
-
-    async fn follow_path(
-        self: &Arc<Self>,
-        place: &Location,
-        reader: &Reader,
-    ) -> Result<Admitted, Problem> {
-        let (paths, is_collection, version) = {
-            let denied = self.denied();
-            let is_collection = denied.collection.as_ref() == Some(&place.root);
-            (denied.paths.clone(), is_collection, denied.version.clone())
-        };
-        // The collection is served by its link too, before the lines with its name have been followed into it.
-        if let Some((name, number)) = version.filter(|_| is_collection) {
-            self.check_name(&name, Some(number), &place.path)?;
-        }
-        if paths.covers(&place.root, &place.path) {
-            return Err(Problem::Denied);
-        }
-        let is_spared = self.file.is_none() || is_collection;
-        let list = self.clone();
-        let reader = reader.clone().with_filter(move |chunk| list.judge(chunk, is_spared));
-        let mut link = place.root.clone();
-        let mut position = paths.start(&link).ok_or(Problem::Denied)?;
-        for (name, nesting) in place.path.split('/').filter(|name| !name.is_empty()).zip(1..) {
-            link = reader.resolve(&link, name).await.map_err(|cause| match cause {
-                Error::NoSuchPath(_) => Error::NoSuchPath(place.path.clone()),
-                cause => cause,
-            })?;
-            position = paths.step(&position, name, &link).ok_or(Problem::Denied)?;
-            // As `get` does. The work for a page grows faster than its path, and never yields.
-            if let (Link::Folder(_), MAX_NESTING) = (&link, nesting) {
-                return Err(Error::Flawed(link.top()[0], Flaw::TooDeep).into());
-            }
-        }
-        let admitted = Admitted { link, reader, paths, position, list: self.clone(), is_spared };
-        admitted.check(admitted.link.top())?;
-        Ok(admitted)
-    }
-
     /// Fails if `chunk` is covered, or may turn out to be.
     pub(crate) fn check(&self, chunk: Address) -> Result<(), Error> {
-        self.judge(chunk, false)
-    }
-
-    fn judge(&self, chunk: Address, is_spared: bool) -> Result<(), Error> {
         let denied = self.denied();
-        let is_covered = !is_spared && denied.chunks.binary_search(&chunk).is_ok();
-        if is_covered || denied.takedowns.of(&chunk).is_some() {
+        if denied.is_covered(&chunk) || denied.takedowns.of(&chunk).is_some() {
             Err(Error::TakenDown(chunk))
-        } else if !is_spared && denied.is_undecided(&chunk) {
+        } else if denied.is_undecided(&chunk) {
             Err(Error::Unavailable(chunk))
         } else {
             Ok(())
         }
+    }
+
+    /// The same, but it says that `chunk` is taken down only if no path serves it. A new version or a lifted line may
+    /// have given it one.
+    pub(crate) fn check_every_path(&self, chunk: Address) -> Result<(), Error> {
+        self.check(chunk).map_err(|refusal| {
+            let denied = self.denied();
+            let is_sure = denied.is_searched || denied.takedowns.of(&chunk).is_some();
+            if is_sure { refusal } else { Error::Unavailable(chunk) }
+        })
     }
 
     fn denied(&self) -> RwLockReadGuard<'_, Denied> {
@@ -445,42 +389,5 @@ async fn once_known<T>(ask: impl Fn() -> Result<T, Problem>) -> Result<T, Proble
             Err(_) if Instant::now() < deadline => sleep(DOUBT.1).await,
             answer => return answer,
         }
-    }
-}
-
-impl Admitted {
-    /// Looks for covered chunks before the headers go, as the reader could then only cut the answer short.
-    pub async fn check_around(&self, file: &FileLink, offset: u64) -> Result<(), Error> {
-        if (self.is_spared || self.paths.is_empty()) && self.list.denied().takedowns.is_empty() {
-            return Ok(());
-        }
-        self.check(&self.reader.chunks_around(file, offset).await?)
-    }
-
-    /// The entries of `folder`, which is what the path leads to, whose names come after `name`.
-    pub fn list_after(
-        self: Arc<Self>,
-        folder: &FolderLink,
-        name: &str,
-    ) -> BoxStream<'static, Result<ListedRow, Error>> {
-        let entries = self.reader.list_after(folder, name);
-        let judge = move |entry: FolderEntry| {
-            if self.serves(&entry) {
-                ListedRow::Served(entry)
-            } else {
-                ListedRow::Denied(entry.name)
-            }
-        };
-        entries.map_ok(judge).boxed()
-    }
-
-    /// Whether an entry of the folder that the path leads to may be shown with more than its name.
-    pub fn serves(&self, entry: &FolderEntry) -> bool {
-        self.paths.step(&self.position, &entry.name, &entry.link).is_some()
-            && self.check(entry.link.top()).is_ok()
-    }
-
-    pub fn check(&self, chunks: &[Address]) -> Result<(), Error> {
-        chunks.iter().try_for_each(|chunk| self.list.judge(*chunk, self.is_spared))
     }
 }

@@ -34,6 +34,7 @@ impl Watcher for DenyList {
     /// The lines' paths hold in the new version at once.
     fn set_collection(&self, version: &CollectionVersion) {
         let mut denied = self.denied_mut();
+        denied.is_searched &= denied.collection.as_ref() == Some(version.link());
         denied.collection = Some(version.link().clone());
         denied.version = Some((version.name().clone(), version.number()));
         denied.find_paths();

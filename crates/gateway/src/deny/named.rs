@@ -36,6 +36,23 @@ pub(super) struct Expansion {
     reached: Option<Head>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum LeadsTo {
+    Nothing,
+    Files,
+    Folder,
+}
+
+impl Expansion {
+    pub fn leads_to(&self) -> LeadsTo {
+        match self.targets.iter().any(|link| matches!(link, Link::Folder(_))) {
+            true => LeadsTo::Folder,
+            false if self.places.is_empty() => LeadsTo::Nothing,
+            false => LeadsTo::Files,
+        }
+    }
+}
+
 impl NamedLine {
     pub fn url(&self) -> String {
         Reference::new(Root::Name(self.name.clone(), self.number), &self.path).url()
@@ -43,13 +60,16 @@ impl NamedLine {
 
     /// Whether it covers `path` in this version, or in the newest.
     pub fn covers(&self, name: &Name, number: Option<u64>, path: &str) -> bool {
-        let path = canonical(path);
-        let rest = path.strip_prefix(&*canonical(&self.path));
         self.name == *name
             && self.number.is_none_or(|own| Some(own) == number)
-            && rest.is_some_and(|rest| {
-                self.path.is_empty() || rest.is_empty() || rest.starts_with('/')
-            })
+            && self.covers_path(path)
+    }
+
+    /// Whether `path` is its own, or leads through that.
+    pub fn covers_path(&self, path: &str) -> bool {
+        let path = canonical(path);
+        let rest = path.strip_prefix(&*canonical(&self.path));
+        rest.is_some_and(|rest| self.path.is_empty() || rest.is_empty() || rest.starts_with('/'))
     }
 
     /// How far it must have been followed while its name is at `head`.

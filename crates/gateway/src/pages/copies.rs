@@ -8,7 +8,7 @@ use axum::response::Response;
 use futures_util::future::join_all;
 use maud::{Markup, html};
 use sectionstore_client::audit::{Nodes, glance};
-use sectionstore_client::{Reader, Reference};
+use sectionstore_client::{Error, Reader, Reference, Root};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::network::HOLDERS;
 use serde::Deserialize;
@@ -40,14 +40,24 @@ pub(super) async fn get(
     let _turn = site.asking.begin(visitor).ok_or(Problem::Busy)?;
     let find = async {
         let (deny, most) = (&site.shared.deny, CHUNKS_SHOWN + 1);
-        let place = loop {
+        let mut unconfirmed = None;
+        let (place, version) = loop {
             match deny.start(&site.shared.names, &asked).await? {
-                Start::At { place, .. } => break place,
-                Start::Unconfirmed(last_seen) => asked = last_seen,
+                Start::At { place, version } => break (place, version),
+                Start::Unconfirmed(last_seen) => {
+                    (unconfirmed, asked) = (Some(last_seen.root.clone()), last_seen);
+                }
             }
         };
-        let link = deny.admit(&place, &reader).await?.link;
-        let mut chunks = reader.explore(&link, most).await?;
+        let admitted = match (deny.admit(version.as_ref(), &place, &reader).await, unconfirmed) {
+            // A later version may have the path.
+            (Err(Problem::Client(Error::NoSuchPath(_))), Some(Root::Name(name, seen))) => {
+                return Err(Error::Unconfirmed { name, seen }.into());
+            }
+            (admitted, _) => admitted?,
+        };
+        let (link, is_gone) = (admitted.link, |it: &Error| matches!(it, Error::TakenDown(_)));
+        let mut chunks = admitted.reader.explore_past(&link, most, is_gone).await?;
         // A chunk's address is as good as a link to it.
         chunks.retain(|chunk| deny.check(*chunk).is_ok());
         Ok::<_, Problem>((link.bytes(), chunks))

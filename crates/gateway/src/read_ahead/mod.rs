@@ -192,7 +192,7 @@ impl ReadAhead {
     async fn successor(&self, place: &Location) -> Option<Location> {
         let (folder, name) = place.path.rsplit_once('/').unwrap_or(("", &place.path));
         let at = |path: &str| Location { root: place.root.clone(), path: path.to_owned() };
-        let admitted = self.deny.admit(&at(folder), &self.reader).await.ok()?;
+        let admitted = self.deny.admit(None, &at(folder), &self.reader).await.ok()?;
         let Link::Folder(link) = admitted.link else { return None };
         let next = self.orders.next_file(&admitted.reader, link, name).await.ok()??;
         Some(at(format!("{folder}/{next}").trim_start_matches('/')))
@@ -206,7 +206,7 @@ impl ReadAhead {
         is_wanted: impl Fn() -> bool,
     ) -> Option<()> {
         let prepare = async {
-            let admitted = self.deny.admit(place, &self.reader).await.ok()?;
+            let admitted = self.deny.admit(None, place, &self.reader).await.ok()?;
             let Link::File(file) = &admitted.link else { return None };
             let spans = admitted.reader.spans(file, range).await.ok()?;
             self.budget.until_quiet().await;

@@ -78,8 +78,7 @@ impl<'a> Keys<'a> {
             if key >= self.from && !key.starts_with(prefix) {
                 return Ok(None);
             } else if key < self.from && !(is_folder && self.from.starts_with(&key))
-                || !level.admitted.serves(&entry)
-                || self.snapshot.check_name(key.trim_end_matches('/')).is_err()
+                || !level.admitted.serves(&entry).await?
             {
                 continue;
             }

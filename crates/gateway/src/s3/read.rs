@@ -148,8 +148,7 @@ impl Store {
         let source = request.extensions.get().copied().unwrap_or(Source::of(None));
         let body = match &admitted.link {
             Link::File(file) => {
-                let body =
-                    content::stream(&self.shared, &admitted.reader, source, file, range.clone());
+                let body = content::stream(&self.shared, &admitted, source, file, range.clone());
                 body.await.map_err(Refusal::from)?
             }
             Link::Folder(_) => Body::empty(),

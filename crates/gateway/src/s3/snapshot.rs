@@ -71,7 +71,7 @@ impl Snapshot<'_> {
         self.check_name(path)?;
         let version = self.version.as_ref().ok_or_else(|| Error::NoSuchPath(path.to_owned()))?;
         let place = Location { root: version.link().clone(), path: path.to_owned() };
-        Ok(self.store.shared.deny.admit(&place, &self.store.reader).await?)
+        Ok(self.store.shared.deny.admit(Some(version), &place, &self.store.reader).await?)
     }
 
     pub async fn object(&self, text: &str) -> Answer<(Admitted, Record)> {

@@ -8,17 +8,19 @@ use sectionstore_client::{Difference, Error, FileLink, FolderLink, Link, MAX_NES
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use super::home::Home;
 use super::index::{Change, Index, Item, State};
 use super::text::Format;
 use super::{blocking, in_background};
 use crate::budget::Budget;
-use crate::content::media::{self, SNIFF_BYTES};
+use crate::content::media::SNIFF_BYTES;
 use crate::deny::DenyList;
 use crate::place::join;
 use crate::problem::Problem;
 
 /// A longer file is found only by its path.
 const MOST_TEXT_BYTES: u64 = 16 << 20;
+const SMALL_BYTES: u64 = 256 << 10;
 /// A commit takes some ten syncs, so it is for up to so many items, or so many bytes.
 const BATCH: (usize, u64) = (8192, 32 << 20);
 /// The entries of one folder that a batch lists, and what each takes in memory beside its folder's path.
@@ -35,6 +37,7 @@ const RETRY_SECONDS: u64 = 10;
 pub(super) struct Feed {
     /// It goes past the cache, where a text that is read once would only push out what readers want.
     reader: Reader,
+    unfiltered: Reader,
     pub deny: Arc<DenyList>,
     budget: Arc<Budget>,
     /// Bounds the memory of all indexing.
@@ -45,6 +48,8 @@ pub(super) struct Feed {
 /// The one writer of an index.
 pub(super) struct Follower {
     pub index: Arc<Index>,
+    /// None for an index in memory.
+    pub home: Option<Arc<Mutex<Home>>>,
     /// The index stops growing there.
     pub most_bytes: u64,
     /// The edition of the takedowns whose words have left the disk.
@@ -63,6 +68,12 @@ impl Follower {
         link: &Link,
         until: Instant,
     ) -> Result<bool, Problem> {
+        if let (Some(home), index) = (self.home.clone(), self.index.clone())
+            && blocking(move || home.lock().expect("nothing panics under this lock").mend(&index))
+                .await?
+        {
+            self.erased = None;
+        }
         let old = self.index.view().link;
         if old.as_ref() != Some(link) {
             let _turn = feed.batches.acquire().await;
@@ -91,7 +102,7 @@ impl Follower {
         let (index, link) = (self.index.clone(), link.clone());
         in_background(move || {
             let (chunks, view) = (deny.covered(), index.view());
-            let is_gone = |top: &_| matches!(deny.check(*top), Err(Error::TakenDown(_)));
+            let is_gone = |top: &_| matches!(deny.check_every_path(*top), Err(Error::TakenDown(_)));
             let back =
                 view.taken_down()?.into_iter().filter(|it| !it.link.top().iter().any(is_gone));
             let mut changes = Vec::from_iter(back.map(|item| Change::Put(item, State::Due(0))));
@@ -116,8 +127,7 @@ impl Follower {
 
 fn new_item(path: String, link: Link) -> Change {
     let state = match &link {
-        Link::File(file) if !(1..=MOST_TEXT_BYTES).contains(&file.bytes()) => State::Named,
-        Link::File(_) if matches!(Format::by_name(&path), Some(None)) => State::Named,
+        Link::File(file) if file.bytes() == 0 || !Format::may_be_at(&path) => State::Named,
         // No reader gets into it.
         Link::Folder(_) if path.split('/').count() >= MAX_NESTING as usize => State::Named,
         _ => State::Due(0),
@@ -135,10 +145,11 @@ fn after_failure(cause: &Error) -> State {
 
 impl Feed {
     pub fn new(reader: Reader, deny: Arc<DenyList>, budget: Arc<Budget>) -> Self {
-        let list = deny.clone();
-        let reader = reader.with_filter(move |chunk| list.check(chunk));
+        let (list, unfiltered) = (deny.clone(), reader.clone());
+        let reader = reader.with_filter(move |chunk| list.check_every_path(chunk));
         Self {
             reader,
+            unfiltered,
             deny,
             budget,
             batches: Semaphore::new(2),
@@ -166,7 +177,10 @@ impl Feed {
             changes.push(Change::Remove(path.clone()));
             changes.extend(new.map(|link| new_item(path, link)));
         };
-        match self.reader.diff_past_takedowns(old, new, MOST_DIFFERENCES, &found).await {
+        let deny = self.deny.clone();
+        // It must not wait for the deny list's search of the collection. What it passes over is listed anew.
+        let reader = self.unfiltered.clone().with_filter(move |chunk| deny.check(chunk));
+        match reader.diff_past_takedowns(old, new, MOST_DIFFERENCES, &found).await {
             Ok(()) => Ok(changes.into_inner().expect("nothing panics under this lock")),
             Err(Error::TooDifferent(_) | Error::Flawed(..)) => Ok(anew()),
             Err(cause) => Err(cause),
@@ -198,19 +212,28 @@ impl Feed {
     }
 
     async fn list(&self, mut item: Item, folder: FolderLink) -> Vec<Change> {
-        let (mut entries, mut changes) = (self.reader.list_after(&folder, &item.after), Vec::new());
+        let after = item.after.strip_prefix('/');
+        let (mut has_gap, mut after) = (after.is_some(), after.unwrap_or(&item.after).to_owned());
+        let (mut entries, mut changes) = (self.reader.list_after(&folder, &after), Vec::new());
         let state = loop {
             match entries.try_next().await {
                 Ok(Some(_)) if changes.len() == LISTED.0 => break State::Due(0),
                 Ok(Some(entry)) => {
                     changes.push(new_item(join(&item.path, &entry.name), entry.link));
-                    item.after = entry.name;
+                    after = entry.name;
+                }
+                Ok(None) if has_gap => {
+                    // It is listed from its start once the takedowns have changed.
+                    (has_gap, after) = (false, String::new());
+                    break State::TakenDown;
                 }
                 Ok(None) => break State::Named,
+                Err(Error::TakenDown(_)) => has_gap = true,
                 Err(cause) => break after_failure(&cause),
             }
             tokio::task::coop::consume_budget().await;
         };
+        item.after = if has_gap { format!("/{after}") } else { after };
         changes.push(Change::Put(item, state));
         changes
     }
@@ -223,12 +246,15 @@ impl Feed {
                 self.reader.read(file, 0..bytes).map_ok(Vec::from).try_concat(),
             )
         };
-        let format = match Format::by_name(path) {
-            Some(format) => format,
-            None => Format::of(media::sniff(&start(SNIFF_BYTES).await?)),
-        };
-        let Some(format) = format else { return Ok(State::Named) };
+        // A small file takes one read.
+        let first =
+            start(if file.bytes() <= SMALL_BYTES { SMALL_BYTES } else { SNIFF_BYTES }).await?;
+        let Some(format) = Format::of(path, &first) else { return Ok(State::Named) };
+        if file.bytes() > MOST_TEXT_BYTES {
+            return Ok(State::TooLong);
+        }
         let chunks = self.reader.chunks(&Link::File(file.clone())).await?.into_iter().collect();
-        Ok(State::Read { format, bytes: start(u64::MAX).await?, chunks })
+        let bytes = if file.bytes() <= SMALL_BYTES { first } else { start(u64::MAX).await? };
+        Ok(State::Read { format, bytes, chunks })
     }
 }

@@ -6,23 +6,23 @@
 
 use std::ops::Bound;
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use sectionstore_client::{Link, spelling};
 use sectionstore_protocol::{Address, Hash};
 use tantivy::collector::{Count, DocSetCollector, TopDocs};
-use tantivy::directory::MmapDirectory;
 use tantivy::merge_policy::NoMergePolicy;
 use tantivy::query::{
-    BooleanQuery, ConstScoreQuery, PhraseQuery, Query, RangeQuery, TermQuery, TermSetQuery,
+    BooleanQuery, ConstScoreQuery, DisjunctionMaxQuery, PhraseQuery, Query, RangeQuery, TermQuery,
+    TermSetQuery,
 };
 use tantivy::schema::{Field, INDEXED, IndexRecordOption, STORED, Schema, TEXT, Value};
 use tantivy::snippet::SnippetGenerator;
-use tantivy::{
-    DocAddress, IndexWriter, ReloadPolicy, Result, Searcher, TantivyDocument, TantivyError, Term,
-};
+use tantivy::{DocAddress, IndexWriter, ReloadPolicy, Result, Searcher, TantivyDocument, Term};
+use tracing::warn;
 
-use super::text::Format;
+use super::checked::{Checked, Held};
+use super::text::{Format, Words};
 use super::words::{self, Phrases};
 
 // In the order of `schema`.
@@ -32,6 +32,9 @@ const LINK: Field = Field::from_field_id(2);
 const AFTER: Field = Field::from_field_id(3);
 const KEY: Field = Field::from_field_id(4);
 const DUE: Field = Field::from_field_id(5);
+const JOINED: Field = Field::from_field_id(6);
+/// When a text is due that cannot be read whole.
+const UNREAD: u64 = NEVER - 1;
 /// When a [`State::TakenDown`] item is due.
 const NEVER: u64 = u64::MAX;
 const WRITER_BYTES: usize = 64 << 20;
@@ -44,21 +47,24 @@ fn schema() -> Schema {
     schema.add_text_field("after", STORED);
     schema.add_bytes_field("key", INDEXED);
     schema.add_u64_field("due", INDEXED);
+    schema.add_text_field("joined", TEXT);
     schema.build()
 }
 
 pub(super) struct Item {
     pub path: String,
     pub link: Link,
-    /// Of a folder, the last name that has been listed.
+    /// Of a folder, the last name that has been listed. A slash comes first once a page was taken down.
     pub after: String,
 }
 
 pub(super) enum State {
     /// To be read from this second since 1970 on.
     Due(u64),
-    /// It has no text, or too long a one, and is found by its path alone.
+    /// It has no text, and is found by its path alone.
     Named,
+    /// So is a text that is too long.
+    TooLong,
     Read {
         format: Format,
         bytes: Vec<u8>,
@@ -74,15 +80,16 @@ pub(super) enum Change {
     Put(Item, State),
 }
 
-pub(super) struct Index {
-    index: tantivy::Index,
-    view: Mutex<View>,
-}
+pub(super) struct Index(Mutex<View>);
 
 /// One commit.
 #[derive(Clone)]
 pub(super) struct View {
+    index: tantivy::Index,
+    /// None for an index in memory.
+    folder: Option<Checked>,
     searcher: Searcher,
+    held: Arc<Held>,
     pub link: Option<Link>,
     /// The edition of the takedowns by which its items were last judged.
     pub obeyed: Option<u64>,
@@ -90,33 +97,36 @@ pub(super) struct View {
 
 impl Index {
     pub fn in_memory() -> Result<Self> {
-        Self::new(tantivy::Index::create_in_ram(schema()))
+        Self::new(tantivy::Index::create_in_ram(schema()), None)
     }
 
     /// It fails if what is in `dir` is damaged, or of another format.
     pub fn open(dir: &Path) -> Result<Self> {
         std::fs::create_dir_all(dir)?;
-        let index = tantivy::Index::open_or_create(MmapDirectory::open(dir)?, schema())?;
-        match index.validate_checksum()?.iter().next() {
-            Some(file) => {
-                Err(TantivyError::InternalError(format!("{} is damaged", file.display())))
-            }
-            None => Self::new(index),
-        }
+        let folder = Checked::open(dir)?;
+        Self::new(tantivy::Index::open_or_create(folder.clone(), schema())?, Some(folder))
     }
 
-    fn new(index: tantivy::Index) -> Result<Self> {
+    fn new(index: tantivy::Index, folder: Option<Checked>) -> Result<Self> {
         index.tokenizers().register("default", words::analyzer());
-        Ok(Self { view: View::of(&index, None)?.into(), index })
+        Ok(Self(View::of(index, folder, None)?.into()))
     }
 
     pub fn view(&self) -> View {
-        self.view.lock().expect("nothing panics under this lock").clone()
+        self.0.lock().expect("nothing panics under this lock").clone()
+    }
+
+    pub fn replace(&self, other: &Self) {
+        *self.0.lock().expect("nothing panics under this lock") = other.view();
+    }
+
+    fn writer(&self) -> Result<IndexWriter> {
+        self.view().index.writer_with_num_threads(1, WRITER_BYTES)
     }
 
     /// Makes all `changes` or none. The items then add up to `link`.
     pub fn commit(&self, changes: Vec<Change>, link: &Link) -> Result<()> {
-        let mut writer: IndexWriter = self.index.writer_with_num_threads(1, WRITER_BYTES)?;
+        let mut writer = self.writer()?;
         for change in changes {
             match change {
                 Change::Remove(path) => {
@@ -144,8 +154,7 @@ impl Index {
         for segment in view.searcher.segment_readers().iter().filter(|it| it.has_deletes()) {
             let known = segment.inverted_index(KEY)?;
             if keys.iter().any(|key| !matches!(known.doc_freq(key), Ok(0))) {
-                let mut writer: IndexWriter =
-                    self.index.writer_with_num_threads(1, WRITER_BYTES)?;
+                let mut writer = self.writer()?;
                 writer.set_merge_policy(Box::new(NoMergePolicy));
                 writer.merge(&[segment.segment_id()]).wait()?;
                 writer.garbage_collect_files().wait()?;
@@ -158,8 +167,8 @@ impl Index {
 
     /// Has [`Self::view`] give the last commit, which has `obeyed` that edition.
     pub fn look_again(&self, obeyed: Option<u64>) -> Result<()> {
-        let view = View::of(&self.index, obeyed)?;
-        *self.view.lock().expect("nothing panics under this lock") = view;
+        let View { index, folder, .. } = self.view();
+        self.replace(&Self(View::of(index, folder, obeyed)?.into()));
         Ok(())
     }
 }
@@ -180,12 +189,22 @@ fn document(Item { path, link, after }: &Item, state: State) -> TantivyDocument 
     if matches!(state, State::Due(_) | State::TakenDown) {
         keys.push(key("is", &spelling::canonical(path)));
     }
+    let unread = |document: &mut TantivyDocument, why: &str| {
+        warn!("no search of a folder with {path:?} is complete, as {why}");
+        document.add_u64(DUE, UNREAD);
+    };
     match state {
         State::Due(second) => document.add_u64(DUE, second),
         State::TakenDown => document.add_u64(DUE, NEVER),
         State::Named => {}
+        State::TooLong => unread(&mut document, "it is too long"),
         State::Read { format, bytes, chunks } => {
-            document.add_text(WORDS, format.words(&bytes));
+            let Words { shown, joined, doubt } = format.words(&bytes);
+            if joined.text != shown.text {
+                document.add_text(JOINED, joined.text);
+            }
+            document.add_text(WORDS, shown.text);
+            doubt.inspect(|why| unread(&mut document, why));
             keys.extend(chunks.iter().map(|chunk| key("chunk", chunk)));
         }
     }
@@ -217,12 +236,28 @@ fn phrase(field: Field, words: &[String]) -> Box<dyn Query> {
 }
 
 impl View {
-    fn of(index: &tantivy::Index, obeyed: Option<u64>) -> Result<Self> {
-        let reader = index.reader_builder().reload_policy(ReloadPolicy::Manual);
-        // A block is as long as the longest text, so none is kept.
-        let searcher = reader.doc_store_cache_num_blocks(0).try_into()?.searcher();
+    fn of(index: tantivy::Index, folder: Option<Checked>, obeyed: Option<u64>) -> Result<Self> {
+        let open = || -> Result<Searcher> {
+            let reader = index.reader_builder().reload_policy(ReloadPolicy::Manual);
+            // A block is as long as the longest text, so none is kept.
+            let searcher = reader.doc_store_cache_num_blocks(0).try_into()?.searcher();
+            for segment in searcher.segment_readers() {
+                for field in [PATH, WORDS, KEY, DUE, JOINED] {
+                    segment.inverted_index(field)?;
+                }
+            }
+            Ok(searcher)
+        };
+        let (searcher, held) =
+            folder.as_ref().map_or_else(|| (open(), Held::default()), |it| it.holding(open));
         let link = index.load_metas()?.payload.and_then(|link| link.parse().ok());
-        Ok(Self { searcher, link, obeyed })
+        Ok(Self { index, folder, searcher: searcher?, held: held.into(), link, obeyed })
+    }
+
+    /// Whether it may be used. Damage may have come at any time, so ask before each use.
+    pub fn is_sound(&self) -> bool {
+        !self.folder.as_ref().is_some_and(Checked::is_damaged)
+            && self.held.check().inspect_err(|cause| warn!("{cause}")).is_ok()
     }
 
     pub fn bytes(&self) -> Result<u64> {
@@ -280,7 +315,13 @@ impl View {
         most: usize,
     ) -> Result<(Vec<DocAddress>, SnippetGenerator)> {
         let anywhere = |words: &Vec<String>| -> Box<dyn Query> {
-            Box::new(BooleanQuery::union(vec![phrase(WORDS, words), phrase(PATH, words)]))
+            Box::new(BooleanQuery::union(vec![
+                Box::new(DisjunctionMaxQuery::new(vec![
+                    phrase(WORDS, words),
+                    phrase(JOINED, words),
+                ])),
+                phrase(PATH, words),
+            ]))
         };
         let query = within(folder, phrases.iter().map(anywhere).collect());
         Ok((self.best(&query, most)?, SnippetGenerator::create(&self.searcher, &query, WORDS)?))

@@ -6,15 +6,16 @@
 //! An index only proposes hits. Whoever shows one first follows its path as a reader would. So an index
 //! that is behind can miss a record, and says that it may, but never shows one that is taken down.
 
+mod checked;
 mod follow;
+mod home;
 mod index;
 mod text;
 mod words;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tracing::warn;
 
 use self::follow::{Feed, Follower};
+use self::home::Home;
 use self::index::{Index, View};
 pub(crate) use self::words::Phrases;
 use crate::budget::Budget;
@@ -77,8 +79,6 @@ struct Tree {
     follower: Arc<tokio::sync::Mutex<Follower>>,
     /// Since when it has been reading without coming to an end.
     behind: Mutex<Option<Instant>>,
-    /// The lock on its folder, or its temporary folder.
-    _held: Box<dyn Send + Sync>,
 }
 
 /// What an index proposes, the best first.
@@ -165,6 +165,9 @@ impl Search {
         let (turns, turn) = (self.turns.clone(), self.turns.clone().acquire_owned().await);
         let edition = self.feed.deny.edition();
         blocking(move || {
+            if !view.is_sound() {
+                return Err(std::io::Error::other("it is damaged").into());
+            }
             let (found, snippets) = view.find(&path, &phrases, MOST_CANDIDATES)?;
             let is_complete = is_current && view.link.is_some() && view.has_read(&path, edition)?;
             let is_cut = found.len() == MOST_CANDIDATES;
@@ -230,15 +233,13 @@ impl Search {
             if self.collection.as_ref() == Some(root) { u64::MAX } else { MOST_NAMED_BYTES };
         // In a task, as a reader who leaves must not leave the folder locked for the next.
         let open = async move {
-            cell.get_or_try_init(|| blocking(move || Tree::on_disk(dir.as_deref(), most_bytes)))
-                .await
-                .cloned()
+            cell.get_or_try_init(|| blocking(move || Tree::on_disk(dir, most_bytes))).await.cloned()
         };
         tokio::spawn(open).await.map_err(|_| Error::Closed)?
     }
 
     async fn passing(&self, folder: FolderLink) -> Result<View, Problem> {
-        let new = blocking(|| Ok(Tree::new(Index::in_memory()?, PASSING.1, ())));
+        let new = blocking(|| Ok(Tree::new(Index::in_memory()?, PASSING.1, None)));
         let tree = self.passing.get_or_insert_async(&folder, new).await?;
         if !self.has_read(&tree, "").await? {
             self.await_follower(&tree, Link::Folder(folder), Some(&self.passing_places)).await?;
@@ -249,7 +250,10 @@ impl Search {
     async fn has_read(&self, tree: &Tree, folder: &str) -> Result<bool, Problem> {
         let (view, folder, edition) =
             (tree.index.view(), folder.to_owned(), self.feed.deny.edition());
-        blocking(move || Ok(view.link.is_some() && view.has_read(&folder, edition)?)).await
+        blocking(move || {
+            Ok(view.link.is_some() && view.is_sound() && view.has_read(&folder, edition)?)
+        })
+        .await
     }
 
     /// Has `tree` follow `link`, in one of the `places` if any are given, and waits for that with [`PATIENCE`].
@@ -297,33 +301,15 @@ impl Search {
 }
 
 impl Tree {
-    fn new(index: Index, most_bytes: u64, held: impl Send + Sync + 'static) -> Arc<Self> {
-        let index = Arc::new(index);
-        let follower = Arc::new(Follower { index: index.clone(), most_bytes, erased: None }.into());
-        Arc::new(Self { index, follower, behind: Mutex::default(), _held: Box::new(held) })
+    fn new(index: Index, most_bytes: u64, home: Option<Home>) -> Arc<Self> {
+        let (index, home) = (Arc::new(index), home.map(|it| Arc::new(it.into())));
+        let follower = Follower { index: index.clone(), home, most_bytes, erased: None };
+        Arc::new(Self { index, follower: Arc::new(follower.into()), behind: Mutex::default() })
     }
 
-    fn on_disk(dir: Option<&Path>, most_bytes: u64) -> tantivy::Result<Arc<Self>> {
-        let open = |dir: &Path| -> tantivy::Result<_> {
-            fs::create_dir_all(dir)?;
-            let (lock, dir) = (File::create(dir.join("lock"))?, dir.join("index"));
-            lock.try_lock().map_err(|_| std::io::Error::other("another gateway has it"))?;
-            let index = Index::open(&dir).or_else(|cause| {
-                warn!("the index in {} is made anew: {cause}", dir.display());
-                fs::remove_dir_all(&dir)?;
-                Index::open(&dir)
-            });
-            Ok(Self::new(index?, most_bytes, lock))
-        };
-        match dir.map(|dir| (open(dir), dir.display())) {
-            Some((Ok(tree), _)) => return Ok(tree),
-            Some((Err(cause), dir)) => warn!(
-                "no index can be kept in {dir}, so one is made for this run: {cause}. Give another --index-dir"
-            ),
-            None => {}
-        }
-        let dir = tempfile::tempdir()?;
-        Ok(Self::new(Index::open(dir.path())?, most_bytes, dir))
+    fn on_disk(dir: Option<PathBuf>, most_bytes: u64) -> tantivy::Result<Arc<Self>> {
+        let mut home = Home::new(dir);
+        Ok(Self::new(home.open(false)?, most_bytes, Some(home)))
     }
 
     fn behind(&self) -> std::sync::MutexGuard<'_, Option<Instant>> {

@@ -4,6 +4,7 @@
 //! O’Brien, and `Aldous` finds Aldous's. In scripts without spaces, each sign is a word.
 
 use tantivy::tokenizer::{AsciiFoldingFilter, TextAnalyzer, Token, TokenStream, Tokenizer};
+use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
 use crate::natural::fold;
@@ -62,16 +63,20 @@ impl TokenStream for WordStream<'_> {
         let Some(skipped) = text[token.offset_to..].find(is_letter) else { return false };
         let word = &text[token.offset_to + skipped..];
         let goes_on = |c| is_letter(c) && !is_sign(c) || is_combining_mark(c) || c == SOFT_HYPHEN;
-        let end =
-            word.char_indices().skip(1).find(|(_, c)| word.starts_with(is_sign) || !goes_on(*c));
+        let goes_on = |c| if word.starts_with(is_sign) { VOICED.contains(&c) } else { goes_on(c) };
+        let end = word.char_indices().skip(1).find(|(_, c)| !goes_on(*c));
         let word = &word[..end.map_or(word.len(), |(at, _)| at)];
         token.offset_from = token.offset_to + skipped;
         token.offset_to = token.offset_from + word.len();
         token.position = token.position.wrapping_add(1);
         token.text = fold(word);
         if !word.is_ascii() {
-            // A capital sigma stands for both small ones.
-            token.text = token.text.replace(SOFT_HYPHEN, "").replace('ς', "σ");
+            token.text = fold(&String::from_iter(word.nfkd()));
+            for (form, letters) in FORMS {
+                if token.text.contains(form) {
+                    token.text = token.text.replace(form, letters);
+                }
+            }
         }
         true
     }
@@ -86,13 +91,29 @@ impl TokenStream for WordStream<'_> {
 }
 
 const SOFT_HYPHEN: char = '\u{ad}';
+/// What Unicode does not itself put as other letters. A capital sigma stands for both small ones, Arabic's tatweel
+/// only stretches a word, and Yiddish has three ligatures.
+const FORMS: [(char, &str); 6] = [
+    (SOFT_HYPHEN, ""),
+    ('ς', "σ"),
+    ('\u{640}', ""),
+    ('\u{5f0}', "\u{5d5}\u{5d5}"),
+    ('\u{5f1}', "\u{5d5}\u{5d9}"),
+    ('\u{5f2}', "\u{5d9}\u{5d9}"),
+];
+/// The accents of kana, also in half width.
+const VOICED: [char; 4] = ['\u{3099}', '\u{309a}', '\u{ff9e}', '\u{ff9f}'];
 
 /// Unicode counts two apostrophes as letters.
 fn is_letter(c: char) -> bool {
     c.is_alphanumeric() && !matches!(c, 'ʼ' | 'ʻ')
 }
 
-/// Thai and Lao, kana, and Chinese characters.
 fn is_sign(c: char) -> bool {
-    matches!(c, '\u{e00}'..='\u{eff}' | '\u{3040}'..='\u{9fff}' | '\u{20000}'..='\u{3ffff}')
+    matches!(c,
+        // Thai and Lao, Burmese, Khmer, the Tai scripts, Balinese and Javanese.
+        '\u{e00}'..='\u{eff}' | '\u{1000}'..='\u{109f}' | '\u{1780}'..='\u{17ff}' | '\u{1950}'..='\u{1aaf}'
+        | '\u{1b00}'..='\u{1b7f}' | '\u{a980}'..='\u{a9ff}' | '\u{aa60}'..='\u{aadf}'
+        // Kana, Chinese characters and Yi.
+        | '\u{3005}'..='\u{a4cf}' | '\u{f900}'..='\u{faff}' | '\u{ff66}'..='\u{ff9f}' | '\u{20000}'..='\u{3ffff}')
 }

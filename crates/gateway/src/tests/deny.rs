@@ -146,7 +146,7 @@ async fn a_new_file_under_a_named_line_is_not_served_while_its_version_is_unread
 }
 
 /// A gateway with this `line`, whose collection is `box`. It keeps what it has found in `dir`.
-async fn site_of_box(memory: &Arc<Memory>, dir: &std::path::Path, line: &str) -> Site {
+pub async fn site_of_box(memory: &Arc<Memory>, dir: &std::path::Path, line: &str) -> Site {
     fs::write(dir.join("denied"), line).unwrap();
     let deny = DenyList::open(dir.join("denied"), None).unwrap().saved_in(dir.join("saved")).into();
     let collection = Some(Root::Name("box".parse().unwrap(), None));
@@ -527,8 +527,8 @@ async fn while_the_collection_is_searched_it_is_served_and_what_may_be_denied_is
     // The line's two manifests take 8 s, and then the collection's four levels 16 s.
     archive.site.memory.state().delay = Duration::from_secs(4);
     archive.deny(&[&bag]).await;
-    archive.site.memory.state().delay = Duration::ZERO;
     assert_eq!(archive.status(&scan).await, 503);
+    archive.site.memory.state().delay = Duration::ZERO;
     assert_eq!(archive.status(&archive.url("a/data/scan")).await, 451);
     assert_eq!(archive.status(&archive.url("b/data/scan")).await, 200);
     until(&archive.site, &scan, 451).await;

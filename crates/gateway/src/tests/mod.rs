@@ -4,6 +4,7 @@ mod browse;
 mod capacity;
 mod deny;
 mod disk;
+mod forms;
 mod kept;
 mod names;
 mod pages;
@@ -11,7 +12,9 @@ mod read_ahead;
 mod search;
 mod slow;
 mod stop;
+mod texts;
 mod upload;
+mod verdicts;
 mod via;
 mod volumes;
 

@@ -27,12 +27,12 @@ impl Site {
         format!("/c/{}/", self.publish("rolls", link).root())
     }
 
-    async fn search(&self, folder: &str, query: &str) -> Value {
+    pub(super) async fn search(&self, folder: &str, query: &str) -> Value {
         let answer = self.get(&format!("{folder}?search={query}&json"), &[]).await;
         let (is_json, text) =
             (header(&answer, "content-type") == "application/json", text(answer).await);
-        // A new index waits for the disk, which other tests may keep busy.
-        if text.contains("in time") {
+        // A new index waits for the disk, which other tests may keep busy. A damaged one fails once.
+        if text.contains("in time") || text.contains("index has failed") {
             return Value::Null;
         }
         assert!(is_json, "{text}");
@@ -40,7 +40,7 @@ impl Site {
     }
 
     /// The sorted paths of the hits, once the gateway says that it has them all.
-    async fn paths(&self, folder: &str, words: &str) -> Vec<String> {
+    pub(super) async fn paths(&self, folder: &str, words: &str) -> Vec<String> {
         for _ in 0..600 {
             let found = self.search(folder, &sectionstore_client::escape(words)).await;
             if found["complete"] == true {
@@ -55,12 +55,12 @@ impl Site {
         panic!("the index of {folder} is never complete");
     }
 
-    async fn indexing_in(dir: &std::path::Path, memory: Arc<Memory>) -> Self {
+    pub(super) async fn indexing_in(dir: &std::path::Path, memory: Arc<Memory>) -> Self {
         Self::with(Config { index_dir: Some(dir.into()), ..Config::default() }, memory).await
     }
 }
 
-fn files_under(dir: &std::path::Path) -> Vec<std::path::PathBuf> {
+pub fn files_under(dir: &std::path::Path) -> Vec<std::path::PathBuf> {
     let inner = |entry: std::io::Result<fs::DirEntry>| files_under(&entry.unwrap().path());
     fs::read_dir(dir).map_or(vec![dir.into()], |entries| entries.flat_map(inner).collect())
 }
@@ -149,7 +149,6 @@ async fn words_are_found_in_texts_as_programs_save_them() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "UTF-16 without its mark")]
 async fn words_are_found_in_utf_16_without_a_byte_order_mark() {
     let site = Site::new(8, 64).await;
     let alto = "<?xml version='1.0' encoding='UTF-16LE'?><String CONTENT='Zoë'/>".encode_utf16();

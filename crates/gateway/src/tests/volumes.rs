@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::*;
 
-fn unzip(bytes: Vec<u8>) -> Vec<(String, Vec<u8>)> {
+pub fn unzip(bytes: Vec<u8>) -> Vec<(String, Vec<u8>)> {
     let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).unwrap();
     let mut files = Vec::from_iter((0..archive.len()).map(|nth| {
         let (mut file, mut bytes) = (archive.by_index(nth).unwrap(), Vec::new());
@@ -70,10 +70,10 @@ async fn a_zip_is_served_while_waiting_reads_have_borrowed_all_that_they_may() {
 async fn a_crowd_of_unread_zips_leaves_memory_for_a_fast_reader() {
     let site = Site::new(8, 64).await;
     let (link, mut unread) = (site.folder(&[("a", "first")]).await, Vec::new());
-    for _ in 0..20 {
+    for _ in 0..200 {
         unread.push(site.get(&format!("/a/{link}?zip"), &[]).await);
     }
-    assert_eq!([unread[0].status(), unread[19].status()], [200, 503]);
+    assert!(unread.iter().all(|zip| zip.status() == 200), "slow readers shut nobody out");
     assert!(site.budget.lend(3 * MIB as u64, true).is_some());
 }
 
@@ -222,4 +222,91 @@ async fn under_a_proxys_folder_every_link_stays_in_it_and_a_wrong_page_offers_th
             path.ends_with('x')
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_zip_neither_opens_as_the_zip_within_it_nor_can_be_resumed() {
+    let site = Site::new(0, 64).await;
+    let inner = body(site.get(&format!("/a/{}?zip", site.folder(&[("a", "a")]).await), &[]).await);
+    let url =
+        format!("/a/{}?zip", site.folder(&[("1.zip", inner.await), ("2", "lost".into())]).await);
+    site.memory.state().unavailable.insert(Address::of_chunk(b"lost"));
+    let (mut pieces, mut cut) =
+        (site.get(&url, &[]).await.into_body().into_data_stream(), Vec::new());
+    while let Ok(piece) = pieces.next().await.expect("it fails") {
+        cut.extend_from_slice(&piece);
+    }
+    let end = cut.windows(4).rposition(|it| it == b"PK\x05\x06").unwrap();
+    assert!(cut.len() - end > 100_000, "tools look for a directory in the last 64 KiB");
+    assert_eq!(site.get(&url, &[("range", "bytes=9-")]).await.status(), 400);
+    assert_eq!(site.get(&url, &[("range", "bytes=0-")]).await.status(), 200);
+}
+
+#[tokio::test]
+async fn a_zip_changes_only_the_names_that_would_leave_its_folder_on_windows() {
+    let site = Site::new(0, 64).await;
+    let link = site.folder(&[".. /a", "..\\a", "C:a", "Re: what?"].map(|name| (name, ""))).await;
+    let zip = unzip(body(site.get(&format!("/a/{link}?zip"), &[]).await).await);
+    let names = Vec::from_iter(zip.into_iter().map(|(name, _)| name));
+    assert_eq!(names, ["..\u{f020}/a", "..\u{f05c}a", "C\u{f03a}a", "Re: what?"]);
+}
+
+#[tokio::test]
+async fn a_zip_that_has_begun_ends_whole_although_no_memory_is_left_to_borrow() {
+    let site = Site::new(8, 64).await;
+    let zip = site.get(&format!("/a/{}?zip", site.memory.save_repetitive(&[100, 100])), &[]).await;
+    let _loans = Vec::from_iter(std::iter::from_fn(|| site.budget.lend(CHUNK as u64, true)));
+    let zip = zip::ZipArchive::new(Cursor::new(body(zip).await)).unwrap();
+    assert_eq!(zip.len(), 10_100);
+}
+
+#[tokio::test]
+async fn a_manifest_has_every_sound_image_as_it_is_shown_and_names_the_others() {
+    let site = Site::new(8, 64).await;
+    let tags = b"\x02\0\0\x01\x03\0\x01\0\0\0\x07\0\0\0\x01\x01\x03\0\x01\0\0\0\x08\0\0\0\0\0\0\0";
+    let tiff =
+        |pixels: &[u8]| [b"II*\0", &(8 + pixels.len() as u32).to_le_bytes(), pixels, tags].concat();
+    let big_tag = |tag: u8, value: u64| {
+        [&[tag, 1, 3, 0][..], &1_u64.to_le_bytes(), &value.to_le_bytes()].concat()
+    };
+    let big = [
+        &b"II+\0\x08\0\0\0\x10\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0"[..],
+        &big_tag(0, 7),
+        &big_tag(1, 8),
+    ];
+    let turn = b"MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0\x06\0\0\0\0\0\0";
+    let photo = [
+        &b"\xff\xd8\xff\xe1\x50\x02"[..],
+        &[b' '; 0x5000],
+        b"\xff\xe1\0\x22Exif\0\0",
+        turn,
+        b"\xff\xc0\0\x11\x08\0\x07\0\x08",
+    ];
+    let files = [
+        ("1.tif", tiff(b"CC")),
+        ("2.tif", tiff(&[9; 16_364])),
+        ("3.tif", big.concat()),
+        ("4.doc", png(7, 8)),
+        ("5.png", [&png(8, 7)[..], b"\0\0\0\x1aeXIf", turn].concat()),
+        ("6.jpg", photo.concat()),
+        ("7.svg", b"<svg width='1.8mm' height='0.2cm'/>".into()),
+        ("8.jpg", b"torn".into()),
+    ];
+    let url = format!("/a/{}/?iiif", site.folder(&files).await);
+    let manifest: Value = serde_json::from_slice(&body(site.get(&url, &[]).await).await).unwrap();
+    let sizes =
+        manifest["items"].as_array().unwrap().iter().map(|it| json!([it["width"], it["height"]]));
+    assert_eq!(Vec::from_iter(sizes), vec![json!([7, 8]); 7]);
+    assert_eq!(manifest["summary"]["none"][0], "Left out, as their sizes cannot be read: 8.jpg");
+    for name in ["host", "x-forwarded-prefix"] {
+        assert_eq!(site.get(&url, &[(name, &"a".repeat(8000))]).await.status(), 400);
+    }
+}
+
+#[tokio::test]
+async fn a_listings_links_keep_the_dot_that_rclone_puts_before_a_name_with_a_colon() {
+    let site = Site::new(0, 64).await;
+    let link = site.folder(&[("a:b/c/d", "")]).await;
+    let listing = text(site.get(&format!("/a/{link}/./a:b/c/"), &[]).await).await;
+    assert!(listing.contains("href=\"../../%2E/a%3Ab/c/d\""), "{listing}");
 }

@@ -1,7 +1,7 @@
 //! One page of a folder's listing, in natural order. The collection's is the archive's front page.
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use maud::{Markup, html};
 use sectionstore_client::{FolderEntry, FolderLink, Link, Reference, escape};
@@ -116,8 +116,12 @@ pub(super) async fn page(
     {
         return Ok(page);
     }
-    let served = introductions.iter().filter(|entry| visit.admitted.serves(entry));
-    let introduction = served.min_by_key(|entry| &entry.name);
+    let mut served = HashSet::new();
+    for entry in window.rows.values().take(ROWS).chain(&introductions) {
+        served.extend(visit.admitted.serves(entry).await?.then_some(&entry.name));
+    }
+    let introduction =
+        introductions.iter().filter(|it| served.contains(&it.name)).min_by_key(|it| &it.name);
     let is_opening = words.is_empty() && window.before == 0;
     let introduction = match introduction {
         Some(FolderEntry { link: Link::File(file), .. })
@@ -147,7 +151,7 @@ pub(super) async fn page(
         @if !window.rows.is_empty() {
             table .entries aria-describedby="count" {
                 thead { tr { th scope="col" { "Name" } th .n scope="col" { "Size" } } }
-                tbody { @for entry in window.rows.values().take(ROWS) { (row(visit, entry, &here)) } }
+                tbody { @for entry in window.rows.values().take(ROWS) { (row(entry, served.contains(&entry.name), &here)) } }
             }
         }
         (pager(&window, &asked.q, &here))
@@ -187,11 +191,11 @@ fn count(
     }
 }
 
-fn row(visit: &PageRequest, entry: &FolderEntry, here: &str) -> Markup {
+fn row(entry: &FolderEntry, is_served: bool, here: &str) -> Markup {
     let is_folder = matches!(entry.link, Link::Folder(_));
     html! {
         tr .folder[is_folder] {
-            @if visit.admitted.serves(entry) {
+            @if is_served {
                 td { a href={ (here) (href(entry)) } {
                     bdi { (entry.name) } @if is_folder { span .spoken { " (folder)" } }
                 } }

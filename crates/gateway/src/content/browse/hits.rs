@@ -1,19 +1,14 @@
 //! A folder's `?search=WORDS`: a page of hits, or the same as JSON.
 
-use std::collections::HashSet;
-
 use axum::response::Response;
 use futures_util::future::{join_all, try_join_all};
-use futures_util::{StreamExt, TryStreamExt};
 use maud::{Markup, html};
-use sectionstore_client::{FolderEntry, FolderLink, Link, Reference, escape, spelling};
+use sectionstore_client::{FolderLink, Reference, escape};
 use serde_json::json;
 
+use super::forms::scan_of;
 use super::{PageQuery, PageRequest, optional, turn};
-use crate::content::inside::Inside;
-use crate::content::media;
 use crate::html::number;
-use crate::natural::split;
 use crate::place::join;
 use crate::problem::Problem;
 use crate::proxy::url;
@@ -22,11 +17,6 @@ use crate::search::{Candidate, Phrases, Snippet};
 const HITS_PER_PAGE: usize = 50;
 /// A page follows the paths of all hits before it. A count of those that it skipped would tell what is in a withdrawn text.
 const MOST_PAGES: usize = 20;
-/// A folder with one of these names has the texts of the scans in the folders beside it.
-const TEXT_FOLDERS: [&str; 8] =
-    ["alto", "fulltext", "hocr", "ocr", "text", "transcripts", "txt", "xml"];
-/// The entries that are looked at for a scan, or for its folder.
-const NEAR: usize = 16;
 
 /// A hit, and the path of the scan that it is the text of, from the top.
 type Hit = (Candidate, Option<String>);
@@ -61,60 +51,25 @@ async fn find(
     let at = (visit.place, visit.version.map(|version| version.name()));
     let mut candidates =
         visit.content.shared.search.find(at, (folder, &visit.content.reader), phrases).await?;
-    let (inside, mut found, mut seen) = (visit.inside(), Vec::new(), HashSet::new());
+    let (inside, mut found) = (visit.inside(), Vec::new());
     let end = page * HITS_PER_PAGE;
     while found.len() <= end
         && let Some(next) = candidates.next(HITS_PER_PAGE + 1).await?
     {
         let admitted = try_join_all(next.iter().map(|hit| inside.admit(&hit.path))).await?;
         for (hit, admitted) in next.into_iter().zip(admitted) {
-            if admitted.is_some_and(|it| it.link == hit.link)
-                && seen.insert(spelling::canonical(&hit.path).into_owned())
-            {
+            if admitted.is_some_and(|it| it.link == hit.link) {
                 found.push(hit);
             }
         }
     }
-    let (has_more, mut top) = (found.len() > end, visit.inside());
-    top.place.path.clear();
+    let (has_more, top) = (found.len() > end, visit.top(&visit.place.root, visit.version));
     let with_scan = async |hit: Candidate| {
         let scan = optional(scan_of(&top, &join(&visit.place.path, &hit.path))).await;
         (hit, scan.flatten())
     };
     let hits = join_all(found.into_iter().take(end).skip(end - HITS_PER_PAGE).map(with_scan)).await;
     Ok(Hits { hits, has_more, may_lack_some: !candidates.is_complete })
-}
-
-/// The image whose text is at `path`: `7.jpg` for `7.txt`, `7.alto.xml` or `alto/7.xml`.
-async fn scan_of(top: &Inside, path: &str) -> Result<Option<String>, Problem> {
-    let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
-    if media::image_rank(name).is_some() {
-        return Ok(None);
-    }
-    let entries = async |folder: &str, after: &str| -> Result<Vec<FolderEntry>, Problem> {
-        match top.admit(folder).await?.map(|it| (it.link, it.reader)) {
-            Some((Link::Folder(it), reader)) => {
-                Ok(reader.list_after(&it, after).take(NEAR).try_collect().await?)
-            }
-            _ => Ok(Vec::new()),
-        }
-    };
-    let (above, own) = folder.rsplit_once('/').unwrap_or(("", folder));
-    let (stem, mut folders) = (split(split(name).0).0, vec![folder.to_owned()]);
-    if TEXT_FOLDERS.iter().any(|it| own.eq_ignore_ascii_case(it)) {
-        folders.push(above.to_owned());
-        folders.extend(entries(above, "").await?.iter().map(|it| join(above, &it.name)));
-    }
-    let mut scans = Vec::new();
-    for folder in folders {
-        let beside = entries(&folder, stem).await?.into_iter();
-        let forms = beside.filter(|it| [stem, split(name).0].contains(&split(&it.name).0));
-        scans.extend(
-            forms.filter_map(|it| Some((media::image_rank(&it.name)?, join(&folder, &it.name)))),
-        );
-    }
-    let Some((_, scan)) = scans.into_iter().min() else { return Ok(None) };
-    Ok(top.admit(&scan).await?.map(|_| scan))
 }
 
 pub(super) async fn answer(
@@ -136,7 +91,7 @@ pub(super) async fn answer(
         json!({ "path": hit.path, "snippet": snippet, "page": page_of(visit, hit, scan) })
     }));
     let all = json!({ "hits": hits, "more": found.has_more, "complete": !found.may_lack_some });
-    visit.json("application/json", &all).await
+    visit.json("application/json", all.to_string() + "\n").await
 }
 
 /// The first page of hits, if there are any.

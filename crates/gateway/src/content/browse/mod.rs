@@ -5,6 +5,7 @@
 
 mod citation;
 mod folder;
+mod forms;
 mod hits;
 mod iiif;
 mod record;
@@ -27,8 +28,8 @@ use serde::Deserialize;
 use tokio::time::timeout;
 
 pub(crate) use self::sorted::SortedFolders;
+use super::Content;
 use super::inside::Inside;
-use super::{Content, source};
 use crate::budget::Lease;
 use crate::deny::Admitted;
 use crate::html;
@@ -111,7 +112,7 @@ impl Content {
                 iiif::answer(&visit, *folder).await
             }
             (Link::Folder(folder), None) if asked.zip.is_some() => {
-                self.zip((visit.inside(), admitted), (*folder, visit.name()), source(request)).await
+                self.zip((visit.inside(), admitted), (*folder, visit.name()), request).await
             }
             (Link::Folder(folder), None) => {
                 visit.send(folder::page(&visit, *folder, asked).await?).await
@@ -148,14 +149,20 @@ impl PageRequest<'_> {
     }
 
     /// Like a page, it is packed, and changes with the takedowns.
-    async fn json(&self, mime: &str, value: &serde_json::Value) -> Result<Response, Problem> {
-        let sent = self.send(PreEscaped(value.to_string() + "\n")).await?;
+    async fn json(&self, mime: &str, json: String) -> Result<Response, Problem> {
+        let sent = self.send(PreEscaped(json)).await?;
         Ok(([(header::CONTENT_TYPE, mime)], sent).into_response())
     }
 
     fn inside(&self) -> Inside {
         let (deny, reader) = (self.content.shared.deny.clone(), self.content.reader.clone());
         Inside { deny, reader, place: self.place.clone(), version: self.version.cloned() }
+    }
+
+    /// All that lies under `root`, which may be that of a `version`.
+    fn top(&self, root: &Link, version: Option<&CollectionVersion>) -> Inside {
+        let place = Location { root: root.clone(), path: String::new() };
+        Inside { place, version: version.cloned(), ..self.inside() }
     }
 
     async fn scan<'a>(&self, reader: &'a Reader, folder: FolderLink) -> Result<Scan<'a>, Problem> {

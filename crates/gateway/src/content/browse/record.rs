@@ -3,13 +3,15 @@
 //! Files that differ only in their extension count as forms of one record, as `7.tif`, `7.jpg` and
 //! `7.xml` do. They are offered together, and "next" leads past them.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
-use sectionstore_client::{FileLink, FolderEntry, Link, Reference, escape};
+use sectionstore_client::{CollectionVersion, FileLink, FolderEntry, Link, Reference, escape};
 
 use super::{PageRequest, ROWS, TEXT_BYTES, href, optional, turn};
 use crate::content::media::{self, PICTURES, SNIFF_BYTES};
+use crate::deny::Admitted;
 use crate::html::size;
 use crate::natural::{SortKey, split};
 use crate::place::Location;
@@ -22,72 +24,102 @@ const MOST_FORMS: usize = 16;
 /// A record's other forms.
 pub(super) type Forms = BTreeMap<SortKey, FolderEntry>;
 
-/// The other forms of the record at `place`.
-pub(super) async fn forms(visit: &PageRequest<'_>, place: &Location) -> Result<Forms, Problem> {
-    Ok(Around::find(visit, place).await?.forms)
+/// The other forms of the record at `place`, which is in `version`.
+pub(super) async fn forms(
+    visit: &PageRequest<'_>,
+    version: &CollectionVersion,
+    place: &Location,
+) -> Result<Forms, Problem> {
+    Ok(Around::find(visit, Some(version), place).await?.forms)
 }
 
 /// The files around a record, none of which is denied.
 #[derive(Default)]
 struct Around {
-    previous: Option<(SortKey, FolderEntry)>,
-    next: Option<(SortKey, FolderEntry)>,
+    previous: Forms,
+    next: Forms,
     forms: Forms,
     /// How many entries the listing has before it.
     before: usize,
 }
 
 impl Around {
-    async fn find(visit: &PageRequest<'_>, place: &Location) -> Result<Self, Problem> {
+    async fn find(
+        visit: &PageRequest<'_>,
+        version: Option<&CollectionVersion>,
+        place: &Location,
+    ) -> Result<Self, Problem> {
         let (Location { root, path }, mut around) = (place, Self::default());
         let (above, name) = path.rsplit_once('/').unwrap_or(("", path));
         let (above, own) =
             (Location { root: root.clone(), path: above.into() }, SortKey::new(name, true));
-        let above = visit.content.shared.deny.admit(&above, &visit.content.reader).await?;
+        let above = visit.content.shared.deny.admit(version, &above, &visit.content.reader).await?;
         let Link::Folder(folder) = above.link else { return Ok(around) };
         // The path may be spelt otherwise than the entry.
-        let order = |key: &SortKey| (&key.stem, &key.extension).cmp(&(&own.stem, &own.extension));
-        let is_shown = |it: &&FolderEntry| matches!(it.link, Link::File(_)) && above.serves(it);
-        let mut each = |entry: FolderEntry| {
-            let key = SortKey::of(&entry);
-            around.before += usize::from(order(&key).is_lt());
-            if order(&key).is_ne() && is_shown(&&entry) {
-                around.offer(key, entry, &own);
-            }
+        let is_before = |entry: &FolderEntry| {
+            let key = SortKey::of(entry);
+            (&key.stem, &key.extension) < (&own.stem, &own.extension)
         };
         let Some(sorted) = visit.sorted(&above, folder).await? else {
-            visit.scan(&above.reader, folder).await?.for_each(each).await?;
+            let mut scan = visit.scan(&above.reader, folder).await?;
+            while let Some(entries) = scan.next().await? {
+                for entry in &entries {
+                    around.before += usize::from(is_before(entry));
+                    around.offer(&above, entry, &own).await?;
+                }
+            }
             return Ok(around);
         };
-        let before = sorted.entries.partition_point(|entry| order(&SortKey::of(entry)).is_lt());
-        let (earlier, later) = sorted.entries.split_at(before);
-        through_next_record(earlier.iter().rev().filter(is_shown), &own, &mut each);
-        through_next_record(later.iter().filter(is_shown), &own, &mut each);
-        Ok(Self { before, ..around })
+        around.before = sorted.entries.partition_point(is_before);
+        let (earlier, later) = sorted.entries.split_at(around.before);
+        let (mut earlier, mut later) = (earlier.iter(), later.iter());
+        while let Some(entry) = earlier.next_back()
+            && around.offer(&above, entry, &own).await?
+        {}
+        while let Some(entry) = later.next()
+            && around.offer(&above, entry, &own).await?
+        {}
+        Ok(around)
     }
 
-    fn offer(&mut self, key: SortKey, entry: FolderEntry, own: &SortKey) {
-        if key.stem == own.stem {
-            self.forms.insert(key, entry);
-            if self.forms.len() > MOST_FORMS {
-                self.forms.pop_last();
-            }
-            return;
-        }
-        let is_later = key.stem > own.stem;
-        let nearest = if is_later { &mut self.next } else { &mut self.previous };
-        // Of a neighbour's forms, the reader gets the one that is being read, or else an image.
-        let rank = |key: &SortKey, entry: &FolderEntry| {
-            let is_image = media::by_name(&entry.name).is_some_and(|m| m.starts_with("image/"));
-            (key.extension != own.extension, !is_image, key.extension.clone())
+    /// Takes an entry of the folder `above`. Gives false if a nearer record than that one is known.
+    async fn offer(
+        &mut self,
+        above: &Admitted,
+        entry: &FolderEntry,
+        own: &SortKey,
+    ) -> Result<bool, Problem> {
+        let key = SortKey::of(entry);
+        let side = key.stem.cmp(&own.stem);
+        let forms = match side {
+            Ordering::Less => &mut self.previous,
+            Ordering::Equal if key.extension == own.extension => return Ok(true),
+            Ordering::Equal => &mut self.forms,
+            Ordering::Greater => &mut self.next,
         };
-        let is_better = nearest.as_ref().is_none_or(|(best, other)| match key.stem == best.stem {
-            true => rank(&key, &entry) < rank(best, other),
-            false => (key.stem < best.stem) == is_later,
-        });
-        if is_better {
-            *nearest = Some((key, entry));
+        if side.is_ne() && forms.keys().next().is_some_and(|it| key.stem.cmp(&it.stem) == side) {
+            return Ok(false);
         }
+        if matches!(entry.link, Link::File(_)) && above.serves(entry).await? {
+            forms.retain(|other, _| other.stem == key.stem);
+            forms.insert(key, entry.clone());
+            if forms.len() > MOST_FORMS {
+                forms.pop_last();
+            }
+        }
+        Ok(true)
+    }
+
+    /// Of a `neighbour`'s forms, the reader of `name` gets the one that is being read, or else an image. A record
+    /// without an image, such as a `mets.xml`, has left the reader no choice, and so leads to an image first.
+    fn turn_to<'a>(&self, name: &str, neighbour: &'a Forms) -> Option<&'a FolderEntry> {
+        let is_image = |name: &str| media::image_rank(name).is_some();
+        let has_chosen = is_image(name) || self.forms.values().any(|it| is_image(&it.name));
+        let rank = |form: &&FolderEntry| {
+            let is_other = split(&form.name).1 != split(name).1;
+            (has_chosen && is_other, !is_image(&form.name), is_other)
+        };
+        neighbour.values().min_by_key(rank)
     }
 
     /// The form that a browser can show, if the record is an image that it cannot.
@@ -97,25 +129,11 @@ impl Around {
     }
 }
 
-/// Gives `each` of the first `entries` that are forms of the record at `own`, or of one other.
-fn through_next_record<'a>(
-    entries: impl Iterator<Item = &'a FolderEntry>,
-    own: &SortKey,
-    each: impl FnMut(FolderEntry),
-) {
-    let mut neighbour = None;
-    let is_near = |entry: &&FolderEntry| {
-        let stem = SortKey::of(entry).stem;
-        stem == own.stem || *neighbour.get_or_insert_with(|| stem.clone()) == stem
-    };
-    entries.take_while(is_near).cloned().for_each(each);
-}
-
 pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Markup, Problem> {
     let named = media::by_name(&visit.place.path);
     // Even where the name gives the type, a record that cannot be read should get a page that says so.
     let wanted = if named.is_none_or(is_text) { TEXT_BYTES } else { SNIFF_BYTES };
-    let around = async { Ok(optional(Around::find(visit, visit.place)).await) };
+    let around = async { Ok(optional(Around::find(visit, visit.version, visit.place)).await) };
     let (start, around) = tokio::try_join!(visit.start_of(file, wanted), around)?;
     let (is_alone, around) = (around.is_none(), around.unwrap_or_default());
     let mime = media::kind(named, &start);
@@ -123,9 +141,7 @@ pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Mar
     let (name, url) =
         (visit.name(), proxy::url(&Reference::new(visit.lasting_root(), &visit.place.path).url()));
     let folder = visit.folder_url(visit.names().count().saturating_sub(1));
-    let to = |near: &Option<(SortKey, FolderEntry)>| {
-        near.as_ref().map(|(_, e)| format!("{folder}{}", href(e)))
-    };
+    let to = |near| around.turn_to(name, near).map(|it| format!("{folder}{}", href(it)));
     let beside = url.rsplit_once('/').unwrap_or_default().0;
     let url_of = |form: &FolderEntry| format!("{beside}/{}", escape(&form.name));
     let stand_in = around.picture().filter(|_| mime.starts_with("image/"));
@@ -142,7 +158,7 @@ pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Mar
     let main = html! {
         div .bar {
             h1 { bdi { (name) } }
-            @if around.previous.is_some() || around.next.is_some() {
+            @if !(around.previous.is_empty() && around.next.is_empty()) {
                 nav .buttons aria-label="Records in this folder" {
                     (turn("prev", to(&around.previous))) (turn("next", to(&around.next)))
                 }

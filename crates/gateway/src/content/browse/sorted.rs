@@ -91,7 +91,7 @@ impl PageRequest<'_> {
             }
         };
         match kept {
-            Ok(Some(sorted)) => Ok(admitted.check(&sorted.manifests).map(|()| Some(sorted))?),
+            Ok(Some(sorted)) => admitted.check(&sorted.manifests).await.map(|()| Some(sorted)),
             Err(Problem::Busy) => Ok(None),
             other => other,
         }

@@ -1,0 +1,204 @@
+//! The words within HTML, ALTO, hOCR, TEI, SVG and other markup.
+//!
+//! One tokenizer for HTML reads it all. It takes any bytes, so a file that is not well formed still gives its words.
+//! It is asked for no tokens, as it would queue one for each control byte, and keep every attribute of a tag.
+
+use std::convert::Infallible;
+
+use html5gum::emitters::callback::{Callback, CallbackEmitter, CallbackEvent};
+use html5gum::{Emitter, ForwardingEmitter, Span, State, Tokenizer};
+
+use super::Words;
+
+/// Elements that end no word.
+const WITHIN_WORDS: &str =
+    "b i u em strong sub font small wbr hi ex supplied unclear damage g charparams";
+/// Elements of HTML, TEI and EAD that stand within a word in some files, and between words in others.
+const MAYBE_WITHIN: &str = "a abbr acronym add am bdi bdo big c choice cite code corr del dfn emph expan gap ins kbd \
+    mark milestone anchor name nobr orig pc persname placename q ref reg restore rs s samp seg sic span strike style \
+    subst sup surplus time tspan tt var";
+/// Within TEI's `choice`, what stands beside the word as it is to be read.
+const AS_WRITTEN: &str = "abbr am orig sic";
+const ATTRIBUTES: &str = "break class content id subs_content subs_type";
+
+fn has(list: &str, name: &str) -> bool {
+    list.split(' ').any(|it| it == name)
+}
+
+pub(super) fn read(markup: &str, is_html: bool, words: &mut Words) {
+    let reader = Reader { words, is_html, state: ReaderState::default() };
+    let Ok(()) =
+        Tokenizer::new_with_emitter(markup, Dialect(CallbackEmitter::new(reader))).finish();
+}
+
+/// Tells the tokenizer where XML and HTML differ.
+struct Dialect<'a>(CallbackEmitter<Reader<'a>>);
+
+impl ForwardingEmitter for Dialect<'_> {
+    type Token = Infallible;
+
+    fn inner(&mut self) -> &mut impl Emitter<Token = Infallible> {
+        &mut self.0
+    }
+
+    /// So CDATA is text.
+    fn adjusted_current_node_present_but_not_in_html_namespace(&mut self) -> bool {
+        true
+    }
+
+    fn emit_current_tag(&mut self) -> Option<State> {
+        self.0.emit_current_tag().or(self.0.callback_mut().state.raw.take())
+    }
+}
+
+struct Reader<'a> {
+    words: &'a mut Words,
+    is_html: bool,
+    state: ReaderState,
+}
+
+#[derive(Default)]
+struct ReaderState {
+    root: Option<String>,
+    /// The start tag that is being read, and those of its attributes that matter.
+    tag: String,
+    attributes: Vec<(String, String)>,
+    wants_value: bool,
+    /// How the content of that tag is to be read, if it is no markup.
+    raw: Option<State>,
+    unseen: Within,
+    /// What is left out of the joined reading.
+    replaced: Within,
+    choice: Within,
+    /// One word of hOCR, whose letters may each have a line.
+    word: Within,
+    /// Whether one of ABBYY's letters has just ended. A space has an element of its own there.
+    is_after_letter: bool,
+}
+
+/// The element that the reader is in, if any, and how many of that name are open.
+#[derive(Default)]
+struct Within(Option<(String, usize)>);
+
+impl Within {
+    fn start(&mut self, name: &str, begins: bool) {
+        match &mut self.0 {
+            Some((own, depth)) => *depth += usize::from(own == name),
+            none => *none = begins.then(|| (name.into(), 1)),
+        }
+    }
+
+    /// Says whether this was its end.
+    fn end(&mut self, name: &str) -> bool {
+        let closes = |(own, depth): &mut (String, usize)| {
+            *depth -= usize::from(own == name);
+            *depth == 0
+        };
+        self.0.take_if(closes).is_some()
+    }
+
+    fn is_in(&self) -> bool {
+        self.0.is_some()
+    }
+}
+
+impl Callback<Infallible, ()> for Reader<'_> {
+    fn handle_event(&mut self, event: CallbackEvent<'_>, _: Span<()>) -> Option<Infallible> {
+        let (state, text) = (&mut self.state, String::from_utf8_lossy);
+        match event {
+            CallbackEvent::OpenStartTag { name } => {
+                state.tag = local(name);
+                state.attributes.clear();
+            }
+            CallbackEvent::AttributeName { name } => {
+                let name = text(name);
+                state.wants_value =
+                    has(ATTRIBUTES, &name) && state.attributes.iter().all(|it| it.0 != name);
+                state.attributes.extend(state.wants_value.then(|| (name.into(), String::new())));
+            }
+            CallbackEvent::AttributeValue { value } if state.wants_value => {
+                state.attributes.last_mut()?.1 = text(value).into();
+            }
+            CallbackEvent::CloseStartTag { self_closing } => self.start(self_closing),
+            CallbackEvent::EndTag { name } => self.end(&local(name)),
+            CallbackEvent::String { value } if !state.unseen.is_in() => {
+                let text = text(value);
+                let is_layout = state.word.is_in() || state.is_after_letter;
+                let text = if is_layout { text.trim() } else { &text };
+                self.words.shown.push(text);
+                if !state.replaced.is_in() {
+                    self.words.joined.push(text);
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+}
+
+impl Reader<'_> {
+    fn start(&mut self, is_empty: bool) {
+        let state = &mut self.state;
+        let (name, attributes) =
+            (&std::mem::take(&mut state.tag), std::mem::take(&mut state.attributes));
+        let get = |wanted: &str| attributes.iter().find(|it| it.0 == wanted).map(|it| &*it.1);
+        let root = state.root.get_or_insert_with(|| name.clone());
+        let is_code = has("script style", name) && (self.is_html || has("html svg", root));
+        // ALTO's description is of the program that made it. Tesseract can list the letters that it did not choose.
+        let is_unseen = is_code
+            || name == "description" && root == "alto"
+            || get("class") == Some("ocr_symbol")
+            || get("id").is_some_and(|id| id.starts_with("lstm_choices"));
+        let is_word = get("class").is_some_and(|classes| has(classes, "ocrx_word"));
+        state.is_after_letter = false;
+        match (&**name, get("break")) {
+            _ if state.unseen.is_in() => {}
+            (_, Some("no")) => self.words.both().into_iter().for_each(|it| it.go_on()),
+            ("hyp", _) => self.words.joined.go_on(),
+            ("string", _) => {
+                self.words.push(" ");
+                // Of a word that is broken over two lines, the first part gives the whole.
+                match (get("subs_type"), get("subs_content")) {
+                    (Some("HypPart1"), Some(whole)) => self.words.push(whole),
+                    (Some("HypPart2"), Some(_)) => self.words.joined.end_word(),
+                    _ => self.words.push(get("content").unwrap_or_default()),
+                }
+            }
+            _ => self.edge(name, is_word),
+        }
+        let state = &mut self.state;
+        if !is_empty {
+            state.raw = (is_code && self.is_html).then_some(State::RawText);
+            state.unseen.start(name, is_unseen);
+            state.word.start(name, is_word);
+            state.choice.start(name, name == "choice");
+            let is_replaced = name == "del" || state.choice.is_in() && has(AS_WRITTEN, name);
+            state.replaced.start(name, is_replaced);
+        }
+    }
+
+    fn end(&mut self, name: &str) {
+        let state = &mut self.state;
+        state.is_after_letter = name == "charparams";
+        state.unseen.end(name);
+        state.replaced.end(name);
+        state.choice.end(name);
+        let is_word = state.word.end(name);
+        self.edge(name, is_word);
+    }
+
+    /// At the start or the end of an element.
+    fn edge(&mut self, name: &str, is_word: bool) {
+        if is_word || !(self.state.word.is_in() || has(WITHIN_WORDS, name)) {
+            self.words.shown.push(" ");
+            if is_word || !has(MAYBE_WITHIN, name) {
+                self.words.joined.push(" ");
+            }
+        }
+    }
+}
+
+/// An element's name without its namespace.
+fn local(name: &[u8]) -> String {
+    String::from_utf8_lossy(name.rsplit(|byte| *byte == b':').next().unwrap_or(name)).into_owned()
+}

@@ -1,0 +1,160 @@
+//! The words that a file shows to a reader.
+//!
+//! Some places may or may not end a word: a hyphen at the end of a line, or the edge of a `span`. So a text has two
+//! readings, and a search looks in both. The one that is shown ends a word at each, and the joined one at none.
+
+mod markup;
+
+use crate::content::media;
+
+/// Extensions that have no media type.
+const MARKUP: [&str; 7] = ["alto", "ead", "hocr", "mets", "mods", "tei", "xmp"];
+const JSON: [&str; 3] = ["ipynb", "jsonl", "ndjson"];
+/// What printers, and programs that read their pages, end the first part of a broken word with.
+const HYPHENS: [char; 5] = ['-', '\u{2010}', '\u{ad}', '¬', '⸗'];
+
+#[derive(Clone, Copy)]
+pub(super) enum Format {
+    Plain,
+    Html,
+    Xml,
+    Json,
+}
+
+pub(super) struct Words {
+    pub shown: Reading,
+    pub joined: Reading,
+    /// Why some may be missing.
+    pub doubt: Option<&'static str>,
+}
+
+/// A text with one space between words.
+#[derive(Default)]
+pub(super) struct Reading {
+    pub text: String,
+    joins_lines: bool,
+    gap: Gap,
+}
+
+/// What comes before the next letter.
+#[derive(Default, PartialEq)]
+enum Gap {
+    #[default]
+    Nothing,
+    Space,
+    /// Nothing, whatever white space comes first.
+    Closed,
+}
+
+impl Reading {
+    fn push(&mut self, text: &str) {
+        for c in text.chars() {
+            if !(c.is_whitespace() || c.is_control()) {
+                let is_apart = std::mem::take(&mut self.gap) == Gap::Space && !self.text.is_empty();
+                let start =
+                    self.text.strip_suffix(HYPHENS).filter(|_| is_apart && self.joins_lines);
+                match start.filter(|it| it.ends_with(char::is_alphabetic) && c.is_alphabetic()) {
+                    Some(start) => self.text.truncate(start.len()),
+                    None => self.text.extend(is_apart.then_some(' ')),
+                }
+                self.text.push(c);
+            } else if self.gap == Gap::Nothing {
+                self.gap = Gap::Space;
+            }
+        }
+    }
+
+    /// The last word goes on with the next letter.
+    fn go_on(&mut self) {
+        self.text.truncate(self.text.trim_end_matches(HYPHENS).len());
+        self.gap = Gap::Closed;
+    }
+
+    fn end_word(&mut self) {
+        self.gap = Gap::Space;
+    }
+}
+
+impl Words {
+    fn both(&mut self) -> [&mut Reading; 2] {
+        [&mut self.shown, &mut self.joined]
+    }
+
+    fn push(&mut self, text: &str) {
+        self.both().into_iter().for_each(|reading| reading.push(text));
+    }
+}
+
+impl Format {
+    /// Whether a file at `path` is worth a look at its first bytes. That would be too much for millions of scans.
+    pub fn may_be_at(path: &str) -> bool {
+        let is_media = |mime: &str| {
+            ["image/", "audio/", "video/", "application/pdf"].iter().any(|it| mime.starts_with(it))
+        };
+        media::by_name(path).is_none_or(|mime| Self::of_type(mime).is_some() || !is_media(mime))
+    }
+
+    /// None if the file at `path`, which begins with `start`, is no text.
+    pub fn of(path: &str, start: &[u8]) -> Option<Self> {
+        let extension = path.rsplit_once('.').unwrap_or_default().1.to_ascii_lowercase();
+        let named = match &*extension {
+            end if MARKUP.contains(&end) => Some("text/xml"),
+            end if JSON.contains(&end) => Some("application/json"),
+            // `page.123` is no spreadsheet, and `.eml` and `.tex` have types of their own.
+            _ => media::by_name(path).filter(|mime| Self::of_type(mime).is_some()),
+        };
+        Self::of_type(media::kind(named, start))
+    }
+
+    fn of_type(mime: &str) -> Option<Self> {
+        match mime {
+            "text/html" => Some(Self::Html),
+            _ if mime.ends_with("xml") => Some(Self::Xml),
+            _ if mime.ends_with("json") => Some(Self::Json),
+            _ => mime.starts_with("text/").then_some(Self::Plain),
+        }
+    }
+
+    pub fn words(self, file: &[u8]) -> Words {
+        let [likely, other] = media::encodings(file);
+        let mut words = self.read(&likely.decode(file).0);
+        if other != likely {
+            words.joined.end_word();
+            words.joined.push(&self.read(&other.decode(file).0).shown.text);
+        }
+        words
+    }
+
+    fn read(self, text: &str) -> Words {
+        let joined = Reading { joins_lines: true, ..Reading::default() };
+        let mut words = Words { shown: Reading::default(), joined, doubt: None };
+        match self {
+            Self::Plain => words.push(text),
+            Self::Html | Self::Xml => markup::read(text, matches!(self, Self::Html), &mut words),
+            Self::Json => words.push(&unescape(text)),
+        }
+        if text.trim_end_matches('\0').contains('\0') {
+            words.doubt = Some("it has zero bytes, as UTF-16 without a byte order mark does");
+        } else if text.contains("<!ENTITY") && has_entity(&words.shown.text) {
+            words.doubt = Some("it uses entities of its own");
+        }
+        words
+    }
+}
+
+fn has_entity(text: &str) -> bool {
+    let mut names = text.split('&').skip(1).filter_map(|rest| Some(rest.split_once(';')?.0));
+    names.any(|name| !name.is_empty() && !name.contains(' '))
+}
+
+/// Many programs write `ü` as `\u00fc`. What follows a malformed string stays as it is.
+fn unescape(mut json: &str) -> String {
+    let mut text = String::new();
+    while let Some(at) = json.find('"') {
+        let mut strings = serde_json::Deserializer::from_str(&json[at..]).into_iter::<String>();
+        let Some(Ok(string)) = strings.next() else { break };
+        text.extend([&json[..=at], &string, "\""]);
+        json = &json[at + strings.byte_offset()..];
+    }
+    text + json
+}

@@ -1,0 +1,186 @@
+//! What counts as a text, which words it has, and what a damaged index costs.
+
+use super::search::files_under;
+use super::*;
+
+/// What Tesseract 5.3 has made of a picture of "By the har-", and "bour" on the next line.
+const OCR: [(&str, &str); 4] = [
+    ("letters.hocr", include_str!("ocr/letters.hocr")),
+    ("choices.hocr", include_str!("ocr/choices.hocr")),
+    ("alto.xml", include_str!("ocr/alto.xml")),
+    ("plain.txt", "By the har-\nbour\n"),
+];
+
+/// Demands that a complete search finds all `files` by `words`.
+async fn finds_all(files: &[(impl AsRef<str>, impl AsRef<[u8]>)], words: &str) {
+    let (site, mut names) =
+        (Site::new(8, 64).await, Vec::from_iter(files.iter().map(|it| it.0.as_ref())));
+    names.sort_unstable();
+    assert_eq!(site.paths(&format!("/a/{}/", site.folder(files).await), words).await, names);
+}
+
+#[tokio::test]
+async fn a_phrase_is_found_in_each_output_of_tesseract() {
+    finds_all(&OCR, "\"by the harbour\"").await;
+}
+
+#[tokio::test]
+async fn a_word_is_found_whatever_markup_is_in_it_or_around_it() {
+    let xml = [
+        "har\n<lb break='no'/>bour",
+        "har-<pb break='no'/>\nbour",
+        "har<add>b</add>our",
+        "har<del>p</del>bour",
+        "<del>harbour</del><add>quay</add>",
+        "har<choice><sic>p</sic><corr>b</corr></choice>our",
+        "<choice><sic>harbour</sic><corr>quay</corr></choice>",
+        "quay<lb/>har<g>b</g>our<lb/>wall",
+        "<style face='normal'>harbour</style>",
+        "<![CDATA[<p>Places>Harbour</p>]]>",
+        "<![CDATA[a > b and b<c, harbour]]>",
+        "<charParams> </charParams>\n<charParams>har</charParams>\n<charParams>bour</charParams>",
+        "<String CONTENT='har'/><HYP CONTENT='-'/></TextLine><TextLine><String CONTENT='bour'/>",
+    ];
+    let html = [
+        "<span>har</span><span>bour</span>",
+        "<span>quay</span><span>harbour</span>",
+        "har<wbr>b<a id=2></a>our",
+        "<script>for(i=0;i<n;i++){}</script>harbour",
+        "<script src=a.js /><style>a>b{}</style>harbour",
+    ];
+    let texts = xml.map(|it| ("xml", it)).into_iter().chain(html.map(|it| ("html", it)));
+    let files =
+        texts.enumerate().map(|(n, (end, it))| (format!("{n}.{end}"), format!("<p>{it}</p>")));
+    finds_all(&Vec::from_iter(files), "harbour").await;
+}
+
+#[tokio::test]
+async fn a_text_is_searched_whatever_its_first_letters_and_its_extension() {
+    let starts = ["GIFT OF", "BMD", "BC", "MAC DONALD", "MZ", "COUNCIL WEBPAGES", "No %PDF"];
+    finds_all(&starts.map(|it| (it, format!("{it} on the quay\r\n\x1a"))), "quay").await;
+    finds_all(&["page.123", "a.eml", "a.tex", "a.srt", "a.dat"].map(|it| (it, "quay")), "quay")
+        .await;
+    finds_all(&[("a.jsonl", r#""M\u00fcller""#)], "muller").await;
+}
+
+#[tokio::test]
+async fn a_text_is_read_in_the_encoding_that_it_declares() {
+    let stray = |start: &str| [start.as_bytes(), "<p>Müller</p>".as_bytes(), b"\xa35"].concat();
+    let files = [
+        ("1.html", b"<meta charset=macintosh>M\x9fller".to_vec()),
+        (
+            "2.html",
+            b"<meta http-equiv=Content-Type content='text/html; charset=mac'>M\x9fller".into(),
+        ),
+        ("3.html", stray("<meta charset=utf-8>")),
+        ("4.xml", stray("<?xml version='1.0' encoding='UTF-8'?>")),
+        ("5.xml", b"<?xml version='1.0' encoding='UTF-8'?>Herr M\xfcller".into()),
+    ];
+    finds_all(&files, "muller").await;
+}
+
+#[tokio::test]
+async fn a_word_is_found_in_scripts_without_spaces_and_in_other_forms_of_its_letters() {
+    for (text, word) in [
+        ("ខ្ញុំទៅផ្សារថ្ងៃនេះ", "ផ្សារ"),
+        ("သူသည်ရန်ကုန်မြို့တွင်နေသည်", "ရန်ကုန်"),
+        ("ｶﾞﾗｽｺｳｼﾞｮｳ", "ガラス"),
+        ("مـيـناء", "ميناء"),
+        ("\u{5f0}ילנע", "ווילנע"),
+    ] {
+        finds_all(&[("a.txt", text)], word).await;
+    }
+}
+
+#[tokio::test]
+async fn both_twins_are_hits() {
+    finds_all(&[("M\u{fc}ller.txt", "quay 1"), ("Mu\u{308}ller.txt", "quay 2")], "quay").await;
+}
+
+#[tokio::test]
+async fn a_text_that_cannot_be_read_whole_makes_searches_of_its_folder_incomplete() {
+    let site = Site::new(8, 64).await;
+    let files = [
+        ("a/long.txt", vec![b'a'; 17 * MIB]),
+        ("b/wide.txt", b"q\0u\0a\0y\0".into()),
+        ("c/own.xml", b"<!DOCTYPE a [<!ENTITY q 'quay'>]><a>&q;</a>".into()),
+        ("d/cut.xml", [&b"<a>quay "[..], &[0; 1000]].concat()),
+    ];
+    let top = site.rolls(&site.folder(&files).await);
+    assert_eq!(site.paths(&format!("{top}d/"), "quay").await, ["cut.xml"]);
+    for folder in ["a", "b", "c"] {
+        assert_eq!(site.search(&format!("{top}{folder}/"), "quay").await["complete"], false);
+    }
+}
+
+#[tokio::test]
+async fn a_text_keeps_its_type_and_its_sandbox_whatever_it_mentions() {
+    let site = Site::new(0, 64).await;
+    let files = [("a.txt", "No %PDF-1.4"), ("b.txt", "COUNCIL WEBPAGES"), ("c", "GIFT OF ADA")];
+    let link = site.folder(&files).await;
+    for (name, _) in files {
+        let answer = site.get(&format!("/a/{link}/{name}"), &[]).await;
+        assert_eq!(header(&answer, "content-type"), "text/plain; charset=utf-8");
+        assert_eq!(header(&answer, "content-security-policy"), "sandbox");
+    }
+}
+
+#[tokio::test]
+async fn an_index_that_is_damaged_while_it_is_open_is_made_anew_and_gives_no_wrong_answer() {
+    let dir = tempfile::tempdir().unwrap();
+    let site = Site::indexing_in(dir.path(), Memory::new(CHUNK)).await;
+    let files = Vec::from_iter((0..20).map(|n| (format!("{n}.txt"), format!("on the quay {n}"))));
+    let top = site.rolls(&site.folder(&files).await);
+    let kinds = ["idx", "term", "pos", "store", "fieldnorm", "json"];
+    for (kind, is_cut) in kinds.map(|it| (it, false)).into_iter().chain([("term", true)]) {
+        assert_eq!(site.paths(&top, "\"the quay\"").await.len(), 20);
+        for file in files_under(dir.path()) {
+            if file.extension().is_some_and(|it| it == kind) {
+                let mut file = fs::File::options().write(true).truncate(is_cut).open(file).unwrap();
+                let zeros = vec![0; file.metadata().unwrap().len() as usize / 2];
+                std::io::Write::write_all(&mut file, &zeros).unwrap();
+            }
+        }
+    }
+    assert_eq!(site.paths(&top, "\"the quay\"").await.len(), 20);
+    fs::remove_dir_all(dir.path()).unwrap();
+    assert_eq!(site.paths(&site.rolls(&site.folder(&files[1..]).await), "quay").await.len(), 19);
+}
+
+#[tokio::test]
+async fn a_gateway_takes_the_folder_of_indexes_over_once_its_forerunner_has_ended() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let first = Site::indexing_in(dir.path(), memory.clone()).await;
+    let link = first.folder(&[("a.txt", "Xqzvkjw")]).await;
+    assert_eq!(first.paths(&first.rolls(&link), "xqzvkjw").await.len(), 1);
+    let second = Site::indexing_in(dir.path(), memory).await;
+    assert_eq!(second.paths(&second.rolls(&link), "xqzvkjw").await.len(), 1);
+    drop(first);
+    second.withdraw([Address::of_chunk(b"Xqzvkjw")]);
+    let has = |file| fs::read(file).is_ok_and(|it| it.windows(6).any(|it| it == b"qzvkjw"));
+    let erased = tokio::time::timeout(Duration::from_secs(120), async {
+        while files_under(dir.path()).into_iter().any(has) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    tokio::select! {
+        erased = erased => erased.expect("the withdrawn words leave the disk"),
+        never = second.shared.search.keep_current(false) => match never {},
+    }
+}
+
+/// It starts itself again, so that it measures no other test.
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn zeros_at_the_end_of_a_text_take_no_memory() {
+    if std::env::var_os("IS_ALONE").is_none() {
+        let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+        let said = alone.arg("zeros_at_the_end").env("IS_ALONE", "1").output().unwrap().stdout;
+        let said = String::from_utf8(said).unwrap();
+        return assert!(said.contains(" 1 passed"), "{said}");
+    }
+    finds_all(&[("a.xml", [&b"<p>quay "[..], &vec![0; 15 * MIB]].concat())], "quay").await;
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    assert!(peak.unwrap().trim().parse::<usize>().unwrap() < 480 << 10, "{peak:?}");
+}
