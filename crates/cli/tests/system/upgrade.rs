@@ -30,7 +30,10 @@ fn node(index: usize) -> String {
 
 fn shell_with_old_program() -> Result<Shell> {
     let build = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/upgrade/build");
-    let (shell, folder) = (Shell::new(), printed(Command::new(build))?);
+    let mut build = Command::new(build);
+    // 0.3.0, the last release with an earlier protocol.
+    build.arg("bbedf5e5");
+    let (shell, folder) = (Shell::new(), printed(build)?);
     std::os::unix::fs::symlink(Path::new(&folder).join("sectionstore"), shell.path("old"))?;
     Ok(shell)
 }
