@@ -9,10 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
-use hyper::body::Incoming;
+use futures_util::TryFutureExt;
+use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper::{Request, Version};
+use hyper::{Request, Version, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use sectionstore_protocol::io::Source;
@@ -156,7 +157,11 @@ async fn converse(
         request.extensions_mut().insert(reader);
         account.charge_to(reader);
         is_unframed.fetch_or(request.version() < Version::HTTP_11, Relaxed);
-        routes.call(request)
+        routes.call(request).inspect_ok(|answer| {
+            let has_length = answer.headers().contains_key(header::CONTENT_LENGTH)
+                || answer.body().size_hint().exact().is_some();
+            is_unframed.fetch_or(!has_length, Relaxed);
+        })
     });
     let serve = async {
         let mut connection = pin!(

@@ -4,8 +4,8 @@
 //! that much for every connection. With a smaller one, stalled readers lose their connections sooner
 //! if another request needs the room.
 //!
-//! HTTP/1.0 has no chunks, so the end of the connection is all that ends a listing. Such a socket is
-//! reset, also if the process dies, unless [`ReaderSocket::finish`] says that all went well.
+//! A listing or a ZIP has no length. In HTTP/1.0 only the end of the connection ends it, and wget takes that for its
+//! end in HTTP/1.1 too. Such a socket is reset, also if the process dies, unless [`ReaderSocket::finish`] says that all went well.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
@@ -33,7 +33,7 @@ pub(crate) struct ReaderSocket {
     budget: Arc<Budget>,
     /// While writing is blocked: ends when it is time to give up.
     patience: Option<BoxFuture<'static, ()>>,
-    /// Set before a response in HTTP/1.0 is written.
+    /// Set before a response in HTTP/1.0, or without a length, is written.
     pub is_unframed: Arc<AtomicBool>,
 }
 

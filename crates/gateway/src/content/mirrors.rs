@@ -21,13 +21,18 @@ pub(super) fn is_wget(request: &HeaderMap) -> bool {
     is_from(request, "Wget/1.")
 }
 
+/// rclone asks `HEAD` of each file in a listing, and silently leaves out those for which that fails.
+pub(super) fn is_rclone(request: &HeaderMap) -> bool {
+    is_from(request, "rclone/")
+}
+
 /// rclone tells files apart only by length and date, and a link has no date. So it gets one of 2²⁸
 /// dates up to 1997, which stands for the content. Programs that fetch only *newer* files must get none.
 pub(super) fn date_for_rclone(
     file: &FileLink,
     request: &HeaderMap,
 ) -> Option<[(HeaderName, String); 2]> {
-    is_from(request, "rclone/").then(|| {
+    is_rclone(request).then(|| {
         let [a, b, c, d, ..] = Hash::of("date", file).0;
         // FAT keeps only even seconds.
         let offset = Duration::from_secs(2 * u64::from(u32::from_be_bytes([a, b, c, d]) >> 4));

@@ -162,9 +162,11 @@ impl Content {
         let (place, version) = match deny.start(names, &asked).await? {
             Start::At { place, version } => (place, version),
             Start::Unconfirmed(last_seen) => {
-                // A later version may have the path, so the reader must not be sent to a 404.
+                // A later version may have the path, so the reader must not be sent to a 404. Nor must wget be
+                // sent to another folder, whose files it would leave out of a mirror.
+                let is_mirror = mirrors::is_wget(&request.headers) && whole_path.ends_with('/');
                 if let Root::Name(name, seen) = &last_seen.root
-                    && Box::pin(self.is_missing(&last_seen)).await?
+                    && (is_mirror || Box::pin(self.is_missing(&last_seen)).await?)
                 {
                     return Err(Error::Unconfirmed { name: name.clone(), seen: *seen }.into());
                 }
@@ -221,6 +223,10 @@ impl Content {
                 return Ok(([(header::CACHE_CONTROL, "no-store")], listing).into_response());
             }
             _ if has_tag(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
+            Link::File(file) if request.method == Method::HEAD && mirrors::is_rclone(headers) => {
+                let length = [(header::CONTENT_LENGTH, file.bytes())];
+                (length, mirrors::date_for_rclone(file, headers), ()).into_response()
+            }
             Link::File(file) => self.file(file, &admitted, &place, &etag, request, began).await?,
             Link::Folder(folder) => {
                 self.folder(folder, admitted, (whole_path, numbered.as_ref()), headers).await?

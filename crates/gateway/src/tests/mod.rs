@@ -6,6 +6,7 @@ mod deny;
 mod disk;
 mod forms;
 mod kept;
+mod mirrors;
 mod names;
 mod pages;
 mod read_ahead;
@@ -337,7 +338,7 @@ async fn a_failure_after_the_headers_cuts_the_connection_short() {
 }
 
 #[tokio::test]
-async fn a_listing_that_is_cut_short_does_not_look_whole_in_http_1_0() {
+async fn a_listing_that_is_cut_short_does_not_look_whole() {
     let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(1024));
     (0..600).for_each(|name| fs::write(dir.path().join(format!("{name:03}")), "").unwrap());
     let root = memory.publisher().put(dir.path(), |_| {}).await.unwrap();
@@ -348,8 +349,10 @@ async fn a_listing_that_is_cut_short_does_not_look_whole_in_http_1_0() {
     let is_last = |page: &[u8]| page.windows(3).any(|name| name == b"599");
     let last = memory.state().chunks.iter().find(|(_, page)| is_last(page)).map(|(at, _)| *at);
     memory.state().unavailable.extend(last);
-    let ended = site.send(request.as_bytes()).await.read_to_end(&mut Vec::new()).await;
-    assert_eq!(ended.unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+    for request in [request.replace("HTTP/1.0", "HTTP/1.1"), request] {
+        let ended = site.send(request.as_bytes()).await.read_to_end(&mut Vec::new()).await;
+        assert_eq!(ended.unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+    }
 }
 
 #[tokio::test]

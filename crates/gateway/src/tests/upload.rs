@@ -27,6 +27,7 @@ async fn a_part_of_a_file_or_its_wrapping_is_refused_and_nothing_is_saved() {
         ("content-encoding", "identity, gzip", 415),
         ("transfer-encoding", "gzip, chunked", 415),
         ("content-md5", "abc", 400),
+        ("x-amz-checksum-xxhash64", "AAAAAAAAAAA=", 400),
         ("content-digest", "crc32c=:Nks/tw==:", 400),
     ] {
         let refusal = post(&site, (name, value), b"abc").await;

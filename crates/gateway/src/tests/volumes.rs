@@ -302,11 +302,3 @@ async fn a_manifest_has_every_sound_image_as_it_is_shown_and_names_the_others() 
         assert_eq!(site.get(&url, &[(name, &"a".repeat(8000))]).await.status(), 400);
     }
 }
-
-#[tokio::test]
-async fn a_listings_links_keep_the_dot_that_rclone_puts_before_a_name_with_a_colon() {
-    let site = Site::new(0, 64).await;
-    let link = site.folder(&[("a:b/c/d", "")]).await;
-    let listing = text(site.get(&format!("/a/{link}/./a:b/c/"), &[]).await).await;
-    assert!(listing.contains("href=\"../../%2E/a%3Ab/c/d\""), "{listing}");
-}

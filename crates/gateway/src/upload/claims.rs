@@ -124,7 +124,8 @@ fn whole_length(range: &str) -> Option<u64> {
 fn checksums(headers: &HeaderMap, name: &HeaderName) -> Result<Vec<Checksum>, Problem> {
     let is_list = CHECKSUM_LISTS.contains(&name.as_str());
     let named = CHECKSUM_PREFIXES.iter().find_map(|start| name.as_str().strip_prefix(start));
-    let named = named.filter(|rest| ["md", "sha", "crc"].iter().any(|it| rest.starts_with(it)));
+    let named =
+        named.filter(|rest| ["md", "sha", "crc", "xxh"].iter().any(|it| rest.starts_with(it)));
     if !is_list && named.is_none() {
         return Ok(Vec::new());
     }

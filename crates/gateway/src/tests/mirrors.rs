@@ -1,0 +1,41 @@
+//! What wget and rclone must get, or they end well with a mirror that lacks files.
+
+use super::*;
+
+#[tokio::test]
+async fn a_listings_links_keep_the_dot_that_rclone_puts_before_a_name_with_a_colon() {
+    let site = Site::new(0, 64).await;
+    let link = site.folder(&[("a:b/c/d", "")]).await;
+    let listing = text(site.get(&format!("/a/{link}/./a:b/c/"), &[]).await).await;
+    assert!(listing.contains("href=\"../../%2E/a%3Ab/c/d\""), "{listing}");
+}
+
+#[tokio::test]
+async fn rclone_is_told_of_a_file_that_no_node_gives() {
+    let (site, rclone) = (Site::new(0, 64).await, [("user-agent", "rclone/v1.60")]);
+    let url = format!("/a/{}/a", site.folder(&[("a", "scan")]).await);
+    site.memory.state().unavailable.insert(Address::of_chunk(b"scan"));
+    let head = site.ask(&format!("HEAD {url}"), &rclone, b"").await;
+    assert_eq!((head.status().as_u16(), header(&head, "content-length")), (200, "4"));
+    assert_eq!(site.get(&url, &rclone).await.status(), 503);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "rclone leaves the file out")]
+async fn rclone_is_told_of_a_file_although_the_gateway_is_cut_off() {
+    let site = Site::new(0, 64).await;
+    let line = format!("HEAD /a/{}/a", site.folder(&[("a", "scan")]).await);
+    drop(site.shared.deny.follow_notices(&site.monitor.client));
+    let head = site.ask(&line, &[("user-agent", "rclone/v1.60")], b"").await;
+    assert_eq!(head.status(), 200, "rclone leaves the file out");
+}
+
+#[tokio::test(start_paused = true)]
+async fn wget_is_not_sent_to_a_folder_that_it_would_not_enter() {
+    let (site, wget) = (Site::new(0, 64).await, [("user-agent", "Wget/1.21.3")]);
+    site.rolls(&site.folder(&[("a", "scan")]).await);
+    sleep(Duration::from_secs(6)).await;
+    assert_eq!(site.get("/c/rolls/", &wget).await.status(), 503);
+    assert_eq!(site.get("/c/rolls/a", &wget).await.status(), 307);
+    assert_eq!(site.get("/c/rolls/", &[]).await.status(), 307);
+}
