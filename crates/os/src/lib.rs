@@ -14,8 +14,9 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 pub use system::{
-    FileExt, HOW_TO_MAKE_PRIVATE, attributes, changed, create_private_dir, create_private_file,
-    device, is_private, let_others_read, number, owner, rename, revision, sync_dir,
+    FileExt, HOW_TO_MAKE_PRIVATE, attributes, changed, copy_access, create_private_dir,
+    create_private_file, device, is_private, let_others_read, number, owner, rename, revision,
+    standard_input, sync_dir,
 };
 
 /// Makes the name `path` durable, or its absence.

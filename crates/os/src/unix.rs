@@ -35,6 +35,16 @@ pub fn let_others_read(file: &File) -> io::Result<()> {
     file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))
 }
 
+/// Lets those use `file` who could use the `old` one, but not with its owner's rights.
+pub fn copy_access(old: &Metadata, file: &File) -> io::Result<()> {
+    file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(old.mode() & 0o777))
+}
+
+/// Standard input. [`io::stdin`] takes one that cannot be read for an empty one.
+pub fn standard_input() -> io::Result<File> {
+    Ok(std::os::fd::AsFd::as_fd(&io::stdin()).try_clone_to_owned()?.into())
+}
+
 /// Whether other users are kept out of `path`.
 pub fn is_private(path: &Path) -> io::Result<bool> {
     Ok(fs::metadata(path)?.mode() & 0o077 == 0)

@@ -63,6 +63,10 @@ impl Remains {
             fs::read_dir(dir).map_err(StoreError::at(dir))?;
         }
         if !dir.join("chunks").is_dir() && !dir.join(journal::FILE).is_file() {
+            // A disk that fails is not passed over as something else.
+            if dir.is_dir() {
+                dir.join("chunks").try_exists().map_err(StoreError::at(dir))?;
+            }
             return Err(StoreError::NoRemains(dir.into()));
         }
         match Format::parse(dir) {

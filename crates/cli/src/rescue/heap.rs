@@ -1,14 +1,15 @@
 //! The chunks of several nodes' folders, as one source.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 
-use anyhow::Result;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use sectionstore_client::{ChunkSource, Error};
 use sectionstore_protocol::{Address, Stamp};
-use sectionstore_store::Remains;
+use sectionstore_store::{Remains, StoreError};
 
 /// The bits of a place that number its folder. The others are the start of an address.
 const FOLDER_BITS: u32 = 24;
@@ -21,6 +22,8 @@ pub struct Heap {
     /// One for each copy, in order. They take eight bytes each, and spare a search through all folders.
     places: Arc<Vec<u64>>,
     chunk_bytes: usize,
+    /// The folders of which some listing has failed, each with the cause.
+    unlisted: Arc<Mutex<BTreeMap<PathBuf, String>>>,
 }
 
 fn place(address: &Address, folder: usize) -> u64 {
@@ -29,11 +32,16 @@ fn place(address: &Address, folder: usize) -> u64 {
 
 impl Heap {
     /// Without the network's `chunk_bytes`, the longest sound chunk gives it: each longer file begins with one.
-    pub fn new(folders: Vec<Remains>, chunk_bytes: Option<usize>) -> Result<Self> {
+    pub fn new(folders: Vec<Remains>, chunk_bytes: Option<usize>) -> Self {
+        let heap = Self {
+            folders: folders.into(),
+            places: Arc::default(),
+            chunk_bytes: 0,
+            unlisted: Arc::default(),
+        };
         let (mut places, mut longest, mut its_listed_len) = (Vec::new(), LEAST_CHUNK_BYTES, 0);
-        for (index, folder) in folders.iter().enumerate() {
-            for chunk in folder.list() {
-                let (address, len) = chunk?;
+        for (index, folder) in heap.folders.iter().enumerate() {
+            for (address, len) in heap.list(folder) {
                 places.push(place(&address, index));
                 if chunk_bytes.is_none()
                     && len > its_listed_len
@@ -46,7 +54,21 @@ impl Heap {
         places.sort_unstable();
         places.dedup();
         let chunk_bytes = chunk_bytes.unwrap_or(longest);
-        Ok(Self { folders: folders.into(), places: places.into(), chunk_bytes })
+        Self { places: places.into(), chunk_bytes, ..heap }
+    }
+
+    /// What `folder` lists. A failing disk must not cost the others, so its errors are kept for the report.
+    fn list(&self, folder: &Remains) -> impl Iterator<Item = (Address, u32)> {
+        let keep = |error: StoreError| {
+            let mut unlisted = self.unlisted.lock().expect("nothing panics under this lock");
+            unlisted.insert(folder.dir().into(), error.to_string());
+        };
+        folder.list().filter_map(move |chunk| chunk.map_err(keep).ok())
+    }
+
+    /// The folders that may have more chunks than were seen, each with the cause.
+    pub fn unlisted(&self) -> BTreeMap<PathBuf, String> {
+        self.unlisted.lock().expect("nothing panics under this lock").clone()
     }
 
     /// The numbers of the folders that may have the chunk.
@@ -60,7 +82,7 @@ impl Heap {
     /// Each chunk, with about its length, as the first folder that has it lists it.
     pub fn chunks(&self) -> impl Iterator<Item = (Address, u32)> {
         self.folders.iter().enumerate().flat_map(move |(index, folder)| {
-            folder.list().flatten().filter(move |(address, _)| {
+            self.list(folder).filter(move |(address, _)| {
                 let mut earlier = self.candidates(*address).take_while(|other| *other < index);
                 !earlier.any(|other| self.folders[other].has(*address))
             })

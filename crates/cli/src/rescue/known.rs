@@ -1,36 +1,89 @@
 //! What the folders know together: the newest version of each name, and what is taken down.
+//!
+//! The output keeps that for later runs, as one more journal. So an old disk that comes last lifts no withdrawal.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
+use anyhow::{Result, ensure};
+use sectionstore_client::rescue::{read_note, write_note};
 use sectionstore_protocol::names::{Head, StampedVersion, Version};
-use sectionstore_protocol::notice::{Takedowns, Versions};
-use sectionstore_protocol::{Address, Name, Network, codec};
+use sectionstore_protocol::network::Genesis;
+use sectionstore_protocol::notice::Takedowns;
+use sectionstore_protocol::{Address, Hash, Name, Network, Notices, codec};
 use sectionstore_store::{Recollection, Remains, StoreError};
 
 use super::heap::Heap;
+use crate::console::quoted;
+
+const NOTE: &str = "known";
+/// The network's id and genesis, the decided versions, and the notices with their lists.
+type Note = (Option<Hash>, Option<Genesis>, BTreeMap<Name, Head>, Vec<Notices>);
 
 #[derive(Default)]
 pub struct Known {
     pub network: Option<Network>,
+    /// The network's id, and the first folder that has named it.
+    id: Option<(Hash, PathBuf)>,
     /// The latest that any journal has for each name.
     decided: BTreeMap<Name, Head>,
-    /// The lists that no other folder has a later and whole one for, and whether each is whole.
-    takedowns: Vec<(Versions, bool, Takedowns)>,
+    /// The lists that no other folder has a later and whole one for.
+    takedowns: Vec<(Notices, Takedowns)>,
     /// The journals that could not be read.
     pub unread: Vec<StoreError>,
 }
 
 impl Known {
-    pub fn of(folders: &[Remains]) -> Self {
+    /// Fails unless the `folders` and the earlier runs into `output` are all of one network.
+    pub fn of(folders: &[Remains], output: &Path) -> Result<Self> {
         let mut known = Self::default();
         for folder in folders {
+            known.ensure_same_network(folder.network(), folder.dir())?;
             match folder.recollect() {
-                Ok(recollection) => known.add(recollection),
+                Ok(recollection) => {
+                    known.ensure_same_network(
+                        recollection.network.as_ref().map(Network::id),
+                        folder.dir(),
+                    )?;
+                    known.add(recollection);
+                }
                 Err(error) => known.unread.push(error),
             }
         }
-        known
+        let (id, genesis, names, all): Note = read_note(output, NOTE)?.unwrap_or_default();
+        known.ensure_same_network(id, output)?;
+        known.add(Recollection {
+            network: genesis.map(Network::new).transpose()?,
+            names,
+            ..Default::default()
+        });
+        all.into_iter()
+            .for_each(|notices| known.add(Recollection { notices, ..Default::default() }));
+        Ok(known)
+    }
+
+    /// Leaves it in `output` for later runs.
+    pub fn keep(&self, output: &Path) -> Result<()> {
+        let note: Note = (
+            self.id.as_ref().map(|(id, _)| *id),
+            self.network.as_ref().map(|network| network.genesis().clone()),
+            self.decided.clone(),
+            self.takedowns.iter().map(|(notices, _)| notices.clone()).collect(),
+        );
+        Ok(write_note(output, NOTE, &note)?)
+    }
+
+    fn ensure_same_network(&mut self, its: Option<Hash>, dir: &Path) -> Result<()> {
+        let Some(its) = its else { return Ok(()) };
+        let (id, first) = self.id.get_or_insert_with(|| (its, dir.into()));
+        ensure!(
+            *id == its,
+            "{} and {} are of different networks: rescue each by itself",
+            quoted(first),
+            quoted(dir)
+        );
+        Ok(())
     }
 
     fn add(&mut self, Recollection { network, names, notices }: Recollection) {
@@ -41,14 +94,14 @@ impl Known {
         }
         let mut takedowns = Takedowns::default();
         takedowns.follow(&notices);
-        let new = (notices.versions(), notices.has_takedown_lists(), takedowns);
         // A withdrawal that was undone is in an old folder's list, and in no later one.
-        let replaces = |later: &(Versions, bool, _), old: &(Versions, bool, _)| {
-            later.1 && later.0.root >= old.0.root && later.0.steward >= old.0.steward
+        let replaces = |later: &Notices, old: &Notices| {
+            let (its, olds) = (later.versions(), old.versions());
+            later.has_takedown_lists() && its.root >= olds.root && its.steward >= olds.steward
         };
-        if !self.takedowns.iter().any(|other| replaces(other, &new) || *other == new) {
-            self.takedowns.retain(|other| !replaces(&new, other));
-            self.takedowns.push(new);
+        if !self.takedowns.iter().any(|(other, _)| replaces(other, &notices) || *other == notices) {
+            self.takedowns.retain(|(other, _)| !replaces(&notices, other));
+            self.takedowns.push((notices, takedowns));
         }
     }
 
@@ -60,11 +113,13 @@ impl Known {
     ///
     /// A version that has lost a race is signed and stored too. So a journal's word counts where there is one.
     /// A version beyond that word was never announced, or was undone, or else the journal is old.
+    /// A register's later versions are all given, as each lists records of its own.
     pub fn heads(&self, heap: &Heap) -> (BTreeMap<Name, Head>, Vec<Version>) {
         let mut heads = self.decided.clone();
         heads.retain(|_, head| heap.copies(head.record).next().is_some());
         // By name, and by whether they lie beyond a journal's word.
         let mut highest = BTreeMap::<(Name, bool), Version>::new();
+        let mut listings = Vec::new();
         for (address, _) in heap.chunks().filter(|(_, len)| *len as usize <= Version::MAX_BYTES) {
             let Some(version) = self.version(heap, address) else { continue };
             let is_beyond = match self.decided.get(&version.name) {
@@ -73,6 +128,10 @@ impl Known {
                 _ if heads.contains_key(&version.name) => continue,
                 _ => false,
             };
+            if is_beyond && version.name.is_register() {
+                listings.push(version);
+                continue;
+            }
             let key = (version.name.clone(), is_beyond);
             let rank = |version: &Version| (version.number, Reverse(version.time));
             if highest.get(&key).is_none_or(|other| rank(&version) > rank(other)) {
@@ -81,7 +140,14 @@ impl Known {
         }
         let guessed = highest.iter().filter(|((_, is_beyond), _)| !is_beyond);
         heads.extend(guessed.map(|((name, _), version)| (name.clone(), version.head())));
-        (heads, highest.into_values().filter(|version| !version.name.is_register()).collect())
+        (
+            heads,
+            highest
+                .into_values()
+                .filter(|version| !version.name.is_register())
+                .chain(listings)
+                .collect(),
+        )
     }
 
     /// The names whose last decided version is in none of the folders, each with that version's number.

@@ -5,12 +5,14 @@ mod known;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use sectionstore_client::rescue::{Cause, Event, Kind, Rescue};
-use sectionstore_client::{Link, Name, text};
+use futures_util::StreamExt;
+use sectionstore_client::rescue::{Cause, Event, Kind, NOTES, Rescue};
+use sectionstore_client::{Link, Name, Reader, text};
 use sectionstore_store::{Remains, StoreError};
 use serde_json::json;
 
@@ -43,13 +45,21 @@ struct Outcome {
     unconfirmed: Vec<Name>,
     /// The versions that are later than the journals know, and where each is written.
     later: BTreeMap<String, PathBuf>,
+    set_aside: BTreeSet<PathBuf>,
+    may_be_pieces: BTreeSet<PathBuf>,
+    /// The nodes' folders that could not be listed, each with the cause.
+    unlisted: BTreeMap<PathBuf, String>,
 }
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         let mut links = self.links.as_deref().map_or(Ok(Vec::new()), read_links)?;
         let folders = self.folders()?;
-        let known = Arc::new(Known::of(&folders));
+        // Folders that are refused leave no output behind.
+        let lock = self.output.join(NOTES).exists().then(|| self.lock(false)).transpose()?;
+        let known = Arc::new(Known::of(&folders, &self.output)?);
+        let _lock = lock.map_or_else(|| self.lock(true), Ok)?;
+        known.keep(&self.output)?;
         for error in &known.unread {
             // A running node may have written meanwhile, so the advice for a damaged journal may be wrong.
             let why = match error {
@@ -61,12 +71,23 @@ impl Args {
             note(format_args!("A journal is passed over, so takedowns may be unknown: {why}"));
         }
         let chunk_bytes = known.network.as_ref().map(|network| network.params().chunk_bytes());
-        let heap = Heap::new(folders, chunk_bytes)?;
+        let heap = Heap::new(folders, chunk_bytes);
         let (heads, unconfirmed) = known.heads(&heap);
 
         let mut outcome = Outcome::default();
         for version in unconfirmed {
-            if heads.get(&version.name) == Some(&version.head()) {
+            if version.name.is_register() {
+                let mut pages =
+                    Reader::new(Arc::new(heap.clone())).pages(&version.name, &version.head(), None);
+                match pages.next().await.map(|page| page.links).transpose() {
+                    Ok(listed) => links.extend(listed.into_iter().flatten()),
+                    // It may never have been announced, nor its list saved.
+                    Err(_) => note(format_args!(
+                        "{}@{} is later than these journals know, and these folders lack its list of records.",
+                        version.name, version.number
+                    )),
+                }
+            } else if heads.get(&version.name) == Some(&version.head()) {
                 outcome.unconfirmed.push(version.name);
             } else if let Some((link, _)) = sectionstore_client::unpack_links(&version.link) {
                 let path = self.output.join(link.to_string());
@@ -74,7 +95,7 @@ impl Args {
                 links.push(link);
             }
         }
-        for (name, number) in known.lost(&heads).iter().filter(|(name, _)| !name.is_register()) {
+        for (name, number) in known.lost(&heads) {
             outcome.left_out.insert(self.output.join(format!("{name}@{number}")), Cause::Missing);
         }
         let leaves_out = !self.include_withdrawn;
@@ -84,17 +105,35 @@ impl Args {
             let mut outcome = outcome.lock().expect("nothing panics under this lock");
             match event {
                 Event::Written(path, kind) => drop(outcome.written.insert((kind, path))),
-                Event::LeftOut(path, cause) => drop(outcome.left_out.insert(path, cause)),
+                Event::LeftOut(path, cause) => {
+                    outcome.left_out.entry(path).or_insert(cause);
+                }
+                Event::SetAside(path) => drop(outcome.set_aside.insert(path)),
+                Event::MayBeAPiece(path) => drop(outcome.may_be_pieces.insert(path)),
                 Event::Advanced(bytes) => bar.inc(bytes),
             }
         };
         let rescue = Rescue { source: Arc::new(heap.clone()), heads, links, is_withdrawn };
         rescue.run(heap.chunks(), &self.output, &report).await?;
         bar.finish_and_clear();
-        outcome.into_inner().expect("nothing panics under this lock").report(console)
+        let outcome = outcome.into_inner().expect("nothing panics under this lock");
+        Outcome { unlisted: heap.unlisted(), ..outcome }.report(console)
     }
 
-    /// Checks them, and makes the folder to write to.
+    /// Makes the output, and keeps other runs out of it. The `first` run into it must be the first to get here.
+    fn lock(&self, first: bool) -> Result<File> {
+        let (notes, output) = (self.output.join(NOTES), quoted(&self.output));
+        let mut options = File::options();
+        options.append(true).create(true).create_new(first);
+        let file = sectionstore_os::durable::create_plain_dir(&notes)
+            .and_then(|()| options.open(notes.join("lock")));
+        let file = file.with_context(|| format!("cannot make {output}"))?;
+        let is_busy = matches!(file.try_lock(), Err(TryLockError::WouldBlock));
+        ensure!(!is_busy, "another rescue is writing into {output}: wait for it");
+        Ok(file)
+    }
+
+    /// Checks them, and the place of the output.
     fn folders(&self) -> Result<Vec<Remains>> {
         let (mut folders, mut others) = (Vec::new(), Vec::new());
         for dir in &self.dirs {
@@ -108,12 +147,6 @@ impl Args {
         }
         // A pattern such as disks/* matches other things too.
         others.iter().for_each(|other| note(format_args!("Passed over: {other}")));
-        let mut networks = folders.iter().filter_map(|it| Some((it.network()?, quoted(it.dir()))));
-        if let Some((id, first)) = networks.next()
-            && let Some((_, other)) = networks.find(|(other, _)| *other != id)
-        {
-            anyhow::bail!("{first} and {other} are of different networks: rescue each by itself");
-        }
         let output = std::path::absolute(&self.output)?;
         let existing = output.ancestors().find_map(|path| path.canonicalize().ok());
         for dir in &self.dirs {
@@ -122,8 +155,6 @@ impl Args {
                 .is_some_and(|it| dir.canonicalize().is_ok_and(|dir| it.starts_with(dir)));
             ensure!(!is_within, "the output would lie within {}: choose another", quoted(dir));
         }
-        let cannot = || format!("cannot make {}", quoted(&output));
-        std::fs::create_dir_all(&output).with_context(cannot)?;
         Ok(folders)
     }
 }
@@ -146,15 +177,40 @@ impl Outcome {
             [Kind::Newest, Kind::Earlier, Kind::Nameless, Kind::Loose].map(written);
         let mut text = String::new();
         let (mut withdrawn, mut missing) = (Vec::new(), Vec::new());
+        let mut still_there = Vec::new();
         for (path, cause) in &self.left_out {
             let (list, why) = match cause {
                 Cause::Withdrawn => (&mut withdrawn, "it is withdrawn".to_owned()),
+                Cause::StillThere => {
+                    let why = "it is withdrawn, but these folders could not bring it back";
+                    writeln!(
+                        text,
+                        "An earlier run has written {}, and it stays: {why}",
+                        quoted(path)
+                    )?;
+                    still_there.push(path.to_string_lossy());
+                    continue;
+                }
                 Cause::Missing => (&mut missing, "these folders lack a chunk of it".to_owned()),
                 Cause::Failed(error) => (&mut missing, error.to_string()),
             };
             writeln!(text, "Left out {}: {why}", quoted(path))?;
             list.push(json!({ "path": path.to_string_lossy(), "cause": why }));
         }
+        for (dir, why) in &self.unlisted {
+            writeln!(text, "Left out whatever else {} has: {why}", quoted(dir))?;
+            missing.push(json!({ "path": dir.to_string_lossy(), "cause": why }));
+        }
+        for path in &self.set_aside {
+            writeln!(
+                text,
+                "{} keeps files of an earlier run that have no other place.",
+                quoted(path)
+            )?;
+        }
+        let [set_aside, pieces] = [&self.set_aside, &self.may_be_pieces].map(|paths| {
+            Vec::from_iter(paths.iter().filter(|it| it.exists()).map(|it| it.to_string_lossy()))
+        });
         for (version, path) in &self.later {
             let why = "is later than these journals know, and may be the newest";
             writeln!(text, "{version} {why}. Its place is {}.", quoted(path))?;
@@ -174,16 +230,29 @@ impl Outcome {
         if !loose.is_empty() {
             text += "\nEach of those is a small file, or a piece of a file that --links can put together.";
         }
+        if !pieces.is_empty() {
+            let (records, advice) = (count(pieces.len(), "record"), "--links can put together");
+            write!(
+                text,
+                "\n{records} of one chunk may each be an adopted piece of a file that {advice}."
+            )?;
+        }
         let json = json!({
             "collections": newest, "earlier_versions": earlier, "records": nameless, "loose": loose,
             "unconfirmed": self.unconfirmed, "later_versions": BTreeMap::from_iter(later),
-            "withdrawn": withdrawn, "missing": missing,
+            "withdrawn": withdrawn, "missing": missing, "still_there": still_there,
+            "set_aside": set_aside, "may_be_pieces": pieces,
         });
         console.report(&json, text)?;
         ensure!(
             missing.is_empty(),
             "{} could not be rescued: run it again with more nodes' folders",
             count(missing.len(), "path")
+        );
+        ensure!(
+            still_there.is_empty(),
+            "the output still has {}: move or delete what is named above, or give the earlier run's folders too",
+            count(still_there.len(), "withdrawn file")
         );
         Ok(())
     }

@@ -107,7 +107,7 @@ fn a_rotten_or_lost_chunk_costs_only_its_file_until_another_folder_has_it() -> R
     assert_eq!(paths(&report["missing"]), ["out/census/1911/sheet-1", &page]);
     shell.script(&format!(
         "diff -r -x sheet-1 -x private saved/census out/census; diff -r -x page saved/folder out/{folder}
-         [[ ! -e out/census/1911/sheet-1 && ! -e {page} && ! $(find out -name '.*') ]]"
+         [[ ! -e out/census/1911/sheet-1 && ! -e {page} && ! $(find out -name '.*' ! -path out/.sectionstore-rescue) ]]"
     ))?;
     shell.run("rescue node other -o out")?;
     shell.script("diff -r -x private saved/census out/census")?;
@@ -122,6 +122,13 @@ fn what_is_no_folder_of_one_network_is_refused() -> Result<()> {
     shell.refuses("rescue node -o node/out", "would lie within node");
     let both = format!("rescue node {} -o out", other.path("node").display());
     shell.refuses(&both, "are of different networks");
+    other.write("node/format", "");
+    shell.refuses(&both, "are of different networks");
+    other.run("rescue node -o out")?;
+    shell.refuses(
+        &format!("rescue node -o {}", other.path("out").display()),
+        "are of different networks",
+    );
     shell.write("links", "\nlink1nonsense\n");
     shell.refuses("rescue node -o out --links links", "line 2 of links is no link");
     ensure!(!shell.path("out").exists() && !shell.path("node/out").exists());
@@ -202,6 +209,8 @@ fn a_second_run_takes_back_what_the_first_should_not_have_written() -> Result<()
     assert_eq!(paths(&report["withdrawn"]), ["out/census/1911/private"]);
     shell.script("sectionstore rescue bare node -o fresh && diff -r out fresh")?;
 
+    shell.script("sectionstore rescue bare -o out && diff -r out fresh")?;
+
     // A file of the user's own in its place is no copy of it.
     shell.script("echo mine >out/census/1911/private; sectionstore rescue bare node -o out")?;
     assert_eq!(shell.script("cat out/census/1911/private")?, "mine");
@@ -216,7 +225,35 @@ fn a_withdrawn_file_stays_if_the_folders_could_not_bring_it_back() -> Result<()>
         "sectionstore rescue node --include-withdrawn -o out; cp out/census/1911/private kept
         for it in $(find node/chunks -type f); do if cmp -s -n 16 kept $it; then rm $it; fi; done",
     )?;
-    let report = shell.json("rescue node -o out")?;
-    assert_eq!(paths(&report["withdrawn"]), ["out/census/1911/private"]);
+    let report: Value =
+        serde_json::from_str(&shell.script("! sectionstore rescue node -o out --json")?)?;
+    assert_eq!(report["still_there"], json!(["out/census/1911/private"]));
     shell.script("cmp kept out/census/1911/private").map(drop)
+}
+
+#[test]
+fn a_folder_that_cannot_be_listed_fails_the_rescue_and_costs_no_other_file() -> Result<()> {
+    let shell = unpack("bbedf5e5")?;
+    shell.script("rm -rf node/damaged; touch node/damaged")?;
+    assert_eq!(paths(&incomplete(&shell, "node -o out")?["missing"]), ["node"]);
+    has_records(&shell, "folder medium small")
+}
+
+#[test]
+fn a_register_is_read_beyond_an_old_journal_and_named_if_it_is_missing() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0 --chunk-kib 2");
+    let (shell, nodes) = (Shell::of(&network), network.dir().join("nodes"));
+    shell.script(&format!(
+        "mkdir -p old bare/chunks; echo first | sectionstore put -; cp {nodes:?}/0/journal.redb old
+         head -c 5000 /dev/urandom > scan; sectionstore put scan > link"
+    ))?;
+    network.run(&["dev", "down", "--dir", &network.dir().to_string_lossy()])?;
+    shell.script(&format!(
+        "for node in {nodes:?}/[0-4]; do cp -f $node/chunks/* bare/chunks; done
+         sectionstore rescue old bare -o out; cmp scan out/$(< link)
+         cp {nodes:?}/0/journal.redb old; rm $(grep -l 'register\\.' bare/chunks/*)"
+    ))?;
+    let report = incomplete(&shell, "old bare -o other")?;
+    assert!(paths(&report["missing"])[0].starts_with("other/register."), "{report}");
+    Ok(())
 }

@@ -2,11 +2,16 @@
 //!
 //! The names come first, then what the registers list, then what the [search](crate::adopt) finds by its
 //! manifests, and last each chunk that nothing names. Every file is verified, and appears only when whole.
+//!
+//! Runs may share an output, in any order. Each first deletes what earlier ones have written and is withdrawn. None
+//! writes a link over another, or an earlier version in the place of a later one.
 
+mod aside;
+mod output;
 mod withdrawn;
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs;
+use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -17,15 +22,19 @@ use futures_util::{StreamExt, stream};
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::{Address, Name};
 
+use self::output::{Logged, Output};
+pub use self::output::{NOTES, read_note, write_note};
 use self::withdrawn::take_back;
 use crate::adopt::stock::{Mark, Stock, Stored};
 use crate::adopt::strays::Search;
-use crate::get::HalfFiles;
+use crate::error::blocking;
+use crate::get::half_file::{half_files, remove_leftover};
+use crate::get::{Purpose, ignores_case, is_disk_full};
 use crate::history::History;
 use crate::link::Size;
 use crate::sync::lock;
 use crate::{
-    ChunkSource, Difference, Error, FileLink, FolderEntry, Link, Reader, folder, manifest,
+    ChunkSource, Difference, Error, FileLink, FolderEntry, Link, Reader, folder, manifest, scan,
 };
 
 /// So many records share one pass over their folder. Their entries take a few MiB.
@@ -57,6 +66,10 @@ pub enum Event {
     Written(PathBuf, Kind),
     /// This file or folder is not written.
     LeftOut(PathBuf, Cause),
+    /// This folder has what an earlier run has rescued, and no folder of this run has a place for.
+    SetAside(PathBuf),
+    /// This record may be only a piece of a file, as adoption lists such pieces too.
+    MayBeAPiece(PathBuf),
     /// So many more bytes have been dealt with.
     Advanced(u64),
 }
@@ -79,6 +92,8 @@ pub enum Kind {
 pub enum Cause {
     /// A chunk of it is withdrawn or purged.
     Withdrawn,
+    /// It is withdrawn, but an earlier run has written it. It stays, as these chunks could not bring it back.
+    StillThere,
     /// There is no sound copy of a chunk of it.
     Missing,
     /// Its manifests are flawed, or it does not fit the disk.
@@ -86,7 +101,8 @@ pub enum Cause {
 }
 
 impl Rescue {
-    /// Writes all into the folder `out`. `chunks` has each chunk once, with about its length. Run it again to resume.
+    /// Writes all into the folder `out`. `chunks` has each chunk once, with about its length. Run it again to resume,
+    /// but not twice at once.
     pub async fn run(
         self,
         chunks: impl Iterator<Item = (Address, u32)>,
@@ -96,21 +112,40 @@ impl Rescue {
         let mut stock = Stock::new()?;
         stock.add(chunks.map(|(address, len)| Stored::backed(address, len as usize)))?;
         let (stock, reader) = (Arc::new(stock.sorted()), Reader::new(self.source.clone()));
-        let writer = Writer { rescue: &self, reader: &reader, report };
+        let mut output = Output::open(out)?;
+        half_files(out).map_err(Error::at(out))?.iter().try_for_each(|it| remove_leftover(it))?;
+        let writer = Writer { rescue: &self, reader: &reader, report, too_large: Mutex::default() };
         let (registers, names): (BTreeMap<_, _>, BTreeMap<_, _>) =
             self.heads.clone().into_iter().partition(|(name, _)| name.is_register());
+        let mut claimed = Vec::new();
         for (name, head) in &names {
-            writer.name(out, name, head).await?;
+            claimed.push((name, writer.claim(&mut output, name, head).await?));
         }
+        output.save()?;
+        for record in output.records()? {
+            let (top, link) = record?;
+            let left = take_back(&reader, &self.is_withdrawn, &link, &top).await;
+            left.into_iter().for_each(|(path, cause)| report(Event::LeftOut(path, cause)));
+        }
+
+        for (name, versions) in claimed {
+            let mut later = None;
+            for (folder, link) in &versions {
+                writer.version(folder, link, later.replace(link), output.asides(name)).await?;
+            }
+        }
+        let left = output.all_asides().filter(|aside| !aside::prune(aside));
+        left.for_each(|aside| report(Event::SetAside(aside.clone())));
 
         let mut links = self.links.clone();
         for (register, head) in &registers {
-            let mut pages = reader.pages(register, head, None);
-            while let Some(page) = pages.next().await {
-                links.extend(page.links.into_iter().flatten());
-            }
+            links.extend(writer.listed(out, register, head).await);
         }
-        let search = Search { reader: &reader, stock: &stock, is_thorough: false };
+        let search = Search {
+            reader: &Reader::new(Arc::new(Final(self.source.clone()))),
+            stock: &stock,
+            is_thorough: false,
+        };
         let (strays, _) = search.run(&names, stream::iter(&links)).await?;
         strays.iter().for_each(|stray| stock.mark(&stray.manifest, Mark::Opened));
         links.extend(strays.into_iter().map(|stray| stray.link));
@@ -121,26 +156,31 @@ impl Rescue {
         let mut loose = Vec::new();
         for chunk in stock.chunks()? {
             let Stored { address, len, .. } = chunk?;
-            let is_loose = !stock.is(&address, Mark::Opened) && !stock.is(&address, Mark::Data);
-            if is_loose || (self.is_withdrawn)(&address) {
+            if !stock.is(&address, Mark::Opened) && !stock.is(&address, Mark::Data) {
                 // A chunk of which no copy is sound is reported under the length that its file has.
                 let read = self.source.read(address, None, 0).await;
                 let bytes = read.map_or(len.max(1).into(), |bytes| bytes.len() as u64);
-                let entry = by_link(&Link::File(FileLink { bytes, top: vec![address] }));
-                if is_loose {
-                    loose.push(entry);
-                } else {
-                    // It may have been loose in a run with fewer folders.
-                    let record = (&entry.link, &*out.join(&entry.name));
-                    take_back(&reader, &self.is_withdrawn, record, Path::new("")).await?;
-                }
+                loose.push(by_link(&Link::File(FileLink { bytes, top: vec![address] })));
             }
             if loose.len() == BATCH {
                 writer.all(out, std::mem::take(&mut loose), Kind::Loose).await?;
             }
         }
-        writer.all(out, loose, Kind::Loose).await
+        writer.all(out, loose, Kind::Loose).await?;
+        writer.parts_of_the_too_large().await
     }
+
+    /// A reader of the chunks that are not withdrawn, and of the `pages` of a made-up folder.
+    fn public(&self, pages: HashMap<Address, Bytes>) -> Reader {
+        let (source, is_withdrawn) = (self.source.clone(), self.is_withdrawn.clone());
+        Reader::new(Arc::new(Public { source, is_withdrawn, pages })).with_window(WINDOW_BYTES)
+    }
+}
+
+/// The link of the file at `path`, and its chunks.
+async fn hash_file(reader: &Reader, path: &Path) -> Result<(FileLink, Vec<Address>), Error> {
+    let (shape, path, mut chunks) = (reader.shape(), path.to_owned(), Vec::new());
+    blocking(move || Ok((scan::link_of(&path, shape, |it| chunks.push(it))?, chunks))).await
 }
 
 fn by_link(link: &Link) -> FolderEntry {
@@ -155,64 +195,134 @@ struct Writer<'a> {
     rescue: &'a Rescue,
     reader: &'a Reader,
     report: &'a (dyn Fn(Event) + Sync),
+    /// What is larger than the disk comes last, as it may fill it. Each has its path, and the record that it is in.
+    too_large: Mutex<Vec<(Link, PathBuf, Record)>>,
 }
 
+/// A file or folder at the top of the output.
+type Record = (PathBuf, Kind);
+
 impl Writer<'_> {
-    async fn name(&self, out: &Path, name: &Name, head: &Head) -> Result<(), Error> {
-        let (mut newest, mut later) = (None::<Link>, None::<Link>);
-        for (number, link) in History::read(self.reader, head, None).await?.links.into_iter().rev()
-        {
-            let (folder, kind) = match later {
-                None => (name.to_string(), Kind::Newest),
-                Some(_) => (format!("{name}@{number}"), Kind::Earlier),
-            };
+    /// Frees a folder for each version of `name`, and gives them, the newest first. None if that would undo anything.
+    async fn claim(
+        &self,
+        output: &mut Output<'_>,
+        name: &Name,
+        head: &Head,
+    ) -> Result<Vec<(PathBuf, Link)>, Error> {
+        let (out, mut versions) = (output.dir, Vec::new());
+        let History { links, records, .. } = History::read(self.reader, head, None).await?;
+        for (number, link) in links.into_iter().rev() {
+            let numbered = format!("{name}@{number}");
             let Ok(link) = link else {
-                (self.report)(Event::LeftOut(out.join(format!("{name}@{number}")), Cause::Missing));
+                (self.report)(Event::LeftOut(out.join(numbered), Cause::Missing));
                 continue;
             };
-            let newest = newest.get_or_insert_with(|| link.clone());
-            let gone = match later.replace(link.clone()) {
-                Some(later) => self.gone(&link, &later).await,
-                None => None,
-            };
-            let Some(gone) = gone else {
-                self.all(out, [FolderEntry { name: folder, link }], kind).await?;
-                continue;
-            };
-            for (parent, entries) in gone {
-                let (top, place) = (out.join(name.to_string()), out.join(&folder).join(&parent));
-                for entry in &entries {
-                    self.retire((newest, &top), &parent, &entry.name, &place).await?;
-                }
-                self.write(&place, entries).await?;
-            }
-            if out.join(&folder).exists() {
-                (self.report)(Event::Written(out.join(folder), kind));
-            }
+            let folder = if versions.is_empty() { name.to_string() } else { numbered };
+            versions.push((folder, (Logged { number, record: records[&number] }, link)));
         }
+        let Some((_, (newest, _))) = versions.first() else { return Ok(Vec::new()) };
+        let refuse = |folder: &str, why: String| {
+            let error = Error::at(&out.join(folder))(io::Error::other(why));
+            (self.report)(Event::LeftOut(out.join(name.as_str()), Cause::Failed(error)));
+            Ok(Vec::new())
+        };
+        if let Some((folder, _)) = versions.iter().find(|(folder, _)| output.is_foreign(folder)) {
+            return refuse(
+                folder,
+                "no rescue has noted what this holds: move it, or choose another output".into(),
+            );
+        }
+        // Where these chunks have that version too, the caller has seen it, and knows better.
+        if let Some(Logged { number, record }) =
+            output.newest(name).filter(|it| it.number > newest.number)
+            && self.reader.version(record).await.is_err()
+        {
+            let advice = "give that run's nodes' folders too, or choose another output";
+            return refuse(
+                name.as_str(),
+                format!("an earlier run has written the later version {number} here: {advice}"),
+            );
+        }
+
+        output.claim(name, versions.iter().cloned().collect())?;
+        Ok(versions.into_iter().map(|(folder, (_, link))| (out.join(folder), link)).collect())
+    }
+
+    /// Writes into `top` what `link` has and the `later` version has not.
+    async fn version(
+        &self,
+        top: &Path,
+        link: &Link,
+        later: Option<&Link>,
+        asides: &[PathBuf],
+    ) -> Result<(), Error> {
+        let (kind, gone) = match later {
+            Some(later) => (Kind::Earlier, self.gone(link, later).await),
+            None => (Kind::Newest, None),
+        };
+        let (record, public) = ((top.to_owned(), kind), self.rescue.public(HashMap::new()));
+        let move_over = async |link: &Link, path: &Path| {
+            for aside in asides {
+                let places = [aside, top].map(|it| it.join(path).components().collect());
+                // What does not move is written anew, or named with its cause.
+                aside::move_over(&public, link, places).await.ok();
+            }
+        };
+        if gone.is_none() {
+            move_over(link, Path::new("")).await;
+            self.one(link, top, &record, Purpose::Rescue).await?;
+        }
+        let mut parents = HashMap::new();
+        for (parent, entries) in gone.into_iter().flatten() {
+            // Two that differ in case must not be one on the disk. In the same folder, `get` sees to that.
+            let mut is_taken = |path: &Path| {
+                let first = parents.entry(slashed(path).to_lowercase()).or_insert(path.to_owned());
+                first != path && ignores_case(sectionstore_os::folder_of(top))
+            };
+            let (clashing, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| {
+                let path = parent.join(&entry.name);
+                Vec::from_iter(path.ancestors()).into_iter().rev().any(&mut is_taken)
+            });
+            for path in clashing.iter().map(|entry| top.join(&parent).join(&entry.name)) {
+                (self.report)(Event::LeftOut(
+                    path.clone(),
+                    Cause::Failed(Error::NameNotKept(path)),
+                ));
+            }
+            for FolderEntry { name, link } in &entries {
+                if let Some(name) = sectionstore_os::names::to_disk(name.clone()) {
+                    move_over(link, &parent.join(name)).await;
+                }
+            }
+            self.write(&top.join(parent), entries, |_| record.clone()).await?;
+        }
+        self.written(record);
         Ok(())
     }
 
-    /// A run with older folders may have written `parent/name` under `top`. If `newest` lacks it, it moves into `place`.
-    async fn retire(
-        &self,
-        (newest, top): (&Link, &Path),
-        parent: &Path,
-        name: &str,
-        place: &Path,
-    ) -> Result<(), Error> {
-        let Some(on_disk) = sectionstore_os::names::to_disk(name.into()) else { return Ok(()) };
-        let (from, to) = (top.join(parent).join(&on_disk), place.join(on_disk));
-        let path = slashed(&parent.join(name));
-        if from.exists()
-            && !to.exists()
-            && matches!(self.reader.resolve(newest, &path).await, Err(Error::NoSuchPath(_)))
-        {
-            fs::create_dir_all(place)
-                .and_then(|()| fs::rename(&from, to))
-                .map_err(Error::at(&from))?;
+    /// The links that a register lists.
+    async fn listed(&self, out: &Path, register: &Name, head: &Head) -> Vec<Link> {
+        let (mut pages, mut links) = (self.reader.pages(register, head, None), Vec::new());
+        while let Some(page) = pages.next().await {
+            let cause = match page.links {
+                Ok(listed) => {
+                    links.extend(listed);
+                    continue;
+                }
+                Err(Error::Unavailable(it)) if (self.rescue.is_withdrawn)(&it) => Cause::Withdrawn,
+                Err(Error::Unavailable(_)) => Cause::Missing,
+                Err(error) => Cause::Failed(error),
+            };
+            (self.report)(Event::LeftOut(out.join(format!("{register}@{}", page.number)), cause));
         }
-        Ok(())
+        // Nothing says which register is an adopter's. But the first piece of any file is a full chunk.
+        let full = self.rescue.source.chunk_bytes() as u64;
+        let single = links.iter().filter(|it| matches!(it, Link::File(_)) && it.bytes() <= full);
+        if single.clone().any(|link| link.bytes() == full) {
+            single.for_each(|link| (self.report)(Event::MayBeAPiece(out.join(link.to_string()))));
+        }
+        links
     }
 
     /// What `old` has and `new` has not, by the folder that it is in. None if the two cannot be compared.
@@ -220,9 +330,13 @@ impl Writer<'_> {
         let (Link::Folder(_), Link::Folder(_)) = (old, new) else { return None };
         let found = Mutex::new(Vec::new());
         let note = |Difference { path, old, .. }| lock(&found).extend(old.map(|old| (path, old)));
-        self.reader.diff(old, new, MOST_DIFFERENCES, &note).await.ok()?;
+        let public = self.rescue.public(HashMap::new());
+        public.diff_past_takedowns(old, new, MOST_DIFFERENCES, &note).await.ok()?;
         let mut gone = BTreeMap::<_, Vec<_>>::new();
         for (path, link) in std::mem::take(&mut *lock(&found)) {
+            if path.is_empty() {
+                return None;
+            }
             let (parent, name) = path.rsplit_once('/').unwrap_or(("", &path));
             let parent = parent.split_terminator('/');
             let parent = parent.map(|it| sectionstore_os::names::to_disk(it.into()));
@@ -238,13 +352,17 @@ impl Writer<'_> {
         records: impl IntoIterator<Item = FolderEntry>,
         kind: Kind,
     ) -> Result<(), Error> {
-        for name in self.write(out, Vec::from_iter(records)).await? {
-            let path = out.join(name);
-            if path.exists() {
-                (self.report)(Event::Written(path, kind));
-            }
+        let record = |path: &Path| (path.to_owned(), kind);
+        for name in self.write(out, Vec::from_iter(records), record).await? {
+            self.written((out.join(name), kind));
         }
         Ok(())
+    }
+
+    fn written(&self, (path, kind): Record) {
+        if path.exists() {
+            (self.report)(Event::Written(path, kind));
+        }
     }
 
     /// Writes `entries` into `folder`, and gives their names. They go together, as a made-up folder.
@@ -252,6 +370,7 @@ impl Writer<'_> {
         &self,
         folder: &Path,
         mut entries: Vec<FolderEntry>,
+        record_of: impl Fn(&Path) -> Record,
     ) -> Result<Vec<String>, Error> {
         entries.sort_by(|a, b| a.name.cmp(&b.name));
         entries.dedup_by(|a, b| a.name == b.name);
@@ -266,7 +385,7 @@ impl Writer<'_> {
                 Ok(address)
             };
             if let Ok(link) = folder::build(&entries, manifest::MAX_BYTES, &mut keep)
-                && self.get(&Link::Folder(link), folder, pages).await.is_ok()
+                && self.get(&Link::Folder(link), folder, pages, Purpose::Rescue).await.is_ok()
             {
                 return Ok(names);
             }
@@ -275,13 +394,37 @@ impl Writer<'_> {
         for FolderEntry { name, link } in entries {
             let Some(name) = sectionstore_os::names::to_disk(name) else { continue };
             let path = folder.join(name);
-            match self.get(&link, &path, HashMap::new()).await {
-                Err(error) if is_disk_full(&error) => return Err(error),
-                Err(error) => (self.report)(Event::LeftOut(path, Cause::Failed(error))),
-                Ok(()) => {}
-            }
+            self.one(&link, &path, &record_of(&path), Purpose::Rescue).await?;
         }
         Ok(names)
+    }
+
+    /// Writes `link` at `path`, which is in `record`. Only a full disk is an error.
+    async fn one(
+        &self,
+        link: &Link,
+        path: &Path,
+        record: &Record,
+        purpose: Purpose,
+    ) -> Result<(), Error> {
+        match self.get(link, path, HashMap::new(), purpose).await {
+            Err(error) if is_disk_full(&error) => return Err(error),
+            Err(Error::NoRoom { .. }) if purpose == Purpose::Rescue => {
+                lock(&self.too_large).push((link.clone(), path.into(), record.clone()));
+            }
+            Err(error) => (self.report)(Event::LeftOut(path.into(), Cause::Failed(error))),
+            Ok(()) => {}
+        }
+        Ok(())
+    }
+
+    async fn parts_of_the_too_large(&self) -> Result<(), Error> {
+        let too_large = std::mem::take(&mut *lock(&self.too_large));
+        for (link, path, record) in too_large {
+            self.one(&link, &path, &record, Purpose::RescuePart).await?;
+            self.written(record);
+        }
+        Ok(())
     }
 
     /// Writes what there is of `link`, and reports the rest.
@@ -290,16 +433,15 @@ impl Writer<'_> {
         link: &Link,
         path: &Path,
         pages: HashMap<Address, Bytes>,
+        purpose: Purpose,
     ) -> Result<(), Error> {
-        let (source, is_withdrawn) = (self.rescue.source.clone(), self.rescue.is_withdrawn.clone());
-        let reader =
-            Reader::new(Arc::new(Public { source, is_withdrawn, pages })).with_window(WINDOW_BYTES);
+        let reader = self.rescue.public(pages);
         let (top, done) = (std::path::absolute(path).map_err(Error::at(path))?, Mutex::new(0));
         let advance = |progress: crate::TransferProgress| {
             let before = std::mem::replace(&mut *lock(&done), progress.done_bytes);
             (self.report)(Event::Advanced(progress.done_bytes.saturating_sub(before)));
         };
-        let left_out = match reader.get_most(link, path, HalfFiles::Remove, advance).await {
+        let left_out = match reader.get_most(link, path, purpose, advance).await {
             Err(error @ (Error::TakenDown(_) | Error::Unavailable(_))) => {
                 [(top.clone(), error)].into()
             }
@@ -316,10 +458,6 @@ impl Writer<'_> {
                 Error::Unavailable(_) => Cause::Missing,
                 error => Cause::Failed(error),
             };
-            // A folder that lacks one page may have another that is withdrawn.
-            if matches!(cause, Cause::Withdrawn | Cause::Missing) {
-                take_back(self.reader, &self.rescue.is_withdrawn, (link, &top), within).await?;
-            }
             (self.report)(Event::LeftOut(path.join(within).components().collect(), cause));
         }
         Ok(())
@@ -337,8 +475,25 @@ impl Writer<'_> {
     }
 }
 
-fn is_disk_full(error: &Error) -> bool {
-    matches!(error, Error::Io { cause, .. } if cause.kind() == std::io::ErrorKind::StorageFull)
+/// For the search, which gives up after some failed reads, as each costs a network much. A chunk that no disk gives
+/// costs nothing and will not come back, so it is passed over like one that is taken down.
+struct Final(Arc<dyn ChunkSource>);
+
+impl ChunkSource for Final {
+    fn chunk_bytes(&self) -> usize {
+        self.0.chunk_bytes()
+    }
+
+    fn read(
+        &self,
+        address: Address,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        Box::pin(async move {
+            self.0.read(address, range, len).await.or(Err(Error::TakenDown(address)))
+        })
+    }
 }
 
 /// The chunks that are not withdrawn.

@@ -355,3 +355,22 @@ async fn a_resumed_get_leaves_the_half_files_of_gets_into_folders_within_its_own
     fs::remove_dir_all(to.path().join("mine")).unwrap();
     assert_eq!(Vec::from_iter(contents(to.path()).into_keys()), [Path::new("data")]);
 }
+
+#[tokio::test]
+async fn a_get_of_a_later_version_goes_on_with_the_half_file_and_keeps_the_old_files_mode() {
+    let (memory, to, film) = (Memory::new(MIB), tempdir().unwrap(), random(4 * MIB));
+    let link = Link::File(save(&memory, &film).await);
+    let entry = |name: &str, link: &Link| FolderEntry { name: name.into(), link: link.clone() };
+    let (reader, path) = (memory.reader().with_window(MIB), to.path().join("film"));
+    sectionstore_os::create_private_file(&path).unwrap();
+    memory.state().unavailable.insert(link.top()[3]);
+    reader.get(&memory.save_folder([entry("film", &link)]), to.path(), |_| {}).await.unwrap_err();
+    memory.state().unavailable = link.top()[..3].iter().copied().collect();
+    let later = memory.save_folder([entry("film", &link), entry("new", &memory.save_folder([]))]);
+    reader.get(&later, to.path(), |_| {}).await.unwrap();
+    assert!(contents(to.path()) == [("film".into(), Some(film)), ("new".into(), None)].into());
+    assert!(sectionstore_os::is_private(&path).unwrap());
+
+    reader.get(&link, &to.path().join("folder/"), |_| {}).await.unwrap_err();
+    assert_eq!(contents(to.path()).len(), 2);
+}

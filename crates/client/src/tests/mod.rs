@@ -10,6 +10,7 @@ mod hostile;
 mod mutants;
 mod outages;
 mod real_folders;
+mod rescues;
 mod spellings;
 mod waits;
 

@@ -99,6 +99,16 @@ pub fn let_others_read(_: &File) -> io::Result<()> {
     Ok(())
 }
 
+/// A file has the access of its folder here.
+pub fn copy_access(_: &Metadata, _: &File) -> io::Result<()> {
+    Ok(())
+}
+
+/// Standard input. [`io::stdin`] takes one that cannot be read for an empty one.
+pub fn standard_input() -> io::Result<File> {
+    Ok(std::os::windows::io::AsHandle::as_handle(&io::stdin()).try_clone_to_owned()?.into())
+}
+
 /// Whose file it is, where the system says so.
 pub fn owner(_: &Metadata) -> Option<u32> {
     None

@@ -2,60 +2,75 @@
 //!
 //! A file grows under a hidden name beside its own, and is renamed once all of it is verified and
 //! synced. There is no record of progress to trust: a later run hashes what it finds, under either
-//! name, and fetches the rest. What a run for another link has left under hidden names is removed.
+//! name, and fetches the rest. What a run for another link has left under hidden names is taken over, or removed.
+//! Each folder is synced once, at the end.
 //!
-//! That may lie in a folder which this link does not have. So a run keeps an empty half file at the top
+//! A half file may lie in a folder which this link does not have. So a run keeps an empty half file at the top
 //! while it works further down, and the next that finds one there searches all folders below. A hidden name says where
 //! it lies in its target, which tells it from that of a run into a folder of the user's own further down. The earlier
 //! target may be any of the link's folders, or one above this run's.
 
+pub(crate) mod half_file;
+mod names;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::TryStreamExt;
-use sectionstore_os::{FileExt, names};
-use sectionstore_protocol::{Address, Hash};
+use sectionstore_os::FileExt;
+use sectionstore_os::names::to_disk;
+use sectionstore_protocol::Hash;
 use tokio::sync::OnceCell;
 
+use self::half_file::{
+    Locked, PARTIAL, Partial, end_of_hidden_name, half_files, half_files_below, plain_file_bytes,
+    reads_as_on_disk, remove_leftover, start_of_hidden_name, where_possible,
+};
+use self::names::RequiredPaths;
+pub(crate) use self::names::ignores_case;
 use crate::error::blocking;
 use crate::file::Span;
 use crate::folder::{MAX_NESTING, Page, Run};
-use crate::names::RequiredPaths;
 use crate::progress::ProgressCounter;
 use crate::reader::walk;
+use crate::sync::lock;
 use crate::window::Window;
-use crate::{Error, FileLink, Flaw, FolderLink, Link, Reader, TransferProgress, scan, spelling};
+use crate::{
+    Error, FileLink, Flaw, FolderEntry, FolderLink, Link, Reader, TransferProgress, scan, spelling,
+};
 
 /// The disk that an entry is reckoned to take beside its bytes, as an empty folder takes a block.
 const ENTRY_BYTES: u64 = 4096;
 /// Of a folder whose names are compared with the disk's. Many folders may be at that step at once.
 const PAGES_AT_ONCE: usize = 4;
-/// What a hidden name has before and after its hex digits, of which there are at least 16.
-const PARTIAL: (&str, &str) = (".sectionstore-", ".part");
 
 /// The files that are not written, and the folders that are not whole, each with its cause.
 pub(crate) type LeftOut = BTreeMap<PathBuf, Error>;
 
-/// What becomes of half files if something is left out that a later run might fetch.
+/// Whose run it is.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum HalfFiles {
-    Keep,
-    Remove,
+pub(crate) enum Purpose {
+    /// It keeps half files if something is left out that a later run might fetch.
+    Get,
+    /// It keeps no half file. Its top may be a made-up folder, which does not count as a level.
+    Rescue,
+    /// The same for a link that is larger than the disk. What the source has of it may fit.
+    RescuePart,
 }
 
 impl Reader {
     /// Fetches `link`, so that `target` is that file or folder. Run it again to resume. It fails at once
-    /// if another is fetching into the same folder, where the system can lock one.
+    /// if another is fetching to the same target, where the system can lock one. Once it succeeds, a power cut undoes nothing.
     ///
     /// A file appears under its name only when it is whole, and then replaces any other file of
     /// that name. What else a folder holds is left alone, but for the half files of earlier runs. Nothing is written through a symbolic
     /// link within a target folder, nor over anything but a plain file. It fails on a disk that
-    /// takes two of the names for one, as those do that ignore case. On Windows, the names that it
+    /// takes two of the names for one, as those do that ignore case, and writes only one of them. On Windows, the names that it
     /// forbids are [escaped](sectionstore_os::names). What the target has under another [spelling] of a name
     /// is renamed, so that it gets no twin.
     ///
@@ -71,7 +86,7 @@ impl Reader {
         target: &Path,
         progress: impl Fn(TransferProgress) + Send + Sync,
     ) -> Result<(), Error> {
-        let mut left_out = self.get_most(link, target, HalfFiles::Keep, progress).await?;
+        let mut left_out = self.get_most(link, target, Purpose::Get, progress).await?;
         if left_out.is_empty() || matches!(link, Link::File(_)) {
             left_out.pop_first().map_or(Ok(()), |(_, cause)| Err(cause))
         } else if left_out.values().all(is_takedown) {
@@ -86,10 +101,16 @@ impl Reader {
         &self,
         link: &Link,
         target: &Path,
-        half_files: HalfFiles,
+        purpose: Purpose,
         progress: impl Fn(TransferProgress) + Send + Sync,
     ) -> Result<LeftOut, Error> {
         let target = &std::path::absolute(target).map_err(Error::at(target))?;
+        if matches!(link, Link::File(_))
+            && target.to_string_lossy().ends_with(std::path::is_separator)
+        {
+            let advice = "this names a folder, and the link a file: give the file's own path";
+            return Err(Error::at(target)(io::Error::new(ErrorKind::IsADirectory, advice)));
+        }
         let get = Get {
             reader: self,
             root: link,
@@ -97,7 +118,7 @@ impl Reader {
             window: self.window(),
             meter: ProgressCounter::new(link.bytes(), &progress),
             names: Mutex::new(RequiredPaths::new(target)),
-            half_files,
+            purpose,
             left_out: Mutex::default(),
             failed_jobs: AtomicU64::new(0),
             leftovers: Mutex::default(),
@@ -108,9 +129,9 @@ impl Reader {
             self.page(&Run::whole(*folder)).await?;
         }
         let (root, target) = (link.clone(), target.to_owned());
-        let job = blocking(move || first_job(root, target)).await?;
+        let job = blocking(move || first_job(root, target, purpose)).await?;
         let _lock = match &job {
-            GetJob::Run(folder, ..) => FolderLock::take(folder)?,
+            GetJob::Run(folder, ..) => lock_folder(folder)?,
             GetJob::Entry(..) => None,
         };
         match &job {
@@ -120,8 +141,13 @@ impl Reader {
             }
             // What lies beside a single file may be another command's, and may not be listable.
             GetJob::Entry(path, Link::File(_), _) => {
-                let folder = path.parent().unwrap_or(path);
-                get.note_leftovers(folder, start_of_hidden_name(path)).await.ok();
+                let path = path.clone();
+                let found = blocking(move || {
+                    let all = half_files(path.parent().unwrap_or(&path)).unwrap_or_default();
+                    Ok(those_for(&path, &BTreeSet::from_iter(all)))
+                });
+                let found = found.await?;
+                get.leftovers().extend(found);
             }
             GetJob::Entry(..) => {}
         }
@@ -134,10 +160,13 @@ impl Reader {
         let mut left_out = get.left_out.into_inner().expect("nothing panics under this lock");
         let target = get.target.to_owned();
         blocking(move || {
-            let is_final = half_files == HalfFiles::Remove || left_out.values().all(is_takedown);
-            let mut leftovers = leftovers.iter().filter(|_| is_final);
+            let is_final = purpose != Purpose::Get || left_out.values().all(is_takedown);
+            // Those that this run had no use for would keep the disk full for the next too. The signs stay.
+            let is_full = left_out.values().any(is_disk_full);
+            let takes_room = |path: &Path| fs::metadata(path).is_ok_and(|it| it.len() > 0);
+            let mut leftovers = leftovers.iter().filter(|it| is_final || is_full && takes_room(it));
             let tidied = leftovers.try_for_each(|path| remove_leftover(path));
-            if let Err(cause) = names.check(&mut left_out).and(tidied) {
+            if let Err(cause) = names.check(&mut left_out).and(tidied).and(sync_name(&target)) {
                 left_out.insert(target, cause);
             }
             Ok(left_out)
@@ -150,29 +179,27 @@ fn is_takedown(cause: &Error) -> bool {
     matches!(cause, Error::TakenDown(_))
 }
 
-/// Keeps a second run out of a target, where each would remove the other's half files and replace its whole ones.
-struct FolderLock(File);
-
-impl FolderLock {
-    /// None where a folder cannot be locked, as on Windows and some network disks.
-    fn take(folder: &Path) -> Result<Option<Self>, Error> {
-        let Ok(file) = File::open(folder) else { return Ok(None) };
-        match file.try_lock() {
-            Ok(()) => Ok(Some(Self(file))),
-            Err(TryLockError::Error(_)) => Ok(None),
-            Err(TryLockError::WouldBlock) => Err(Error::at(folder)(io::Error::new(
-                ErrorKind::ResourceBusy,
-                "another command is fetching into this folder: wait for it, or name another",
-            ))),
-        }
-    }
+pub(crate) fn is_disk_full(error: &Error) -> bool {
+    let is_full = |kind| matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+    matches!(error, Error::Io { cause, .. } if is_full(cause.kind()))
 }
 
-/// Closing the file is not enough, as a child that another thread is starting shares it for a moment.
-impl Drop for FolderLock {
-    fn drop(&mut self) {
-        self.0.unlock().ok();
-    }
+/// Keeps a second run out of a target, where each would replace the other's files. Windows opens no folder.
+fn lock_folder(folder: &Path) -> Result<Option<Locked>, Error> {
+    let busy = "another command is fetching into this folder: wait for it, or name another";
+    File::open(folder).ok().map(|it| Locked::take(it, busy)).transpose().map_err(Error::at(folder))
+}
+
+fn sync_name(path: &Path) -> Result<(), Error> {
+    where_possible(sectionstore_os::sync_parent(path)).map_err(Error::at(path))
+}
+
+/// The half files among `all` that were to become `path`.
+fn those_for(path: &Path, all: &BTreeSet<PathBuf>) -> Vec<PathBuf> {
+    let start = path.with_file_name(start_of_hidden_name(path));
+    let bytes = start.as_os_str().as_encoded_bytes();
+    let is_for_it = |other: &&PathBuf| other.as_os_str().as_encoded_bytes().starts_with(bytes);
+    all.range(start.clone()..).take_while(is_for_it).cloned().collect()
 }
 
 enum GetJob {
@@ -183,14 +210,17 @@ enum GetJob {
 }
 
 /// Makes the folder that the work starts in, and refuses what cannot fit its disk.
-fn first_job(link: Link, target: PathBuf) -> Result<GetJob, Error> {
+fn first_job(link: Link, target: PathBuf, purpose: Purpose) -> Result<GetJob, Error> {
     let parent = target.parent().unwrap_or(&target);
+    let new = Vec::from_iter(parent.ancestors().take_while(|folder| !folder.exists()));
     fs::create_dir_all(parent).map_err(Error::at(parent))?;
+    new.into_iter().try_for_each(sync_name)?;
     // Only the whole disk is a sure bound, as an earlier run may have filled most of it.
     let disk = if target.is_dir() { &target } else { parent };
     let room = sectionstore_os::space(disk).map_err(Error::at(disk))?.total;
     let size = link.size();
-    let needed = size.entries.saturating_mul(ENTRY_BYTES).saturating_add(size.bytes);
+    let bytes = if purpose == Purpose::RescuePart && size.entries > 0 { 0 } else { size.bytes };
+    let needed = size.entries.saturating_mul(ENTRY_BYTES).saturating_add(bytes);
     // Some file systems report no size at all.
     if room != 0 && needed > room {
         return Err(Error::NoRoom { path: target, needed, room });
@@ -214,7 +244,7 @@ struct Get<'a> {
     window: Window,
     meter: ProgressCounter<'a>,
     names: Mutex<RequiredPaths>,
-    half_files: HalfFiles,
+    purpose: Purpose,
     left_out: Mutex<LeftOut>,
     failed_jobs: AtomicU64,
     /// The half files that were there before, or are left out. Those that this run does not finish are removed.
@@ -239,7 +269,7 @@ impl Get<'_> {
         while !others.is_empty()
             && let Some(entries) = pages.try_next().await?
         {
-            for name in entries.into_iter().filter_map(|entry| names::to_disk(entry.name)) {
+            for name in entries.into_iter().filter_map(|entry| to_disk(entry.name)) {
                 if !others.remove(&name) {
                     lacking.entry(key(&name)).and_modify(|wanted| *wanted = Some(name));
                 }
@@ -255,21 +285,11 @@ impl Get<'_> {
         .await
     }
 
-    /// Notes the half files in `folder` whose names begin with `start`.
-    async fn note_leftovers(&self, folder: &Path, start: String) -> Result<(), Error> {
-        let folder = folder.to_owned();
-        let found =
-            blocking(move || half_files(&folder, &start).map_err(Error::at(&folder))).await?;
-        self.leftovers().extend(found);
-        Ok(())
-    }
-
     /// Notes what interrupted runs have left in the target folder, and below it.
     async fn note_all_leftovers(&self) -> Result<(), Error> {
         let target = self.target.to_owned();
         let found = blocking(move || {
-            let has_sign =
-                |above: &&Path| half_files(above, PARTIAL.0).is_ok_and(|it| !it.is_empty());
+            let has_sign = |above: &&Path| half_files(above).is_ok_and(|it| !it.is_empty());
             let earlier_targets = target.ancestors().skip(1).filter(has_sign);
             Ok(Vec::from_iter(earlier_targets.flat_map(|above| half_files_below(&target, above))))
         });
@@ -282,7 +302,7 @@ impl Get<'_> {
     async fn note_leftovers_of_runs_into(&self, folder: &Path) -> Result<(), Error> {
         let folder = folder.to_owned();
         let found = blocking(move || {
-            let mut found = half_files(&folder, PARTIAL.0).map_err(Error::at(&folder))?;
+            let mut found = half_files(&folder).map_err(Error::at(&folder))?;
             if !found.is_empty() {
                 found.extend(half_files_below(&folder, &folder));
             }
@@ -342,7 +362,9 @@ impl Get<'_> {
             GetJob::Entry(path, Link::File(file), _) => {
                 self.file(path, file).await.map(|()| vec![])
             }
-            GetJob::Entry(_, Link::Folder(folder), MAX_NESTING) => {
+            GetJob::Entry(_, Link::Folder(folder), nesting)
+                if nesting == MAX_NESTING + u32::from(self.purpose != Purpose::Get) =>
+            {
                 Err(Error::Flawed(folder.page, Flaw::TooDeep))
             }
             GetJob::Entry(path, Link::Folder(folder), nesting) => {
@@ -355,27 +377,36 @@ impl Get<'_> {
                 }
                 Ok(vec![GetJob::Run(path, Run::whole(folder), nesting)])
             }
-            GetJob::Run(folder, run, nesting) => Ok(match self.reader.page(&run).await? {
-                Page::Index(runs) => {
-                    runs.into_iter().map(|run| GetJob::Run(folder.clone(), run, nesting)).collect()
-                }
-                Page::Entries(mut entries) => {
-                    for entry in &mut entries {
-                        let unfit = || Error::Flawed(run.link.page, Flaw::Name(entry.name.clone()));
-                        entry.name = names::to_disk(entry.name.clone()).ok_or_else(unfit)?;
-                        // A folder may have been saved with a half file in it.
-                        self.leftovers().remove(&folder.join(&entry.name));
-                    }
-                    let mut names = self.names.lock().expect("nothing panics under this lock");
-                    names.add(&folder, &entries)?;
-                    (entries.into_iter())
-                        .map(|entry| {
-                            GetJob::Entry(folder.join(entry.name), entry.link, nesting + 1)
-                        })
-                        .collect()
-                }
-            }),
+            GetJob::Run(folder, run, nesting) => self.run(&folder, &run, nesting).await,
         }
+    }
+
+    async fn run(&self, folder: &Path, run: &Run, nesting: u32) -> Result<Vec<GetJob>, Error> {
+        let page = self.reader.page(run).await?;
+        if *run == Run::whole(run.link) {
+            for name in self.reader.clashing_names(folder, run.link, &page).await? {
+                self.leave_out(&folder.join(&name), Error::NameNotKept(folder.join(name)))?;
+            }
+        }
+        let mut entries = match page {
+            Page::Entries(entries) => entries,
+            Page::Index(runs) => {
+                return Ok(runs
+                    .into_iter()
+                    .map(|it| GetJob::Run(folder.into(), it, nesting))
+                    .collect());
+            }
+        };
+        for entry in &mut entries {
+            let unfit = || Error::Flawed(run.link.page, Flaw::Name(entry.name.clone()));
+            entry.name = to_disk(entry.name.clone()).ok_or_else(unfit)?;
+            // A folder may have been saved with a half file in it.
+            self.leftovers().remove(&folder.join(&entry.name));
+        }
+        entries.retain(|entry| !lock(&self.left_out).contains_key(&folder.join(&entry.name)));
+        lock(&self.names).add(folder, &entries)?;
+        let job = |it: FolderEntry| GetJob::Entry(folder.join(it.name), it.link, nesting + 1);
+        Ok(entries.into_iter().map(job).collect())
     }
 
     async fn file(&self, path: PathBuf, link: FileLink) -> Result<(), Error> {
@@ -388,14 +419,16 @@ impl Get<'_> {
 
         let room = self.window.admit(link.bytes).await;
         let (wanted, source) = (link.clone(), self.reader.source.clone());
+        let others = those_for(&path, &self.leftovers());
         let opened = blocking(move || {
             let mut refusal = None;
             let note = |chunk| refusal = refusal.take().or_else(|| source.may_keep(chunk).err());
             let whole = plain_file_bytes(&path)? == Some(wanted.bytes)
+                && reads_as_on_disk(&File::open(&path).map_err(Error::at(&path))?)
                 && scan::link_of(&path, shape, note)? == wanted;
             match whole {
                 true => refusal.map_or(Ok(None), Err),
-                false => Partial::open(path, hidden).map(Some),
+                false => Partial::open(path, hidden, &others).map(Some),
             }
         });
         let Some(partial) = opened.await?.map(Arc::new) else {
@@ -403,12 +436,12 @@ impl Get<'_> {
             return Ok(());
         };
         drop(room);
+        self.leftovers().remove(&partial.hidden);
 
         let spans = self.reader.data_spans(&link, 0..link.bytes);
         let ahead = self.window.most_chunks();
         let filled = spans.try_for_each_concurrent(ahead, |span| self.fill(&partial, span)).await;
-        if filled.as_ref().is_err_and(|it| is_takedown(it) || self.half_files == HalfFiles::Remove)
-        {
+        if filled.as_ref().is_err_and(|it| is_takedown(it) || self.purpose != Purpose::Get) {
             // No later run will finish it, and this one may go on and take the sign away.
             self.leftovers().insert(partial.hidden.clone());
         }
@@ -430,108 +463,6 @@ impl Get<'_> {
         }
         self.meter.advance(span.bytes);
         Ok(())
-    }
-}
-
-/// A file that is not whole yet.
-struct Partial {
-    file: File,
-    path: PathBuf,
-    hidden: PathBuf,
-    /// How far an earlier run got. There may be holes before that.
-    found_bytes: u64,
-}
-
-impl Partial {
-    fn open(path: PathBuf, hidden: PathBuf) -> Result<Self, Error> {
-        let found = plain_file_bytes(&hidden)?;
-        let file = File::options().read(true).write(true).create_new(found.is_none()).open(&hidden);
-        let file = file.map_err(Error::at(&path))?;
-        Ok(Self { file, path, hidden, found_bytes: found.unwrap_or(0) })
-    }
-
-    fn has(&self, span: &Span) -> Result<bool, Error> {
-        let mut bytes = vec![0; span.bytes as usize];
-        self.io(|file| file.read_exact_at(&mut bytes, span.offset))?;
-        Ok(Address::of_chunk(&bytes) == span.address)
-    }
-
-    fn finish(&self, bytes: u64) -> Result<(), Error> {
-        self.io(|file| {
-            file.set_len(bytes)?;
-            file.sync_data()?;
-            fs::rename(&self.hidden, &self.path)
-        })
-    }
-
-    fn remove_if_empty(&self) -> Result<(), Error> {
-        self.io(|file| match file.metadata()?.len() {
-            0 => fs::remove_file(&self.hidden),
-            _ => Ok(()),
-        })
-    }
-
-    fn io(&self, work: impl FnOnce(&File) -> io::Result<()>) -> Result<(), Error> {
-        work(&self.file).map_err(Error::at(&self.path))
-    }
-}
-
-/// The length of the plain file at `path`, or none if nothing is there.
-fn plain_file_bytes(path: &Path) -> Result<Option<u64>, Error> {
-    match fs::symlink_metadata(path) {
-        Ok(found) if found.is_file() => Ok(Some(found.len())),
-        Ok(_) => Err(Error::InTheWay(path.to_owned(), "file")),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(Error::at(path)(error)),
-    }
-}
-
-/// All hidden names for `path` begin so, whatever the link.
-fn start_of_hidden_name(path: &Path) -> String {
-    format!("{}{:.8}", PARTIAL.0, Hash::of("partial file's name", &path.file_name()))
-}
-
-/// All hidden names that a run into `target` makes in `folder` end so, whatever the link.
-fn end_of_hidden_name(target: &Path, folder: &Path) -> String {
-    let names = folder.strip_prefix(target).ok().map(Vec::from_iter);
-    format!("{:.8}{}", Hash::of("partial file's folder", &names), PARTIAL.1)
-}
-
-/// Those of runs into `target`, at any depth below `top`. A folder that cannot be listed is none that a run has made.
-fn half_files_below(top: &Path, target: &Path) -> Vec<PathBuf> {
-    let (mut folders, mut found) = (vec![top.to_owned()], Vec::new());
-    while let Some(folder) = folders.pop() {
-        let end = end_of_hidden_name(target, &folder);
-        let is_own = |path: &PathBuf| path.as_os_str().to_string_lossy().ends_with(&end);
-        found.extend(half_files(&folder, PARTIAL.0).into_iter().flatten().filter(is_own));
-        let entries = fs::read_dir(&folder).into_iter().flatten().flatten();
-        let inner = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
-        folders.extend(inner.map(|entry| entry.path()));
-    }
-    found
-}
-
-fn half_files(folder: &Path, start: &str) -> io::Result<Vec<PathBuf>> {
-    let is_hidden = |name: &str| {
-        let digits = name.strip_prefix(PARTIAL.0).and_then(|rest| rest.strip_suffix(PARTIAL.1));
-        name.starts_with(start)
-            && digits.is_some_and(|it| it.len() >= 16 && it.bytes().all(|b| b.is_ascii_hexdigit()))
-    };
-    let mut found = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if entry.file_name().to_str().is_some_and(is_hidden) && entry.file_type()?.is_file() {
-            found.push(entry.path());
-        }
-    }
-    Ok(found)
-}
-
-/// It is gone if this run has finished it.
-fn remove_leftover(path: &Path) -> Result<(), Error> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed.map_err(Error::at(path)),
     }
 }
 

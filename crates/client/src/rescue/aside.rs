@@ -1,0 +1,60 @@
+//! Using the files of a folder that has been set aside. They may be last copies, and the disk may have no room for
+//! second ones. A file moves only to a place whose link it has, so nothing rests on what it is called.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use futures_util::StreamExt;
+use sectionstore_os::names;
+
+use super::hash_file;
+use crate::folder::Run;
+use crate::{Error, Link, Reader};
+
+/// Moves each file at or below `from` to the same path below `to`, if `link` has it there.
+pub(super) async fn move_over(
+    reader: &Reader,
+    link: &Link,
+    [from, to]: [PathBuf; 2],
+) -> Result<(), Error> {
+    let mut todo = vec![(link.clone(), from, to)];
+    while let Some((link, from, to)) = todo.pop() {
+        let Ok(found) = fs::symlink_metadata(&from) else { continue };
+        let there = fs::symlink_metadata(&to).ok();
+        match link {
+            _ if there.as_ref().is_some_and(|it| it.file_type() != found.file_type()) => {}
+            Link::File(file) if found.is_file() && found.len() == file.bytes => {
+                let is_it = async |path| hash_file(reader, path).await.is_ok_and(|it| it.0 == file);
+                if is_it(&from).await && (there.is_none() || is_it(&to).await) {
+                    fs::create_dir_all(sectionstore_os::folder_of(&to))
+                        .and_then(|()| fs::rename(&from, &to))
+                        .map_err(Error::at(&from))?;
+                }
+            }
+            Link::Folder(folder) if found.is_dir() => {
+                let Ok(top) = reader.page(&Run::whole(folder)).await else { continue };
+                fs::create_dir_all(&to).map_err(Error::at(&to))?;
+                let clashing = reader.clashing_names(&to, folder, &top).await?;
+                let mut pages = reader.list_unordered(folder, 1);
+                while let Some(page) = pages.next().await {
+                    for entry in page.into_iter().flatten() {
+                        let name = names::to_disk(entry.name).filter(|it| !clashing.contains(it));
+                        todo.extend(name.map(|name| (entry.link, from.join(&name), to.join(name))));
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// Removes the folders at and below `top` that hold no file. Says whether `top` is gone.
+pub(super) fn prune(top: &Path) -> bool {
+    for entry in fs::read_dir(top).into_iter().flatten().flatten() {
+        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+            prune(&entry.path());
+        }
+    }
+    fs::remove_dir(top).is_ok() || !top.exists()
+}
