@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use sectionstore_client::register::Notes;
@@ -9,9 +10,12 @@ use sectionstore_client::{Client, Error, Grant, Ticket};
 use sectionstore_protocol::{Network, Notices, Prefix, SecretKey};
 use serde::Serialize;
 
-use crate::console::note;
+use crate::console::{self, note};
 use crate::signals::Interrupts;
 use crate::{secret, words};
+
+/// For the commands that only look, at which somebody waits. It outlasts a handover, or a few nodes that are behind.
+pub const SHORT_PATIENCE: Duration = Duration::from_secs(20);
 
 /// How a command reaches a network.
 #[derive(Clone, clap::Args)]
@@ -102,6 +106,15 @@ impl Access {
         finished.context("interrupted: run the same command again to finish")
     }
 
+    /// The same with a client that waits up to `limit` for a section.
+    pub async fn run_patiently<T>(
+        &self,
+        limit: Duration,
+        work: impl AsyncFnOnce(&Client) -> Result<T>,
+    ) -> Result<T> {
+        self.run(async |client: &Client| work(&patient(client, limit)).await).await
+    }
+
     /// The links that wait to be listed. Unlike a map they cannot be fetched again, so they are in no cache.
     pub fn notes(&self, network: &Network) -> Notes {
         let default =
@@ -115,6 +128,18 @@ impl Access {
         let default = || dirs::cache_dir().map(|cache| cache.join("sectionstore"));
         self.map_dir.clone().or_else(|| default().filter(|dir| secret::create_dir(dir).is_ok()))
     }
+}
+
+/// A clone that waits up to `limit` for a section, and says so if that is long.
+pub fn patient(client: &Client, limit: Duration) -> Client {
+    client.with_patience(limit, move |section| {
+        let wait = indicatif::HumanDuration(limit);
+        if limit > SHORT_PATIENCE {
+            console::above_progress(|| {
+                note(format_args!("section /{section} does not answer: waiting up to {wait}"))
+            });
+        }
+    })
 }
 
 /// Nodes say no more of a withdrawn chunk than of a lost one. The notice tells them apart.

@@ -34,6 +34,7 @@ use crate::driver::{CancellableWork, Command, Driver, answer};
 use crate::endpoints::Endpoints;
 use crate::error::blocking;
 use crate::map_file::MapFile;
+use crate::patience::Patience;
 use crate::proofs::{ProofLog, Remembering};
 use crate::{ChunkSource, Error, Publisher, Reader, Sink, Stats};
 
@@ -87,6 +88,7 @@ pub struct Client {
     publishing: Publishing,
     /// What its readers ask, if not the client itself.
     source: Option<Arc<dyn ChunkSource>>,
+    pub(crate) patience: Option<Arc<Patience>>,
 }
 
 impl Client {
@@ -125,8 +127,8 @@ impl Client {
             Network::with_scheme(ticket.genesis.clone(), &Remembering).map_err(Error::Ticket)?;
         let map_file = map_dir.map(|dir| MapFile::new(dir, &network));
         let loaded = map_file.clone();
-        let load = |file: MapFile| (file.load(), file.load_speeds());
-        let (saved, speeds) = blocking(move || Ok(loaded.map(load).unwrap_or_default())).await?;
+        let load = |file: MapFile| Ok((file.load()?, file.load_speeds()));
+        let (saved, speeds) = blocking(move || loaded.map_or(Ok((None, None)), load)).await?;
         let mut machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
         machine.restore_speeds(speeds.unwrap_or_default());
         let mut config =
@@ -156,6 +158,7 @@ impl Client {
             scanning,
             publishing,
             source: None,
+            patience: None,
         })
     }
 
@@ -276,6 +279,16 @@ impl Client {
 
     /// The section of `address`, fetched afresh.
     pub async fn locate(&self, address: Address) -> Result<Section, Error> {
+        let mut wait = self.begin_wait();
+        loop {
+            match self.locate_once(address).await {
+                Err(cause) if wait.outlasts(address, &cause).await => {}
+                located => return located,
+            }
+        }
+    }
+
+    pub(crate) async fn locate_once(&self, address: Address) -> Result<Section, Error> {
         match self.op(move |machine, now| machine.locate(now, address)).await? {
             OpOutcome::Located(result) => result.map_err(Error::Lookup),
             other => unreachable!("a lookup ended in {other:?}"),

@@ -60,6 +60,7 @@ pub(crate) struct Driver {
     last_call: u64,
     map_file: Option<MapFile>,
     saved_proof_bytes: u64,
+    saved_alarms: usize,
     /// Notices or an alarm, which come without proofs.
     has_unsaved_news: bool,
     /// Gives what has been saved, which has other processes' alarms too.
@@ -90,6 +91,7 @@ impl Driver {
             last_call: u64::MAX,
             map_file,
             saved_proof_bytes: 0,
+            saved_alarms: 0,
             has_unsaved_news: false,
             saving: JoinSet::new(),
             closing: false,
@@ -104,6 +106,13 @@ impl Driver {
             self.endpoints.grow(Instant::now(), || entropy().ok().map(Into::into));
             self.machine.set_time_asleep(sectionstore_os::time_asleep());
             self.flush();
+            // An alarm cannot be learnt again.
+            let alarms = self.machine.map().forks().count();
+            if self.saving.is_empty() && std::mem::replace(&mut self.saved_alarms, alarms) < alarms
+            {
+                self.has_unsaved_news = true;
+                self.save();
+            }
             let timeout = self.machine.poll_timeout().map(|time| self.epoch + time.0);
             // Setting a timer may wake the thread that watches them all.
             let deadline = timeout.map_or(next_save, |timeout| timeout.min(next_save));

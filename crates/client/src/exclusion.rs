@@ -32,6 +32,11 @@ impl FromStr for Exclusion {
 }
 
 impl Exclusion {
+    /// As it was typed.
+    pub(crate) fn as_path(&self) -> &std::path::Path {
+        self.text.as_ref()
+    }
+
     /// `path` is names with `/` between them. Accents match however they are stored.
     pub(crate) fn matches(&self, path: &str, is_folder: bool) -> bool {
         let name = path.rsplit('/').next().filter(|_| !self.is_path);

@@ -1,4 +1,5 @@
-//! Finding what is to be saved, and all that stands in the way, before anything is sent.
+//! Finding what is to be saved, and all that stands in the way, before anything is sent. Once all is sent,
+//! a last look shows that it is still so.
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use sectionstore_os::names;
 
 use crate::error::blocking;
+use crate::file::Shape;
 use crate::folder::{MAX_NESTING, is_safe_name};
 use crate::scan::{ListedFile, Tree};
 use crate::{Error, Exclusion, Obstacle, spelling};
@@ -18,6 +20,7 @@ use crate::{Error, Exclusion, Obstacle, spelling};
 pub struct Listing {
     pub(crate) path: PathBuf,
     pub(crate) tree: Arc<Tree>,
+    exclusions: Vec<Exclusion>,
     excluded: usize,
 }
 
@@ -28,16 +31,23 @@ impl Listing {
         let (path, exclusions) = (path.to_owned(), exclusions.to_vec());
         blocking(move || {
             let metadata = fs::metadata(&path).map_err(Error::at(&path))?;
-            let uses = exclusions.into_iter().map(|it| (it, Use::None)).collect();
+            let uses = exclusions.iter().cloned().map(|it| (it, Use::None)).collect();
             let whole = std::path::absolute(&path).map_err(Error::at(&path))?;
-            let names_of_top = [whole.file_name().unwrap_or_default().into(), path.clone(), whole];
+            let real = path.canonicalize().unwrap_or_else(|_| whole.clone());
+            let mut names_of_top =
+                Vec::from([&whole, &real].map(|it| it.file_name().unwrap_or_default().into()));
+            let starts = exclusions.iter().flat_map(|it| it.as_path().ancestors());
+            names_of_top.extend(
+                starts.filter(|it| it.canonicalize().is_ok_and(|it| it == real)).map(PathBuf::from),
+            );
+            names_of_top.extend([path.clone(), whole, real]);
             let mut walk =
                 Walk { top: &path, names_of_top, uses, excluded: 0, obstacles: Vec::new() };
             let tree = walk.tree(&path, &metadata, 0);
             walk.report_unused();
             let Walk { excluded, obstacles, .. } = walk;
             let tree = tree.filter(|_| obstacles.is_empty()).ok_or(Error::Unsavable(obstacles))?;
-            Ok(Self { path, tree: tree.into(), excluded })
+            Ok(Self { path, tree: tree.into(), exclusions, excluded })
         })
         .await
     }
@@ -46,6 +56,45 @@ impl Listing {
     pub fn excluded(&self) -> usize {
         self.excluded
     }
+
+    /// Fails unless all of it, which has been cut, is still as it was listed. So the link is of a state that it has had.
+    pub(crate) fn ensure_unchanged(&self, shape: Shape) -> Result<(), Error> {
+        self.compare(&self.path, &self.tree, shape)
+    }
+
+    fn compare(&self, path: &Path, tree: &Tree, shape: Shape) -> Result<(), Error> {
+        let now = if path == self.path { fs::metadata(path) } else { fs::symlink_metadata(path) };
+        let entries = match (tree, now) {
+            (Tree::File(file), Ok(now)) if now.is_file() => {
+                return file.ensure_unchanged(path, &now, shape);
+            }
+            (Tree::Folder(entries), Ok(now)) if now.is_dir() => entries,
+            (_, Err(cause)) if cause.kind() != io::ErrorKind::NotFound => {
+                return Err(Error::at(path)(cause));
+            }
+            _ => return Err(Error::Changed(path.to_owned())),
+        };
+        let listed = HashSet::<&OsStr>::from_iter(entries.iter().map(|(name, _)| name.as_ref()));
+        for entry in fs::read_dir(path).map_err(Error::at(path))? {
+            let entry = entry.map_err(Error::at(path))?;
+            if !listed.contains(&*entry.file_name()) {
+                let (new, is_folder) =
+                    (entry.path(), entry.file_type().is_ok_and(|it| it.is_dir()));
+                let inner = slashed(new.strip_prefix(&self.path).unwrap_or(&new));
+                if !self.exclusions.iter().any(|it| it.matches(&inner, is_folder)) {
+                    return Err(Error::Changed(new));
+                }
+            }
+        }
+        entries.iter().try_for_each(|(name, tree)| self.compare(&path.join(name), tree, shape))
+    }
+}
+
+/// As a pattern matches it.
+fn slashed(path: &Path) -> String {
+    let parts =
+        path.components().filter(|it| !matches!(it, Component::RootDir | Component::CurDir));
+    Vec::from_iter(parts.map(Component::as_os_str).map(OsStr::to_string_lossy)).join("/")
 }
 
 /// What an exclusion has matched.
@@ -60,7 +109,7 @@ enum Use {
 struct Walk<'a> {
     top: &'a Path,
     /// What a pattern may begin with by mistake.
-    names_of_top: [PathBuf; 3],
+    names_of_top: Vec<PathBuf>,
     uses: Vec<(Exclusion, Use)>,
     excluded: usize,
     obstacles: Vec<Obstacle>,
@@ -116,15 +165,9 @@ impl Walk<'_> {
 
     fn excludes(&mut self, path: &Path, is_folder: bool) -> bool {
         let inner = path.strip_prefix(self.top).unwrap_or(path);
-        let from = |start: &Path| {
-            let path = start.join(inner);
-            let parts = path.components();
-            let parts = parts.filter(|it| !matches!(it, Component::RootDir | Component::CurDir));
-            Vec::from_iter(parts.map(Component::as_os_str).map(OsStr::to_string_lossy)).join("/")
-        };
         let mut is_excluded = false;
         for (exclusion, used) in &mut self.uses {
-            let matches = |start: &Path| exclusion.matches(&from(start), is_folder);
+            let matches = |start: &Path| exclusion.matches(&slashed(&start.join(inner)), is_folder);
             if matches(Path::new("")) {
                 (*used, is_excluded) = (Use::Some, true);
             } else if *used == Use::None && self.names_of_top.iter().any(|it| matches(it)) {

@@ -1,8 +1,8 @@
 //! A network's verified map on disk: a checksum, a format version and the map.
 //!
 //! Clients may share it. It is replaced atomically, and only by a map that has been merged with it, so
-//! none undoes another's alarm, or goes back behind it. One that cannot be used is ignored, and the
-//! client starts from its ticket instead.
+//! none undoes another's alarm, or goes back behind it. All users can read it. One that cannot be read may hold an alarm, so it
+//! stops the client, and is never replaced. A damaged one is ignored, and the client starts from its ticket instead.
 //!
 //! Beside it, in the same form, is what the last client knew of the nodes' speeds.
 
@@ -11,12 +11,14 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use sectionstore_os::durable::{Draft, create_plain_dir};
 use sectionstore_protocol::client::{Saved, SavedSpeeds};
 use sectionstore_protocol::{Address, Network, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::NamedTempFile;
-use tracing::warn;
+use tracing::{info, warn};
+
+use crate::Error;
 
 const VERSION: u8 = 5;
 /// The process that has the lock may be stopped, and must not hold up every command.
@@ -40,15 +42,34 @@ impl MapFile {
         }
     }
 
-    pub fn load(&self) -> Option<Saved> {
-        let problem = match std::fs::read(&self.path).map(|bytes| decode(&bytes)) {
-            Ok(Some(saved)) => return Some(saved),
-            Err(error) if error.kind() == ErrorKind::NotFound => return None,
-            Ok(None) => "it is damaged, or from another release".to_owned(),
-            Err(error) => error.to_string(),
-        };
-        warn!("ignoring the saved map {:?}: {problem}", self.path);
-        None
+    pub fn load(&self) -> Result<Option<Saved>, Error> {
+        let advice = "it may hold a fork alarm, so have its owner let you read it, or give another --map-dir";
+        let bytes = self.read().map_err(|cause| {
+            Error::Start(format!(
+                "the saved map {:?} cannot be read ({cause}): {advice}",
+                self.path
+            ))
+        })?;
+        let saved = bytes.as_deref().and_then(decode);
+        if bytes.is_some() && saved.is_none() {
+            warn!("ignoring the saved map {:?}: it is damaged, or from another release", self.path);
+        }
+        Ok(saved)
+    }
+
+    /// None if there is no such file, as far as this user can tell.
+    fn read(&self) -> io::Result<Option<Vec<u8>>> {
+        match std::fs::read(&self.path) {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
+            {
+                Ok(None)
+            }
+            Err(error) if error.kind() == ErrorKind::PermissionDenied && !self.path.exists() => {
+                Ok(None)
+            }
+            read => read.map(Some),
+        }
     }
 
     /// Gives `saved` with what other clients have saved. Failing costs the next run only time as a rule,
@@ -67,37 +88,32 @@ impl MapFile {
 
     pub fn save_speeds(&self, speeds: &SavedSpeeds) {
         let path = self.path.with_extension("speeds");
+        // They are not worth a sync.
         let replace = || {
-            std::fs::create_dir_all(&self.dir)?;
-            Ok::<_, io::Error>(self.draft(speeds)?.persist(&path)?)
+            create_plain_dir(&self.dir)?;
+            let draft = tempfile::NamedTempFile::new_in(&self.dir)?;
+            write(draft.as_file(), speeds)?;
+            Ok::<_, io::Error>(draft.persist(&path)?)
         };
         if let Err(error) = replace() {
-            warn!("cannot save the nodes' speeds as {path:?}: {error}");
+            info!("cannot save the nodes' speeds as {path:?}: {error}");
         }
     }
 
-    fn draft(&self, content: &impl Serialize) -> io::Result<NamedTempFile> {
-        let body = codec::encode(&(VERSION, content));
-        let mut file = NamedTempFile::new_in(&self.dir)?;
-        file.write_all(&Address::of_chunk(&body).0)?;
-        file.write_all(&body)?;
-        Ok(file)
-    }
-
     fn merge_and_replace(&self, saved: &mut Saved) -> io::Result<()> {
-        std::fs::create_dir_all(&self.dir)?;
+        create_plain_dir(&self.dir)?;
         let _lock = self.lock();
         for _ in 0..ATTEMPTS {
-            let found = std::fs::read(&self.path).ok();
+            let found = self.read()?;
             if let Some(other) = found.as_deref().and_then(decode) {
                 saved.merge(&self.network, other);
             }
-            let file = self.draft(saved)?;
-            file.as_file().sync_data()?;
+            let file = Draft::beside(&self.path)?;
+            write(file.file(), saved)?;
+            file.file().sync_data()?;
             // Another may have gone on without the lock.
-            if std::fs::read(&self.path).ok() == found {
-                file.persist(&self.path)?;
-                return Ok(());
+            if self.read()? == found {
+                return file.replace(&self.path);
             }
         }
         Err(io::Error::other("other programs keep changing it"))
@@ -105,7 +121,7 @@ impl MapFile {
 
     /// None if it cannot be had, as on a disk without locks.
     fn lock(&self) -> Option<File> {
-        let (file, began) = (File::create(self.path.with_extension("lock")).ok()?, Instant::now());
+        let (file, began) = (open_lock(&self.path.with_extension("lock")).ok()?, Instant::now());
         loop {
             match file.try_lock() {
                 Err(TryLockError::WouldBlock) if began.elapsed() < LOCK_WITHIN => {
@@ -115,6 +131,18 @@ impl MapFile {
             }
         }
     }
+}
+
+/// A file to lock, which another user may have made.
+pub(crate) fn open_lock(path: &Path) -> io::Result<File> {
+    File::create(path).or_else(|cause| File::open(path).or(Err(cause)))
+}
+
+fn write(mut file: &File, content: &impl Serialize) -> io::Result<()> {
+    let body = codec::encode(&(VERSION, content));
+    // Not every disk has modes.
+    sectionstore_os::let_others_read(file).ok();
+    file.write_all(&Address::of_chunk(&body).0).and_then(|()| file.write_all(&body))
 }
 
 fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
@@ -161,7 +189,7 @@ mod tests {
         file.save(status.saved());
         file.save(having_seen(&[&one, &later]).saved());
         let merged = file.save(gateway.saved());
-        let next = start(file.load());
+        let next = start(file.load().unwrap());
         assert_eq!(next.map().forks().count(), 1, "the alarm is gone");
         assert_eq!(next.map().section(&Address([0; 32])), Some(&later));
         gateway.take_alarms(&merged);
@@ -186,8 +214,13 @@ mod tests {
                 let saved = (network.id(), map, Book::default(), Notices::default());
                 file.save(codec::decode(&codec::encode(&saved)).unwrap());
             }
-            let next =
-                Client::new(Time::default(), network.clone(), &cast.ticket(), file.load(), [0; 32]);
+            let next = Client::new(
+                Time::default(),
+                network.clone(),
+                &cast.ticket(),
+                file.load().unwrap(),
+                [0; 32],
+            );
             assert_eq!(next.map().forks().count(), forks);
         }
     }
@@ -196,12 +229,12 @@ mod tests {
     fn a_map_is_loaded_only_if_no_byte_has_changed() {
         let (cast, dir) = (Cast::new(Params::default()), tempfile::tempdir().unwrap());
         let file = MapFile::new(&dir.path().join("maps"), &cast.network);
-        assert!(file.load().is_none());
+        assert!(file.load().unwrap().is_none());
 
         let ticket = cast.ticket();
         let saved = Client::new(Time::default(), cast.network, &ticket, None, [0; 32]).saved();
         file.save(saved.clone());
-        assert_eq!(codec::encode(&file.load().unwrap()), codec::encode(&saved));
+        assert_eq!(codec::encode(&file.load().unwrap().unwrap()), codec::encode(&saved));
 
         let bytes = std::fs::read(&file.path).unwrap();
         for at in 0..bytes.len() {
@@ -209,6 +242,24 @@ mod tests {
             damaged[at] ^= 1;
             assert!(decode(&damaged).is_none() && decode(&bytes[..at]).is_none());
         }
+    }
+
+    #[cfg(unix)]
+    #[tokio::test]
+    async fn other_users_can_read_a_map_and_one_that_cannot_be_read_is_not_taken_for_none() {
+        let (cast, dir) = (Cast::new(Params::default()), tempfile::tempdir().unwrap());
+        let (file, ticket) = (MapFile::new(dir.path(), &cast.network), cast.ticket());
+        let saved = Client::new(Time::default(), cast.network, &ticket, None, [0; 32]).saved();
+        file.save(saved.clone());
+        assert!(!sectionstore_os::is_private(&file.path).unwrap());
+
+        // Not even root can read a link to itself.
+        std::fs::remove_file(&file.path).unwrap();
+        std::os::unix::fs::symlink(&file.path, &file.path).unwrap();
+        file.save(saved);
+        assert!(file.path.is_symlink(), "it has been replaced");
+        let refusal = crate::Client::connect(&ticket, Some(dir.path())).await.err().unwrap();
+        assert!(refusal.to_string().contains("may hold a fork alarm"), "{refusal}");
     }
 
     #[tokio::test]

@@ -1,4 +1,7 @@
-//! Reads that outlast an outage.
+//! Lookups and reads that outlast an outage. All commands wait by this one rule.
+//!
+//! A section that is silent or behind is waited for, up to a limit. But nothing is waited for until some node has
+//! answered: the ticket may be wrong, and the user is still watching.
 //!
 //! A failed read looks the same whether the chunk is lost or the reader's own link is down. So the
 //! chunk's section is looked up. While the section is silent, the read waits. A chunk is given up
@@ -10,7 +13,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join_all};
+use sectionstore_protocol::client::{PublishError, WriteError};
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::{Address, Prefix};
@@ -21,31 +25,121 @@ use crate::sync::lock;
 use crate::{ChunkSource, Client, Error, Reader};
 
 /// As long as a `put` waits. A router restarts in a fraction of this time.
-const PATIENCE: Duration = Duration::from_secs(600);
+pub const PATIENCE: Duration = Duration::from_secs(600);
 /// Without any link, a lookup fails at once.
-const PAUSE: Duration = Duration::from_secs(2);
+pub(crate) const PAUSE: Duration = Duration::from_secs(2);
+/// Once a section has been waited for in vain, one read in so long sees whether it is back. The others fail at once.
+const LOOK_AGAIN: Duration = Duration::from_secs(60);
+/// A section that has just come back has so long to find its quorum.
+const RECOVERY: Duration = Duration::from_secs(30);
 
-impl Client {
-    /// A reader for long transfers. Once it has read anything, it waits ten minutes for a section that
-    /// has fallen silent, and calls `tell` as the wait begins. If the rest of the network is silent too by
-    /// then, it fails with [`Error::Lookup`]. It tells [`Error::TakenDown`] from [`Error::Unavailable`].
-    pub fn patient_reader(&self, tell: impl Fn(Prefix) + Send + Sync + 'static) -> Reader {
-        let sections = AskingClient { client: self.clone(), takedowns: OnceCell::new() };
-        reader(Arc::new(self.clone()), sections, tell)
+pub(crate) struct Patience {
+    limit: Duration,
+    tell: Box<dyn Fn(Prefix) + Send + Sync>,
+    /// When a lookup was last waited for.
+    last_outage: Mutex<Option<Instant>>,
+}
+
+impl Patience {
+    pub fn new(limit: Duration, tell: impl Fn(Prefix) + Send + Sync + 'static) -> Arc<Self> {
+        Arc::new(Self { limit, tell: Box::new(tell), last_outage: Mutex::default() })
     }
 }
 
-pub(crate) fn reader(
+impl Client {
+    /// A clone whose lookups, announcements and readers wait up to `limit` for a section, and call `tell` as a wait
+    /// begins. If the rest of the network is silent too by then, a read fails with [`Error::Lookup`]. Its readers tell
+    /// [`Error::TakenDown`] from [`Error::Unavailable`].
+    #[must_use]
+    pub fn with_patience(
+        &self,
+        limit: Duration,
+        tell: impl Fn(Prefix) + Send + Sync + 'static,
+    ) -> Self {
+        let (patience, mut client) = (Patience::new(limit, tell), self.clone());
+        client.patience = None;
+        let sections = AskingClient { client: client.clone(), takedowns: OnceCell::new() };
+        let mut patient = self.reading_from(source(Arc::new(client), sections, patience.clone()));
+        patient.patience = Some(patience);
+        patient
+    }
+
+    /// A reader for long transfers, which has [ten minutes](PATIENCE) of that [patience](Self::with_patience).
+    pub fn patient_reader(&self, tell: impl Fn(Prefix) + Send + Sync + 'static) -> Reader {
+        self.with_patience(PATIENCE, tell).reader()
+    }
+
+    pub(crate) fn begin_wait(&self) -> Waiting<'_> {
+        Waiting { client: self, began: Instant::now(), has_told: false }
+    }
+
+    /// Whether a section that was waited for has only just come back.
+    pub(crate) fn is_recovering(&self) -> bool {
+        let last = self.patience.as_ref().and_then(|patience| *lock(&patience.last_outage));
+        last.is_some_and(|last| last.elapsed() < RECOVERY)
+    }
+
+    /// Whether any node has answered a lookup. If none has, the other quarters than that of `address` are tried.
+    async fn is_in_touch(&self, address: Address) -> bool {
+        let has_heard = async || self.stats().await.is_ok_and(|stats| stats.proof_bytes > 0);
+        let is_all = self.look(move |it| it.machine.map().section(&address).map(|it| it.prefix()));
+        if !has_heard().await && !matches!(is_all.await, Ok(Some(Prefix::ROOT))) {
+            join_all([0x40, 0x80, 0xc0].map(|bits| {
+                let mut other = address;
+                other.0[0] ^= bits;
+                self.locate_once(other)
+            }))
+            .await;
+        }
+        has_heard().await
+    }
+}
+
+/// The tries at one thing.
+pub(crate) struct Waiting<'a> {
+    client: &'a Client,
+    began: Instant,
+    has_told: bool,
+}
+
+impl Waiting<'_> {
+    /// Whether to try again after `cause` in the section of `address`. If so, it has paused.
+    pub async fn outlasts(&mut self, address: Address, cause: &Error) -> bool {
+        let Some(patience) = &self.client.patience else { return false };
+        let may_pass = match *cause {
+            Error::Lookup(why)
+            | Error::NotPublished(PublishError::Undecided(WriteError::Lookup(why))) => {
+                why != LookupError::Fork
+            }
+            Error::NotPublished(PublishError::Undecided(
+                WriteError::NoQuorum | WriteError::Sealed,
+            )) => true,
+            _ => false,
+        };
+        if !may_pass
+            || self.began.elapsed() >= patience.limit
+            || !self.client.is_in_touch(address).await
+        {
+            return false;
+        }
+        if !std::mem::replace(&mut self.has_told, true)
+            && let Ok(section) =
+                self.client.look(move |it| it.machine.map().anchor(&address).0).await
+        {
+            (patience.tell)(section);
+        }
+        sleep(PAUSE).await;
+        *lock(&patience.last_outage) = Some(Instant::now());
+        true
+    }
+}
+
+pub(crate) fn source(
     source: Arc<dyn ChunkSource>,
     sections: impl Sections,
-    tell: impl Fn(Prefix) + Send + Sync + 'static,
-) -> Reader {
-    Reader::new(Arc::new(Patient {
-        source,
-        sections,
-        tell: Box::new(tell),
-        state: Mutex::default(),
-    }))
+    patience: Arc<Patience>,
+) -> Arc<dyn ChunkSource> {
+    Arc::new(Patient { source, sections, patience, state: Mutex::default() })
 }
 
 /// What can be found out about a chunk that has not come.
@@ -54,6 +148,9 @@ pub(crate) trait Sections: Send + Sync + 'static {
     fn silent(&self, chunk: Address) -> impl Future<Output = Result<Option<Prefix>, Error>> + Send;
 
     fn is_taken_down(&self, chunk: Address) -> impl Future<Output = Result<bool, Error>> + Send;
+
+    /// Whether any node has answered, though the section of `chunk` does not.
+    fn is_in_touch(&self, chunk: Address) -> impl Future<Output = bool> + Send;
 }
 
 struct AskingClient {
@@ -74,12 +171,16 @@ impl Sections for AskingClient {
         let takedowns = self.takedowns.get_or_try_init(|| self.client.likely_takedowns()).await?;
         Ok(takedowns.of(&chunk).is_some())
     }
+
+    async fn is_in_touch(&self, chunk: Address) -> bool {
+        self.client.is_in_touch(chunk).await
+    }
 }
 
 struct Patient<S> {
     source: Arc<dyn ChunkSource>,
     sections: S,
-    tell: Box<dyn Fn(Prefix) + Send + Sync>,
+    patience: Arc<Patience>,
     state: Mutex<State>,
 }
 
@@ -88,28 +189,47 @@ struct State {
     last_read: Option<Address>,
     /// All chunks of a section share one wait.
     silent_since: BTreeMap<Prefix, Instant>,
+    /// When a read last failed in a section whose wait is over.
+    given_up: BTreeMap<Prefix, Instant>,
 }
 
 impl<S: Sections> Patient<S> {
     /// Pauses before the next try at `chunk`, or fails if its `section` has been silent for too long.
-    async fn wait(&self, chunk: Address, section: Prefix, last_read: Address) -> Result<(), Error> {
+    async fn wait(
+        &self,
+        chunk: Address,
+        section: Prefix,
+        last_read: Option<Address>,
+    ) -> Result<(), Error> {
         let since = *lock(&self.state).silent_since.entry(section).or_insert_with(|| {
-            (self.tell)(section);
+            (self.patience.tell)(section);
             Instant::now()
         });
-        if since.elapsed() < PATIENCE {
+        if since.elapsed() < self.patience.limit {
             sleep(PAUSE).await;
             return Ok(());
         }
-        Err(match self.sections.silent(last_read).await? {
-            Some(_) => Error::Lookup(LookupError::NoAnswer),
-            None => Error::Unavailable(chunk),
-        })
+        if let Some(last_read) = last_read
+            && self.sections.silent(last_read).await?.is_some()
+        {
+            return Err(Error::Lookup(LookupError::NoAnswer));
+        }
+        lock(&self.state).given_up.insert(section, Instant::now());
+        Err(Error::Unavailable(chunk))
+    }
+
+    fn is_given_up(&self, chunk: &Address) -> bool {
+        let state = lock(&self.state);
+        state
+            .given_up
+            .iter()
+            .any(|(section, at)| section.covers(chunk) && at.elapsed() < LOOK_AGAIN)
     }
 
     fn note_read(&self, chunk: Address) {
         let mut state = lock(&self.state);
         state.last_read = Some(chunk);
+        state.given_up.retain(|section, _| !section.covers(&chunk));
         state.silent_since.retain(|section, _| !section.covers(&chunk));
     }
 }
@@ -126,16 +246,22 @@ impl<S: Sections> ChunkSource for Patient<S> {
         len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
-            let mut has_answered = false;
+            // Before the first chunk the link may be wrong, and one failed read in a section that answers is enough.
+            let mut has_answered = lock(&self.state).last_read.is_none();
             loop {
+                if self.is_given_up(&chunk) {
+                    return Err(Error::Unavailable(chunk));
+                }
                 let read = self.source.read(chunk, range.clone(), len).await;
-                // Before the first chunk, the ticket may be wrong, and the user is still watching.
-                let last_read = lock(&self.state).last_read;
-                let (Err(Error::Unavailable(_)), Some(last_read)) = (&read, last_read) else {
+                let Err(Error::Unavailable(_)) = read else {
                     return read.inspect(|_| self.note_read(chunk));
                 };
                 let silent = self.sections.silent(chunk).await?;
+                let last_read = lock(&self.state).last_read;
                 if let Some(section) = silent {
+                    if last_read.is_none() && !self.sections.is_in_touch(chunk).await {
+                        return read;
+                    }
                     self.wait(chunk, section, last_read).await?;
                 } else if self.sections.is_taken_down(chunk).await? {
                     return Err(Error::TakenDown(chunk));

@@ -68,13 +68,14 @@ pub trait ChunkSource: Send + Sync {
 pub struct Reader {
     pub(crate) source: Arc<dyn ChunkSource>,
     window_bytes: usize,
+    shared_window: Option<Arc<Window>>,
     decoded: Option<Arc<Cache<Run, Arc<Page>>>>,
 }
 
 impl Reader {
     /// A reader of the chunks in `source`.
     pub fn new(source: Arc<dyn ChunkSource>) -> Self {
-        Self { source, window_bytes: WINDOW_BYTES, decoded: None }
+        Self { source, window_bytes: WINDOW_BYTES, shared_window: None, decoded: None }
     }
 
     /// Keeps so many `pages` of folders decoded, for a reader that resolves many paths. A full one takes about
@@ -89,6 +90,12 @@ impl Reader {
     #[must_use]
     pub fn with_window(self, window_bytes: usize) -> Self {
         Self { window_bytes, ..self }
+    }
+
+    /// Makes all its [reads](Self::read) one transfer, so that many at once do not crowd each other out of a slow link.
+    #[must_use]
+    pub fn with_shared_window(self) -> Self {
+        Self { shared_window: Some(Arc::new(self.window())), ..self }
     }
 
     /// Makes it fail with the error of `check` where it would read a chunk that does not pass.
@@ -108,7 +115,7 @@ impl Reader {
         range: Range<u64>,
     ) -> BoxStream<'static, Result<Bytes, Error>> {
         let reader = self.clone();
-        let window = Arc::new(self.window());
+        let window = self.shared_window.clone().unwrap_or_else(|| Arc::new(self.window()));
         let ahead = window.most_chunks();
         self.data_spans(file, range.clone())
             .map(move |span| {

@@ -3,6 +3,7 @@
 use std::fs::{self, File, Metadata};
 use std::io::{Read, Seek};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
@@ -29,6 +30,8 @@ pub(crate) struct ListedFile {
     identity: FileIdentity,
     /// The hash of its link, once it has been read with that identity.
     content: OnceLock<Hash>,
+    /// Whether a reading that began after that has given the same. A write through a mapping moves no time.
+    is_confirmed: AtomicBool,
 }
 
 /// What tells a file from its later self, and from another that has been put in its place.
@@ -45,7 +48,19 @@ struct FileIdentity {
 
 impl ListedFile {
     pub fn of(file: &Metadata) -> Self {
-        Self { identity: FileIdentity::of(file), content: OnceLock::new() }
+        Self {
+            identity: FileIdentity::of(file),
+            content: OnceLock::new(),
+            is_confirmed: false.into(),
+        }
+    }
+
+    /// Fails unless the file at `path`, which has been cut, still has those bytes. It is as `now` says.
+    pub fn ensure_unchanged(&self, path: &Path, now: &Metadata, shape: Shape) -> Result<(), Error> {
+        if FileIdentity::of(now) == self.identity && self.is_confirmed.load(Relaxed) {
+            return Ok(());
+        }
+        cut_file(path, self, shape, &mut |chunk| Ok(Address::of_chunk(&chunk))).map(drop)
     }
 }
 
@@ -156,7 +171,7 @@ pub(crate) fn link_of(
 /// Emits nothing of a file that is no longer as it was `listed` when it is opened.
 fn cut_file(
     path: &Path,
-    ListedFile { identity: listed, content }: &ListedFile,
+    ListedFile { identity: listed, content, is_confirmed }: &ListedFile,
     shape: Shape,
     emit: Emit,
 ) -> Result<FileLink, Error> {
@@ -169,10 +184,12 @@ fn cut_file(
     if opened != *listed && !content.get().map_or(Ok(false), reads_as)? {
         return Err(Error::Changed(path.to_owned()));
     }
+    let was_known = content.get().is_some();
     let link = cut_once((path, file), *listed, shape, emit)?;
     let hash = hash_of(&link);
     ensure_whole((path, file), opened, || reads_as(&hash))?;
     let is_same = *content.get_or_init(|| hash) == hash;
+    is_confirmed.fetch_or(is_same && was_known, Relaxed);
     is_same.then_some(link).ok_or_else(|| Error::Changed(path.to_owned()))
 }
 
@@ -234,6 +251,20 @@ fn cut_once(
 #[cfg(all(test, unix))]
 mod tests {
     use super::*;
+
+    /// As through a mapping.
+    #[test]
+    fn a_rewrite_that_moves_no_time_is_found_by_a_second_reading() {
+        let (dir, shape) = (tempfile::tempdir().unwrap(), Shape { chunk_bytes: 1024 });
+        let path = &dir.path().join("scan");
+        fs::write(path, "torn").unwrap();
+        let mut listed = ListedFile::of(&fs::metadata(path).unwrap());
+        cut_file(path, &listed, shape, &mut |it| Ok(Address::of_chunk(&it))).unwrap();
+        fs::write(path, "TORN").unwrap();
+        let now = fs::metadata(path).unwrap();
+        listed.identity = FileIdentity::of(&now);
+        assert!(matches!(listed.ensure_unchanged(path, &now, shape), Err(Error::Changed(_))));
+    }
 
     /// Two torn readings can agree.
     #[test]

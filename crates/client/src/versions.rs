@@ -227,8 +227,13 @@ impl Client {
     pub async fn standing(&self, name: &Name) -> Result<NameStatus, Error> {
         let address = name.address(self.network());
         self.locate(address).await?;
-        let (section, is_confirmed) = self.confirmed(address).await?;
-        Ok(NameStatus { head: section.names.get(name).copied(), is_confirmed })
+        loop {
+            let (section, is_confirmed) = self.confirmed(address).await?;
+            if is_confirmed || !self.is_recovering() {
+                return Ok(NameStatus { head: section.names.get(name).copied(), is_confirmed });
+            }
+            tokio::time::sleep(crate::patience::PAUSE).await;
+        }
     }
 
     /// The version that a quorum confirms to be the newest, or none if it confirms that there is none.
@@ -348,7 +353,14 @@ impl Client {
         is_undone: bool,
     ) -> Result<CollectionVersion, Error> {
         let (own, reader) = (CollectionVersion::new(stamped.version.clone()), self.reader());
-        let head = self.member_request(stamped, is_undone).await?;
+        // A version is decided once, however often it is announced.
+        let (address, mut wait) = (own.name().address(self.network()), self.begin_wait());
+        let head = loop {
+            match self.member_request(stamped.clone(), is_undone).await {
+                Err(cause) if wait.outlasts(address, &cause).await => {}
+                head => break head?,
+            }
+        };
         // The name may have moved on already, from this version or from its competitor.
         let decided = match head.number == own.number() {
             true => Some(head.record),

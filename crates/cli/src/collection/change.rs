@@ -1,52 +1,21 @@
-//! Making a change to a collection its next version.
-//!
-//! A change is meant for the version that was the newest when the command began. If others have
-//! published since, it goes on top of their versions, unless those have touched the same paths: then
-//! somebody has to look.
+//! What a command changes in a collection, and whether that change may go on top of others' versions.
 
 use std::collections::HashSet;
-use std::io::{BufRead, IsTerminal};
 use std::sync::Mutex;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bytesize::ByteSize;
 use sectionstore_client::{
-    Client, CollectionVersion, Difference, Edit, Error, GATEWAY_LAG, Grant, Link, Name, Publisher,
-    Reader, Reference, Root, escape, spelling,
+    Client, CollectionVersion, Difference, Edit, Error, Link, Publisher, Reader, escape, spelling,
 };
-use sectionstore_protocol::client::PublishError;
-use sectionstore_protocol::history::Invalid;
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::Takedowns;
-use serde_json::json;
-use tokio::time::{Instant, sleep};
 
 use super::EditTarget;
-use super::summary::{MOST_DIFFERENCES, Summary};
-use crate::access::{Access, Permission};
-use crate::console::{self, Console, note, program};
+use super::summary::MOST_DIFFERENCES;
+use crate::console::note;
 
-/// Between attempts to have the newest version confirmed.
-const RETRY_AFTER: Duration = Duration::from_secs(1);
-
-/// What every command that writes takes.
-#[derive(clap::Args)]
-pub struct Publishing {
-    /// Do not ask before a large removal from a collection
-    #[arg(long)]
-    yes: bool,
-    /// Give up once no chunk has been saved for this long
-    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
-    patience: u64,
-    /// Announce a version before every gateway knows of it. For tests that need many versions quickly
-    #[arg(long, hide = true)]
-    no_wait: bool,
-    #[command(flatten)]
-    pub access: Access,
-    #[command(flatten)]
-    pub permission: Permission,
-}
+/// So many versions are searched for a twin that a path may have meant. A command is repeated soon, or never.
+const TWINS_WITHIN: usize = 100;
 
 pub enum CollectionChange {
     /// A folder takes the place of `to`. So does a file, unless `to` is a folder to put it in.
@@ -74,189 +43,21 @@ pub enum CollectionChange {
 /// The paths that a change sets, each with what it is to have.
 type Steps = Vec<(String, Option<Link>)>;
 
-impl Publishing {
-    pub async fn publisher(&self, client: &Client, grant: Grant) -> Result<Publisher> {
-        let tell = |wait| console::above_progress(|| note(wait));
-        let (publisher, began) = (client.publisher(grant)?, Instant::now());
-        let takedowns = loop {
-            match client.fresh_takedowns().await {
-                // If no node answers at all, the ticket or the connection is more likely at fault.
-                Err(Error::UnknownTakedowns) if began.elapsed().as_secs() < self.patience => {
-                    note("Waiting for a node that says what has been taken down.");
-                }
-                takedowns => break takedowns.context("not saved")?,
-            }
-        };
-        Ok(publisher.refusing(takedowns).with_patience(Duration::from_secs(self.patience), tell))
-    }
-
-    /// Publishes the change that `prepare` gives, and prints the new version's link. `prepare` may take
-    /// hours, so the name is looked up both before and after it.
-    pub async fn run(
-        &self,
-        console: Console,
-        name: &Name,
-        prepare: impl AsyncFnOnce(&Client, &Publisher) -> Result<CollectionChange>,
-    ) -> Result<()> {
-        let grant = self.permission.grant()?;
-        ensure!(
-            grant.name() == Some(name),
-            "this grant is not for the name {name}: ask the steward for one (`steward grant --name {name}`)"
-        );
-        let publish = async |client: &Client| {
-            let publisher = self.publisher(client, grant.clone()).await?;
-            // This need not be confirmed: one that is out of date can only raise a false alarm.
-            let base = client.standing(name).await?.head;
-            let change = prepare(client, &publisher).await?;
-            let done = self.publish(client, (&grant, &publisher), (name, base), &change).await?;
-            if !self.no_wait {
-                outwait_gateways().await;
-            }
-            Ok((done, client.stats().await?.written_bytes))
-        };
-        let ((version, summary), sent) = self.access.run(publish).await?;
-        let link = version.link();
-        let json = json!({
-            "link": link.to_string(), "bytes": link.bytes(), "sent_bytes": sent, "name": name,
-            "version": version.number(), "record": version.address().to_string(), "changes": summary,
-        });
-        console.report(&json, link)?;
-        note(match summary {
-            Some(_) => format!(
-                "Published {}, which has {} in all.",
-                version.root(),
-                ByteSize(link.bytes())
-            ),
-            None => format!("Nothing changes, so {} is still the newest version.", version.root()),
-        });
-        Ok(())
-    }
-
-    /// Gives the newest version, and what it has changed if it is new. The change is meant for `base`.
-    async fn publish(
-        &self,
-        client: &Client,
-        (grant, publisher): (&Grant, &Publisher),
-        (name, base): (&Name, Option<Head>),
-        change: &CollectionChange,
-    ) -> Result<(CollectionVersion, Option<Summary>)> {
-        let (reader, mut publisher, mut shown) = (client.reader(), publisher.clone(), None);
-        loop {
-            let newest = self.newest(client, name).await?;
-            let is_new = matches!(change, CollectionChange::Put { .. });
-            ensure!(is_new || newest.is_some(), Error::NoSuchName(name.clone()));
-            let mut edit = Edit::new(&reader, newest.as_ref().map(CollectionVersion::link));
-            let old = edit.link().clone();
-            let found = change.apply(&mut edit).await?;
-            if let Some(newest) = newest.as_ref().filter(|newest| !newest.is_changed_by(&edit)) {
-                return Ok((newest.clone(), None));
-            }
-            if newest.as_ref().map(CollectionVersion::head) != base {
-                let expected = change.found_in(&reader, base).await.with_context(|| {
-                    format!("not published: another publisher has changed {name} meanwhile")
-                })?;
-                // An addition overwrites nobody's work where it finds nothing.
-                let adds = matches!(change, CollectionChange::Put { adds: true, .. });
-                let is_foreseen = |(path, link): &(String, Option<Link>)| {
-                    let at = expected.binary_search_by_key(&path, |(path, _)| path);
-                    link.is_none() || at.is_ok_and(|at| expected[at].1 == *link)
-                };
-                ensure!(
-                    expected == found || adds && found.iter().all(is_foreseen),
-                    "not published: another publisher has changed the same part of {name} meanwhile; \
-                     see `{} diff {name}`, and run this again if it is still right",
-                    program()
-                );
-            }
-            if shown.is_none() {
-                warn_of_twins(&reader, &old, &found).await;
-                shown = Some(self.confirm(&edit, &old, change).await?);
-            }
-            let now = client.await_takedowns(&publisher).await.context("not published")?;
-            // A folder that has been withdrawn since it was read would give all else in it new paths.
-            if let Some(page) = edit.opened().into_iter().find(|page| now.of(page).is_some()) {
-                return Err(Error::TakenDown(page)).context("not published");
-            }
-            change.ensure_safe_from_purges(client, (&publisher, &now), &found).await?;
-            // The pages that the edit has made can be withdrawn too, as those of an earlier version.
-            publisher = publisher.refusing(now);
-            let saved = client.save_version((grant, &publisher), newest.as_ref(), &edit).await?;
-            // Checking and saving can take long enough for a withdrawal and a purge.
-            let now = client.await_takedowns(&publisher).await.context("not published")?;
-            if publisher.unaware_of(&now).next().is_some() {
-                continue;
-            }
-            match client.decide(saved).await {
-                Err(Error::Overtaken { number, .. }) => note(format_args!(
-                    "Another publisher was first with {name}@{number}. Going on from there."
-                )),
-                // A re-founding has closed its number, or has had a version brought back before it.
-                Err(Error::NotPublished(PublishError::Refused(Invalid::NotNext))) => {
-                    note(format_args!("{name} has changed meanwhile. Going on from there."));
-                }
-                published => return Ok((published?, shown)),
-            }
-        }
-    }
-
-    async fn newest(&self, client: &Client, name: &Name) -> Result<Option<CollectionVersion>> {
-        let began = Instant::now();
-        loop {
-            match client.newest(name).await {
-                Err(Error::Unconfirmed { .. }) if began.elapsed().as_secs() < self.patience => {
-                    note(format_args!("Waiting for a quorum of the elders who keep {name}."));
-                    sleep(RETRY_AFTER).await;
-                }
-                newest => return Ok(newest?),
-            }
-        }
-    }
-
-    /// Prints what the edit does to `old`, and fails if it removes much and the user does not agree.
-    async fn confirm(&self, edit: &Edit, old: &Link, change: &CollectionChange) -> Result<Summary> {
-        let summary = match Summary::of(&edit.reader(), old, edit.link()).await {
-            // A version that cannot be read must not stand in the way of the one that mends it.
-            Err(cause) if self.yes => {
-                note(format_args!("warning: cannot tell what this changes: {cause}"));
-                return Ok(Summary::default());
-            }
-            summary => summary.context("cannot tell what this changes (--yes goes on without)")?,
-        };
-        note(&summary);
-        if let CollectionChange::Put { link: Link::Folder(_), to, own_name, .. } = change
-            && summary.removes_any()
-        {
-            let inside = format!("{}/{}", to.path, own_name.as_deref().unwrap_or("FOLDER"));
-            note(format_args!(
-                "A folder takes the place of what is there, so this removes {}. To keep that and add \
-                 to it, use --add. To put the folder inside, give its whole path: {}",
-                summary.removed,
-                Reference::new(Root::Name(to.name.clone(), None), &inside)
-            ));
-        }
-        if self.yes
-            || matches!(change, CollectionChange::Move { .. })
-            || !summary.removes_much_of(old)
-        {
-            return Ok(summary);
-        }
-        let question = format!("this removes {}", summary.removed);
-        ensure!(
-            std::io::stdin().is_terminal(),
-            "not published, as {question}: if that is meant, add --yes"
-        );
-        note(format_args!("Careful: {question}. Type yes to publish it."));
-        let read = tokio::task::spawn_blocking(|| std::io::stdin().lock().lines().next());
-        let answer = read.await?.transpose()?.unwrap_or_default();
-        ensure!(answer.trim() == "yes", "not published, as you have not typed yes");
-        Ok(summary)
-    }
+/// A change as it is made to one version.
+pub(super) struct Applied {
+    pub edit: Edit,
+    /// That version's link.
+    pub old: Link,
+    /// The change's paths, with what each had before.
+    pub found: Steps,
 }
 
 /// A change is to one twin alone, as that is the only way to merge them.
-async fn warn_of_twins(reader: &Reader, old: &Link, steps: &Steps) {
+pub(super) async fn warn_of_twins(reader: &Reader, old: &Link, steps: &Steps) {
+    // It keeps the pages that many paths share.
+    let old = Edit::new(reader, Some(old));
     for (path, _) in steps.iter().filter(|(path, _)| spelling::may_vary(path)) {
-        let mut twins = reader.resolve_twins(old, path).await;
+        let mut twins = old.twins(path).await;
         twins.retain(|(_, link)| link.is_ok());
         if twins.len() > 1 {
             let urls =
@@ -270,13 +71,33 @@ async fn warn_of_twins(reader: &Reader, old: &Link, steps: &Steps) {
     }
 }
 
-/// Comes between a version's decision and its announcement. Any round in which a quorum has confirmed
-/// an earlier version began before that decision, so afterwards no gateway goes by such a round.
-pub async fn outwait_gateways() {
-    sleep(GATEWAY_LAG).await;
+fn folder_of(path: &str) -> &str {
+    path.trim_end_matches('/').rsplit_once('/').map_or("", |(folder, _)| folder)
 }
 
 impl CollectionChange {
+    /// Makes the change to the version `root`. An addition may take longer than others leave between their versions. So
+    /// if they have not touched its folder, it keeps what its `last_try` has made.
+    pub(super) async fn apply_to(
+        &self,
+        reader: &Reader,
+        root: Option<&Link>,
+        last_try: Option<Applied>,
+    ) -> Result<Applied> {
+        let mut edit = Edit::new(reader, root);
+        let old = edit.link().clone();
+        if let (Self::Put { link: Link::Folder(_), to, adds: true, .. }, Some(last)) =
+            (self, last_try)
+            && edit.get(&to.path).await? == last.edit.beside(Some(&last.old)).get(&to.path).await?
+        {
+            let mut edit = last.edit.beside(root);
+            edit.set(&to.path, last.edit.get(&to.path).await?).await?;
+            return Ok(Applied { edit, old, found: last.found });
+        }
+        let found = self.apply(&mut edit).await?;
+        Ok(Applied { edit, old, found })
+    }
+
     /// Makes the change, and gives its paths with what each had before.
     async fn apply(&self, edit: &mut Edit) -> Result<Steps> {
         if let Self::Restore { path, attributes, .. } = self
@@ -284,8 +105,15 @@ impl CollectionChange {
         {
             edit.set_attributes(attributes.clone());
         }
-        let mut found = Steps::new();
-        for (path, link) in self.steps(edit).await? {
+        let (steps, mut found) = (self.steps(edit).await?, Steps::new());
+        if matches!(self, Self::Put { .. }) && steps.len() > 1 {
+            for (path, _) in &steps {
+                found.push((path.clone(), edit.get(path).await?));
+            }
+            edit.set_all(steps.into_iter().filter_map(|(path, link)| Some((path, link?)))).await?;
+            return Ok(found);
+        }
+        for (path, link) in steps {
             // Once an earlier step has removed one twin, its path leads to the other.
             if link.is_none() && edit.as_stored(&path).await? != path {
                 continue;
@@ -298,7 +126,7 @@ impl CollectionChange {
 
     /// Fails if the change gives a withdrawn chunk a path that no withdrawal covers. A purge cannot spare
     /// what a version gets after its last look. `found` is what the change has found at its paths.
-    async fn ensure_safe_from_purges(
+    pub(super) async fn ensure_safe_from_purges(
         &self,
         client: &Client,
         (publisher, now): (&Publisher, &Takedowns),
@@ -329,13 +157,65 @@ impl CollectionChange {
         }
     }
 
-    /// What the change would have found at its paths in the version `base`.
-    async fn found_in(&self, reader: &Reader, base: Option<Head>) -> Result<Steps> {
+    /// Whether the change finds at its paths what it would have found in the version `base`.
+    pub(super) async fn is_foreseen(
+        &self,
+        reader: &Reader,
+        base: Option<Head>,
+        Applied { old, found, .. }: &Applied,
+    ) -> Result<bool> {
         let base = match base {
             Some(head) => Some(reader.version(head.record).await?),
             None => None,
         };
-        self.apply(&mut Edit::new(reader, base.as_ref().map(CollectionVersion::link))).await
+        let mut then = Edit::new(reader, base.as_ref().map(CollectionVersion::link));
+        let now = then.beside(Some(old));
+        // It would make a folder again that somebody has removed or renamed.
+        if let Some((path, None)) = found.last() {
+            let mut folder = folder_of(path);
+            while now.get(folder).await?.is_none() {
+                if then.get(folder).await?.is_some() {
+                    return Ok(false);
+                }
+                folder = folder_of(folder);
+            }
+        }
+        let Self::Put { adds: true, to, .. } = self else {
+            return Ok(self.apply(&mut then).await? == *found);
+        };
+        // Others may have added to the same folder, even the same files. So only the paths that it still sets count.
+        match (then.get(&to.path).await?, now.get(&to.path).await?) {
+            (then, now) if then == now => return Ok(true),
+            (Some(Link::File(_)), _) => return Ok(false),
+            _ => {}
+        }
+        for (path, link) in found {
+            if then.get(path).await? != *link {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Fails if the version could not be read, or if a path that is to go may have meant a twin that is gone.
+    pub(super) async fn ensure_sensible(
+        &self,
+        reader: &Reader,
+        newest: Option<&CollectionVersion>,
+        Applied { edit, found, .. }: &Applied,
+    ) -> Result<()> {
+        let depth = |path: &str| path.split('/').count();
+        match (self, &found[..]) {
+            (Self::Put { link, to, .. }, _) => Ok(edit.ensure_fits(&to.path, link).await?),
+            (Self::Move { from: typed, .. }, [(from, Some(link)), (to, _)]) => {
+                if depth(to) > depth(from) {
+                    edit.ensure_fits(to, link).await?;
+                }
+                ensure_no_lost_twin(reader, newest, std::slice::from_ref(typed)).await
+            }
+            (Self::Remove(paths), _) => ensure_no_lost_twin(reader, newest, paths).await,
+            (Self::Move { .. } | Self::Restore { .. }, _) => Ok(()),
+        }
     }
 
     async fn steps(&self, edit: &Edit) -> Result<Steps> {
@@ -372,6 +252,39 @@ impl CollectionChange {
             }
         })
     }
+}
+
+/// Once one twin is gone, its path leads to the other. So the same `rm` or `mv`, run twice, would take both.
+async fn ensure_no_lost_twin(
+    reader: &Reader,
+    newest: Option<&CollectionVersion>,
+    paths: &[String],
+) -> Result<()> {
+    let Some(mut version) = newest.cloned() else { return Ok(()) };
+    let (now, mut inexact) = (Edit::new(reader, Some(version.link())), Vec::new());
+    for typed in paths {
+        let stored = now.as_stored(typed).await?;
+        inexact.extend((stored != typed.trim_matches('/')).then_some((typed, stored)));
+    }
+    for _ in 0..if inexact.is_empty() { 0 } else { TWINS_WITHIN } {
+        // What cannot be read of the past must not block today's changes.
+        let Ok(Some(previous)) = reader.previous(&version).await else { break };
+        version = previous;
+        let then = now.beside(Some(version.link()));
+        for (typed, stored) in &inexact {
+            if let (Ok(meant), Ok(other)) =
+                (then.as_stored(typed).await, then.as_stored(stored).await)
+            {
+                ensure!(
+                    meant == other,
+                    "not published: {typed:?} has gone since {}, and what is left differs in how its accents are \
+                     stored. If you mean that too, copy its name from `ls`",
+                    version.root()
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The steps that give `path` all that `link` has, and remove nothing, in the order of their paths.
@@ -423,4 +336,36 @@ async fn inside(edit: &Edit, to: &EditTarget, own_name: Option<&str>) -> Result<
     let own_name =
         own_name.context("that is a folder: give the path that the file is to have in it")?;
     Ok(format!("{}/{own_name}", to.path).trim_start_matches('/').to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_client::FolderEntry;
+    use sectionstore_client::testing::Memory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_addition_that_has_lost_a_race_elsewhere_is_not_made_again() -> Result<()> {
+        let memory = Memory::new(1024);
+        let entry = |name: &str, files| FolderEntry {
+            name: name.into(),
+            link: memory.save_repetitive(&[files]),
+        };
+        let root = |own, other| memory.save_folder([entry("own", own), entry("other", other)]);
+        let (link, reader) = (memory.save_repetitive(&[9000]), memory.reader());
+        let change = CollectionChange::Put {
+            link: link.clone(),
+            to: "maps/own".parse()?,
+            own_name: None,
+            adds: true,
+        };
+        let first = change.apply_to(&reader, Some(&root(10, 1)), None).await?;
+        let second = change.apply_to(&reader, Some(&root(20, 1)), Some(first)).await?;
+        assert_eq!((second.edit.link(), second.found.len()), (&root(9000, 1), 8980));
+        memory.state().unavailable.insert(link.top()[0]);
+        let third = change.apply_to(&reader, Some(&root(20, 2)), Some(second)).await?;
+        assert_eq!(third.edit.link(), &root(9000, 2));
+        Ok(())
+    }
 }

@@ -1,6 +1,8 @@
-//! The commands that keep up a named collection. `change` publishes, and `show` only looks.
+//! The commands that keep up a named collection. `change` edits, `publishing` publishes, and `show` only looks.
 
+mod base;
 mod change;
+mod publishing;
 pub mod show;
 mod summary;
 
@@ -9,7 +11,8 @@ use sectionstore_client::{Client, Edit, Name, Publisher, Reference, Root, spelli
 use sectionstore_protocol::Address;
 use serde_json::json;
 
-pub use self::change::{CollectionChange, Publishing};
+pub use self::change::CollectionChange;
+pub use self::publishing::Publishing;
 use crate::access::Access;
 use crate::console::Console;
 use crate::transfer::show_progress;
@@ -177,7 +180,7 @@ impl BringBack {
                 Ok(version) => version,
                 Err(cause) => return Err(with_links(client, self.record, cause.into()).await),
             };
-            change::outwait_gateways().await;
+            publishing::outwait_gateways().await;
             Ok(version)
         };
         let version = self.access.run(bring_back).await?;

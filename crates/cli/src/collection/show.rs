@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::summary::{Summary, line, printable, size};
-use crate::access::Access;
+use crate::access::{Access, SHORT_PATIENCE};
 use crate::console::{Console, note};
 use crate::transfer::MAX_FILES;
 
@@ -96,7 +96,7 @@ impl ShowList {
             };
             print_rows(console, "entries", entries.map_ok(row)).await
         };
-        self.access.run(list).await
+        self.access.run_patiently(SHORT_PATIENCE, list).await
     }
 }
 
@@ -140,7 +140,7 @@ impl ShowLog {
             let versions = reader.log(newest, self.count.unwrap_or(usize::MAX));
             print_rows(console, "versions", versions.map_ok(|version| row(&version))).await
         };
-        self.access.run(log).await
+        self.access.run_patiently(SHORT_PATIENCE, log).await
     }
 }
 
@@ -171,6 +171,15 @@ impl Diff {
                 }
                 (None, Some(version)) => {
                     let before = self.before(client, &version).await?;
+                    if let (None, Link::File(_)) = (&before, &first.link) {
+                        return Ok(vec![Difference {
+                            path: String::new(),
+                            old: None,
+                            new: Some(first.link),
+                        }]);
+                    }
+                    // A new folder is compared with an empty one.
+                    let before = Edit::new(&client.reader(), before.as_ref());
                     (before.reader(), before.link().clone(), first.link)
                 }
                 (None, None) => {
@@ -185,7 +194,8 @@ impl Diff {
             }
             Ok(found.into_inner().expect("nothing panics under this lock"))
         };
-        let (mut found, mut summary) = (self.access.run(diff).await?, Summary::default());
+        let (mut found, mut summary) =
+            (self.access.run_patiently(SHORT_PATIENCE, diff).await?, Summary::default());
         found.sort_unstable_by(|a, b| a.path.cmp(&b.path));
         found.iter().for_each(|difference| summary.add(difference));
         let row = |difference: Difference| {
@@ -208,8 +218,8 @@ impl Diff {
         Ok(())
     }
 
-    /// What the version before had at the same path, or else an empty folder.
-    async fn before(&self, client: &Client, version: &CollectionVersion) -> Result<Edit> {
+    /// What the version before had at the same path.
+    async fn before(&self, client: &Client, version: &CollectionVersion) -> Result<Option<Link>> {
         let reader = client.reader();
         let link = match reader.previous(version).await? {
             None => None,
@@ -218,7 +228,7 @@ impl Diff {
                 found => Some(found?),
             },
         };
-        Ok(Edit::new(&reader, link.as_ref()))
+        Ok(link)
     }
 }
 

@@ -289,6 +289,79 @@ fn overlapping_puts_lose_files() -> Result<()> {
     Ok(())
 }
 
+/// The first run is stopped by an obstacle, and stands for one that is slow or interrupted.
+#[test]
+fn a_put_undoes_nothing_that_was_published_since_its_first_run_began() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    let edit = |line: &str| shell.run(&format!("{line} --no-wait"));
+    shell.script("mkdir old box; echo 1 | tee old/1 box/1; echo 2 > box/2; echo sharp > sharp")?;
+    let cases = [
+        ("", "put sharp --into #/1", false),
+        ("--add", "put sharp --into #/1", false),
+        ("--add", "rm #/1", false),
+        ("--add", "mv #/1 #/3", false),
+        ("--add", "mv # #-renamed", false),
+        ("/inner", "mv # #-renamed", false),
+        ("--add", "put sharp --into #/3", true),
+    ];
+    for (number, (more, colleagues, is_fine)) in cases.into_iter().enumerate() {
+        let place = format!("sample/{number}");
+        let put = format!("put box --no-wait --into {place}{}", more.replace("--", " --"));
+        edit(&format!("put old --into {place}"))?;
+        shell.script(&format!("ln -s 1 box/link; ! sectionstore {put}; rm box/link"))?;
+        let theirs = edit(&colleagues.replace('#', &place))?;
+        if !is_fine {
+            shell.refuses(&put, "changed the same part");
+            assert_eq!(shell.json("log sample")?["versions"][0]["link"], theirs);
+        }
+        shell.run(&put)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_removal_that_is_run_twice_leaves_the_other_twin() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script("mkdir box; touch box/{\u{fc},u\u{308},o\u{308}}")?;
+    shell.run("put box --into sample/box --no-wait")?;
+    let added = shell.json("diff sample@2/box/\u{fc}")?;
+    assert_eq!(added["differences"][0]["change"], "added", "{added}");
+    shell.run("rm sample/box/\u{fc} --no-wait")?;
+    shell.run("rm sample/box/\u{f6} --no-wait")?;
+    shell.refuses("rm sample/box/\u{fc}", "has gone since sample@2");
+    shell.refuses("mv sample/box/\u{fc} sample/other", "has gone since sample@2");
+    shell.run("rm sample/box/u\u{308} --no-wait").map(drop)
+}
+
+#[test]
+fn an_input_that_cannot_be_read_is_not_saved_as_empty() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let said = Shell::of(&network).script("! sectionstore put - 2>&1 0>input")?;
+    assert!(said.contains("cannot read the data") && !said.contains("link1"), "{said}");
+    Ok(())
+}
+
+/// The outage begins once the file is saved, and lasts until the command has said that it waits.
+#[test]
+fn commands_outlast_a_section_that_is_silent_when_they_need_it() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0 --chunk-kib 1");
+    let shell = Shell::of(&network);
+    let (input, mut feed) = std::io::pipe()?;
+    let mut put = shell.command("put - --into sample/page --no-wait");
+    put.stdin(input);
+    let put = shell.start(put, "log");
+    feed.write_all(&[7; 1024])?;
+    network.await_copies(&[Address::of(&[7; 1024])].into(), 5)?;
+    let nodes = network.dev()?.nodes;
+    nodes.iter().try_for_each(|node| network.pause(node))?;
+    drop(feed);
+    put.says("wait")?;
+    nodes.iter().try_for_each(|node| network.resume(node))?;
+    put.says("Published sample@2").map(drop)
+}
+
 /// Signatures are deterministic, so with the time in whole seconds both signed the same record, and both won.
 #[test]
 fn of_two_who_make_the_same_change_with_one_grant_only_one_publishes_it() -> Result<()> {

@@ -248,3 +248,32 @@ fn put_waits_for_a_dead_network() -> Result<()> {
     assert!(said.matches("waiting for").count() <= 2, "{said}");
     Ok(())
 }
+
+#[test]
+#[cfg(feature = "system-tests")]
+fn what_get_and_the_map_call_done_is_synced() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    let link = shell.script("mkdir -p box/in; echo scan > box/in/page; sectionstore put box")?;
+    let get = |fault: &str| {
+        let strace = format!("strace -fy -o calls -e trace=/sync,/^rename,/fadvise {fault}");
+        shell.script(&format!("{strace} sectionstore get {link} -o new/copy --map-dir maps"))
+    };
+    let calls = || std::fs::read_to_string(shell.path("calls")).unwrap();
+    assert!(get("-e inject=fsync,fdatasync:error=EIO").is_err());
+    shell.script("rm -rf maps")?;
+    assert!(get("-e inject=fsync,fdatasync:error=EIO").is_err());
+    assert!(calls().contains(".part>"), "no file was synced");
+    assert_eq!(shell.script("rm -rf maps; find new -type f -size +0")?, "");
+
+    get("")?;
+    for (renamed, folders) in
+        [("/page\"", &["/in>", "/copy>", "/new>"][..]), (".map\"", &["/maps>"])]
+    {
+        let calls = calls();
+        let (_, after) = calls.rsplit_once(renamed).unwrap();
+        assert!(folders.iter().all(|folder| after.contains(folder)), "{calls}");
+    }
+    get("")?;
+    shell.script("grep 'sync(.*/page>' calls; grep 'fadvise.*/page>' calls").map(drop)
+}

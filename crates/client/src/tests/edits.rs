@@ -111,3 +111,43 @@ async fn an_edit_makes_folders_on_the_way_and_refuses_what_cannot_be() {
     edit.set("", None).await.unwrap();
     assert_eq!(edit.link().entries(), 0);
 }
+
+#[tokio::test]
+async fn many_paths_at_once_give_the_link_that_put_would() {
+    let (memory, mut rng) = (Memory::new(KIB), fastrand::Rng::with_seed(2));
+    for _ in 0..20 {
+        let [mut outer, mut inner] = [Listing::new(), Listing::new()];
+        let both = |outer: &mut Listing, inner: &Listing| {
+            outer.insert("5".into(), folder(&memory, inner));
+            folder(&memory, outer)
+        };
+        for round in 0..12 {
+            let mut edit = Edit::new(&memory.reader(), Some(&both(&mut outer, &inner)));
+            let (start, width, mut all) = (rng.u32(10..90_000), 10 << rng.u32(..14), Vec::new());
+            for _ in 0..1 << rng.u32(..9) {
+                let padding = if rng.u8(..6) == 0 { rng.usize(..240) } else { 0 };
+                let name = format!("{}{}", start + rng.u32(..width), "x".repeat(padding));
+                let (listing, above) =
+                    if rng.bool() { (&mut outer, "") } else { (&mut inner, "5/") };
+                all.push((format!("{above}{name}"), file(round)));
+                listing.insert(name, file(round));
+            }
+            edit.set_all(all).await.unwrap();
+            assert_eq!(edit.made(), edit.unsaved().len(), "it keeps pages that it does not use");
+            assert_eq!(*edit.link(), both(&mut outer, &inner));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_folder_fits_a_path_exactly_if_get_opens_all_of_it_there() {
+    let memory = Memory::new(KIB);
+    let deep = memory.save_repetitive(&[1; 100]);
+    for (depth, fits) in [(28, true), (29, false)] {
+        let (mut edit, path) = (Edit::new(&memory.reader(), None), "e/".repeat(depth));
+        assert_eq!(edit.ensure_fits(&path, &deep).await.is_ok(), fits);
+        edit.set(&path, Some(deep.clone())).await.unwrap();
+        let dir = tempfile::tempdir().unwrap();
+        assert_eq!(edit.reader().get(edit.link(), dir.path(), |_| {}).await.is_ok(), fits);
+    }
+}

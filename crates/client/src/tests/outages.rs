@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::*;
 use crate::Reader;
-use crate::patience::{self, Sections};
+use crate::patience::{self, PATIENCE, Patience, Sections};
 use crate::rescue::{Cause, Event, Rescue};
 
 /// A chunk is in a silent section while it is marked as unavailable, and lost if it is removed.
@@ -20,6 +20,15 @@ impl Sections for Arc<Memory> {
     async fn is_taken_down(&self, _: Address) -> Result<bool, Error> {
         Ok(false)
     }
+
+    async fn is_in_touch(&self, _: Address) -> bool {
+        let state = self.state();
+        state.unavailable.len() < state.chunks.len()
+    }
+}
+
+fn patient(memory: &Arc<Memory>) -> Reader {
+    Reader::new(patience::source(memory.clone(), memory.clone(), Patience::new(PATIENCE, |_| {})))
 }
 
 fn page(number: usize) -> Address {
@@ -33,7 +42,7 @@ async fn book() -> (Arc<Memory>, Link, Reader, TempDir) {
         fs::write(from.path().join(format!("{number:03}")), number.to_string()).unwrap();
     }
     let link = memory.publisher().put(from.path(), |_| {}).await.unwrap();
-    let reader = patience::reader(memory.clone(), memory.clone(), |_| {});
+    let reader = patient(&memory);
     reader.resolve(&link, "000").await.unwrap();
     (memory, link, reader, from)
 }
@@ -90,6 +99,65 @@ async fn a_section_that_stays_silent_is_waited_for_once_and_costs_only_its_own_f
     assert!(matches!(&got, Err(Error::Incomplete(it)) if it.len() == silent.len()), "{got:?}");
     assert_eq!(contents(to.path()).len(), 300 - silent.len());
     assert_eq!(began.elapsed().as_secs() / 60, 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_its_wait_is_over_a_silent_section_costs_no_failed_read_for_each_chunk() {
+    let (memory, link, reader, _) = book().await;
+    let alive = Prefix::of(&link.top()[0], 1);
+    let silent = Vec::from_iter((0..300).map(page).filter(|chunk| !alive.covers(chunk)));
+    memory.state().unavailable.extend(&silent);
+    memory.state().delay = Duration::from_secs(30);
+    let began = Instant::now();
+    for chunk in &silent {
+        reader.source.read(*chunk, None, 0).await.unwrap_err();
+    }
+    assert_eq!(began.elapsed().as_secs() / 60, 10);
+    memory.state().unavailable.clear();
+    sleep(Duration::from_secs(60)).await;
+    reader.source.read(silent[0], None, 0).await.expect("the section is back");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_chunk_is_waited_for_only_if_some_node_answers() {
+    let (memory, ..) = book().await;
+    let all = memory.state().chunks.keys().copied().collect();
+    for (silent, waits) in [([page(1)].into(), true), (all, false)] {
+        memory.state().unavailable = silent;
+        let began = Instant::now();
+        patient(&memory).source.read(page(1), None, 0).await.unwrap_err();
+        assert_eq!(began.elapsed() >= PATIENCE, waits);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_share_a_window_ask_for_no_more_at_once_than_one_would() {
+    let memory = Memory::new(MIB);
+    let (file, reader) =
+        (save(&memory, &random(4 * MIB)).await, memory.reader().with_shared_window());
+    memory.state().delay = Duration::from_secs(10);
+    let reads = (0..16).map(|_| reader.read(&file, 0..u64::MAX).try_collect::<Vec<_>>());
+    let all = futures_util::future::join_all(reads);
+    tokio::time::timeout(Duration::from_secs(5), all).await.unwrap_err();
+    assert_eq!(memory.state().reads, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_get_of_a_file_touches_nothing_until_the_first_has_ended() {
+    let ((memory, link, reader, _), to) = (book().await, tempdir().unwrap());
+    let [slow, other] = ["007", "008"].map(|name| reader.resolve(&link, name));
+    let (slow, other, path) = (slow.await.unwrap(), other.await.unwrap(), to.path().join("page"));
+    memory.state().unavailable.insert(page(7));
+    let second = async {
+        sleep(Duration::from_secs(60)).await;
+        for link in [&other, &slow] {
+            let refusal = reader.get(link, &path, |_| {}).await.unwrap_err();
+            assert!(refusal.to_string().contains("another command is fetching"), "{refusal}");
+        }
+        memory.state().unavailable.clear();
+    };
+    tokio::join!(reader.get(&slow, &path, |_| {}), second).0.unwrap();
+    assert_eq!(contents(to.path()), [("page".into(), Some(b"7".into()))].into());
 }
 
 #[cfg(unix)]

@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::{PermissionsExt, symlink};
 
+use sectionstore_protocol::Address;
 use tempfile::{TempDir, tempdir};
 
 use super::*;
@@ -152,4 +153,56 @@ async fn a_rewrite_that_keeps_the_time_is_refused_before_the_file_is_opened_too(
 #[tokio::test]
 async fn a_rewrite_that_keeps_the_time_is_refused_although_the_file_gets_a_link_too() {
     assert_rewrite_is_refused(|path| fs::hard_link(path, path.with_file_name("2")).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_pattern_with_a_whole_path_does_not_let_its_file_out_however_the_folder_is_reached() {
+    let dir = folder_of(["box/private", "work/notes"]);
+    symlink("box", dir.path().join("link")).unwrap();
+    let ways = ["box", "work/../box", "link"].map(|way| dir.path().join(way));
+    for (top, other) in ways.iter().flat_map(|top| ways.iter().map(move |other| (top, other))) {
+        let pattern = other.join("priv*");
+        assert_eq!(obstacles(top, &[pattern.to_str().unwrap()]).await, [top.join("private")]);
+    }
+}
+
+#[tokio::test]
+async fn a_change_after_a_file_has_been_sent_fails_the_put_unless_it_is_excluded() {
+    type Change = fn(&Path) -> std::io::Result<()>;
+    let changes: [(Change, _); 6] = [
+        (|dir| fs::write(dir.join("a/scan"), "the whole scan"), Some("a/scan")),
+        (|dir| fs::write(dir.join("a/moved here"), ""), Some("a/moved here")),
+        (|dir| fs::remove_file(dir.join("a/scan")), Some("a/scan")),
+        (|dir| fs::create_dir(dir.join("b")), Some("b")),
+        (
+            |dir| {
+                let modified = fs::metadata(dir.join("a/scan"))?.modified()?;
+                fs::write(dir.join("a/scan"), "A/SCAN")?;
+                fs::File::open(dir.join("a/scan"))?.set_modified(modified)
+            },
+            Some("a/scan"),
+        ),
+        (|dir| fs::write(dir.join("a/new.tmp"), ""), None),
+    ];
+    for (change, blamed) in changes {
+        let (memory, dir) = (Memory::new(KIB), folder_of(["a/scan"]));
+        let listing = Listing::of(dir.path(), &["*.tmp".parse().unwrap()]).await.unwrap();
+        let shape = memory.reader().shape();
+        listing.tree.cut(dir.path(), shape, &mut |it| Ok(Address::of_chunk(&it))).unwrap();
+        listing.ensure_unchanged(shape).unwrap();
+        std::thread::sleep(FILE_CLOCK_TICK);
+        change(dir.path()).unwrap();
+        for result in [
+            listing.ensure_unchanged(shape),
+            memory.publisher().put_listing(listing, |_| {}).await.map(drop),
+        ] {
+            match (result, blamed) {
+                (Err(Error::Changed(path) | Error::Io { path, .. }), Some(blamed)) => {
+                    assert_eq!(path, dir.path().join(blamed))
+                }
+                (Ok(()), None) => {}
+                other => panic!("{other:?}"),
+            }
+        }
+    }
 }

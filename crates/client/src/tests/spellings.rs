@@ -62,17 +62,6 @@ async fn among_twins_the_exact_spelling_wins_and_a_takedown_finds_all() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the other twin has gone too")]
-async fn a_removal_that_is_run_twice_leaves_the_other_twin() {
-    let memory = Memory::new(KIB);
-    let mut edit =
-        Edit::new(&memory.reader(), Some(&of(&memory, &[(MAC, &file(1)), (TYPED, &file(2))])));
-    edit.set(MAC, None).await.unwrap();
-    edit.set(MAC, None).await.ok();
-    assert_eq!(edit.link().entries(), 1, "the other twin has gone too");
-}
-
-#[tokio::test]
 async fn a_diff_looks_into_a_folder_that_is_spelt_anew() {
     let memory = Memory::new(KIB);
     let [old, new] = [(MAC, 1), (TYPED, 2)].map(|(name, n)| {

@@ -1,29 +1,29 @@
 //! Changing a folder that is in the network, without having it on the disk.
 //!
 //! An edit reads and rewrites only the pages on the way to what changes. It ends with the link that
-//! `put` would give the changed folder: pages are packed again from far enough before the change, until
-//! one ends where an old one did.
+//! `put` would give the changed folder.
 
-use std::collections::{HashMap, HashSet};
+mod pages;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use sectionstore_protocol::{Address, codec};
+use sectionstore_protocol::Address;
 
+use self::pages::Changes;
 use crate::file::{Builder, Shape};
 use crate::folder::{self, MAX_NESTING, Page, Run, is_safe_name};
 use crate::link::Size;
 use crate::manifest::Manifest;
+use crate::reader::walk;
 use crate::sync::lock;
-use crate::{ChunkSource, Error, Flaw, FolderEntry, FolderLink, Link, Publisher, Reader};
+use crate::{ChunkSource, Error, FolderLink, Link, Publisher, Reader};
 
-/// A folder of 10 million entries has about 50 index pages, which then take one round trip.
-const PAGES_AT_ONCE: usize = 64;
-/// An edit lists all pages of a folder. So many hold some 300 million entries, and take up to 600 MiB here.
-const MOST_PAGES: usize = if cfg!(test) { 100_000 } else { 1_000_000 };
+/// Enough for the way to a path, so that its neighbours are found without decoding a page again.
+const DECODED_PAGES: usize = 64;
 
 /// A folder with changes that have not been saved. [`Client::publish`](crate::Client::publish) saves them.
 pub struct Edit {
@@ -32,6 +32,8 @@ pub struct Edit {
     pub(crate) attributes: Option<Option<Link>>,
     source: Arc<dyn ChunkSource>,
     pages: Arc<Mutex<HashMap<Address, CachedManifest>>>,
+    /// Keeps in `pages` what it reads.
+    own: Reader,
 }
 
 struct CachedManifest {
@@ -44,9 +46,11 @@ impl Edit {
     /// Starts from `root`, or from an empty folder.
     pub fn new(reader: &Reader, root: Option<&Link>) -> Self {
         let (source, pages) = (reader.source.clone(), Arc::default());
+        let own = Overlay { source: source.clone(), pages: Arc::clone(&pages), remembers: true };
+        let own = Reader::new(Arc::new(own)).with_decoded_pages(DECODED_PAGES);
         let placeholder =
             Link::Folder(FolderLink { size: Size::default(), page: Address([0; 32]) });
-        let mut edit = Self { root: placeholder, attributes: None, source, pages };
+        let mut edit = Self { root: placeholder, attributes: None, source, pages, own };
         edit.root = root.cloned().unwrap_or_else(|| Link::Folder(edit.empty_folder()));
         edit
     }
@@ -58,15 +62,21 @@ impl Edit {
 
     /// A reader that has the unsaved pages too.
     pub fn reader(&self) -> Reader {
-        self.overlay(false)
+        let (source, pages) = (self.source.clone(), self.pages.clone());
+        Reader::new(Arc::new(Overlay { source, pages, remembers: false }))
     }
 
     /// What is at `path` now.
     pub async fn get(&self, path: &str) -> Result<Option<Link>, Error> {
-        match self.overlay(true).resolve(&self.root, path).await {
+        match self.own.resolve(&self.root, path).await {
             Err(Error::NoSuchPath(_)) => Ok(None),
             found => found.map(Some),
         }
+    }
+
+    /// All [spellings](Reader::resolve_twins) of `path` that are here now.
+    pub async fn twins(&self, path: &str) -> Vec<(String, Result<Link, Error>)> {
+        self.own.resolve_twins(&self.root, path).await
     }
 
     /// `path` as it is [spelt](crate::spelling) here, as far as it exists.
@@ -74,7 +84,7 @@ impl Edit {
         let (mut names, mut next) = (Vec::new(), Some(self.root.clone()));
         for name in path.split('/').filter(|name| !name.is_empty()) {
             let entry = match next {
-                Some(Link::Folder(folder)) => self.overlay(true).find(folder, name).await?,
+                Some(Link::Folder(folder)) => self.own.find(folder, name).await?,
                 _ => None,
             };
             names.push(entry.as_ref().map_or(name, |entry| &entry.name).to_owned());
@@ -88,16 +98,13 @@ impl Edit {
     /// A name that exists in another spelling keeps that spelling.
     pub async fn set(&mut self, path: &str, link: Option<Link>) -> Result<(), Error> {
         let bad = |reason| Error::BadPath { path: path.to_owned(), reason };
-        let names = Vec::from_iter(path.split('/').filter(|name| !name.is_empty()));
-        if !names.iter().all(|name| is_safe_name(name)) || names.len() >= MAX_NESTING as usize {
-            return Err(bad("has `.`, `..` or too long a name in it, or is nested too deeply"));
-        } else if names.is_empty() && matches!(link, Some(Link::File(_))) {
+        let names = names_in(path)?;
+        if names.is_empty() && matches!(link, Some(Link::File(_))) {
             return Err(bad("is the collection itself, which must be a folder"));
         } else if !names.is_empty() && link.is_none() && self.get(path).await?.is_none() {
             return Err(Error::NoSuchPath(path.to_owned()));
         }
-        let (reader, mut folders, mut next) =
-            (self.overlay(true), Vec::new(), Some(self.root.clone()));
+        let (reader, mut folders, mut next) = (&self.own, Vec::new(), Some(self.root.clone()));
         for name in &names {
             let folder = match next {
                 Some(Link::Folder(folder)) => folder,
@@ -118,10 +125,71 @@ impl Edit {
 
         let mut link = link;
         for (folder, name) in folders.into_iter().rev() {
-            link = Some(Link::Folder(self.set_entry(folder, &name, link).await?));
+            link = Some(Link::Folder(self.set_entries(folder, [(name, link)].into()).await?));
         }
         self.root = link.unwrap_or_else(|| Link::Folder(self.empty_folder()));
         Ok(())
+    }
+
+    /// [Sets](Self::set) many paths, each in a folder that exists and none within another. It packs each page once.
+    pub async fn set_all(
+        &mut self,
+        all: impl IntoIterator<Item = (String, Link)>,
+    ) -> Result<(), Error> {
+        // By the folders' paths, so that each comes before those within it.
+        let (mut folders, mut size) = (BTreeMap::<String, Changes>::new(), self.root.size());
+        let add = |folders: &mut BTreeMap<String, Changes>, path: &str, link| {
+            let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
+            folders.entry(folder.to_owned()).or_default().insert(name.to_owned(), Some(link));
+        };
+        for (path, link) in all {
+            let bad = |reason| Error::BadPath { path: path.clone(), reason };
+            if names_in(&path)?.is_empty() {
+                return Err(bad("is the collection itself"));
+            }
+            let total = Size::total([size, link.size(), Size { bytes: 0, entries: 1 }]);
+            size = total.ok_or_else(|| bad("would hold more than can be counted"))?;
+            add(&mut folders, &self.as_stored(&path).await?, link);
+        }
+        while let Some((path, changes)) = folders.pop_last() {
+            let Some(Link::Folder(folder)) = self.get(&path).await? else {
+                return Err(Error::BadPath { path, reason: "is no folder" });
+            };
+            let link = Link::Folder(self.set_entries(folder, changes).await?);
+            if path.is_empty() {
+                self.root = link;
+            } else {
+                add(&mut folders, &path, link);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if `link` would have folders that no reader opens, were it at `path`. Pages that cannot be read pass.
+    pub async fn ensure_fits(&self, path: &str, link: &Link) -> Result<(), Error> {
+        let (reader, met) = (self.reader(), Mutex::new(HashSet::new()));
+        // With the depth of the folder that it is a part of.
+        let doubtful = |(run, depth): &(Run, u64)| {
+            run.link.size.entries.saturating_add(*depth) >= MAX_NESTING.into()
+                && lock(&met).insert((run.link.page, *depth))
+        };
+        let visit = async |(run, depth): (Run, u64)| {
+            if depth >= MAX_NESTING.into() {
+                let reason = "would have folders that are nested too deeply";
+                return Err(Error::BadPath { path: path.to_owned(), reason });
+            }
+            let page = match reader.page(&run).await {
+                Err(Error::TakenDown(_) | Error::Unavailable(_) | Error::Flawed(..)) => {
+                    return Ok(Vec::new());
+                }
+                page => page?,
+            };
+            let depth = depth + u64::from(matches!(page, Page::Entries(_)));
+            Ok(page.runs().into_iter().map(|run| (run, depth)).filter(doubtful).collect())
+        };
+        let Link::Folder(folder) = link else { return Ok(()) };
+        let top = (Run::whole(*folder), names_in(path)?.len() as u64);
+        walk(Vec::from_iter(Some(top).filter(doubtful)), &visit).await
     }
 
     /// The saved pages that it has read. What else they list is in the pages that it has made.
@@ -136,9 +204,16 @@ impl Edit {
     }
 
     /// An edit of another folder, whose pages are kept with this one's.
-    pub(crate) fn beside(&self, root: Option<&Link>) -> Self {
+    #[must_use]
+    pub fn beside(&self, root: Option<&Link>) -> Self {
         let root = root.cloned().unwrap_or_else(|| Link::Folder(self.empty_folder()));
-        Self { root, attributes: None, source: self.source.clone(), pages: self.pages.clone() }
+        Self {
+            root,
+            attributes: None,
+            source: self.source.clone(),
+            pages: self.pages.clone(),
+            own: self.own.clone(),
+        }
     }
 
     /// Makes a small file, which is saved with the pages.
@@ -161,6 +236,11 @@ impl Edit {
             publisher.put_chunks(level).await?;
         }
         Ok(())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn made(&self) -> usize {
+        lock(&self.pages).values().filter(|page| !page.is_saved).count()
     }
 
     #[cfg(test)]
@@ -197,74 +277,6 @@ impl Edit {
         }
     }
 
-    async fn set_entry(
-        &self,
-        folder: FolderLink,
-        name: &str,
-        link: Option<Link>,
-    ) -> Result<FolderLink, Error> {
-        let (chunk_bytes, emit) = (self.source.chunk_bytes(), &mut |page| Ok(self.keep(page)));
-        let (old, at) = self.bottom_row(folder, name).await?;
-        let overflows = |entries: &[FolderEntry]| {
-            entries.iter().map(codec::encoded_len).sum::<usize>() > Manifest::room(chunk_bytes)
-        };
-        let before = |entries: &[FolderEntry]| entries.partition_point(|entry| &*entry.name < name);
-        let (mut loaded, mut entries) = (at..at + 1, self.entries(&old[at]).await?);
-        // Where a page ends depends on all that would have fitted it, and on one entry more.
-        while loaded.start > 0 && !overflows(&entries[..before(&entries)]) {
-            loaded.start -= 1;
-            entries.splice(..0, self.entries(&old[loaded.start]).await?);
-        }
-        entries.retain(|entry| entry.name != name);
-        let place = before(&entries);
-        entries.splice(place..place, link.map(|link| FolderEntry { name: name.to_owned(), link }));
-
-        let listed = |run: &Run| (run.first().to_owned(), run.link);
-        let mut row = Vec::from_iter(old[..loaded.start].iter().map(listed));
-        let rest = loop {
-            while loaded.end < old.len() && !overflows(&entries) {
-                entries.extend(self.entries(&old[loaded.end]).await?);
-                loaded.end += 1;
-            }
-            row.push(folder::take_page(&mut entries, chunk_bytes, emit)?);
-            let Some(next) = entries.first().map(|entry| &*entry.name) else { break old.len() };
-            if let Some(same) = (at + 1..loaded.end).find(|page| old[*page].first() == next) {
-                break same;
-            }
-        };
-        row.extend(old[rest..].iter().map(listed));
-        folder::build_index(row, chunk_bytes, emit)
-    }
-
-    /// The folder's pages of entries, unread, and the one that `name` belongs in.
-    async fn bottom_row(&self, folder: FolderLink, name: &str) -> Result<(Vec<Run>, usize), Error> {
-        let (reader, mut row) = (&self.overlay(true), vec![Run::whole(folder)]);
-        loop {
-            let at = row.partition_point(|run| run.first() <= name).saturating_sub(1);
-            if let Page::Entries(_) = reader.page(&row[at]).await? {
-                return Ok((row, at));
-            }
-            let below = stream::iter(row).map(|run| async move {
-                match reader.page(&run).await? {
-                    Page::Index(runs) if !runs.is_empty() => Ok(runs),
-                    _ => Err(Error::Flawed(run.link.page, Flaw::Malformed)),
-                }
-            });
-            let add = async |mut row: Vec<Run>, runs: Vec<Run>| {
-                row.extend(runs);
-                (row.len() <= MOST_PAGES).then_some(row).ok_or(Error::TooVast)
-            };
-            row = below.buffered(PAGES_AT_ONCE).try_fold(Vec::new(), add).await?;
-        }
-    }
-
-    async fn entries(&self, run: &Run) -> Result<Vec<FolderEntry>, Error> {
-        match self.overlay(true).page(run).await? {
-            Page::Entries(entries) => Ok(entries),
-            Page::Index(_) => Err(Error::Flawed(run.link.page, Flaw::Malformed)),
-        }
-    }
-
     /// A folder with nothing in it, to [set](Self::set) somewhere.
     pub fn empty_folder(&self) -> FolderLink {
         let built = folder::build(&[], self.source.chunk_bytes(), &mut |page| Ok(self.keep(page)));
@@ -276,11 +288,14 @@ impl Edit {
         lock(&self.pages).entry(address).or_insert(CachedManifest { bytes, is_saved: false });
         address
     }
+}
 
-    fn overlay(&self, remembers: bool) -> Reader {
-        let (source, pages) = (self.source.clone(), self.pages.clone());
-        Reader::new(Arc::new(Overlay { source, pages, remembers }))
-    }
+fn names_in(path: &str) -> Result<Vec<&str>, Error> {
+    let names = Vec::from_iter(path.split('/').filter(|name| !name.is_empty()));
+    let is_sound =
+        names.iter().all(|name| is_safe_name(name)) && names.len() < MAX_NESTING as usize;
+    let reason = "has `.`, `..` or too long a name in it, or is nested too deeply";
+    is_sound.then_some(names).ok_or_else(|| Error::BadPath { path: path.to_owned(), reason })
 }
 
 /// An edit's pages in front of the network's.
@@ -307,6 +322,8 @@ impl ChunkSource for Overlay {
 
     fn read_manifest(&self, address: Address) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
+            // A long edit of pages that are at hand must let its caller be interrupted.
+            tokio::task::coop::consume_budget().await;
             if let Some(page) = lock(&self.pages).get(&address) {
                 return Ok(page.bytes.clone());
             }

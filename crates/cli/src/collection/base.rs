@@ -1,0 +1,129 @@
+//! The version that a change is meant for: the newest when its command began.
+//!
+//! The network says what is newest only some time after that. A base that is too early costs at most a refusal, after
+//! which the same command succeeds. One that is too late lets the change undo a colleague's. So doubt makes it earlier.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, io};
+
+use anyhow::Result;
+use sectionstore_client::{Client, Error, Name, Reader};
+use sectionstore_os::durable;
+use sectionstore_protocol::names::Head;
+use sectionstore_protocol::{Hash, codec};
+
+use crate::console::note;
+
+/// A start takes a few round trips. After a longer one, publishers' clocks are not trusted to say what came meanwhile.
+const SLOW_START: Duration = Duration::from_secs(5);
+
+/// A command's beginning.
+pub struct Start {
+    at: Instant,
+    time_ms: u64,
+    /// The version in this machine's saved map, which is surely older than the command.
+    known: Option<Head>,
+}
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+impl Start {
+    /// `client` has asked nobody yet.
+    pub async fn now(client: &Client, name: &Name) -> Result<Self> {
+        let (at, time_ms, map) = (Instant::now(), now_ms(), client.map().await?);
+        let section = map.anchor(&name.address(client.network())).1.last_seen.as_ref();
+        Ok(Self { at, time_ms, known: section.and_then(|it| it.names.get(name).copied()) })
+    }
+
+    /// The base, if `head` is the newest version now.
+    pub async fn base(&self, reader: &Reader, head: Option<Head>) -> Result<Option<Head>, Error> {
+        let is_unknown = |head: &Head| self.known.is_none_or(|known| known.number < head.number);
+        let Some(head) = head.filter(is_unknown) else { return Ok(head) };
+        if self.known.is_some() && self.at.elapsed() > SLOW_START {
+            return Ok(self.known);
+        }
+        let since = self.time_ms..=now_ms();
+        let mut version = Some(reader.version(head.record).await?);
+        while let Some(late) =
+            version.take_if(|it| is_unknown(&it.head()) && since.contains(&it.time_ms()))
+        {
+            version = reader.previous(&late).await?;
+        }
+        Ok(version.map(|version| version.head()))
+    }
+}
+
+/// The file in which a `put` keeps its base, so that the run which resumes it has the same.
+pub struct KeptBase(Option<PathBuf>);
+
+impl KeptBase {
+    /// In `dir`, for the command with this `id`. Without either, nothing is kept.
+    pub fn new(dir: Option<&Path>, id: Option<Hash>) -> Self {
+        Self(dir.zip(id).map(|(dir, id)| dir.join(format!("{id:.32}.base"))))
+    }
+
+    /// That of an earlier run which has not ended, or else `own`, which is then kept.
+    pub fn or(&self, own: Option<Head>) -> Option<Head> {
+        let Some(path) = &self.0 else { return own };
+        if let Some(earlier) = fs::read(path).ok().and_then(|bytes| codec::decode(&bytes).ok()) {
+            return earlier;
+        }
+        let keep = || -> io::Result<()> {
+            durable::create_plain_dir(sectionstore_os::folder_of(path))?;
+            durable::replace(path, &codec::encode(&own))
+        };
+        if let Err(cause) = keep() {
+            note(format_args!(
+                "warning: if this is interrupted, a second run will not notice others' changes, as {path:?} cannot be written: {cause}"
+            ));
+        }
+        own
+    }
+
+    /// The next run is a new command.
+    pub fn forget(&self) {
+        // One that stays costs a refusal.
+        self.0.iter().for_each(|path| drop(durable::remove(path)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_client::testing::Memory;
+    use sectionstore_protocol::Params;
+    use sectionstore_protocol::testing::Cast;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_version_that_may_have_come_since_the_start_is_not_the_base() {
+        let (memory, cast, began) =
+            (Memory::new(1024), Cast::new(Params::default()), now_ms() - 2000);
+        let (mut last, hour) = (None, 3_600_000);
+        let [first, before, since, future] = [0, began - 1, began + 1000, began + hour].map(|ms| {
+            let grant = cast.grant_for("maps");
+            let stamped =
+                grant.version_above(&cast.network, 0, last.as_ref(), [][..].into(), ms * 1_000_000);
+            let version = last.insert(stamped.unwrap().version);
+            memory.state().chunks.insert(version.address(), version.encode());
+            Some(version.head())
+        });
+        let (quick, slow) =
+            (Instant::now() + Duration::from_millis(hour), Instant::now() - 2 * SLOW_START);
+        for (at, known, head, base) in [
+            (quick, None, since, before),
+            (quick, first, before, before),
+            (quick, first, future, future),
+            (quick, since, since, since),
+            (slow, None, since, before),
+            (slow, first, before, first),
+            (slow, before, before, before),
+        ] {
+            let start = Start { at, time_ms: began, known };
+            assert_eq!(start.base(&memory.reader(), head).await.unwrap(), base);
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Making a change to a collection its next version.
+//!
+//! A change is meant for the version that was the newest when the command began. If others have
+//! published since, it goes on top of their versions, unless those have touched the same paths: then
+//! somebody has to look.
+
+use std::io::{BufRead, IsTerminal};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use sectionstore_client::{
+    Client, CollectionVersion, Edit, Error, GATEWAY_LAG, Grant, Link, Name, Publisher, Reference,
+    Root,
+};
+use sectionstore_protocol::Hash;
+use sectionstore_protocol::client::PublishError;
+use sectionstore_protocol::history::Invalid;
+use sectionstore_protocol::names::Head;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use super::base::{KeptBase, Start};
+use super::change::{Applied, warn_of_twins};
+use super::summary::Summary;
+use super::{CollectionChange, EditTarget};
+use crate::access::{Access, Permission, patient};
+use crate::console::{self, Console, note, program};
+
+/// Between attempts to have the newest version confirmed.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// What every command that writes takes.
+#[derive(clap::Args)]
+pub struct Publishing {
+    /// Do not ask before a large removal from a collection
+    #[arg(long)]
+    yes: bool,
+    /// Give up once nothing has been saved or published for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    patience: u64,
+    /// Announce a version before every gateway knows of it. For tests that need many versions quickly
+    #[arg(long, hide = true)]
+    no_wait: bool,
+    #[command(flatten)]
+    pub access: Access,
+    #[command(flatten)]
+    pub permission: Permission,
+}
+
+impl Publishing {
+    pub async fn publisher(&self, client: &Client, grant: Grant) -> Result<Publisher> {
+        let tell = |wait| console::above_progress(|| note(wait));
+        let (publisher, began) = (client.publisher(grant)?, Instant::now());
+        let takedowns = loop {
+            match client.fresh_takedowns().await {
+                // If no node answers at all, the ticket or the connection is more likely at fault.
+                Err(Error::UnknownTakedowns) if began.elapsed().as_secs() < self.patience => {
+                    note("Waiting for a node that says what has been taken down.");
+                }
+                takedowns => break takedowns.context("not saved")?,
+            }
+        };
+        Ok(publisher.refusing(takedowns).with_patience(Duration::from_secs(self.patience), tell))
+    }
+
+    /// Publishes the change that `prepare` gives, and prints the new version's link. `prepare` may take
+    /// hours, so the name is looked up both before and after it.
+    pub async fn run(
+        &self,
+        console: Console,
+        name: &Name,
+        prepare: impl AsyncFnOnce(&Client, &Publisher) -> Result<CollectionChange>,
+    ) -> Result<()> {
+        let whole = EditTarget { name: name.clone(), path: String::new(), is_folder: true };
+        self.resume(console, &whole, None, prepare).await
+    }
+
+    /// The same for a change `to` that place. If it is `from` a path on disk, a run that is cut short hands its base on to
+    /// the next.
+    pub async fn resume(
+        &self,
+        console: Console,
+        to: &EditTarget,
+        from: Option<&Path>,
+        prepare: impl AsyncFnOnce(&Client, &Publisher) -> Result<CollectionChange>,
+    ) -> Result<()> {
+        let (grant, name) = (self.permission.grant()?, &to.name);
+        ensure!(
+            grant.name() == Some(name),
+            "this grant is not for the name {name}: ask the steward for one (`steward grant --name {name}`)"
+        );
+        let publish = async |client: &Client| {
+            let start = Start::now(client, name).await?;
+            let publisher = self.publisher(client, grant.clone()).await?;
+            let client = &patient(client, Duration::from_secs(self.patience));
+            let from = from.and_then(|path| path.canonicalize().ok()).map(|it| it.into_os_string());
+            let id =
+                from.map(|from| Hash::of("put", &(client.network().id(), name, &to.path, from)));
+            let kept = KeptBase::new(self.access.map_dir().as_deref(), id);
+            // This need not be confirmed: one that is out of date can only raise a false alarm.
+            let base =
+                kept.or(start.base(&client.reader(), client.standing(name).await?.head).await?);
+            let change = prepare(client, &publisher).await?;
+            let done =
+                self.publish(client, (&grant, &publisher), (name, base, &kept), &change).await?;
+            kept.forget();
+            if !self.no_wait {
+                outwait_gateways().await;
+            }
+            Ok((done, client.stats().await?.written_bytes))
+        };
+        let ((version, summary), sent) = self.access.run(publish).await?;
+        let link = version.link();
+        let json = json!({
+            "link": link.to_string(), "bytes": link.bytes(), "sent_bytes": sent, "name": name,
+            "version": version.number(), "record": version.address().to_string(), "changes": summary,
+        });
+        console.report(&json, link)?;
+        note(match summary {
+            Some(_) => format!(
+                "Published {}, which has {} in all.",
+                version.root(),
+                ByteSize(link.bytes())
+            ),
+            None => format!("Nothing changes, so {} is still the newest version.", version.root()),
+        });
+        Ok(())
+    }
+
+    /// Gives the newest version, and what it has changed if it is new. The change is meant for `base`.
+    async fn publish(
+        &self,
+        client: &Client,
+        (grant, publisher): (&Grant, &Publisher),
+        (name, base, kept): (&Name, Option<Head>, &KeptBase),
+        change: &CollectionChange,
+    ) -> Result<(CollectionVersion, Option<Summary>)> {
+        let (reader, mut publisher, mut shown) = (client.reader(), publisher.clone(), None);
+        let (mut last_try, mut first_miss) = (None, None);
+        loop {
+            if last_try.is_some() {
+                ensure!(
+                    first_miss.get_or_insert_with(Instant::now).elapsed().as_secs()
+                        <= self.patience,
+                    "not published, as other publishers keep changing {name}: run this again when it is calmer"
+                );
+            }
+            let newest = self.newest(client, name).await?;
+            let is_new = matches!(change, CollectionChange::Put { .. });
+            ensure!(is_new || newest.is_some(), Error::NoSuchName(name.clone()));
+            let root = newest.as_ref().map(CollectionVersion::link);
+            let applied = change.apply_to(&reader, root, last_try.take()).await?;
+            let applied = &*last_try.insert(applied);
+            let Applied { edit, old, found, .. } = applied;
+            if let Some(newest) = newest.as_ref().filter(|newest| !newest.is_changed_by(edit)) {
+                return Ok((newest.clone(), None));
+            }
+            if newest.as_ref().map(CollectionVersion::head) != base {
+                let is_foreseen = change.is_foreseen(&reader, base, applied).await;
+                if !matches!(is_foreseen, Ok(true)) {
+                    // Whoever runs it again has been told.
+                    kept.forget();
+                }
+                ensure!(
+                    is_foreseen.with_context(|| format!(
+                        "not published: another publisher has changed {name} meanwhile"
+                    ))?,
+                    "not published: another publisher has changed the same part of {name} meanwhile; \
+                     see `{} diff {name}`, and run this again if it is still right",
+                    program()
+                );
+            }
+            if shown.is_none() {
+                change.ensure_sensible(&reader, newest.as_ref(), applied).await?;
+                warn_of_twins(&reader, old, found).await;
+                shown = Some(self.confirm(edit, old, change).await?);
+            }
+            let now = client.await_takedowns(&publisher).await.context("not published")?;
+            // A folder that has been withdrawn since it was read would give all else in it new paths.
+            if let Some(page) = edit.opened().into_iter().find(|page| now.of(page).is_some()) {
+                return Err(Error::TakenDown(page)).context("not published");
+            }
+            change.ensure_safe_from_purges(client, (&publisher, &now), found).await?;
+            // The pages that the edit has made can be withdrawn too, as those of an earlier version.
+            publisher = publisher.refusing(now);
+            let saved = client.save_version((grant, &publisher), newest.as_ref(), edit).await?;
+            // Checking and saving can take long enough for a withdrawal and a purge.
+            let now = client.await_takedowns(&publisher).await.context("not published")?;
+            if publisher.unaware_of(&now).next().is_some() {
+                continue;
+            }
+            match client.decide(saved).await {
+                Err(Error::Overtaken { number, .. }) => note(format_args!(
+                    "Another publisher was first with {name}@{number}. Going on from there."
+                )),
+                // A re-founding has closed its number, or has had a version brought back before it.
+                Err(Error::NotPublished(PublishError::Refused(Invalid::NotNext))) => {
+                    note(format_args!("{name} has changed meanwhile. Going on from there."));
+                }
+                published => return Ok((published?, shown)),
+            }
+        }
+    }
+
+    async fn newest(&self, client: &Client, name: &Name) -> Result<Option<CollectionVersion>> {
+        let began = Instant::now();
+        loop {
+            match client.newest(name).await {
+                Err(Error::Unconfirmed { .. }) if began.elapsed().as_secs() < self.patience => {
+                    note(format_args!("Waiting for a quorum of the elders who keep {name}."));
+                    sleep(RETRY_AFTER).await;
+                }
+                newest => return Ok(newest?),
+            }
+        }
+    }
+
+    /// Prints what the edit does to `old`, and fails if it removes much and the user does not agree.
+    async fn confirm(&self, edit: &Edit, old: &Link, change: &CollectionChange) -> Result<Summary> {
+        let summary = match Summary::of(&edit.reader(), old, edit.link()).await {
+            // A version that cannot be read must not stand in the way of the one that mends it.
+            Err(cause) if self.yes => {
+                note(format_args!("warning: cannot tell what this changes: {cause}"));
+                return Ok(Summary::default());
+            }
+            summary => summary.context("cannot tell what this changes (--yes goes on without)")?,
+        };
+        note(&summary);
+        if let CollectionChange::Put { link: Link::Folder(_), to, own_name, .. } = change
+            && summary.removes_any()
+        {
+            let inside = format!("{}/{}", to.path, own_name.as_deref().unwrap_or("FOLDER"));
+            note(format_args!(
+                "A folder takes the place of what is there, so this removes {}. To keep that and add \
+                 to it, use --add. To put the folder inside, give its whole path: {}",
+                summary.removed,
+                Reference::new(Root::Name(to.name.clone(), None), &inside)
+            ));
+        }
+        if self.yes
+            || matches!(change, CollectionChange::Move { .. })
+            || !summary.removes_much_of(old)
+        {
+            return Ok(summary);
+        }
+        let question = format!("this removes {}", summary.removed);
+        ensure!(
+            std::io::stdin().is_terminal(),
+            "not published, as {question}: if that is meant, add --yes"
+        );
+        note(format_args!("Careful: {question}. Type yes to publish it."));
+        let read = tokio::task::spawn_blocking(|| std::io::stdin().lock().lines().next());
+        let answer = read.await?.transpose()?.unwrap_or_default();
+        ensure!(answer.trim() == "yes", "not published, as you have not typed yes");
+        Ok(summary)
+    }
+}
+
+/// Comes between a version's decision and its announcement. Any round in which a quorum has confirmed
+/// an earlier version began before that decision, so afterwards no gateway goes by such a round.
+pub async fn outwait_gateways() {
+    sleep(GATEWAY_LAG).await;
+}
