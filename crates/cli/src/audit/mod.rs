@@ -13,7 +13,7 @@ use sectionstore_client::audit::{
     self, Copies, CountScope, Gap, Histories, Inventory, Records, Round, UnderReplicated,
 };
 use sectionstore_client::cover::KeptManifests;
-use sectionstore_client::{Client, Link, Reference};
+use sectionstore_client::{Client, Link, PATIENCE, Reference};
 use sectionstore_protocol::history::Refounding;
 use sectionstore_protocol::{Address, Prefix};
 use serde::Serialize;
@@ -21,7 +21,7 @@ use serde_json::{Value, json};
 
 use self::fixity::FixityReport;
 use self::record::{Record, date};
-use crate::access::{Access, Unconfirmed, raise_alarm};
+use crate::access::{Access, SHORT_PATIENCE, Unconfirmed, patient, raise_alarm};
 use crate::console::{self, Console, count};
 use crate::transfer::{FileLimit, resolve};
 
@@ -90,7 +90,7 @@ impl Args {
             let verdict = self.audit(client, link, console).await;
             raise_alarm(client).await.and(verdict)
         };
-        self.access.run(audit).await
+        self.access.run_patiently(SHORT_PATIENCE, audit).await
     }
 
     async fn audit(&self, client: &Client, link: Option<Link>, console: Console) -> Result<()> {
@@ -146,7 +146,8 @@ impl Args {
         verdict = verdict.and_then(|()| judge(histories.as_ref(), copies.as_ref(), files.as_ref()));
         verdict = verdict.and(stale.warning().map_or(Ok(()), |why| Err(anyhow!(why))));
         if let Some((files, to)) = files.as_ref().zip(self.sha256.as_ref()) {
-            verdict = verdict.and(files.write_checksums(&client.reader(), to).await);
+            let reader = patient(client, PATIENCE).reader().with_shared_window();
+            verdict = verdict.and(files.write_checksums(&reader, to).await);
         }
         let json = Json {
             sound: verdict.is_ok(),
@@ -203,6 +204,14 @@ fn judge(
         );
     }
     if let Some(copies @ Copies { chunks, full, .. }) = copies.filter(|it| !it.short.is_empty()) {
+        if copies.short.iter().all(|short| is_only_unverified(short, copies)) {
+            bail!(
+                "{} of {} could not be verified on all five holders, as {} gave no answer: audit again when more are in reach",
+                copies.all_short(),
+                count(*chunks, "chunk"),
+                count(copies.silent.len(), "member")
+            );
+        }
         let advice = match full.len() {
             0 => "repair may take three minutes after a node comes or goes, so audit again then"
                 .into(),
@@ -230,6 +239,17 @@ fn judge(
         );
     }
     Ok(())
+}
+
+/// The holders of a chunk that did not answer, and those that have shown no sound copy although they did.
+fn silent_and_lacking(short: &UnderReplicated, copies: &Copies) -> (Vec<Address>, Vec<Address>) {
+    short.lacking.iter().partition(|holder| copies.silent.contains(holder))
+}
+
+/// Whether all its copies may be there.
+fn is_only_unverified(short: &UnderReplicated, copies: &Copies) -> bool {
+    let (silent, lacking) = silent_and_lacking(short, copies);
+    !silent.is_empty() && lacking.is_empty()
 }
 
 fn histories_json(histories: &Histories) -> Value {
@@ -309,7 +329,10 @@ fn histories_text(histories: &Histories) -> String {
 
 fn copies_json(copies: &Copies) -> Value {
     let hex = |addresses: &[Address]| Vec::from_iter(addresses.iter().map(Address::to_string));
-    let shortfall = |UnderReplicated { chunk, copies, lacking }: &UnderReplicated| json!({ "chunk": chunk.to_string(), "copies": copies, "lacking": hex(lacking) });
+    let shortfall = |short: &UnderReplicated| {
+        let (chunk, (silent, _)) = (short.chunk.to_string(), silent_and_lacking(short, copies));
+        json!({ "chunk": chunk, "copies": short.copies, "lacking": hex(&short.lacking), "unverified": hex(&silent) })
+    };
     json!({
         "chunks": copies.chunks,
         "chunks_by_copies": copies.chunks_by_copies,
@@ -344,8 +367,20 @@ fn copies_text(copies: &Copies) -> String {
             it.none
         )
     }));
-    for UnderReplicated { chunk, copies, lacking } in copies.short.iter().take(SHORTFALLS_SHOWN) {
-        lines.push(format!("  SHORT {chunk}: copies {copies}, none on holders {lacking:?}"));
+    let (unverified, short): (Vec<_>, Vec<_>) =
+        copies.short.iter().partition(|it| is_only_unverified(it, copies));
+    for short in short.into_iter().take(SHORTFALLS_SHOWN) {
+        let (_, lacking) = silent_and_lacking(short, copies);
+        lines.push(format!(
+            "  SHORT {}: copies {}, none on holders {lacking:?}",
+            short.chunk, short.copies
+        ));
+    }
+    if !unverified.is_empty() {
+        lines.push(format!(
+            "  UNVERIFIED: {} with a holder that gave no answer",
+            count(unverified.len(), "chunk")
+        ));
     }
     if !copies.full.is_empty() {
         lines.push(format!("  NO ROOM on holders {:?}", copies.full));
@@ -359,6 +394,20 @@ fn copies_text(copies: &Copies) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_silent_holders_copy_fails_the_audit_and_is_not_called_missing() {
+        let [chunk, silent, other] = [1, 2, 3].map(|byte| Address([byte; 32]));
+        for (lacking, is_missing) in [(vec![silent], false), (vec![silent, other], true)] {
+            let short = vec![UnderReplicated { chunk, copies: 3, lacking }];
+            let copies = Copies { chunks: 1, short, silent: vec![silent], ..Copies::default() };
+            let (error, text) =
+                (judge(None, Some(&copies), None).unwrap_err(), copies_text(&copies));
+            assert_eq!(error.to_string().contains("could not be verified"), !is_missing);
+            assert_eq!([text.contains("SHORT"), !text.contains("UNVERIFIED")], [is_missing; 2]);
+            assert_eq!(copies_json(&copies)["short"][0]["unverified"], json!([silent.to_string()]));
+        }
+    }
 
     #[test]
     fn an_audit_that_could_not_list_a_sections_chunks_fails() {

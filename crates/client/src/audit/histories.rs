@@ -27,6 +27,7 @@ pub async fn check_histories(
     (map, heads): (&Map, &[Section]),
     records: &Records,
 ) -> Result<Histories, Error> {
+    let _lock = records.lock(network)?;
     let (start, mut backlog) = records.load(network).await?;
     if heads.iter().any(|head| start.has_reached(head.prefix(), head.generation + 1)) {
         return Err(Error::Lookup(LookupError::Behind));

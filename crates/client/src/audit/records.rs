@@ -2,23 +2,25 @@
 //!
 //! Kept entries are in one file for each audit, in the order in which they were replayed. So the
 //! files can be replayed again one section at a time, long after all nodes have dropped the entries.
+//! Each file follows the one before it, so one audit at a time writes, and no file is ever replaced.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
+use sectionstore_os::durable::{Draft, create_plain_dir};
 use sectionstore_protocol::history::{Entry, Section};
 use sectionstore_protocol::node::KEEP_ENTRIES;
 use sectionstore_protocol::{Address, Network, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 use tracing::warn;
 
 use super::backlog::Backlog;
-use super::replay::{Ancestors, Bookmark, End, Mark, Replay};
+use super::replay::{Ancestors, Bookmark, End, HistoryFault, Mark, Replay};
 use crate::Error;
 use crate::error::blocking;
+use crate::get::half_file::Locked;
 
 /// Where an audit of the histories begins, and what it leaves behind.
 #[derive(Clone, Debug, Default)]
@@ -49,6 +51,19 @@ impl Records {
         self.nodes_keep.unwrap_or(KEEP_ENTRIES / 2) / 2
     }
 
+    /// Keeps other audits out of the kept files.
+    pub(super) fn lock(&self, network: &Network) -> Result<Option<Locked>, Error> {
+        let Some(dir) = self.dir.as_ref().filter(|_| self.keep) else { return Ok(None) };
+        let path = self.bookmark_path(dir, network).with_added_extension("lock");
+        create_plain_dir(dir)
+            .and_then(|()| crate::map_file::open_lock(&path))
+            .and_then(|file| {
+                Locked::take(file, "another audit is keeping entries here: wait for it")
+            })
+            .map(Some)
+            .map_err(Error::at(dir))
+    }
+
     /// Where the next audit begins, and what earlier ones have left unverified.
     pub(super) async fn load(&self, network: &Network) -> Result<(Bookmark, Backlog), Error> {
         let (records, network) = (self.clone(), network.clone());
@@ -59,8 +74,9 @@ impl Records {
         let (mut bookmark, mut backlog) = (Bookmark::genesis(network), Backlog::default());
         let Some(dir) = &self.dir else { return Ok((bookmark, backlog)) };
         let path = self.bookmark_path(dir, network);
+        let mut audits = 0;
         match read_bookmark(&path, network) {
-            Ok(saved) if self.from_start => backlog = saved.1,
+            Ok(saved) if self.from_start => (audits, backlog) = (saved.0.audits, saved.1),
             Ok(saved) => (bookmark, backlog) = saved,
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => warn!("beginning again, as {path:?} cannot be used: {error}"),
@@ -70,6 +86,12 @@ impl Records {
             let replay = Replay::new(network, &bookmark, self.old(), Vec::new());
             bookmark =
                 replay_file(&path, network, replay, &mut backlog).map_err(Error::at(&path))?;
+        }
+        if self.keep
+            && audits.max(last_kept(dir, network).map_err(Error::at(dir))?) > bookmark.audits
+        {
+            let why = "this file of kept entries is missing, and later audits rest on it: put it back, or keep in another folder";
+            return Err(Error::at(&entries_path(dir, network, &bookmark))(io::Error::other(why)));
         }
         Ok((bookmark, backlog))
     }
@@ -82,8 +104,8 @@ impl Records {
     /// Opens the record of the audit that begins at `start`.
     pub(super) fn begin(&self, network: &Network, start: &Bookmark) -> Result<Writer, Error> {
         let Some(dir) = &self.dir else { return Ok(Writer::default()) };
-        let open = |path| {
-            let file = fs::create_dir_all(dir).and_then(|()| NamedTempFile::new_in(dir));
+        let open = |path: PathBuf| {
+            let file = create_plain_dir(dir).and_then(|()| Draft::beside(&path));
             Ok(Pending { file: BufWriter::new(file.map_err(Error::at(dir))?), path })
         };
         let entries = self.keep.then(|| open(entries_path(dir, network, start))).transpose()?;
@@ -94,6 +116,16 @@ impl Records {
 /// The file of the audit that begins at `start`.
 fn entries_path(dir: &Path, network: &Network, start: &Bookmark) -> PathBuf {
     dir.join(format!("{}.{:06}.entries", network.id(), start.audits + 1))
+}
+
+/// The highest number that a file of kept entries has.
+fn last_kept(dir: &Path, network: &Network) -> io::Result<u32> {
+    let (start, mut last) = (format!("{}.", network.id()), 0);
+    let number = |name: &str| name.strip_prefix(&start)?.strip_suffix(".entries")?.parse().ok();
+    for entry in fs::read_dir(dir)? {
+        last = last.max(entry?.file_name().to_str().and_then(number).unwrap_or(0));
+    }
+    Ok(last)
 }
 
 fn read_bookmark(path: &Path, network: &Network) -> io::Result<(Bookmark, Backlog)> {
@@ -140,7 +172,12 @@ fn replay_file(
         }
     }
     backlog.add(replay.start, replay.unverified().0);
-    replay.finish().1.map_err(io::Error::other)
+    // It was sound when it was kept, so this says nothing of the network.
+    let why = "it does not follow from the files before it: put the right one back, or keep in another folder";
+    replay.finish().1.map_err(|fault| match fault {
+        HistoryFault::Newer { .. } => io::Error::other(fault),
+        _ => io::Error::other(why),
+    })
 }
 
 /// The record of one audit. Nothing of it is kept unless it is finished.
@@ -160,12 +197,12 @@ impl Writer {
     /// The bookmark goes last. After a crash before that, the next audit replays the kept entries, or
     /// fetches them again if none are kept.
     pub fn finish(self, end: &Bookmark, backlog: &Backlog) -> Result<(), Error> {
-        self.entries.map_or(Ok(()), Pending::persist)?;
+        self.entries.map_or(Ok(()), |file| file.persist(Draft::create))?;
         let Some(mut file) = self.bookmark else { return Ok(()) };
         let old_gaps = old_gaps_path(&file.path);
         file.write(end)?;
         file.write(backlog)?;
-        file.persist()?;
+        file.persist(Draft::replace)?;
         if old_gaps.exists() {
             fs::remove_file(&old_gaps).map_err(Error::at(&old_gaps))?;
         }
@@ -175,7 +212,7 @@ impl Writer {
 
 /// A file that gets its name once it is whole.
 struct Pending {
-    file: BufWriter<NamedTempFile>,
+    file: BufWriter<Draft>,
     path: PathBuf,
 }
 
@@ -188,14 +225,9 @@ impl Pending {
         parts.iter().try_for_each(|part| self.file.write_all(part)).map_err(Error::at(&self.path))
     }
 
-    fn persist(self) -> Result<(), Error> {
-        let persist = || {
-            let file = self.file.into_inner()?;
-            file.as_file().sync_all()?;
-            file.persist(&self.path)?;
-            sectionstore_os::sync_parent(&self.path)
-        };
-        persist().map_err(Error::at(&self.path))
+    fn persist(self, name: fn(Draft, &Path) -> io::Result<()>) -> Result<(), Error> {
+        let draft = self.file.into_inner().map_err(io::Error::from);
+        draft.and_then(|draft| name(draft, &self.path)).map_err(Error::at(&self.path))
     }
 }
 

@@ -196,8 +196,8 @@ pub(super) struct Replay<'a> {
     owners: BTreeMap<(Prefix, Hash), Section>,
     /// The entries that several heads can descend from: the bookmark's, and the splits so far.
     junctions: BTreeSet<Hash>,
-    /// For each authority that has signed, the generations in which all its entries are known.
-    terms: BTreeMap<Hash, RangeInclusive<Generation>>,
+    /// For each authority that has signed, the stretches of generations in which all its entries are known. Gaps lie between.
+    terms: BTreeMap<Hash, Vec<RangeInclusive<Generation>>>,
     /// The gaps and the entries that follow from them, each with the fault that it is for a head.
     unjudged: BTreeMap<Hash, Option<HistoryFault>>,
     /// What members stand at, by its hash, until the replay meets it.
@@ -357,23 +357,32 @@ impl<'a> Replay<'a> {
     /// Notes an entry of the history. No term has two for one generation.
     fn place(&mut self, certified: &Certified) -> Result<(), HistoryFault> {
         let header = &certified.header;
-        let (term, generation) = (header.authority.id(), header.generation);
+        let generation = header.generation;
         self.shown.remove(&header.hash());
-        let known = self.terms.get(&term).cloned();
-        if certified.approval.is_none() && known.as_ref().is_some_and(|k| k.contains(&generation)) {
+        if certified.approval.is_none() && self.is_taken(header) {
             return Err(fork(header));
         }
         let first = if generation == header.authority.since + 1 { 0 } else { generation };
         let last = if header.is_step() { Generation::MAX } else { generation };
-        self.terms.insert(term, known.map_or(first, |known| *known.start())..=last);
+        self.know(header, first..=last);
         Ok(())
     }
 
     /// Notes that the term which signed `seal` has no later entry.
     fn place_seal(&mut self, seal: &Header) {
-        if let Some(known) = self.terms.get_mut(&seal.authority.id()) {
-            *known = *known.start()..=Generation::MAX;
-        }
+        self.know(seal, seal.generation..=Generation::MAX);
+    }
+
+    fn know(&mut self, header: &Header, stretch: RangeInclusive<Generation>) {
+        let known = self.terms.entry(header.authority.id()).or_default();
+        let before = known.pop_if(|last| last.end().checked_add(1) == Some(*stretch.start()));
+        known.push(*before.as_ref().unwrap_or(&stretch).start()..=*stretch.end());
+    }
+
+    /// Whether it is known what the term of `header` has for its generation: an entry, or none.
+    fn is_taken(&self, header: &Header) -> bool {
+        let mut known = self.terms.get(&header.authority.id()).into_iter().flatten();
+        known.any(|stretch| stretch.contains(&header.generation))
     }
 
     fn apply(&mut self, entry: &Entry) -> Result<(), HistoryFault> {
@@ -461,11 +470,9 @@ impl<'a> Replay<'a> {
         replayed.map(drop).ok_or(HistoryFault::Fork { prefix, entry })
     }
 
-    /// An entry outside the history is harmless if it is forged or abandoned, or if it lies before or
+    /// An entry outside the history is harmless if it is forged or abandoned, or if it lies before, between or
     /// after the entries that are known.
     fn is_fork(&self, seen: &Certified) -> bool {
-        let (term, generation) = (seen.header.authority.id(), seen.header.generation);
-        self.terms.get(&term).is_some_and(|known| known.contains(&generation))
-            && seen.verify(self.network).is_ok()
+        self.is_taken(&seen.header) && seen.verify(self.network).is_ok()
     }
 }

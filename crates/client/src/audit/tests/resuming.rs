@@ -307,3 +307,42 @@ async fn a_failed_audit_does_not_move_one_side_past_a_merge() {
         assert_eq!((found.fault, found.entries), (None, 6));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_stands_within_a_gap_is_no_fork() {
+    let (dir, (mut story, root)) = (tempfile::tempdir().unwrap(), Story::begin());
+    let (records, first) = (records(&dir, false), [story.idle(&root, 1)]);
+    story.audit_into(&first, &records).await;
+    let behind = story.idle(&first[0], 3);
+    let heads = [story.idle(&behind, 2 * KEEP)];
+    story.forget(KEEP as usize);
+    let members = |section: &Section, key, request: Request| {
+        story.answer(if key == any_member(section) { &behind } else { section }, &request)
+    };
+    let found = story.audit_with(&members, &heads, &records).await;
+    assert_eq!((found.fault, found.alarm, found.gaps.len()), (None, None, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn kept_files_outlast_a_second_audit_at_once_and_one_from_a_start_that_is_missing() {
+    let (dir, (mut story, root)) = (tempfile::tempdir().unwrap(), Story::begin());
+    let (records, mut heads) = (records(&dir, true), [root]);
+    for _ in 0..3 {
+        heads = [story.idle(&heads[0], 2)];
+        let slow = OnSlowLinks(&story, 4000);
+        let audit = || story.try_audit(&slow, &heads, &records);
+        let (first, second) = tokio::join!(biased; audit(), audit());
+        assert_eq!(first.unwrap().fault, None);
+        assert!(second.unwrap_err().to_string().contains("another audit"));
+    }
+    let again = Records { from_start: true, ..records.clone() };
+    for number in [3, 1] {
+        let kept = dir.path().join(format!("{}.00000{number}.entries", story.cast.network.id()));
+        std::fs::rename(&kept, dir.path().join("elsewhere")).unwrap();
+        let refused = story.try_audit(&OnSlowLinks(&story, 4000), &heads, &again).await;
+        assert!(matches!(refused, Err(Error::Io { path, .. }) if path == kept));
+        assert_eq!(story.audit_into(&heads, &records).await.fault, None);
+        std::fs::rename(dir.path().join("elsewhere"), &kept).unwrap();
+    }
+    assert_eq!(story.audit_into(&heads, &again).await.fault, None);
+}
