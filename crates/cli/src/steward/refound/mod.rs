@@ -248,6 +248,12 @@ impl Args {
                  stale authority: whatever the old elders\nhave decided since is dropped, and chunks \
                  that only absent nodes have are missing until they return.",
             );
+            if ready().any(|plan| !still.contains_key(&plan.what.prefix)) {
+                note(
+                    "Upgrade every gateway and publisher that still runs 0.3.0 first: it cannot open a name's \
+                     earlier versions once their numbers have skipped.",
+                );
+            }
             ensure!(self.yes, "nothing was signed: if the elders will never return, add --yes");
         }
         let mut sign = |Plan::<RefoundingProposal> { what, least_number, contacts, others }| {
