@@ -2,7 +2,7 @@
 //! a last look shows that it is still so.
 
 use std::collections::HashSet;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::path::{Component, Path, PathBuf};
@@ -90,6 +90,13 @@ impl Listing {
     }
 }
 
+/// As they are saved, and each once. A system may list a name twice if its file is made anew meanwhile.
+pub(crate) fn in_order(mut listed: Vec<OsString>) -> Vec<OsString> {
+    listed.sort_by_cached_key(|name| names::from_disk(name.to_string_lossy().into()));
+    listed.dedup();
+    listed
+}
+
 /// As a pattern matches it.
 fn slashed(path: &Path) -> String {
     let parts =
@@ -136,8 +143,7 @@ impl Walk<'_> {
         let listed = fs::read_dir(path).and_then(|entries| {
             entries.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>, _>>()
         });
-        let mut listed = self.read(path, listed)?;
-        listed.sort_by_cached_key(|name| names::from_disk(name.to_string_lossy().into()));
+        let listed = in_order(self.read(path, listed)?);
         let entries = Vec::from_iter(listed.into_iter().filter_map(|name| {
             let path = path.join(&name);
             let metadata = fs::symlink_metadata(&path);

@@ -4,7 +4,7 @@
 //! answered: the ticket may be wrong, and the user is still watching.
 //!
 //! A failed read looks the same whether the chunk is lost or the reader's own link is down. So the
-//! chunk's section is looked up. While the section is silent, the read waits. A chunk is given up
+//! chunk's section is looked up, and asked whether it serves readers. While the section is silent, the read waits. A chunk is given up
 //! once a read of it has failed between two answers of its section.
 
 use std::collections::BTreeMap;
@@ -14,13 +14,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all};
+use futures_util::{StreamExt, stream};
 use sectionstore_protocol::client::{PublishError, WriteError};
+use sectionstore_protocol::history::Section;
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::notice::Takedowns;
+use sectionstore_protocol::wire::{Refusal, Request, Response};
 use sectionstore_protocol::{Address, Prefix};
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::audit::Nodes;
 use crate::sync::lock;
 use crate::{ChunkSource, Client, Error, Reader};
 
@@ -30,6 +34,10 @@ pub const PATIENCE: Duration = Duration::from_secs(600);
 pub(crate) const PAUSE: Duration = Duration::from_secs(2);
 /// Once a section has been waited for in vain, one read in so long sees whether it is back. The others fail at once.
 const LOOK_AGAIN: Duration = Duration::from_secs(60);
+/// So many members are asked whether they serve, a few at a time. With 55% dark, all of them are one time in 150,000.
+const ASKED: (usize, usize) = (20, 4);
+/// For a small call over a new connection.
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// A section that has just come back has so long to find its quorum.
 const RECOVERY: Duration = Duration::from_secs(30);
 
@@ -161,7 +169,9 @@ struct AskingClient {
 
 impl Sections for AskingClient {
     async fn silent(&self, chunk: Address) -> Result<Option<Prefix>, Error> {
-        if self.client.locate(chunk).await.is_ok() {
+        if let Ok(section) = self.client.locate(chunk).await
+            && serves(&self.client, &section, chunk).await
+        {
             return Ok(None);
         }
         self.client.look(move |driver| Some(driver.machine.map().anchor(&chunk).0)).await
@@ -175,6 +185,20 @@ impl Sections for AskingClient {
     async fn is_in_touch(&self, chunk: Address) -> bool {
         self.client.is_in_touch(chunk).await
     }
+}
+
+/// Whether any member of `section` serves readers. One that has been alone for a while still answers lookups, but
+/// refuses reads, as it may have missed a takedown.
+async fn serves(nodes: &Client, section: &Section, address: Address) -> bool {
+    let keys = Vec::from_iter(section.adults().map(|(_, member)| member.key).take(ASKED.0));
+    let ask = |key| async move {
+        let read = Nodes::call(nodes, section, key, Request::Read { address, range: Some(0..1) });
+        !matches!(
+            timeout(ANSWER_WITHIN, read).await,
+            Err(_) | Ok(None | Some(Response::Refused(Refusal::Starting | Refusal::Busy)))
+        )
+    };
+    stream::iter(keys).map(ask).buffer_unordered(ASKED.1).any(std::future::ready).await
 }
 
 struct Patient<S> {

@@ -161,13 +161,18 @@ impl CollectionChange {
     pub(super) async fn is_foreseen(
         &self,
         reader: &Reader,
-        base: Option<Head>,
+        (base, newest): (Option<Head>, Option<&CollectionVersion>),
         Applied { old, found, .. }: &Applied,
     ) -> Result<bool> {
         let base = match base {
             Some(head) => Some(reader.version(head.record).await?),
             None => None,
         };
+        let [had, has] =
+            [base.as_ref(), newest].map(|it| it.and_then(CollectionVersion::attributes));
+        if had != has && matches!(self, Self::Restore { path, .. } if path.is_empty()) {
+            return Ok(false);
+        }
         let mut then = Edit::new(reader, base.as_ref().map(CollectionVersion::link));
         let now = then.beside(Some(old));
         // It would make a folder again that somebody has removed or renamed.
@@ -276,7 +281,7 @@ async fn ensure_no_lost_twin(
                 (then.as_stored(typed).await, then.as_stored(stored).await)
             {
                 ensure!(
-                    meant == other,
+                    meant == other || !matches!(then.get(stored).await, Ok(Some(_))),
                     "not published: {typed:?} has gone since {}, and what is left differs in how its accents are \
                      stored. If you mean that too, copy its name from `ls`",
                     version.root()
@@ -342,8 +347,31 @@ async fn inside(edit: &Edit, to: &EditTarget, own_name: Option<&str>) -> Result<
 mod tests {
     use sectionstore_client::FolderEntry;
     use sectionstore_client::testing::Memory;
+    use sectionstore_protocol::testing::Cast;
+    use sectionstore_protocol::{Address, Params, codec};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_whole_restore_does_not_go_over_a_change_of_metadata() -> Result<()> {
+        let memory = Memory::new(1024);
+        let (link, reader) = (memory.save_folder([]), memory.reader());
+        let base = memory.save_version("maps", None, &link);
+        // The same folder, packed with a folder of attributes.
+        let (page, cast) = (link.top()[0], Cast::new(Params::default()));
+        let field = codec::encode(&(0u8, 1u64, [[page, Address([0; 32])]; 2].concat()));
+        let stamped = cast.grant_for("maps").version_above(&cast.network, 0, None, field.into(), 0);
+        let changed = CollectionVersion::new(stamped.context("no version")?.version);
+        assert_eq!(changed.link(), &link);
+        let change =
+            CollectionChange::Restore { link: link.clone(), path: String::new(), attributes: None };
+        let applied = change.apply_to(&reader, Some(&link), None).await?;
+        for (newest, is_foreseen) in [(&base, true), (&changed, false)] {
+            let versions = (Some(base.head()), Some(newest));
+            assert_eq!(change.is_foreseen(&reader, versions, &applied).await?, is_foreseen);
+        }
+        Ok(())
+    }
 
     #[tokio::test]
     async fn an_addition_that_has_lost_a_race_elsewhere_is_not_made_again() -> Result<()> {

@@ -158,7 +158,8 @@ impl Publishing {
                 return Ok((newest.clone(), None));
             }
             if newest.as_ref().map(CollectionVersion::head) != base {
-                let is_foreseen = change.is_foreseen(&reader, base, applied).await;
+                let is_foreseen =
+                    change.is_foreseen(&reader, (base, newest.as_ref()), applied).await;
                 if !matches!(is_foreseen, Ok(true)) {
                     // Whoever runs it again has been told.
                     kept.forget();

@@ -94,7 +94,7 @@ impl ShowList {
                     text,
                 )
             };
-            print_rows(console, "entries", entries.map_ok(row)).await
+            print_rows(console, ("entries", None), entries.map_ok(row)).await
         };
         self.access.run_patiently(SHORT_PATIENCE, list).await
     }
@@ -116,7 +116,12 @@ async fn names(client: &Client, console: Console) -> Result<()> {
             }
         })
     });
-    print_rows(console, "names", rows.buffered(RECORDS_AT_ONCE)).await
+    print_rows(
+        console,
+        ("names", Some(scanned.unconfirmed.is_empty())),
+        rows.buffered(RECORDS_AT_ONCE),
+    )
+    .await
 }
 
 #[derive(clap::Args)]
@@ -138,7 +143,12 @@ impl ShowLog {
             warn_unless_confirmed(&self.name, &standing);
             let newest = reader.version(head.record).await?;
             let versions = reader.log(newest, self.count.unwrap_or(usize::MAX));
-            print_rows(console, "versions", versions.map_ok(|version| row(&version))).await
+            print_rows(
+                console,
+                ("versions", Some(standing.is_confirmed)),
+                versions.map_ok(|version| row(&version)),
+            )
+            .await
         };
         self.access.run_patiently(SHORT_PATIENCE, log).await
     }
@@ -213,7 +223,7 @@ impl Diff {
                 line(&difference),
             ))
         };
-        print_rows(console, "differences", stream::iter(found).map(row)).await?;
+        print_rows(console, ("differences", None), stream::iter(found).map(row)).await?;
         note(summary.totals());
         Ok(())
     }
@@ -232,14 +242,16 @@ impl Diff {
     }
 }
 
-/// Prints rows as they come, as a folder may have millions. Scripts find them in a list under `key`.
+/// Prints rows as they come, as a folder may have millions. Scripts find them in a list under `key`, after whether a
+/// quorum has `confirmed` them, if they can be out of date.
 async fn print_rows(
     console: Console,
-    key: &str,
+    (key, confirmed): (&str, Option<bool>),
     rows: impl Stream<Item = Result<(impl Serialize, String), Error>>,
 ) -> Result<()> {
     let (mut rows, mut out) = (std::pin::pin!(rows), BufWriter::new(io::stdout()));
-    let mut written = if console.json { write!(out, "{{\"{key}\":[") } else { Ok(()) };
+    let confirmed = confirmed.map(|it| format!("\"confirmed\":{it},")).unwrap_or_default();
+    let mut written = if console.json { write!(out, "{{{confirmed}\"{key}\":[") } else { Ok(()) };
     let mut comma = "";
     while written.is_ok()
         && let Some((json, text)) = rows.try_next().await?

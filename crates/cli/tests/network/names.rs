@@ -162,6 +162,9 @@ fn without_a_quorum_a_name_leads_only_to_the_last_version_by_its_number() -> Res
     assert_eq!(fetch(&network, &shell, "/c/other/")?.0, 503);
     shell.refuses("get sample/note -o -", "ask for sample@2");
     assert_eq!(shell.run("get sample@2/note -o -")?, "two");
+    for line in ["log sample", "ls"] {
+        assert_eq!(shell.json(line)?["confirmed"], false);
+    }
 
     paused.iter().try_for_each(|node| network.resume(node))?;
     shell.script("echo -n three | sectionstore put - --into sample/note")?;

@@ -277,3 +277,21 @@ fn what_get_and_the_map_call_done_is_synced() -> Result<()> {
     get("")?;
     shell.script("grep 'sync(.*/page>' calls; grep 'fadvise.*/page>' calls").map(drop)
 }
+
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn get_waits_for_a_section_whose_last_node_answers_lookups_and_no_reads() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let shell = Shell::of(&network);
+    let (link, nodes) = (shell.script("echo scan | sectionstore put -")?, network.dev()?.nodes);
+    nodes[1..].iter().try_for_each(|node| network.pause(node))?;
+    // The last node serves for a while yet.
+    let get = sectionstore_lab::wait_for("a get that is not served", || {
+        let get = shell.spawn(&format!("get {link} -o -"), "log");
+        anyhow::ensure!(get.says("")? != "scan");
+        Ok(get)
+    })?;
+    assert!(get.says("")?.contains("waiting up to 10 minutes"), "{}", get.says("")?);
+    nodes[1..].iter().try_for_each(|node| network.resume(node))?;
+    get.says("scan").map(drop)
+}

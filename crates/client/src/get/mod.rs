@@ -44,7 +44,7 @@ use crate::{
     Error, FileLink, Flaw, FolderEntry, FolderLink, Link, Reader, TransferProgress, scan, spelling,
 };
 
-/// The disk that an entry is reckoned to take beside its bytes, as an empty folder takes a block.
+/// The disk that an entry is reckoned to take at least, as an empty folder takes a block.
 const ENTRY_BYTES: u64 = 4096;
 /// Of a folder whose names are compared with the disk's. Many folders may be at that step at once.
 const PAGES_AT_ONCE: usize = 4;
@@ -209,6 +209,10 @@ enum GetJob {
     Run(PathBuf, Run, u32),
 }
 
+fn least_room(entries: u64, bytes: u64) -> u64 {
+    entries.saturating_mul(ENTRY_BYTES).max(bytes)
+}
+
 /// Makes the folder that the work starts in, and refuses what cannot fit its disk.
 fn first_job(link: Link, target: PathBuf, purpose: Purpose) -> Result<GetJob, Error> {
     let parent = target.parent().unwrap_or(&target);
@@ -220,7 +224,7 @@ fn first_job(link: Link, target: PathBuf, purpose: Purpose) -> Result<GetJob, Er
     let room = sectionstore_os::space(disk).map_err(Error::at(disk))?.total;
     let size = link.size();
     let bytes = if purpose == Purpose::RescuePart && size.entries > 0 { 0 } else { size.bytes };
-    let needed = size.entries.saturating_mul(ENTRY_BYTES).saturating_add(bytes);
+    let needed = least_room(size.entries, bytes);
     // Some file systems report no size at all.
     if room != 0 && needed > room {
         return Err(Error::NoRoom { path: target, needed, room });
@@ -478,4 +482,9 @@ fn make_folder(path: &Path) -> Result<bool, Error> {
         }
         made => made.map(|()| true).map_err(Error::at(path)),
     }
+}
+
+#[test]
+fn a_small_file_needs_one_block_and_not_two() {
+    assert_eq!([4000, 9000].map(|each| least_room(10, 10 * each)), [40_960, 90_000]);
 }

@@ -206,3 +206,8 @@ async fn a_change_after_a_file_has_been_sent_fails_the_put_unless_it_is_excluded
         }
     }
 }
+
+#[test]
+fn a_name_that_the_system_lists_twice_is_saved_once() {
+    assert_eq!(crate::listing::in_order(["b", "a", "b"].map(Into::into).into()), ["a", "b"]);
+}
