@@ -6,14 +6,22 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{TryStreamExt, stream};
-use sectionstore_protocol::Address;
+use sectionstore_protocol::{Address, Hash};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use crate::client::entropy;
 use crate::file::{Builder, Shape};
-use crate::{Error, Link, Publisher};
+use crate::{Client, Error, Link, Publisher};
 
 /// Of one part.
 const CHUNKS_AT_ONCE: usize = 8;
+
+impl Client {
+    /// Has a chunk acknowledged afresh, without its bytes. This fails if too few holders have them.
+    pub async fn acknowledge(&self, chunk: Address) -> Result<(), Error> {
+        self.write_for(chunk, Hash(entropy()?), None).await.map(drop)
+    }
+}
 
 impl Publisher {
     /// Saves all that `input` gives in chunks of the network's size, and gives their addresses.

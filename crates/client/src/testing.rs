@@ -104,7 +104,7 @@ impl Memory {
         previous: Option<&CollectionVersion>,
         link: &Link,
     ) -> CollectionVersion {
-        self.save_record(name, closed, previous, codec::encode(link).into())
+        self.save_record(name, closed, previous, codec::encode(link).into(), 0)
     }
 
     /// Saves `edit` as the version after `previous`.
@@ -115,10 +115,27 @@ impl Memory {
         previous: Option<&CollectionVersion>,
         edit: &crate::Edit,
     ) -> CollectionVersion {
+        self.publish_at(name, previous, edit, Duration::ZERO)
+    }
+
+    /// Saves `edit` as the version after `previous`, at this `time` since 1970.
+    pub fn publish_at(
+        &self,
+        name: &str,
+        previous: Option<&CollectionVersion>,
+        edit: &crate::Edit,
+        time: Duration,
+    ) -> CollectionVersion {
         self.state()
             .chunks
             .extend(edit.unsaved().into_iter().map(|it| (Address::of_chunk(&it), it)));
-        self.save_record(name, 0, previous, crate::versions::field(edit, previous))
+        self.save_record(
+            name,
+            0,
+            previous,
+            crate::versions::field(edit, previous),
+            time.as_nanos() as u64,
+        )
     }
 
     fn save_record(
@@ -127,10 +144,12 @@ impl Memory {
         closed: u64,
         previous: Option<&CollectionVersion>,
         link: Bytes,
+        time: u64,
     ) -> CollectionVersion {
         let (cast, previous) =
             (Cast::new(Params::default()), previous.map(|version| &*version.record));
-        let stamped = cast.grant_for(name).version_above(&cast.network, closed, previous, link, 0);
+        let stamped =
+            cast.grant_for(name).version_above(&cast.network, closed, previous, link, time);
         let record = stamped.expect("the grant is for a name").version;
         self.state().chunks.insert(record.address(), record.encode());
         CollectionVersion::new(record)

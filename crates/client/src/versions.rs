@@ -30,18 +30,36 @@ pub(crate) fn now() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
 }
 
+/// Stands for the last undated version of a name that has none. Zeros say that the version itself is undated.
+const ALL_DATED: Address = Address([0xff; 32]);
+
+/// Whether a version's rows of attributes say when each file that it has changed was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Dating {
+    /// They do not.
+    Undated,
+    /// They do, in all versions since the one at this address, or in all.
+    Since(Option<Address>),
+}
+
 /// A version's `link` field: the link of its `files`, and of their `attributes` if there are any.
 ///
 /// Two folders are packed as a file that cannot be, of one byte in four chunks. A program that knows nothing
 /// of attributes then fails on the version, where it would take anything but a link for an empty file.
-fn pack(files: &Link, attributes: Option<&Link>) -> Bytes {
+fn pack(files: &Link, attributes: Option<&Link>, dating: Dating) -> Bytes {
     let (Link::Folder(files), Some(Link::Folder(attributes))) = (files, attributes) else {
         return codec::encode(files).into();
     };
-    let top = [files, attributes].into_iter().flat_map(|FolderLink { size, page }| {
+    let since = match dating {
+        Dating::Undated => [0; 32],
+        Dating::Since(version) => version.unwrap_or(ALL_DATED).0,
+    };
+    let halves = [files, attributes].into_iter().zip(since.chunks(16));
+    let top = halves.flat_map(|(FolderLink { size, page }, since)| {
         let mut sizes = [0; 32];
         sizes[..16]
             .copy_from_slice([size.bytes, size.entries].map(u64::to_le_bytes).as_flattened());
+        sizes[16..].copy_from_slice(since);
         [*page, Address(sizes)]
     });
     codec::encode(&Link::File(FileLink { bytes: 1, top: top.collect() })).into()
@@ -50,7 +68,7 @@ fn pack(files: &Link, attributes: Option<&Link>) -> Bytes {
 /// That field for `edit`, as the version after `previous`.
 pub(crate) fn field(edit: &Edit, previous: Option<&CollectionVersion>) -> Bytes {
     let attributes = edit.attributes.as_ref().or(previous.map(|it| &it.attributes));
-    pack(edit.link(), attributes.and_then(Option::as_ref))
+    pack(edit.link(), attributes.and_then(Option::as_ref), edit.dating)
 }
 
 /// The links of the files and of their attributes in a version's `link` field. None if this release cannot read it.
@@ -111,7 +129,20 @@ impl CollectionVersion {
 
     /// Whether `edit`, as the next version, would have other files or attributes.
     pub fn is_changed_by(&self, edit: &Edit) -> bool {
-        field(edit, Some(self)) != self.record.link
+        unpack_links(&field(edit, Some(self))) != unpack_links(&self.record.link)
+    }
+
+    /// The address of the last version up to this one that is not [dated](Edit::set_dating).
+    pub fn last_undated(&self) -> Option<Address> {
+        let (Ok(Link::File(FileLink { top, .. })), Some(_)) =
+            (codec::decode(&self.record.link), &self.attributes)
+        else {
+            return Some(self.address);
+        };
+        match Address(std::array::from_fn(|at| top[1 + at / 16 * 2].0[16 + at % 16])) {
+            since if since.0 == [0; 32] => Some(self.address),
+            since => (since != ALL_DATED).then_some(since),
+        }
     }
 
     /// Seconds since 1970, by the publisher's clock. Nobody has checked it.

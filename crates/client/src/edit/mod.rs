@@ -20,7 +20,8 @@ use crate::link::Size;
 use crate::manifest::Manifest;
 use crate::reader::walk;
 use crate::sync::lock;
-use crate::{ChunkSource, Error, FolderLink, Link, Publisher, Reader};
+use crate::versions::Dating;
+use crate::{ChunkSource, CollectionVersion, Error, FolderLink, Link, Publisher, Reader};
 
 /// Enough for the way to a path, so that its neighbours are found without decoding a page again.
 const DECODED_PAGES: usize = 64;
@@ -30,6 +31,7 @@ pub struct Edit {
     root: Link,
     /// The tree of [attributes](crate::Attributes), unless that stays the previous version's.
     pub(crate) attributes: Option<Option<Link>>,
+    pub(crate) dating: Dating,
     source: Arc<dyn ChunkSource>,
     pages: Arc<Mutex<HashMap<Address, CachedManifest>>>,
     /// Keeps in `pages` what it reads.
@@ -50,7 +52,14 @@ impl Edit {
         let own = Reader::new(Arc::new(own)).with_decoded_pages(DECODED_PAGES);
         let placeholder =
             Link::Folder(FolderLink { size: Size::default(), page: Address([0; 32]) });
-        let mut edit = Self { root: placeholder, attributes: None, source, pages, own };
+        let mut edit = Self {
+            root: placeholder,
+            attributes: None,
+            dating: Dating::Undated,
+            source,
+            pages,
+            own,
+        };
         edit.root = root.cloned().unwrap_or_else(|| Link::Folder(edit.empty_folder()));
         edit
     }
@@ -203,6 +212,11 @@ impl Edit {
         self.attributes = Some(tree);
     }
 
+    /// Has it published as one whose attributes have the time of each of its changes.
+    pub fn set_dating(&mut self, previous: Option<&CollectionVersion>) {
+        self.dating = Dating::Since(previous.and_then(CollectionVersion::last_undated));
+    }
+
     /// An edit of another folder, whose pages are kept with this one's.
     #[must_use]
     pub fn beside(&self, root: Option<&Link>) -> Self {
@@ -210,6 +224,7 @@ impl Edit {
         Self {
             root,
             attributes: None,
+            dating: Dating::Undated,
             source: self.source.clone(),
             pages: self.pages.clone(),
             own: self.own.clone(),
@@ -243,7 +258,6 @@ impl Edit {
         lock(&self.pages).values().filter(|page| !page.is_saved).count()
     }
 
-    #[cfg(test)]
     pub(crate) fn unsaved(&self) -> Vec<Bytes> {
         self.unsaved_levels().concat()
     }

@@ -50,6 +50,26 @@ async fn attributes_change_no_link_outlast_other_edits_and_never_go_with_other_b
 }
 
 #[tokio::test]
+async fn a_dated_version_names_the_last_undated_one_and_that_is_no_change() {
+    let memory = Memory::new(KIB);
+    let undated = described(&memory, None, 0..1).await;
+    assert_eq!(undated.last_undated(), Some(undated.address()));
+    for first in [Some(undated.clone()), None] {
+        let mut last = first.clone();
+        for _ in 0..2 {
+            let mut edit = Edit::new(&memory.reader(), Some(undated.link()));
+            edit.set_attributes(undated.attributes().cloned());
+            assert!(last.iter().all(|it| !it.is_changed_by(&edit)));
+            edit.set_dating(last.as_ref());
+            let next = memory.publish("maps", last.as_ref(), &edit);
+            assert_eq!(next.last_undated(), first.as_ref().map(|it| it.address()));
+            assert_eq!((next.link(), next.attributes()), (undated.link(), undated.attributes()));
+            last = Some(next);
+        }
+    }
+}
+
+#[tokio::test]
 async fn their_chunks_tell_no_name_or_value_and_an_older_reader_fails_on_their_version() {
     let memory = Memory::new(MIB);
     let version = described(&memory, None, 0..100).await;
