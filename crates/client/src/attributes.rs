@@ -44,6 +44,9 @@ pub struct Attributes {
 }
 
 impl Attributes {
+    /// The link for a row that belongs to a path alone. No file has it.
+    pub const NO_FILE: Link = Link::File(FileLink { bytes: 1, top: Vec::new() });
+
     /// Those of `version`, or none.
     pub fn of(reader: &Reader, version: Option<&CollectionVersion>) -> Self {
         let tree = version.and_then(CollectionVersion::attributes).cloned();

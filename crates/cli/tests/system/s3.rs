@@ -76,6 +76,16 @@ fn two_gateways_and_put_share_a_bucket_and_an_upload_outlasts_a_restart() -> Res
 }
 
 #[test]
+fn a_request_is_done_as_it_asks_or_changes_nothing() -> Result<()> {
+    boto3("unknown presigned xml browsers checksums_of_put")
+}
+
+#[test]
+fn nothing_damaged_lost_or_revoked_gets_into_an_object() -> Result<()> {
+    boto3("damage revoked")
+}
+
+#[test]
 fn takedowns_hold_through_s3_and_rescue_takes_attributes_for_no_record() -> Result<()> {
     boto3("attributes takedowns purges")
 }

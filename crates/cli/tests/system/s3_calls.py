@@ -13,10 +13,15 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+from urllib.error import HTTPError
+from urllib.request import ProxyHandler, Request, build_opener
 
 import boto3  # type: ignore[import-untyped]
 from botocore import UNSIGNED  # type: ignore[import-untyped]
+from botocore.auth import S3SigV4QueryAuth  # type: ignore[import-untyped]
+from botocore.awsrequest import AWSRequest  # type: ignore[import-untyped]
 from botocore.config import Config  # type: ignore[import-untyped]
+from botocore.credentials import Credentials  # type: ignore[import-untyped]
 from botocore.exceptions import ClientError  # type: ignore[import-untyped]
 
 MIB = 1 << 20
@@ -73,6 +78,17 @@ def decided(ask: Callable[[], str]) -> str:
 
 def read(key: str, **more: str) -> bytes:
     return bytes(TWO.get_object(**at(key), **more)["Body"].read())
+
+
+def ask(method: str, target: str, body: bytes = b"", headers: dict[str, str] | None = None) -> tuple[int, Any, bytes]:
+    """The status, headers and body that a presigned URL gives for a key and any query."""
+    request = AWSRequest(method, f"{URLS[0]}/sample/{target}", headers=headers)
+    S3SigV4QueryAuth(Credentials(DEV["s3"]["access_key"], DEV["s3"]["secret_key"]), "s3", "any").add_auth(request)
+    try:
+        answer = build_opener(ProxyHandler({})).open(Request(request.url, body, headers or {}, method=method))
+    except HTTPError as error:
+        answer = error
+    return answer.status, answer.headers, answer.read()
 
 
 def etag(body: bytes) -> str:
@@ -186,6 +202,111 @@ def refusals() -> None:
     same((listed("r/"), read("r/é")), (["r/é"], b"kept"))
 
 
+def unknown() -> None:
+    ONE.put_object(**at("u"), Body=b"kept", ACL="private", StorageClass="STANDARD")
+    queries = ["renameObject", "annotation", "x-id=Other", "x-amz-object-lock-legal-hold=ON"]
+    past = "Sat, 01 Jan 2000 00:00:00 GMT"
+    headers = {"Content-Range": "bytes 4-7/8", "If-Unmodified-Since": past, "x-amz-new": "1", "x-amz-storage-class": "GLACIER"}
+    for method in ["PUT", "DELETE"]:
+        same([ask(method, f"u?{query}")[0] for query in queries], [501] * len(queries))
+        same([ask(method, "u", b"", {name: value})[0] for name, value in headers.items()], [501] * len(headers))
+        same([ask(method, "u?partNumber=2")[0], ask(method, "u", b"", {"If-Match": ""})[0]], [400] * 2)
+    same([ask("PUT", "u?uploadId=1")[0], ask("DELETE", "u", b"", {"If-None-Match": "*"})[0]], [400, 501])
+    same(outcome(ONE.copy_object, **at("v"), CopySource=at("u"), ChecksumAlgorithm="SHA1"), "501 NotImplemented")
+    same((read("u"), outcome(ONE.get_object_acl, **at("u"))), (b"kept", "501 NotImplemented"))
+    same(listed("u", s3=client(URLS[0], "s3"), call="list_objects"), ["u"])
+    ONE.create_multipart_upload(**at("page.mht"), ContentType="multipart/related")
+
+
+def presigned() -> None:
+    # Amazon's JavaScript SDK adds the checksum of no bytes.
+    same(ask("PUT", "q?x-id=PutObject&x-amz-meta-box=7&x-amz-checksum-crc32=AAAAAA%3D%3D", b"kept")[0], 200)
+    same(ask("PUT", "q?x-amz-checksum-crc32=AAAAAQ%3D%3D", b"lost")[0], 400)
+    same((read("q"), TWO.head_object(**at("q"))["Metadata"]), (b"kept", {"box": "7"}))
+    same((ask("PUT", "q2?x-amz-copy-source=sample/q")[0], read("q2")), (200, b"kept"))
+    url = client(URLS[0], "s3").generate_presigned_url("put_object", Params={**at("q2"), "Metadata": {"box": "8"}})
+    assert "SignatureDoesNotMatch" in shell(f"curl -s -X PUT '{url}&x-amz-copy-source=sample/q'")
+    shell(f"echo new > new; curl -fsS -T new '{url}'")
+    same(TWO.head_object(**at("q2"))["Metadata"], {"box": "8"})
+
+
+def xml() -> None:
+    for key in ["x/a", "x/Icon\r"]:
+        ONE.put_object(**at(key))
+    assert b"<Key>x/Icon&#13;</Key>" in ask("GET", "?prefix=x/")[2]
+    body = b"<Delete><Object><Key>x/a</Key></Object></Delete>"
+    for wrong in [{"Content-MD5": "A" * 22 + "=="}, {"x-amz-checksum-crc32": "AAAAAA=="}]:
+        assert b"BadDigest" in ask("POST", "?delete", body, wrong)[2]
+    same(ask("POST", "?delete", body.replace(b"x/a", b"x/a<![CDATA[ & b]]>"))[0], 501)
+    same(listed("x/"), ["x/Icon\r", "x/a"])
+
+
+def browsers() -> None:
+    ONE.put_object(**at("b"), Body=b"1884", ContentType="application/pdf;a=b, text/html")
+    old = ask("GET", "b")[1]
+    same(old["Content-Security-Policy"], "sandbox")
+    resumed = [{"Range": "bytes=2-", "If-Range": old[name]} for name in ["ETag", "Last-Modified"]]
+    same([ask("GET", "b", b"", headers)[::2] for headers in resumed], [(206, b"84")] * 2)
+    ONE.put_object(**at("b"), Body=b"1995")
+    for headers in [*resumed, {"If-Modified-Since": old["Last-Modified"]}]:
+        same(ask("GET", "b", b"", headers)[::2], (200, b"1995"))
+
+
+def checksums_of_put() -> None:
+    shell("mkdir out; printf 1884 > out/a; sectionstore put out --into sample/sums --no-wait")
+    shell("printf 1885 > out/a; rclone move --checksum out :s3:sample/sums")
+    same(read("sums/a"), b"1885")
+
+
+def one_part(s3: Any, key: str, body: bytes) -> tuple[dict[str, str], dict[str, Any]]:
+    """An upload of one part, and its completion."""
+    upload = {**at(key), "UploadId": s3.create_multipart_upload(**at(key))["UploadId"]}
+    part = {"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1, Body=body)["ETag"]}
+    return upload, {**upload, "MultipartUpload": {"Parts": [part]}}
+
+
+def damage() -> None:
+    body, dev = os.urandom(1000), Path(os.environ["DEV"])
+    with gateway("--s3", str(dev / "dev.json")) as url:
+        s3 = client(url)
+        upload, completion = one_part(s3, "d/film", body)
+        [part] = Path("own").rglob(f"{upload['UploadId']}/1")
+        part.write_bytes(part.read_bytes().replace(body, body[::-1]))
+        same(outcome(s3.complete_multipart_upload, **completion), "400 InvalidPart")
+        s3.upload_part(**upload, PartNumber=1, Body=body)
+        s3.complete_multipart_upload(**completion)
+        completion["MultipartUpload"]["Parts"].append({"PartNumber": 2, "ETag": etag(b"")})
+        same(outcome(s3.complete_multipart_upload, **completion), "404 NoSuchUpload")
+
+    def copies() -> list[Path]:
+        return [it for it in dev.glob("nodes/*/chunks/**/*") if it.is_file() and body in it.read_bytes()]
+
+    # A copy gets receipts of its own. Here only the second gateway's cache still has the bytes.
+    until(lambda: len(copies()) == 5)
+    same(read("d/film"), body)
+    for copy in copies():
+        copy.unlink()
+    TWO.copy_object(**at("d/copy"), CopySource=at("d/film"))
+    assert len(copies()) >= 4
+
+
+def revoked() -> None:
+    shell("sectionstore steward grant --name sample --dir $DEV/steward > grant")
+    made = json.loads(shell("sectionstore s3-keys --grant grant -o stolen --json"))
+    keys = {"aws_access_key_id": made["access_key"], "aws_secret_access_key": made["secret_key"]}
+    with gateway("--s3", "stolen", "--s3", f"{os.environ['DEV']}/dev.json") as url:
+        s3, thief, refused = client(url), client(url, **keys), "403 AccessDenied"
+        upload, completion = one_part(s3, "kept", b"kept")
+        shell("sectionstore steward revoke grant --yes --dir $DEV/steward")
+        until(lambda: outcome(thief.create_multipart_upload, **at("junk")) == refused)
+        same(outcome(thief.upload_part, **upload, PartNumber=1, Body=b"junk"), refused)
+        same(outcome(thief.abort_multipart_upload, **upload), refused)
+        s3.complete_multipart_upload(**completion)
+    same(read("kept"), b"kept")
+    with gateway() as url:
+        same(outcome(client(url).get_object, **at("kept")), "403 InvalidAccessKeyId")
+
+
 def races() -> None:
     def write(number: int) -> str:
         s3, body = [ONE, TWO][number % 2], str(number).encode()
@@ -228,7 +349,8 @@ def restart() -> None:
         parts = [send(s3, number) for number in [3, 2, 1]][::-1]
     with gateway("--s3", "keys") as url:
         s3, whole = client(url, **keys), b"".join(bodies)
-        same([it["UploadId"] for it in s3.list_multipart_uploads(Bucket="sample")["Uploads"]], [upload["UploadId"]])
+        [under_way] = s3.list_multipart_uploads(Bucket="sample")["Uploads"]
+        same(under_way["UploadId"], upload["UploadId"])
         same([part["ETag"] for part in s3.list_parts(**upload)["Parts"]], [etag(body) for body in bodies[:3]])
         upload["MultipartUpload"] = {"Parts": [*parts, send(s3, 4)]}
         crc = base64.b64encode(zlib.crc32(whole).to_bytes(4, "big")).decode()
@@ -237,6 +359,7 @@ def restart() -> None:
         same(list(ThreadPoolExecutor(4).map(lambda _: s3.complete_multipart_upload(**new)["ETag"], range(4))), [tag] * 4)
         same([s3.complete_multipart_upload(**upload, ChecksumCRC32=crc)["ETag"] for _ in range(2)], [tag] * 2)
     same(read("m/film"), whole)
+    same(TWO.list_objects_v2(Bucket="sample", Prefix="m/")["Contents"][0]["LastModified"], under_way["Initiated"])
     Path("film").write_bytes(whole)
     assert shell("sectionstore put film") in shell("sectionstore ls sample/m --json")
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::dto::*;
 use s3s::validation::NameValidation;
@@ -12,12 +13,13 @@ use sectionstore_client::Name;
 use tokio::time::timeout;
 
 use super::Store;
+use super::allowed::ensure_allowed;
 use super::object::timestamp;
 use super::refusal::{Answer, Refusal, refuse};
 use crate::problem::Problem;
 
-/// A read should hear "unavailable" before its program gives up, which AWS's do after a minute.
-const READ_WITHIN: Duration = Duration::from_secs(50);
+/// As for any other reader of the gateway.
+const READ_WITHIN: Duration = Duration::from_secs(20);
 
 type Reply<T> = S3Result<S3Response<T>>;
 
@@ -44,6 +46,14 @@ impl S3Auth for Api {
         let account =
             account.ok_or_else(|| refuse!(InvalidAccessKeyId, "this gateway has no such key"))?;
         Ok(account.secret_key.as_str().into())
+    }
+}
+
+#[async_trait]
+impl S3Access for Api {
+    async fn check(&self, call: &mut S3AccessContext<'_>) -> S3Result<()> {
+        self.0.account(call.credentials())?;
+        Ok(ensure_allowed(call.s3_op().name(), call.method(), call.uri(), call.headers())?)
     }
 }
 
@@ -161,24 +171,32 @@ impl S3 for Api {
         &self,
         request: S3Request<CreateBucketInput>,
     ) -> Reply<CreateBucketOutput> {
-        self.0.writer(request.credentials.as_ref(), &request.input.bucket)?;
+        self.0.writer(request.credentials.as_ref(), &request.input.bucket).await?;
         Ok(S3Response::new(CreateBucketOutput::default()))
     }
 
     async fn list_buckets(&self, request: S3Request<ListBucketsInput>) -> Reply<ListBucketsOutput> {
         let names = self.0.account(request.credentials.as_ref())?.writers.keys();
-        let names = names.filter(|name| {
-            name.as_str().starts_with(request.input.prefix.as_deref().unwrap_or_default())
-        });
-        let bucket = |name: &Name| Bucket {
+        let ListBucketsInput { prefix, continuation_token: after, max_buckets, .. } = request.input;
+        let mut names = Vec::from_iter(names.map(Name::as_str).filter(|name| {
+            name.starts_with(prefix.as_deref().unwrap_or_default())
+                && Some(*name) > after.as_deref()
+        }));
+        names.sort_unstable();
+        let most = max_buckets.map_or(Ok(usize::MAX), usize::try_from).ok().filter(|it| *it > 0);
+        let most = most.ok_or_else(|| refuse!(InvalidArgument, "max-buckets is at least 1"))?;
+        let continuation_token = (names.len() > most).then(|| names[most - 1].to_owned());
+        let bucket = |name: &str| Bucket {
             name: Some(name.to_string()),
             creation_date: timestamp(0),
             ..Default::default()
         };
         let id = request.credentials.map(|it| it.access_key);
-        let (buckets, owner) =
-            (Some(names.map(bucket).collect()), Some(Owner { display_name: id.clone(), id }));
-        Ok(S3Response::new(ListBucketsOutput { buckets, owner, ..Default::default() }))
+        let (buckets, owner) = (
+            Some(names.into_iter().take(most).map(bucket).collect()),
+            Some(Owner { display_name: id.clone(), id }),
+        );
+        Ok(S3Response::new(ListBucketsOutput { buckets, owner, continuation_token, prefix }))
     }
 
     /// No object has any, but `aws` asks before it copies a large one.

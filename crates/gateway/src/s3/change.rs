@@ -1,11 +1,16 @@
 //! What one write does to a bucket's next version.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use s3s::dto::ETagCondition;
 use sectionstore_client::{Attributes, CollectionVersion, Edit, Error, Link, Name, Reader};
 use sectionstore_protocol::codec;
 
-use super::object::{self, Key, Place, Record};
+use super::dates::{Dates, next_second};
+use super::object::{Key, Place, Record, now};
 use super::refusal::{Answer, refuse};
+use super::spool::{Folder, blocking};
 use crate::place::Location;
 use crate::problem::Problem;
 use crate::shared::Shared;
@@ -16,12 +21,76 @@ pub(super) struct Change {
     pub object: Option<(Link, Record)>,
     pub if_match: Option<ETagCondition>,
     pub if_none_match: Option<ETagCondition>,
+    pub basis: Basis,
+}
+
+/// What a change was made from. Once that is gone, the change would undo a later one.
+pub(super) enum Basis {
+    None,
+    /// The key's own bytes, for a change of its metadata.
+    Bytes(Link),
+    /// An upload, which ends with its first completion.
+    Upload(Folder),
 }
 
 /// A version that is being made.
 pub(super) struct Draft {
-    pub edit: Edit,
-    pub attributes: Attributes,
+    edit: Edit,
+    attributes: Attributes,
+    dates: Arc<Dates>,
+    /// The paths that it changes, each with its object and its time.
+    changed: HashMap<String, (Option<(Link, Record)>, u64)>,
+}
+
+/// A change's time or its refusal. None if it has to wait for the next version.
+pub(super) type Outcome = Option<Answer<u64>>;
+
+impl Draft {
+    pub fn after(reader: &Reader, base: Option<&CollectionVersion>, dates: Arc<Dates>) -> Self {
+        let mut edit = Edit::new(reader, base.map(CollectionVersion::link));
+        edit.set_dating(base);
+        Self { edit, attributes: Attributes::of(reader, base), dates, changed: HashMap::new() }
+    }
+
+    /// A version changes a key only once, or the earlier object would be in none. After a failure, the draft is
+    /// of no use.
+    pub async fn take(&mut self, change: &Change) -> Answer<Outcome> {
+        let old = match change.judge(self).await {
+            Ok(None) if change.object.is_none() => return Ok(Some(Ok(0))),
+            Ok(old) => old,
+            Err(refusal) => return Ok(Some(Err(refusal))),
+        };
+        let object = change.object.clone().map(|(link, it)| (link, Record { time: 0, ..it }));
+        if let Some((earlier, time)) = self.changed.get(&change.key.path) {
+            return Ok((*earlier == object).then_some(Ok(*time)));
+        }
+        let time = change.apply(self, old).await?;
+        self.changed.insert(change.key.path.clone(), (object, time));
+        Ok(Some(Ok(time)))
+    }
+
+    /// None if nothing changes.
+    pub async fn finish(mut self) -> Result<Option<Edit>, Error> {
+        self.attributes.attach_to(&mut self.edit).await?;
+        Ok((!self.changed.is_empty()).then_some(self.edit))
+    }
+
+    /// An empty folder is a key without any row. It needs one to stay a key once `path` is in it.
+    async fn keep_folder_of(&mut self, mut path: &str) -> Result<(), Error> {
+        while let Some((parent, _)) = path.rsplit_once('/') {
+            path = parent;
+            let Some(folder) = self.edit.get(path).await? else { continue };
+            if let Some(mut record) = Record::plain(&folder)
+                && self.attributes.get(path, &folder).await?.is_none()
+            {
+                let time = self.dates.of(&self.edit.reader(), path, &folder, None).await;
+                record.time = time.unwrap_or(record.time);
+                self.attributes.set(path, &folder, Some(&codec::encode(&record)));
+            }
+            break;
+        }
+        Ok(())
+    }
 }
 
 impl Change {
@@ -34,6 +103,10 @@ impl Change {
         (name, base): (&Name, Option<&CollectionVersion>),
     ) -> Answer<()> {
         let (path, attributes) = (&self.key.path, Attributes::of(reader, base));
+        if let Basis::Upload(folder) = &self.basis {
+            let folder = folder.clone();
+            blocking(move || folder.upload()).await?;
+        }
         if let Some((link, _)) = &self.object {
             deny.check_name(name, None, path)?;
             deny.check_new(link, reader).await?;
@@ -53,10 +126,13 @@ impl Change {
     }
 
     /// What the key has in `draft`, if the change may be made there.
-    pub async fn judge(&self, draft: &Draft) -> Answer<Option<Link>> {
+    async fn judge(&self, draft: &Draft) -> Answer<Option<Link>> {
         let path = &self.key.path;
+        let overtaken =
+            || refuse!(ConditionalRequestConflict, "{path:?} has changed meanwhile: try again");
         let old = match self.key.place(&draft.edit.reader(), draft.edit.link()).await? {
             Place::Taken(old) => old,
+            _ if matches!(self.basis, Basis::Bytes(_)) => return Err(overtaken()),
             Place::Blocked(why) if self.object.is_some() => {
                 return Err(refuse!(
                     InvalidArgument,
@@ -69,11 +145,19 @@ impl Change {
             _ => return Ok(None),
         };
         let record = Record::read(&draft.attributes, path, &old).await?;
-        let record = record.or_else(|| (old.entries() == 0).then(|| Record::plain(&old, 0)));
+        let record = record.or_else(|| Record::plain(&old));
+        if let Basis::Bytes(link) = &self.basis
+            && (record.is_none() || *link != old && !self.key.is_folder)
+        {
+            return Err(overtaken());
+        }
         // Another completion of the same upload has met the condition, and has made the object.
-        let upload = self.object.as_ref().and_then(|(_, new)| new.upload.as_ref());
-        if upload.is_some() && record.as_ref().is_some_and(|it| it.upload.as_ref() == upload) {
-            return Ok(Some(old));
+        if let Some(((_, new), made)) = self.object.as_ref().zip(record.as_ref())
+            && new.upload.is_some()
+            && new.upload == made.upload
+        {
+            let other = || refuse!(NoSuchUpload, "this upload has been completed with other parts");
+            return (new.etag == made.etag).then_some(Some(old)).ok_or_else(other);
         }
         let matches = |condition| record.as_ref().is_some_and(|record| record.matches(condition));
         if !self.if_match.iter().all(matches) || self.if_none_match.iter().any(matches) {
@@ -85,23 +169,39 @@ impl Change {
         Ok(Some(old))
     }
 
-    /// Makes the change in place of what is `old`. After a failure, the draft is of no use.
-    pub async fn apply(
-        &self,
-        Draft { edit, attributes }: &mut Draft,
-        old: Option<Link>,
-    ) -> Answer<()> {
+    /// Makes the change in place of what is `old`, and gives the object's time. A deletion gives the earliest
+    /// time of the key's next object. If that is too far ahead to wait for, it leaves a row that says so.
+    async fn apply(&self, draft: &mut Draft, old: Option<Link>) -> Answer<u64> {
         let Key { path, is_folder } = &self.key;
-        old.iter().for_each(|old| attributes.set(path, old, None));
+        if old.is_none() {
+            draft.keep_folder_of(path).await?;
+        }
+        let (Draft { edit, attributes, dates, .. }, mut row) = (draft, None);
+        if let Some(old) = &old {
+            row = Record::read(attributes, path, old).await?.map(|record| record.time);
+            attributes.set(path, old, None);
+        }
+        let mut seen = dates.seen(&edit.reader(), path, old.as_ref(), row).await;
         if let Some((file, record)) = &self.object {
-            let link = match old {
-                Some(folder) if *is_folder => folder,
+            if old.is_none()
+                && let Some(time) = attributes.get(path, &Attributes::NO_FILE).await?
+            {
+                seen = seen.max(codec::decode(&time).unwrap_or(0));
+                attributes.set(path, &Attributes::NO_FILE, None);
+            }
+            let link = match &old {
+                Some(folder) if *is_folder => folder.clone(),
                 _ if *is_folder => Link::Folder(edit.empty_folder()),
                 _ => file.clone(),
             };
-            let record = Record { time: object::now(), ..record.clone() };
-            attributes.set(path, &link, Some(&codec::encode(&record)));
-            return Ok(edit.set(path, Some(link)).await?);
+            let time =
+                record.time.max(if old.as_ref() == Some(&link) { seen } else { next_second(seen) });
+            attributes.set(path, &link, Some(&codec::encode(&Record { time, ..record.clone() })));
+            edit.set(path, Some(link)).await?;
+            return Ok(time);
+        }
+        if next_second(seen) > now() + 1000 {
+            attributes.set(path, &Attributes::NO_FILE, Some(&codec::encode(&seen)));
         }
         // A folder goes with its last key, unless it is a key itself.
         let (mut path, mut link) = (&**path, old);
@@ -112,6 +212,6 @@ impl Change {
             let Some((parent, _)) = path.rsplit_once('/') else { break };
             (path, link) = (parent, edit.get(parent).await?);
         }
-        Ok(())
+        Ok(next_second(seen))
     }
 }

@@ -59,6 +59,12 @@ impl Algorithm {
         name.map(|name| Self::named(name.trim_start_matches(HEADER))).transpose()
     }
 
+    /// The one that a request asks the gateway to use.
+    pub fn asked(headers: &HeaderMap) -> Answer<Option<Self>> {
+        let name = headers.get("x-amz-checksum-algorithm").filter(|name| !name.is_empty());
+        name.map(|name| Self::named(&text(name))).transpose()
+    }
+
     pub fn hasher(self) -> ChecksumHasher {
         ChecksumHasher {
             crc32: (self == Self::Crc32).then(Default::default),
@@ -88,6 +94,12 @@ impl Checksum {
             }
             _ => Err(refuse!(InvalidRequest, "a request has at most one {HEADER} header")),
         }
+    }
+
+    /// Whether a header is the checksum of no bytes.
+    pub fn is_of_nothing(name: &str, value: &str) -> bool {
+        let algorithm = name.strip_prefix(HEADER).and_then(|name| Algorithm::named(name).ok());
+        algorithm.and_then(|it| Self::of(it.hasher())).is_some_and(|it| it.value == value)
     }
 
     /// Those that are in some [`fields`].
@@ -132,6 +144,13 @@ impl Checksum {
         let mut hasher = algorithm.hasher();
         parts.iter().for_each(|(checksum, _)| hasher.update(checksum));
         Some(Self { algorithm, value: format!("{}-{}", Self::of(hasher)?.value, parts.len()) })
+    }
+
+    /// A completion may leave out the number of parts.
+    pub fn bears_out(&self, claimed: &Self) -> bool {
+        self == claimed
+            || self.algorithm == claimed.algorithm
+                && self.value.split('-').next() == Some(&claimed.value)
     }
 
     pub fn kind(&self) -> &'static str {

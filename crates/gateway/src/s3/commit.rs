@@ -3,26 +3,32 @@
 //! Each write is judged against the version that the new one follows, and the section decides only one
 //! successor of that. So a condition holds between gateways too. The loser of a race judges all its writes
 //! again. No write is answered before its version is decided, not even with a refusal, as that may rest on
-//! another write of the same version.
+//! another write of the same version. A second write of one key waits for the next version.
 
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use sectionstore_client::{Attributes, Client, Edit, Error, Grant, Name, Publisher, Reader};
+use sectionstore_client::{Client, Error, Grant, Name, Publisher, Reader};
 use sectionstore_protocol::client::PublishError;
 use sectionstore_protocol::history::Invalid;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::warn;
 
-use super::change::{Change, Draft};
+use super::change::{Change, Draft, Outcome};
+use super::dates::Calendar;
+use super::object;
 use super::refusal::{Answer, Refusal, refuse};
 use crate::deny::unless_withdrawn;
 use crate::shared::Shared;
 
 /// Of one version. Each leaves up to about 100 KiB of pages in the edit, until that is saved.
 const MOST_CHANGES: usize = 256;
+/// With those that wait for a later version, as their key is taken.
+const MOST_WAITING: usize = 4 * MOST_CHANGES;
 /// AWS's programs give up on a request after a minute.
 const PATIENCE: Duration = Duration::from_secs(50);
 /// The writers that have just been answered get so long to come back: each after the last, and all together.
@@ -37,6 +43,7 @@ const ADMITTED_AT_ONCE: usize = 32;
 
 /// Writes to one name with one grant.
 pub(super) struct Writer {
+    pub grant: Grant,
     pub publisher: Publisher,
     queue: mpsc::Sender<Job>,
     _task: AbortOnDropHandle<()>,
@@ -44,13 +51,22 @@ pub(super) struct Writer {
 
 struct Job {
     change: Change,
-    reply: oneshot::Sender<Answer<()>>,
+    reply: oneshot::Sender<Answer<u64>>,
+    deadline: Instant,
+}
+
+impl Job {
+    /// After a pause of the whole gateway, the deadline has passed before its waiter knows.
+    fn is_wanted(&self) -> bool {
+        !self.reply.is_closed() && Instant::now() < self.deadline
+    }
 }
 
 struct Committer {
     shared: Shared,
     client: Client,
     reader: Reader,
+    calendar: Arc<Calendar>,
     name: Name,
     grant: Grant,
     publisher: Publisher,
@@ -60,7 +76,7 @@ impl Writer {
     pub fn start(
         shared: &Shared,
         client: &Client,
-        reader: &Reader,
+        (reader, calendar): (&Reader, &Arc<Calendar>),
         grant: Grant,
     ) -> Result<(Name, Self), Error> {
         let name = grant.name().ok_or(Error::NamelessGrant)?.clone();
@@ -69,23 +85,24 @@ impl Writer {
             shared: shared.clone(),
             client: client.clone(),
             reader: reader.clone(),
+            calendar: calendar.clone(),
             name: name.clone(),
-            grant,
+            grant: grant.clone(),
             publisher: publisher.clone(),
         };
         let (queue, jobs) = mpsc::channel(MOST_CHANGES);
         let _task = AbortOnDropHandle::new(tokio::spawn(committer.run(jobs)));
-        Ok((name, Self { publisher, queue, _task }))
+        Ok((name, Self { grant, publisher, queue, _task }))
     }
 
-    /// Succeeds once a version with `change` is decided.
-    pub async fn commit(&self, change: Change) -> Answer<()> {
-        let (reply, answer) = oneshot::channel();
+    /// Succeeds once a version with `change` is decided, and gives its object's time.
+    pub async fn commit(&self, change: Change) -> Answer<u64> {
+        let ((reply, answer), deadline) = (oneshot::channel(), Instant::now() + PATIENCE);
         let wait = async {
-            self.queue.send(Job { change, reply }).await.ok()?;
+            self.queue.send(Job { change, reply, deadline }).await.ok()?;
             answer.await.ok()
         };
-        timeout(PATIENCE, wait).await.ok().flatten().unwrap_or_else(|| {
+        timeout_at(deadline, wait).await.ok().flatten().unwrap_or_else(|| {
             Err(refuse!(
                 ServiceUnavailable,
                 "the write is not decided yet, though it may still be: try again"
@@ -96,20 +113,23 @@ impl Writer {
 
 impl Committer {
     async fn run(self, mut queue: mpsc::Receiver<Job>) {
-        let (mut expected, mut versions) = (0, 0);
+        let (mut jobs, mut expected, mut versions) = (Vec::<Job>::new(), 0, 0);
         loop {
-            let (mut jobs, answered) = (Vec::new(), Instant::now());
+            let answered = Instant::now();
             let lingers_until = || (Instant::now() + LINGER.0).min(answered + LINGER.1);
-            if queue.recv_many(&mut jobs, MOST_CHANGES).await == 0 {
+            // A crowd that waits for one key counts as one change, and keeps no other key out.
+            let keys = HashSet::<_>::from_iter(jobs.iter().map(|job| &job.change.key.path)).len();
+            let most = MOST_WAITING.min(jobs.len() - keys + MOST_CHANGES);
+            if jobs.is_empty() && queue.recv_many(&mut jobs, most).await == 0 {
                 return;
             }
-            while jobs.len() < MOST_CHANGES.min(expected)
+            while jobs.len() < most.min(expected)
                 && let Ok(Some(job)) = timeout_at(lingers_until(), queue.recv()).await
             {
                 jobs.push(job);
             }
             let (began, taken) = (Instant::now(), jobs.len());
-            self.settle(jobs).await;
+            jobs = self.settle(jobs).await;
             expected = taken + queue.len();
             versions = (versions + 1) % TURN;
             if versions == 0 {
@@ -118,11 +138,11 @@ impl Committer {
         }
     }
 
-    /// Answers each of `jobs`, unless it has stopped waiting.
-    async fn settle(&self, jobs: Vec<Job>) {
-        let mut batches = vec![jobs];
+    /// Answers each of `jobs`, unless it has stopped waiting. Gives back those that need another version.
+    async fn settle(&self, jobs: Vec<Job>) -> Vec<Job> {
+        let (mut batches, mut left) = (vec![jobs], Vec::new());
         while let Some(mut jobs) = batches.pop() {
-            jobs.retain(|job| !job.reply.is_closed());
+            jobs.retain(Job::is_wanted);
             if jobs.is_empty() {
                 continue;
             }
@@ -144,53 +164,52 @@ impl Committer {
                     batches.push(jobs);
                     continue;
                 }
-                Err(cause) => vec![Err(cause); jobs.len()],
+                Err(cause) => vec![Some(Err(cause)); jobs.len()],
             };
-            // Whoever has stopped waiting needs no answer.
-            jobs.into_iter().zip(answers).for_each(|(job, answer)| drop(job.reply.send(answer)));
+            for (job, answer) in jobs.into_iter().zip(answers) {
+                match answer {
+                    // Whoever has stopped waiting needs no answer.
+                    Some(answer) => drop(job.reply.send(answer)),
+                    None => left.push(job),
+                }
+            }
         }
+        left
     }
 
     /// Gives each job's answer, or none if the version is not decided and all must be done again.
-    async fn attempt(&self, jobs: &[Job]) -> Result<Option<Vec<Answer<()>>>, Refusal> {
+    async fn attempt(&self, jobs: &[Job]) -> Result<Option<Vec<Outcome>>, Refusal> {
         let Shared { deny, names, .. } = &self.shared;
         let (base, takedowns) = (names.newest(&self.name).await?, deny.current_takedowns().await?);
         let (base, reader) = (base.as_ref(), unless_withdrawn(&self.reader, takedowns.clone()));
         let admitted =
             jobs.iter().map(|job| job.change.admit(&self.shared, &reader, (&self.name, base)));
         let admitted = stream::iter(Vec::from_iter(admitted)).buffered(ADMITTED_AT_ONCE);
-        let mut answers: Vec<_> = admitted.collect().await;
+        let admitted: Vec<_> = admitted.collect().await;
 
-        let edit = Edit::new(&reader, base.map(|version| version.link()));
-        let (mut draft, mut is_changed) =
-            (Draft { edit, attributes: Attributes::of(&reader, base) }, false);
-        for (Job { change, .. }, answer) in jobs.iter().zip(&mut answers) {
-            if answer.is_err() {
-                continue;
-            }
-            match change.judge(&draft).await {
-                Ok(old) => {
-                    is_changed |= old.is_some() || change.object.is_some();
-                    change.apply(&mut draft, old).await?;
-                }
-                Err(refusal) => *answer = Err(refusal),
-            }
+        let mut draft = Draft::after(&reader, base, self.calendar.at(&reader, base).await);
+        let mut answers = Vec::new();
+        for (job, admitted) in jobs.iter().zip(admitted) {
+            answers.push(match admitted {
+                // `base` may have a write that its sender has made after giving up on this one.
+                _ if !job.is_wanted() => None,
+                Ok(()) => draft.take(&job.change).await?,
+                Err(refusal) => Some(Err(refusal)),
+            });
             tokio::task::yield_now().await;
         }
-        if !is_changed {
-            return Ok(Some(answers));
-        }
-        draft.attributes.attach_to(&mut draft.edit).await?;
+        let Some(edit) = draft.finish().await? else { return Ok(Some(answers)) };
         let publisher = self.publisher.clone().refusing(takedowns.clone());
-        let saved = self.client.save_version((&self.grant, &publisher), base, &draft.edit).await?;
+        let saved = self.client.save_version((&self.grant, &publisher), base, &edit).await?;
         // Saving can take long enough for a withdrawal and a purge.
         if deny.current_takedowns().await? != takedowns {
             return Ok(None);
         }
-        while jobs.iter().any(|job| !job.reply.is_closed()) {
+        while jobs.iter().any(Job::is_wanted) {
             match self.client.decide(saved.clone()).await {
                 Ok(version) => {
                     names.note_decided(version).await;
+                    outwait(&answers).await;
                     return Ok(Some(answers));
                 }
                 Err(
@@ -207,4 +226,13 @@ impl Committer {
         }
         Ok(None)
     }
+}
+
+/// A key that is written twice in a second is dated in the next one. Its time must not run ahead of the clock, or a
+/// sync would pass over a correction.
+async fn outwait(answers: &[Outcome]) {
+    let now = object::now();
+    let ahead = answers.iter().flatten().flatten().map(|time| time.saturating_sub(now));
+    let ahead = ahead.filter(|ms| *ms <= 1000).max().unwrap_or(0);
+    sleep(Duration::from_millis(ahead)).await;
 }

@@ -7,6 +7,7 @@ use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use axum::http::HeaderMap;
 use bytes::Bytes;
 use data_encoding::{BASE64, HEXLOWER};
 use futures_util::stream::{self, BoxStream};
@@ -18,14 +19,13 @@ use s3s::{S3Request, TrailingHeaders};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncRead;
 use tokio::time::Instant;
-use tokio_io_timeout::TimeoutReader;
 use tokio_util::io::StreamReader;
 
 use super::Store;
 use super::checksum::{Algorithm, Checksum};
 use super::refusal::{Answer, refuse};
+use super::wire::Wire;
 use crate::budget::Lease;
-use crate::socket::STALL;
 
 /// S3's limit on one request.
 const MOST_BYTES: u64 = 5 << 30;
@@ -78,10 +78,6 @@ impl Claims {
             lengths.iter().find_map(|name| request.headers.get(*name)?.to_str().ok()?.parse().ok());
         let length =
             length.ok_or_else(|| refuse!(MissingContentLength, "a body needs a Content-Length"))?;
-        let md5 = request.headers.get("content-md5").map(|text| {
-            let md5 = BASE64.decode(text.as_bytes()).ok().and_then(|it| it.try_into().ok());
-            md5.ok_or_else(|| refuse!(InvalidDigest, "Content-MD5 is no MD5 in base64"))
-        });
         let (checksum, trailing) =
             (Checksum::claimed(&request.headers)?, Algorithm::of_trailer(&request.headers)?);
         let trailers = trailing.and(request.trailing_headers.clone());
@@ -92,7 +88,12 @@ impl Claims {
             ));
         }
         let algorithm = checksum.as_ref().map(|it| it.algorithm).or(trailing).or(usual);
-        Ok(Self { md5: md5.transpose()?, checksum, trailers, ..Self::none(length, algorithm)? })
+        Ok(Self {
+            md5: content_md5(&request.headers)?,
+            checksum,
+            trailers,
+            ..Self::none(length, algorithm)?
+        })
     }
 
     fn add(&mut self, piece: &[u8]) -> Answer<()> {
@@ -121,6 +122,28 @@ impl Claims {
             Ok(summary)
         }
     }
+}
+
+fn content_md5(headers: &HeaderMap) -> Answer<Option<[u8; 16]>> {
+    let md5 = headers.get("content-md5").map(|text| {
+        let md5 = BASE64.decode(text.as_bytes()).ok().and_then(|it| it.try_into().ok());
+        md5.ok_or_else(|| refuse!(InvalidDigest, "Content-MD5 is no MD5 in base64"))
+    });
+    md5.transpose()
+}
+
+/// Fails unless the XML that `s3s` has parsed has the request's MD5 and this `checksum`, and is parsed rightly.
+pub(super) fn check_xml<T>(request: &S3Request<T>, checksum: Option<Checksum>) -> Answer<()> {
+    let xml = request.extensions.get::<Arc<Wire>>().expect("each request has one").take_xml();
+    let claims = Claims::none(xml.len() as u64, checksum.as_ref().map(|it| it.algorithm))?;
+    let mut claims = Claims { md5: content_md5(&request.headers)?, checksum, ..claims };
+    claims.add(&xml)?;
+    claims.end()?;
+    // It leaves out such text, and what remains of a key may be another key.
+    if String::from_utf8_lossy(&xml).contains("<![CDATA[") {
+        return Err(refuse!(NotImplemented, "CDATA is not taken: write & as &amp; and < as &lt;"));
+    }
+    Ok(())
 }
 
 /// A body that ends with an error unless its [`Claims`] hold.
@@ -177,9 +200,7 @@ impl Store {
                 Ok(Some((piece, (claims, body, summary))))
             },
         );
-        let mut input = TimeoutReader::new(reader(checked.boxed()));
-        input.set_timeout(Some(STALL));
-        let input = Box::pin(input);
+        let input = Box::pin(reader(checked.boxed()));
         Ok(Intake { input, length, summary, _lease: self.lease(length).await? })
     }
 }

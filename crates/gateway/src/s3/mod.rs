@@ -1,27 +1,36 @@
 //! S3, as `docs/s3.md` describes it. A bucket is a name, and a key is a path in its newest version.
 //!
-//! It shares the gateway's port: a request is S3's if it is signed as one. `s3s` checks the signature and
-//! parses the request, and [`api`] hands it on. A read has the newest version confirmed first
+//! It shares the gateway's port: a request is S3's if it is signed as one. It passes a [`screen`], `s3s` checks
+//! its signature and parses it, and [`api`] hands it on if all that it asks for is [`allowed`]. A read has the
+//! newest version confirmed first
 //! ([`snapshot`]). A write saves its bytes ([`intake`]), and is acknowledged once a version that has it
 //! is decided ([`commit`]).
 
+mod allowed;
+mod answer;
 mod api;
 mod change;
 mod checksum;
 mod commit;
+mod complete;
+mod dates;
+mod digest;
 mod intake;
 mod keys;
 mod list;
 mod multipart;
 mod object;
 mod read;
+mod receipts;
 mod refusal;
+mod screen;
 mod snapshot;
 mod spool;
 #[cfg(test)]
 mod tests;
 mod unfinished;
 mod whole;
+mod wire;
 mod write;
 
 use std::collections::{BTreeMap, HashMap};
@@ -29,38 +38,26 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::{Body, HttpBody};
-use axum::extract::{MatchedPath, Query, Request, State};
+use axum::body::HttpBody;
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use s3s::S3Error;
 use s3s::auth::Credentials;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use sectionstore_client::{Client, Error, Grant, Name, Reader};
 
 use self::commit::Writer;
+use self::dates::Calendar;
 use self::refusal::{Answer, refuse};
 use self::snapshot::Rounds;
+use self::wire::{MOST_XML_BYTES, Wire};
 use crate::budget::Budget;
 use crate::config::Config;
 use crate::content::DECODED_PAGES;
 use crate::shared::Shared;
-
-/// A list of 10,000 parts with their checksums takes 2 MB.
-const MOST_XML_BYTES: usize = 4 << 20;
-/// How the headers begin that ask for what the gateway does not do. To ignore one would be a false promise.
-const UNSUPPORTED: [&str; 8] = [
-    "x-amz-server-side-encryption",
-    "x-amz-copy-source-server-side-encryption",
-    "x-amz-object-lock-",
-    "x-amz-bucket-object-lock-",
-    "x-amz-grant-",
-    "x-amz-write-offset-",
-    "x-amz-website-",
-    "x-amz-if-match-",
-];
 
 /// What a gateway needs to serve S3.
 #[derive(Clone)]
@@ -91,7 +88,9 @@ struct Store {
     /// By access key.
     accounts: HashMap<String, Account>,
     rounds: Rounds,
+    calendar: Arc<Calendar>,
     hashes: whole::Hashes,
+    digests: digest::Digests,
     /// For bodies on their way in, so that those cannot shut readers out.
     budget: Budget,
     spool: PathBuf,
@@ -108,10 +107,22 @@ impl Store {
         account.ok_or_else(|| refuse!(AccessDenied, "the request is not signed"))
     }
 
-    fn writer(&self, credentials: Option<&Credentials>, bucket: &str) -> Answer<&Writer> {
-        self.account(credentials)?.writers.get(&name(bucket)?).ok_or_else(|| {
+    /// Nodes refuse a revoked grant too, but a call that only changes the spool reaches none.
+    async fn writer(&self, credentials: Option<&Credentials>, bucket: &str) -> Answer<&Writer> {
+        let writer = self.account(credentials)?.writers.get(&name(bucket)?).ok_or_else(|| {
             refuse!(AccessDenied, "these keys have no grant for {bucket}: ask the steward for one")
-        })
+        })?;
+        self.ensure_live(writer).await.map(|()| writer)
+    }
+
+    async fn ensure_live(&self, writer: &Writer) -> Answer<()> {
+        if self.client.notices().await?.has_revoked(writer.grant.credential()) {
+            return Err(refuse!(
+                AccessDenied,
+                "these keys' grant is revoked: ask the steward for a new one"
+            ));
+        }
+        Ok(())
     }
 
     /// Whether some key writes to it. Such a bucket exists before its first version.
@@ -135,14 +146,18 @@ pub(crate) fn add(
     client: &Client,
     config: &Config,
 ) -> Result<Router, Error> {
-    let Some(S3Settings { keys, spool }) = config.s3.clone() else { return Ok(router) };
+    let Some(S3Settings { keys, spool }) = config.s3.clone() else {
+        return Ok(router.layer(middleware::from_fn(without_keys)));
+    };
     let mut reader = Reader::new(shared.cache.clone());
     if shared.read_ahead.is_some() {
         reader = reader.with_decoded_pages(DECODED_PAGES);
     }
-    let mut accounts = HashMap::new();
+    let (mut accounts, calendar) = (HashMap::new(), Arc::new(Calendar::new()));
     for S3Key { access_key, secret_key, grants } in keys {
-        let writers = grants.into_iter().map(|grant| Writer::start(shared, client, &reader, grant));
+        let writers = grants
+            .into_iter()
+            .map(|grant| Writer::start(shared, client, (&reader, &calendar), grant));
         let writers = writers.collect::<Result<_, _>>()?;
         accounts.insert(access_key, Account { secret_key, writers });
     }
@@ -152,7 +167,9 @@ pub(crate) fn add(
         reader,
         accounts,
         rounds: Rounds::new(),
+        calendar,
         hashes: whole::Hashes::new(),
+        digests: digest::Digests::new(),
         budget: Budget::new(config.buffer_mib.div_ceil(4)),
         spool,
     });
@@ -160,9 +177,18 @@ pub(crate) fn add(
     limits.xml_max_body_size = MOST_XML_BYTES;
     let mut service = S3ServiceBuilder::new(api::Api(store.clone()));
     service.set_auth(api::Api(store.clone()));
+    service.set_access(api::Api(store.clone()));
     service.set_validation(api::Api(store.clone()));
     service.set_config(Arc::new(StaticConfigProvider::new(limits.into())));
     Ok(router.layer(middleware::from_fn_with_state((store, service.build()), dispatch)))
+}
+
+/// To a program whose keys have been ended, a 404 would say that its objects are gone.
+async fn without_keys(request: Request, next: Next) -> Response {
+    if screen::is_signed(request.uri(), request.headers()) {
+        return refuse!(InvalidAccessKeyId, "this gateway has no S3 keys").into_response();
+    }
+    next.run(request).await
 }
 
 async fn dispatch(
@@ -172,67 +198,46 @@ async fn dispatch(
 ) -> Response {
     let bucket = request.uri().path().split('/').nth(1).unwrap_or_default();
     let is_routed = request.extensions().get::<MatchedPath>().is_some();
-    if !is_signed(&request) && (is_routed || !name(bucket).is_ok_and(|it| store.is_granted(&it))) {
+    if !screen::is_signed(request.uri(), request.headers())
+        && (is_routed || !name(bucket).is_ok_and(|it| store.is_granted(&it)))
+    {
         return next.run(request).await;
     }
-    let expects = request.headers().contains_key(header::EXPECT);
-    let is_empty = request.body().is_end_stream();
-    let answer = match screen(&request) {
-        Ok(()) => Box::pin(service.call(request.map(s3s::Body::http_body_unsync))).await.ok(),
-        Err(refusal) => S3Error::from(refusal).to_http_response().ok(),
-    };
-    let Some(mut response) = answer else {
-        return StatusCode::INTERNAL_SERVER_ERROR.into_response();
+    let (mut request, body) = request.into_parts();
+    let (expects, is_empty) = (request.headers.contains_key(header::EXPECT), body.is_end_stream());
+    let mut response = match screen::screen(&mut request) {
+        Ok(()) => {
+            let may_take_long = match request.method {
+                Method::PUT => request.headers.contains_key("x-amz-copy-source"),
+                Method::POST => screen::has(&request.uri, "uploadId="),
+                _ => false,
+            };
+            let work = Box::pin(call(service, Wire::new(&request, body), request));
+            if may_take_long { answer::keeping_alive(work).await } else { work.await }
+        }
+        Err(refusal) => refusal.into_response(),
     };
     // These may have had no `100 Continue`. A refused program then never sends its body, and the start of its
     // next request would be taken for that. And aws would take this answer's status for the next one's too.
     if expects && (is_empty || !response.status().is_success()) {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
-    // A browser may open a presigned URL, and must not run the object as a page of the gateway.
-    let headers = response.headers_mut();
-    let mime = headers.get(header::CONTENT_TYPE).and_then(|mime| mime.to_str().ok());
-    if let Some(sandbox) = crate::content::media::sandbox(mime) {
-        headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(sandbox));
-    }
-    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    response.map(Body::new)
+    response
 }
 
-fn is_signed(request: &Request) -> bool {
-    let is_key =
-        |pair: &str| ["X-Amz-Credential=", "AWSAccessKeyId="].iter().any(|it| pair.starts_with(it));
-    request.headers().get(header::AUTHORIZATION).is_some_and(|it| it.as_bytes().starts_with(b"AWS"))
-        || request.uri().query().is_some_and(|query| query.split('&').any(is_key))
-}
-
-/// Refuses what `s3s` would let through.
-fn screen(request: &Request) -> Answer<()> {
-    let headers = request.headers();
-    // It would hold all of a form in memory before it looks at the signature.
-    let is_form =
-        |mime: &HeaderValue| mime.as_bytes().to_ascii_lowercase().starts_with(b"multipart/");
-    if request.method() == Method::POST && headers.get_all(header::CONTENT_TYPE).iter().any(is_form)
+async fn call(service: S3Service, wire: Arc<Wire>, mut request: Parts) -> Response {
+    request.extensions.insert(wire.clone());
+    let mut answer = service.call(Request::from_parts(request.clone(), wire.body())).await.ok();
+    // By SigV2, boto3 signs a bucket's path with a final slash, and sends it without.
+    let (path, query) = (request.uri.path(), request.uri.query().unwrap_or_default());
+    if answer.as_ref().is_some_and(|it| it.status() == StatusCode::FORBIDDEN)
+        && screen::is_sig_v2(&request)
+        && path.rfind('/') == Some(0)
+        && !wire.is_read()
+        && let Ok(uri) = format!("{path}/?{query}").parse()
     {
-        return Err(refuse!(NotImplemented, "forms are not taken: use a presigned PUT"));
+        request.uri = uri;
+        answer = service.call(Request::from_parts(request, wire.body())).await.ok();
     }
-    let query = Query::<Vec<(String, String)>>::try_from_uri(request.uri());
-    let Query(query) = query.map_err(|_| refuse!(InvalidURI, "the query cannot be read"))?;
-    let in_query = query.iter().filter(|(name, _)| name == "X-Amz-SignedHeaders").map(|it| &*it.1);
-    let authorization = headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
-    let in_header =
-        authorization.and_then(|it| it.rsplit_once("SignedHeaders=")?.1.split(',').next());
-    let signed = Vec::from_iter(in_query.chain(in_header));
-    for (name, value) in headers.iter().filter(|(name, _)| name.as_str().starts_with("x-amz-")) {
-        // Or whoever has a presigned PUT could make a copy of it, or give it other metadata.
-        if signed.iter().any(|list| list.split(';').all(|signed| signed.trim() != name)) {
-            return Err(refuse!(AccessDenied, "the header {name} is not signed"));
-        }
-        let is_unsupported =
-            name == "x-amz-tagging" || UNSUPPORTED.iter().any(|it| name.as_str().starts_with(it));
-        if is_unsupported && !value.is_empty() && !value.as_bytes().eq_ignore_ascii_case(b"false") {
-            return Err(refuse!(NotImplemented, "this gateway cannot do what {name} asks for"));
-        }
-    }
-    Ok(())
+    wire.refusal.get().map_or_else(|| answer::finish(answer), |it| it.clone().into_response())
 }

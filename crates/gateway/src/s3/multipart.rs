@@ -5,35 +5,26 @@
 //! end, all from the first such part on is cut anew. So the file gets the link that `put` would give it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::http::HeaderMap;
-use data_encoding::HEXLOWER;
-use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 use s3s::auth::Credentials;
 use s3s::dto::{self, *};
-use s3s::{S3ErrorCode, S3Request, S3Response};
+use s3s::{S3Request, S3Response};
 use sectionstore_client::{ChunkSource, Client, Link};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::time::timeout;
 use tokio_util::io::ReaderStream;
 
 use super::Store;
-use super::change::Change;
 use super::checksum::{Algorithm, Checksum, fields};
 use super::commit::Writer;
 use super::intake::{self, Claims, Pieces, Summary};
-use super::object::{self, Record, timestamp};
-use super::refusal::{Answer, Refusal, refuse};
-use super::spool::{Folder, Part, Upload, blocking};
+use super::object::{self, timestamp};
+use super::refusal::{Answer, refuse};
+use super::spool::{Folder, Part, Upload, blocking, damaged};
 use super::write::writable;
 
 const MOST_PARTS: i32 = 10_000;
-/// Of each part but the last.
-const LEAST_PART_BYTES: u64 = 5 << 20;
-/// A completion that takes longer gets its 200 and then spaces, as from S3, so that its asker goes on waiting.
-const SILENT_FOR: Duration = Duration::from_secs(55);
 /// The chunks of a part that are read from the network at once.
 pub(super) const READ_AT_ONCE: usize = 4;
 /// For reading and writing the spool.
@@ -41,7 +32,7 @@ const BUFFER_BYTES: usize = 256 * 1024;
 
 /// An upload that a request has named, and may write to.
 pub(super) struct Open<'a> {
-    writer: &'a Writer,
+    pub writer: &'a Writer,
     pub folder: Folder,
     pub upload: Upload,
 }
@@ -53,7 +44,7 @@ impl Store {
     ) -> Answer<S3Response<CreateMultipartUploadOutput>> {
         let CreateMultipartUploadInput { bucket, key, checksum_algorithm, checksum_type, .. } =
             request.input;
-        self.writer(request.credentials.as_ref(), &bucket)?;
+        self.spool_writer(request.credentials.as_ref(), &bucket).await?;
         let (spool, name) = (self.spool.clone(), super::name(&bucket)?);
         self.shared.deny.check_name(&name, None, &writable(&key, true)?.path)?;
         let algorithm =
@@ -76,12 +67,22 @@ impl Store {
         }))
     }
 
+    /// A gateway that is cut off cannot know whether a grant has been revoked, and no node will tell it.
+    async fn spool_writer(
+        &self,
+        credentials: Option<&Credentials>,
+        bucket: &str,
+    ) -> Answer<&Writer> {
+        self.shared.deny.current_takedowns().await?;
+        self.writer(credentials, bucket).await
+    }
+
     pub(super) async fn open(
         &self,
         credentials: Option<&Credentials>,
         [bucket, key, id]: [&str; 3],
     ) -> Answer<Open<'_>> {
-        let writer = self.writer(credentials, bucket)?;
+        let writer = self.spool_writer(credentials, bucket).await?;
         let folder = Folder::at(&self.spool, &super::name(bucket)?, id)?;
         let (upload, folder) = blocking(move || Ok((folder.upload()?, folder))).await?;
         let open = (upload.key == key).then_some(Open { writer, folder, upload });
@@ -176,6 +177,8 @@ impl Store {
             file.flush().await?;
         }
         let summary = intake.summary();
+        // A body can be made to take hours.
+        self.ensure_live(writer).await?;
         let part = Part { summary: summary.clone(), time: object::now(), chunks };
         let keep = move || folder.keep(draft, &number.to_string(), &part).map(|()| folder);
         tokio::spawn(self.clone().hash_ahead(blocking(keep).await?));
@@ -193,161 +196,28 @@ impl Store {
         blocking(move || folder.remove()).await?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
-
-    pub(super) async fn complete(
-        self: &Arc<Self>,
-        request: S3Request<CompleteMultipartUploadInput>,
-    ) -> Answer<S3Response<CompleteMultipartUploadOutput>> {
-        let (store, bucket, key) =
-            (self.clone(), request.input.bucket.clone(), request.input.key.clone());
-        let mut work = async move {
-            let location = Some(request.uri.path().to_owned());
-            let record = store.finish(request).await?;
-            let (bucket, key, e_tag) = (Some(bucket), Some(key), record.e_tag());
-            let mut output = CompleteMultipartUploadOutput {
-                bucket,
-                key,
-                e_tag,
-                location,
-                ..Default::default()
-            };
-            Checksum::put(record.checksum.as_ref(), fields!(output));
-            output.checksum_type = record.checksum.map(|it| ChecksumType::from_static(it.kind()));
-            Ok::<_, Refusal>(output)
-        }
-        .boxed();
-        Ok(S3Response::new(match timeout(SILENT_FOR, &mut work).await {
-            Ok(output) => output?,
-            Err(_) => CompleteMultipartUploadOutput {
-                future: Some(work.err_into().boxed()),
-                ..Default::default()
-            },
-        }))
-    }
-
-    /// A completion may be repeated, after its answer was lost or while it is still under way. The one that ends
-    /// first deletes the parts, so the other's failure counts only if the object is not there.
-    async fn finish(&self, request: S3Request<CompleteMultipartUploadInput>) -> Answer<Record> {
-        let S3Request { input, headers, credentials, .. } = request;
-        let [bucket, key, id] = [&input.bucket, &input.key, &input.upload_id].map(String::clone);
-        let open = match self.open(credentials.as_ref(), [&bucket, &key, &id]).await {
-            Err(cause) if cause.code != S3ErrorCode::NoSuchUpload => return Err(cause),
-            open => open,
-        };
-        let folder = open.as_ref().ok().map(|open| open.folder.clone());
-        let record = match (self.completed([&bucket, &key, &id]).await, open) {
-            (Ok(Some(record)), _) => record,
-            (Err(cause), Err(_)) | (_, Err(cause)) => return Err(cause),
-            (_, Ok(open)) => match self.assemble(open, input, &headers).await {
-                Err(cause) if !cause.may_pass() => {
-                    self.completed([&bucket, &key, &id]).await?.ok_or(cause)?
-                }
-                record => record?,
-            },
-        };
-        blocking(move || folder.iter().try_for_each(Folder::remove)).await?;
-        Ok(record)
-    }
-
-    /// The key's record, if this upload has made it.
-    async fn completed(&self, [bucket, key, id]: [&str; 3]) -> Answer<Option<Record>> {
-        match async { self.snapshot(bucket).await?.object(key).await }.await {
-            Ok((_, record)) if record.upload.as_deref() == Some(id) => Ok(Some(record)),
-            Err(cause) if cause.may_pass() => Err(cause),
-            _ => Ok(None),
-        }
-    }
-
-    /// Makes the object from the parts that a completion lists.
-    async fn assemble(
-        &self,
-        Open { writer, folder, upload }: Open<'_>,
-        input: CompleteMultipartUploadInput,
-        headers: &HeaderMap,
-    ) -> Answer<Record> {
-        let CompleteMultipartUploadInput { key, upload_id, if_match, if_none_match, .. } = input;
-        let listed = input.multipart_upload.and_then(|it| it.parts).unwrap_or_default();
-        let parts = listed_parts(&folder, listed).await?;
-
-        let summaries = || parts.iter().map(|(_, part)| &part.summary);
-        let bytes: u64 = summaries().map(|part| part.bytes).sum();
-        let md5 = summaries().fold(Md5::new(), |md5, part| md5.chain_update(part.md5)).finalize();
-        let sums = Vec::from_iter(summaries().map(|part| (part.checksum.clone(), part.bytes)));
-        let is_true = |claimed: Checksum| {
-            [false, true].into_iter().filter_map(|whole| Checksum::joined(&sums, whole)).any(
-                |own| {
-                    own == claimed
-                        || own.algorithm == claimed.algorithm
-                            && own.value.split('-').next() == Some(&claimed.value)
-                },
-            )
-        };
-        if !Checksum::claimed(headers)?.is_none_or(is_true) {
-            return Err(refuse!(BadDigest, "the parts do not match the object's checksum"));
-        } else if input.mpu_object_size.is_some_and(|claimed| claimed.try_into() != Ok(bytes)) {
-            return Err(refuse!(InvalidRequest, "the parts have {bytes} bytes in all"));
-        }
-        let etag = format!("{}-{}", HEXLOWER.encode(&md5), parts.len());
-        let record = Record::new(etag, upload.headers, Checksum::joined(&sums, upload.sums_whole));
-        let md5 = Some(self.whole_md5(&folder, &parts).await?);
-        let record = Record { upload: Some(upload_id), md5, ..record };
-
-        let object = Some((self.join(writer, &folder, parts, bytes).await?, record.clone()));
-        writer
-            .commit(Change { key: writable(&key, true)?, object, if_match, if_none_match })
-            .await?;
-        Ok(record)
-    }
-
-    /// Saves what is left to save of a file of so many `bytes`.
-    async fn join(
-        &self,
-        writer: &Writer,
-        folder: &Folder,
-        mut parts: Vec<(i32, Part)>,
-        bytes: u64,
-    ) -> Answer<Link> {
-        let _lease = self.lease(bytes).await?;
-        let rest =
-            parts.split_off(parts.iter().take_while(|(_, it)| !it.chunks.is_empty()).count());
-        let mut chunks = Vec::from_iter(parts.into_iter().flat_map(|(_, part)| part.chunks));
-        let (folder, client) = (folder.clone(), self.client.clone());
-        let rest = stream::iter(rest)
-            .then(move |(number, part)| read_part(folder.clone(), client.clone(), number, part));
-        let publisher = writer.publisher.clone().refusing(self.shared.deny.takedowns());
-        let rest = intake::reader(rest.try_flatten().boxed());
-        chunks.extend(publisher.put_part(rest, self.chunk_bytes()).await?);
-        Ok(publisher.join_parts(&chunks, bytes, self.chunk_bytes()).await?)
-    }
 }
 
-/// The parts that a completion lists, if each is as it says.
-async fn listed_parts(folder: &Folder, listed: Vec<CompletedPart>) -> Answer<Vec<(i32, Part)>> {
-    if listed.is_empty() {
-        return Err(refuse!(MalformedXML, "a completion must list its parts"));
-    } else if !listed.is_sorted_by(|a, b| a.part_number < b.part_number) {
-        return Err(refuse!(InvalidPartOrder, "the parts' numbers must rise"));
-    }
-    let mut parts = Vec::<(i32, Part)>::new();
-    for mut listed in listed {
-        let (folder, number) = (folder.clone(), listed.part_number.unwrap_or_default());
-        let part =
-            blocking(move || folder.part(number)).await?.filter(|(Part { summary, .. }, _)| {
-                listed.e_tag.as_ref().is_some_and(|etag| etag.value() == summary.etag())
-                    && Checksum::take(fields!(listed)).all(|it| Some(it) == summary.checksum)
-            });
-        let (part, _) = part.ok_or_else(|| {
-            refuse!(InvalidPart, "there is no part {number} with that ETag and checksum")
-        })?;
-        if parts.last().is_some_and(|(_, last)| last.summary.bytes < LEAST_PART_BYTES) {
-            return Err(refuse!(EntityTooSmall, "each part but the last must have at least 5 MiB"));
-        }
-        parts.push((number, part));
-    }
-    Ok(parts)
-}
-
+/// A part's bytes. They end with an error unless they are those that have come.
 pub(super) async fn read_part(
+    folder: Folder,
+    network: Client,
+    number: i32,
+    part: Part,
+) -> Answer<Pieces> {
+    let (sent, pieces) = (part.summary.md5, read_unchecked(folder, network, number, part).await?);
+    let checked = stream::try_unfold((pieces, Md5::new()), move |(mut pieces, md5)| async move {
+        match pieces.try_next().await? {
+            Some(piece) => Ok(Some((piece.clone(), (pieces, md5.chain_update(piece))))),
+            None => {
+                (md5.finalize()[..] == sent).then_some(None).ok_or_else(|| damaged(number).into())
+            }
+        }
+    });
+    Ok(checked.boxed())
+}
+
+async fn read_unchecked(
     folder: Folder,
     network: Client,
     number: i32,

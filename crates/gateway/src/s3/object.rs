@@ -86,11 +86,12 @@ impl Key {
 }
 
 /// An object's row among its version's [`Attributes`]. This is a stored format: see `docs/rescue.md`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Record {
     /// Without quotes.
     pub etag: String,
-    /// Milliseconds since 1970. By whole seconds, a sync would take a file that it has just sent for a newer one.
+    /// When its write began, so that a sync sends a file again that has been corrected on its way. In
+    /// milliseconds since 1970. By whole seconds, a sync would take a file that it has just sent for a newer one.
     pub time: u64,
     pub headers: Headers,
     pub checksum: Option<Checksum>,
@@ -108,12 +109,17 @@ impl Record {
     }
 
     /// For what did not come through S3. Nobody has its MD5, and the dash tells programs that the ETag is none.
-    pub fn plain(link: &Link, time: u64) -> Self {
+    /// A folder with anything in it is no key.
+    pub fn plain(link: &Link) -> Option<Self> {
         let etag = format!("{:.32}-1", Hash::of("s3 etag", link));
-        Self { time, ..Self::new(etag, Headers::new(), None) }
+        (link.entries() == 0).then(|| Self::new(etag, Headers::new(), None))
     }
 
-    pub async fn read(attributes: &Attributes, path: &str, link: &Link) -> Answer<Option<Self>> {
+    pub async fn read(
+        attributes: &Attributes,
+        path: &str,
+        link: &Link,
+    ) -> Result<Option<Self>, Error> {
         Ok(attributes.get(path, link).await?.and_then(|row| codec::decode(&row).ok()))
     }
 

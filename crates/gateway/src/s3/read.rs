@@ -1,9 +1,10 @@
 //! `GetObject` and `HeadObject`.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use s3s::dto::{GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, Range};
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result};
 use sectionstore_client::Link;
@@ -51,6 +52,16 @@ impl Conditions<'_> {
     }
 }
 
+/// False if a range is to continue another object than this one, by `If-Range`.
+pub(super) fn has_the_rest(request: &HeaderMap, record: &Record) -> bool {
+    request.get(header::IF_RANGE).map(|it| it.to_str().unwrap_or_default()).is_none_or(|text| {
+        let date = httpdate::parse_http_date(text).ok();
+        let date = date.and_then(|date| date.duration_since(SystemTime::UNIX_EPOCH).ok());
+        text.trim_matches('"') == record.etag
+            || date == Some(Duration::from_secs(record.time / 1000))
+    })
+}
+
 /// To S3's programs, a bucket has no versions.
 pub(super) fn only_newest(version: Option<&str>) -> Answer<()> {
     match version {
@@ -71,11 +82,11 @@ struct Found {
 }
 
 impl Store {
-    async fn find(
-        &self,
+    async fn find<T: Sync>(
+        self: &Arc<Self>,
         (bucket, key): (&str, &str),
         (asked, part): (Option<Range>, Option<i32>),
-        request: &HeaderMap,
+        S3Request { headers: request, method, uri, .. }: &S3Request<T>,
     ) -> S3Result<Found> {
         let _lease = self.shared.budget.lease(0).await.map_err(Refusal::from)?;
         let (admitted, record) = self.snapshot(bucket).await?.object(key).await?;
@@ -94,7 +105,7 @@ impl Store {
             return Err(unchanged);
         }
         let bytes = object::length(&admitted.link);
-        let range = asked.map(|asked| {
+        let range = asked.filter(|_| has_the_rest(request, &record)).map(|asked| {
             let range = asked.check(bytes).ok().filter(|range| !range.is_empty());
             range.ok_or_else(|| refuse!(InvalidRange, "the object has only {bytes} bytes"))
         });
@@ -104,14 +115,9 @@ impl Store {
         let mime = media::by_name(key).unwrap_or("application/octet-stream");
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(mime));
         headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
-        // Other programs would take this for metadata that somebody has set.
-        if let Some(md5) = record.md5
-            && request
-                .get(header::USER_AGENT)
-                .is_some_and(|it| it.as_bytes().starts_with(b"rclone"))
-        {
-            let md5 = data_encoding::BASE64.encode(&md5).parse().expect("base64 fits a header");
-            headers.insert("x-amz-meta-md5chksum", md5);
+        let (asker, file) = ((request, method == Method::HEAD), (&admitted.reader, &admitted.link));
+        if let Some((name, md5)) = self.md5_header(asker, file, &record).await? {
+            headers.insert(name, md5);
         }
         // Any publisher can write a record, and must not get to set just any header.
         for (name, value) in &record.headers {
@@ -119,6 +125,14 @@ impl Store {
                 (HeaderName::try_from(name), HeaderValue::from_bytes(value))
                 && object::is_kept(&name)
             {
+                headers.insert(name, value);
+            }
+        }
+        for (name, value) in super::screen::query(uri)? {
+            if let Some(Ok(name)) = name.strip_prefix("response-").map(HeaderName::try_from) {
+                let value = HeaderValue::try_from(value).map_err(|_| {
+                    refuse!(InvalidArgument, "response-{name} has a control character")
+                })?;
                 headers.insert(name, value);
             }
         }
@@ -133,18 +147,13 @@ impl Store {
     }
 
     pub(super) async fn get(
-        &self,
+        self: &Arc<Self>,
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let GetObjectInput { bucket, key, range, part_number, version_id, .. } = &request.input;
         only_newest(version_id.as_deref())?;
-        let Found { admitted, record, range, content_range, mut headers } =
-            self.find((bucket, key), (*range, *part_number), &request.headers).await?;
-        // `s3s` sets these as the query demands.
-        let query = request.uri.query().unwrap_or_default().split('&');
-        for (name, _) in query.filter_map(|pair| pair.strip_prefix("response-")?.split_once('=')) {
-            headers.remove(name);
-        }
+        let Found { admitted, record, range, content_range, headers } =
+            self.find((bucket, key), (*range, *part_number), &request).await?;
         let source = request.extensions.get().copied().unwrap_or(Source::of(None));
         let body = match &admitted.link {
             Link::File(file) => {
@@ -165,13 +174,13 @@ impl Store {
     }
 
     pub(super) async fn head(
-        &self,
+        self: &Arc<Self>,
         request: S3Request<HeadObjectInput>,
     ) -> S3Result<S3Response<HeadObjectOutput>> {
         let HeadObjectInput { bucket, key, range, part_number, version_id, .. } = &request.input;
         only_newest(version_id.as_deref())?;
         let Found { record, range, content_range, headers, .. } =
-            self.find((bucket, key), (*range, *part_number), &request.headers).await?;
+            self.find((bucket, key), (*range, *part_number), &request).await?;
         let status = content_range.is_some().then_some(StatusCode::PARTIAL_CONTENT);
         let output = HeadObjectOutput {
             content_length: (range.end - range.start).try_into().ok(),

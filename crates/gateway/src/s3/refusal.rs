@@ -33,11 +33,14 @@ macro_rules! refuse {
 pub(super) use refuse;
 
 impl Refusal {
-    /// A body's errors are refusals already, but for a stall. Any other is the spool's.
+    /// A body's errors are refusals already. Any other is the spool's.
     fn of_io(cause: &io::Error) -> Self {
         match (cause.get_ref().and_then(|cause| cause.downcast_ref::<Self>()), cause.kind()) {
             (Some(own), _) => own.clone(),
-            (_, io::ErrorKind::TimedOut) => refuse!(RequestTimeout, "the body has stalled"),
+            (_, io::ErrorKind::InvalidData) => {
+                tracing::warn!("a multipart upload is damaged on disk: {cause}");
+                refuse!(InvalidPart, "{cause} is damaged on the gateway's disk: send it again")
+            }
             (_, io::ErrorKind::NotFound) => {
                 refuse!(NoSuchUpload, "this gateway has no such upload: it may have ended")
             }

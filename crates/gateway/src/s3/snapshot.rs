@@ -4,11 +4,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
-use sectionstore_client::{Attributes, CollectionVersion, Error, Link, Name};
-use tokio::sync::Mutex;
+use sectionstore_client::{Attributes, CollectionVersion, Error, Link, Name, Reader};
+use tokio::sync::{Mutex, OnceCell};
 use tokio::time::Instant;
 
 use super::Store;
+use super::dates::Dates;
 use super::object::{Key, Place, Record};
 use super::refusal::{Answer, refuse};
 use crate::deny::{Admitted, unless_withdrawn};
@@ -16,8 +17,6 @@ use crate::place::Location;
 
 /// The names whose last round is remembered.
 const NAMES: usize = 1024;
-/// The earlier versions that one listing keeps at hand.
-const EARLIER_VERSIONS: usize = 256;
 
 /// When a round began, and what it has found.
 type Round = (Instant, Result<Option<CollectionVersion>, Error>);
@@ -37,7 +36,9 @@ pub(super) struct Snapshot<'a> {
     /// None for a bucket that has not been written to.
     pub version: Option<CollectionVersion>,
     attributes: Attributes,
-    earlier: std::sync::OnceLock<Cache<u64, Option<CollectionVersion>>>,
+    /// For what is no record: attributes and earlier versions.
+    reader: Reader,
+    dates: OnceCell<Arc<Dates>>,
 }
 
 impl Store {
@@ -55,7 +56,7 @@ impl Store {
         }
         let reader = unless_withdrawn(&self.reader, self.shared.deny.takedowns());
         let attributes = Attributes::of(&reader, version.as_ref());
-        Ok(Snapshot { store: self, name, version, attributes, earlier: Default::default() })
+        Ok(Snapshot { store: self, name, version, attributes, reader, dates: OnceCell::new() })
     }
 }
 
@@ -89,36 +90,10 @@ impl Snapshot<'_> {
     /// None for a folder that is only on the way to other keys.
     pub async fn record(&self, path: &str, link: &Link) -> Answer<Option<Record>> {
         let record = Record::read(&self.attributes, path, link).await?;
-        match &self.version {
-            Some(version) if record.is_none() && link.entries() == 0 => {
-                Ok(Some(Record::plain(link, self.since(version, path, link).await)))
-            }
-            _ => Ok(record),
-        }
-    }
-
-    /// The time of a version that has brought `link` to `path`, by bisection. With the newest version's time,
-    /// a sync would take an old file for one that is newer than its correction. A version that cannot be
-    /// read counts as one without the file, so that old damage holds up no read.
-    async fn since(&self, newest: &CollectionVersion, path: &str, link: &Link) -> u64 {
-        let reader = unless_withdrawn(&self.store.reader, self.store.shared.deny.takedowns());
-        let earlier = self.earlier.get_or_init(|| Cache::new(EARLIER_VERSIONS));
-        let (mut without, mut with) = (0, newest.clone());
-        // By binary digits, so that all files and all later listings ask for the same few versions.
-        for digit in (0..=newest.number().ilog2()).rev() {
-            let number = without | 1 << digit;
-            if number >= with.number() {
-                continue;
-            }
-            match earlier.get_or_insert_async(&number, reader.version_up_to(&with, number)).await {
-                Ok(Some(it))
-                    if reader.resolve(it.link(), path).await.is_ok_and(|at| at == *link) =>
-                {
-                    with = it
-                }
-                _ => without = number,
-            }
-        }
-        with.time_ms()
+        let (row, version) = (record.as_ref().map(|it| it.time), self.version.as_ref());
+        let Some(record) = record.or_else(|| Record::plain(link)) else { return Ok(None) };
+        let dates = self.dates.get_or_init(|| self.store.calendar.at(&self.reader, version)).await;
+        let time = dates.of(&self.reader, path, link, row).await;
+        Ok(time.or(version.map(CollectionVersion::time_ms)).map(|time| Record { time, ..record }))
     }
 }

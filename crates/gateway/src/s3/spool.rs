@@ -1,7 +1,7 @@
 //! Multipart uploads on the gateway's disk, where they outlast a restart.
 //!
 //! `BUCKET/ID/` has the file `upload`, and one for each part by its number. A file is any bytes that wait there,
-//! a value, and the value's length. It is synced and then renamed, so it is whole or not there.
+//! a value, the value's hash, and the length of those two. It is synced and then renamed, so it is whole or not there.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -24,6 +24,10 @@ const UPLOAD_FILE: &str = "upload";
 const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 86_400);
 /// What parts leave free on the disk.
 const SPARE_BYTES: u64 = 256 << 20;
+/// Set in a file's length, unless 0.4.0 has written it, which added no hash.
+const HASHED: u32 = 1 << 31;
+/// The addresses of a part of 5 GiB fit, in chunks of 4 KiB.
+const MOST_VALUE_BYTES: u32 = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Upload {
@@ -89,8 +93,15 @@ impl Folder {
         Ok(all)
     }
 
+    /// A damaged one has ended, as nobody can tell its key.
     pub fn upload(&self) -> io::Result<Upload> {
-        Ok(self.read(UPLOAD_FILE)?.0)
+        match self.read(UPLOAD_FILE) {
+            Err(cause) if cause.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!("the multipart upload in {} is damaged", self.0.display());
+                Err(io::ErrorKind::NotFound.into())
+            }
+            read => Ok(read?.0),
+        }
     }
 
     /// The numbers of its parts, in order.
@@ -124,7 +135,9 @@ impl Folder {
     ) -> io::Result<()> {
         let value = codec::encode(value);
         draft.seek(SeekFrom::End(0))?;
-        draft.write_all(&[&value[..], &(value.len() as u32).to_le_bytes()].concat())?;
+        let (hash, length) =
+            (blake3::hash(&value), (value.len() + blake3::OUT_LEN) as u32 | HASHED);
+        draft.write_all(&[&value[..], hash.as_bytes(), &length.to_le_bytes()].concat())?;
         draft.as_file().sync_all()?;
         draft.persist(self.0.join(name))?;
         os::sync_dir(&self.0)
@@ -146,15 +159,27 @@ impl Folder {
 
     fn read<T: DeserializeOwned>(&self, name: &str) -> io::Result<(T, File)> {
         let (mut file, mut length) = (File::open(self.0.join(name))?, [0; 4]);
-        file.seek(SeekFrom::End(-4))?;
+        let end = file.metadata()?.len().checked_sub(4).ok_or_else(|| damaged(name))?;
+        file.seek(SeekFrom::Start(end))?;
         file.read_exact(&mut length)?;
         let length = u32::from_le_bytes(length);
-        file.seek(SeekFrom::End(-4 - i64::from(length)))?;
-        let mut value = vec![0; length as usize];
-        file.read_exact(&mut value)?;
+        let (is_hashed, length) = (length & HASHED != 0, length & !HASHED);
+        let start = end.checked_sub(length.into()).filter(|_| length <= MOST_VALUE_BYTES);
+        file.seek(SeekFrom::Start(start.ok_or_else(|| damaged(name))?))?;
+        let mut bytes = vec![0; length as usize];
+        file.read_exact(&mut bytes)?;
         file.rewind()?;
-        Ok((codec::decode(&value).map_err(|_| io::ErrorKind::InvalidData)?, file))
+        let value = match bytes.split_last_chunk() {
+            _ if !is_hashed => &bytes,
+            Some((value, hash)) if blake3::hash(value).as_bytes() == hash => value,
+            _ => return Err(damaged(name)),
+        };
+        Ok((codec::decode(value).map_err(|_| damaged(name))?, file))
     }
+}
+
+pub(super) fn damaged(part: impl std::fmt::Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("part {part}"))
 }
 
 fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {

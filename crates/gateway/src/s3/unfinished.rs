@@ -59,7 +59,7 @@ impl Store {
         request: S3Request<ListMultipartUploadsInput>,
     ) -> Answer<S3Response<ListMultipartUploadsOutput>> {
         let input = request.input;
-        self.writer(request.credentials.as_ref(), &input.bucket)?;
+        self.writer(request.credentials.as_ref(), &input.bucket).await?;
         let (most, encoding) =
             (limit(input.max_uploads)?, Encoding::new(input.encoding_type.as_ref())?);
         let [prefix, delimiter, after] = [&input.prefix, &input.delimiter, &input.key_marker]

@@ -3,11 +3,11 @@
 use axum::http::{HeaderMap, HeaderName, header};
 use futures_util::future::join_all;
 use s3s::dto::*;
-use s3s::{S3Request, S3Response};
+use s3s::{S3ErrorCode, S3Request, S3Response};
 
 use super::Store;
-use super::change::Change;
-use super::checksum::{Checksum, fields};
+use super::change::{Basis, Change};
+use super::checksum::{Algorithm, Checksum, fields};
 use super::commit::Writer;
 use super::intake::{self, Claims, WINDOW_CHUNKS};
 use super::object::{self, Key, Record, timestamp};
@@ -15,24 +15,37 @@ use super::read::{Conditions, only_newest};
 use super::refusal::{Answer, refuse};
 use crate::deny::Admitted;
 
+/// How often a change of metadata begins anew, when the key's bytes have changed under it.
+const MOST_RETRIES: usize = 2;
+
 impl Store {
     pub(super) async fn put(
         &self,
         request: S3Request<PutObjectInput>,
     ) -> Answer<S3Response<PutObjectOutput>> {
-        let claims = Claims::of(&request, None)?;
+        let (claims, time) =
+            (Claims::of(&request, Algorithm::asked(&request.headers)?)?, object::now());
         let PutObjectInput { bucket, key, body, if_match, if_none_match, .. } = request.input;
-        let writer = self.writer(request.credentials.as_ref(), &bucket)?;
+        let writer = self.writer(request.credentials.as_ref(), &bucket).await?;
         let (key, headers) = (writable(&key, claims.length > 0)?, object::kept(&request.headers)?);
         let publisher = writer.publisher.clone().refusing(self.shared.deny.takedowns());
         let publisher = publisher.with_window(WINDOW_CHUNKS * self.chunk_bytes());
+        // Even chunks that wait for their section stay within the window, as only that is leased.
+        let publisher = publisher.borrowing(0, |_| None::<()>);
         let mut intake = self.intake(claims, intake::pieces(body)).await?;
         let link = publisher.put_stream(&mut intake.input).await?;
         let summary = intake.summary();
-        let record = Record::new(summary.etag(), headers, summary.checksum.clone());
+        let record =
+            Record { time, ..Record::new(summary.etag(), headers, summary.checksum.clone()) };
         let output = PutObjectOutput { e_tag: record.e_tag(), ..Default::default() };
         writer
-            .commit(Change { key, object: Some((link, record)), if_match, if_none_match })
+            .commit(Change {
+                key,
+                object: Some((link, record)),
+                if_match,
+                if_none_match,
+                basis: Basis::None,
+            })
             .await?;
         self.shared.metrics.uploaded_bytes.inc_by(summary.bytes);
         Ok(S3Response::with_headers(output, Checksum::headers(summary.checksum.as_ref())))
@@ -44,7 +57,22 @@ impl Store {
         request: S3Request<CopyObjectInput>,
     ) -> Answer<S3Response<CopyObjectOutput>> {
         let S3Request { input, headers, credentials, .. } = request;
-        let writer = self.writer(credentials.as_ref(), &input.bucket)?;
+        let writer = self.writer(credentials.as_ref(), &input.bucket).await?;
+        for _ in 0..MOST_RETRIES {
+            match self.copy_once(writer, &input, &headers).await {
+                Err(cause) if cause.code == S3ErrorCode::ConditionalRequestConflict => {}
+                answer => return answer,
+            }
+        }
+        self.copy_once(writer, &input, &headers).await
+    }
+
+    async fn copy_once(
+        &self,
+        writer: &Writer,
+        input: &CopyObjectInput,
+        headers: &HeaderMap,
+    ) -> Answer<S3Response<CopyObjectOutput>> {
         let replaces = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
             None | Some(MetadataDirective::COPY) => false,
             Some(MetadataDirective::REPLACE) => true,
@@ -52,36 +80,41 @@ impl Store {
                 return Err(refuse!(InvalidArgument, "a metadata directive is COPY or REPLACE"));
             }
         };
-        if !replaces
-            && matches!(&input.copy_source, CopySource::Bucket { bucket, key, .. } if **bucket == input.bucket && **key == input.key)
-        {
+        let is_in_place = matches!(&input.copy_source, CopySource::Bucket { bucket, key, .. } if **bucket == input.bucket && **key == input.key);
+        if is_in_place && !replaces {
             return Err(refuse!(
                 InvalidRequest,
                 "a copy to the same key must replace the metadata"
             ));
         }
-        let (source, mut record) = self.source(&input.copy_source, &headers).await?;
+        let (source, mut record) = self.source(&input.copy_source, headers).await?;
+        if Algorithm::asked(headers)?
+            .is_some_and(|it| Some(it) != record.checksum.as_ref().map(|own| own.algorithm))
+        {
+            return Err(refuse!(
+                NotImplemented,
+                "a copy keeps its source's checksum: upload the object for another"
+            ));
+        }
         let link = match object::length(&source.link) {
             0 => writer.publisher.join_parts(&[], 0, self.chunk_bytes()).await?,
-            _ => source.link,
+            _ => source.link.clone(),
         };
         (record.upload, record.time) = (None, object::now());
         if replaces {
-            record.headers = object::kept(&headers)?;
+            record.headers = object::kept(headers)?;
         }
-        let mut result = CopyObjectResult {
-            e_tag: record.e_tag(),
-            last_modified: timestamp(record.time),
-            ..Default::default()
-        };
+        let mut result = CopyObjectResult { e_tag: record.e_tag(), ..Default::default() };
         Checksum::put(record.checksum.as_ref(), fields!(result));
         let change = Change {
             key: writable(&input.key, link.bytes() > 0)?,
-            object: Some((link, record)),
-            if_match: condition(&headers, header::IF_MATCH)?,
-            if_none_match: condition(&headers, header::IF_NONE_MATCH)?,
+            object: Some((link.clone(), record)),
+            basis: if is_in_place { Basis::Bytes(source.link) } else { Basis::None },
+            if_match: condition(headers, header::IF_MATCH)?,
+            if_none_match: condition(headers, header::IF_NONE_MATCH)?,
         };
-        writer.commit(change).await?;
+        self.acknowledge(writer, &link).await?;
+        result.last_modified = timestamp(writer.commit(change).await?);
         Ok(S3Response::new(CopyObjectOutput {
             copy_object_result: Some(result),
             ..Default::default()
@@ -111,7 +144,7 @@ impl Store {
     ) -> Answer<S3Response<DeleteObjectOutput>> {
         let DeleteObjectInput { bucket, key, if_match, version_id, .. } = request.input;
         only_newest(version_id.as_deref())?;
-        delete(self.writer(request.credentials.as_ref(), &bucket)?, &key, if_match).await?;
+        delete(self.writer(request.credentials.as_ref(), &bucket).await?, &key, if_match).await?;
         Ok(S3Response::new(DeleteObjectOutput::default()))
     }
 
@@ -119,7 +152,8 @@ impl Store {
         &self,
         request: S3Request<DeleteObjectsInput>,
     ) -> Answer<S3Response<DeleteObjectsOutput>> {
-        let writer = self.writer(request.credentials.as_ref(), &request.input.bucket)?;
+        let writer = self.writer(request.credentials.as_ref(), &request.input.bucket).await?;
+        intake::check_xml(&request, Checksum::claimed(&request.headers)?)?;
         let Delete { objects, quiet } = request.input.delete;
         if objects.len() > 1000 {
             return Err(refuse!(MalformedXML, "one request deletes up to 1,000 keys"));
@@ -158,7 +192,10 @@ impl Store {
 async fn delete(writer: &Writer, key: &str, if_match: Option<ETagCondition>) -> Answer<()> {
     // A key that cannot be a path is gone already.
     let Ok(key) = Key::new(key) else { return Ok(()) };
-    writer.commit(Change { key, object: None, if_match, if_none_match: None }).await
+    writer
+        .commit(Change { key, object: None, if_match, if_none_match: None, basis: Basis::None })
+        .await
+        .map(drop)
 }
 
 pub(super) fn writable(text: &str, has_bytes: bool) -> Answer<Key> {

@@ -1,16 +1,19 @@
 //! S3's rules, over chunks in memory. The system tests have its calls, as those need a quorum.
 
+mod dates;
+mod wire;
+
 use std::time::{Duration, SystemTime};
 
 use axum::http::HeaderMap;
 use s3s::dto::{ETagCondition, Timestamp};
 use sectionstore_client::testing::Memory;
-use sectionstore_client::{Attributes, Edit, FolderEntry, Link};
+use sectionstore_client::{FolderEntry, Link};
 use sectionstore_protocol::Params;
 use sectionstore_protocol::testing::Cast;
 use tokio::time::Instant;
 
-use super::change::{Change, Draft};
+use super::change::{Basis, Change, Draft};
 use super::object::{Headers, Key, Record, timestamp};
 use super::read::Conditions;
 use super::*;
@@ -22,7 +25,7 @@ fn record() -> Record {
 
 fn put(key: &str, link: &Link, record: Record) -> Change {
     let (key, object) = (Key::new(key).unwrap(), Some((link.clone(), record)));
-    Change { key, object, if_match: None, if_none_match: None }
+    Change { key, object, if_match: None, if_none_match: None, basis: Basis::None }
 }
 
 #[test]
@@ -90,16 +93,46 @@ async fn a_repeated_completion_does_not_fail_on_the_object_that_its_upload_has_m
     let memory = Memory::new(1024);
     let (reader, film) =
         (memory.reader(), memory.publisher().put_stream(&b"film"[..]).await.unwrap());
-    let mut draft =
-        Draft { edit: Edit::new(&reader, None), attributes: Attributes::of(&reader, None) };
+    let mut draft = Draft::after(&reader, None, Arc::default());
     let mut create = async |key, upload: Option<&str>| {
         let record = Record { upload: upload.map(Into::into), ..record() };
         let change = Change { if_none_match: Some(ETagCondition::Any), ..put(key, &film, record) };
-        let old = change.judge(&draft).await.map_err(|refusal| refusal.code)?;
-        change.apply(&mut draft, old).await.map_err(|refusal| refusal.code)
+        draft.take(&change).await.unwrap().unwrap().map(drop).map_err(|refusal| refusal.code)
     };
     let refused = Err(s3s::S3ErrorCode::PreconditionFailed);
     assert_eq!([create("a", Some("1")).await, create("a", Some("1")).await], [Ok(()), Ok(())]);
     assert_eq!(create("a", Some("2")).await, refused);
     assert_eq!([create("b", None).await, create("b", None).await], [Ok(()), refused]);
+}
+
+#[test]
+fn no_flipped_bit_in_a_parts_note_goes_unseen_and_one_of_0_4_0_is_still_read() {
+    let (dir, bucket) = (tempfile::tempdir().unwrap(), "box".parse().unwrap());
+    let upload = spool::Upload {
+        key: "a".into(),
+        time: 1,
+        headers: Headers::new(),
+        algorithm: None,
+        sums_whole: false,
+    };
+    let id = spool::Folder::create(dir.path(), &bucket, &upload).unwrap();
+    let folder = spool::Folder::at(dir.path(), &bucket, &id).unwrap();
+    let summary = intake::Summary { bytes: 5, md5: [1; 16], checksum: None };
+    let part =
+        spool::Part { summary, time: 1, chunks: vec![sectionstore_protocol::Address([2; 32]); 8] };
+    folder.keep(folder.draft(0).unwrap(), "1", &part).unwrap();
+    let path = dir.path().join("box").join(id).join("1");
+    let read = |bytes: &[u8]| {
+        std::fs::write(&path, bytes).unwrap();
+        folder.part(1).ok().map(|found| found.unwrap().0 == part)
+    };
+    let sound = std::fs::read(&path).unwrap();
+    for bit in 0..8 * sound.len() {
+        let mut rotten = sound.clone();
+        rotten[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(read(&rotten), None, "bit {bit}");
+    }
+    let value = sectionstore_protocol::codec::encode(&part);
+    let earlier = [&value[..], &(value.len() as u32).to_le_bytes()].concat();
+    assert_eq!([read(&sound), read(&earlier)], [Some(true); 2]);
 }

@@ -1,0 +1,288 @@
+//! When each key last changed.
+//!
+//! A write through S3 has its time in its row. But `put` and `restore` date nothing, and may bring back earlier
+//! bytes together with their earlier row. So each undated version is compared with the one before it, once. A
+//! version of S3's names the last undated one, so all between are passed over.
+//!
+//! Clocks may be wrong, and a header has only whole seconds. So new bytes count as from a later second than the
+//! bytes that they replace, whatever their version says.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use quick_cache::sync::Cache;
+use sectionstore_client::{Attributes, CollectionVersion, Difference, Error, Link, Name, Reader};
+use sectionstore_protocol::Address;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::warn;
+use unicode_normalization::UnicodeNormalization;
+
+use super::object::Record;
+
+const NAMES: usize = 1024;
+/// So many take about 60 MB. The version that brings more counts as a change of every file.
+const MOST_MARKS: usize = 250_000;
+const VERSIONS_AT_ONCE: usize = 32;
+/// What cannot be read for so long counts as changed, so that old damage does not close a bucket.
+const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// After that, all is read again now and then.
+const REDO_AFTER: Duration = Duration::from_secs(600);
+
+/// What a name's undated versions have changed, up to some version.
+#[derive(Clone, Default)]
+pub(super) struct Dates {
+    /// By path, with composed accents.
+    marks: HashMap<String, Mark>,
+}
+
+#[derive(Clone, Default)]
+struct Mark {
+    /// The last version that has changed this path as a whole, its time, and what it has put there.
+    change: Option<(u64, u64, Option<Link>)>,
+    /// The latest time of any change at this path or under it.
+    latest: u64,
+    /// The latest time of anything that has been removed here.
+    gone: u64,
+}
+
+/// The first time that a header can tell from `time`.
+pub(super) fn next_second(time: u64) -> u64 {
+    (time / 1000 + 1).saturating_mul(1000)
+}
+
+/// The top, each folder on the way to `path`, and `path`.
+fn way_to(path: &str) -> impl Iterator<Item = &str> {
+    let ends = path.match_indices('/').map(|(end, _)| end);
+    [0].into_iter().chain(ends).chain([path.len()]).map(|end| &path[..end])
+}
+
+impl Dates {
+    /// When `link` came to `path`, given the time in its `row`.
+    pub async fn of(
+        &self,
+        reader: &Reader,
+        path: &str,
+        link: &Link,
+        row: Option<u64>,
+    ) -> Option<u64> {
+        let path = String::from_iter(path.nfc());
+        let changes =
+            way_to(&path).filter_map(|at| Some((at, self.marks.get(at)?.change.as_ref()?)));
+        match (changes.max_by_key(|(_, (number, time, _))| (number, time)), row) {
+            (Some((_, (_, time, _))), None) => Some(*time),
+            (Some((at, (_, time, Some(top)))), Some(row)) if *time > row => {
+                let was_brought = match reader.resolve(top, &path[at.len()..]).await {
+                    Ok(found) => found == *link,
+                    Err(cause) => !matches!(cause, Error::NoSuchPath(_)),
+                };
+                Some(if was_brought { *time } else { row })
+            }
+            _ => row,
+        }
+    }
+
+    /// The latest time that a reader may have seen at `path`, which now has `old` with this `row`.
+    pub async fn seen(
+        &self,
+        reader: &Reader,
+        path: &str,
+        old: Option<&Link>,
+        row: Option<u64>,
+    ) -> u64 {
+        let path = String::from_iter(path.nfc());
+        let gone = way_to(&path).filter_map(|at| Some(self.marks.get(at)?.gone)).max();
+        let own = match old {
+            Some(old) => self.of(reader, &path, old, row).await,
+            None => None,
+        };
+        gone.max(own).max(self.marks.get(&path).map(|mark| mark.latest)).unwrap_or(0)
+    }
+
+    async fn note(
+        &mut self,
+        reader: &Reader,
+        version: &CollectionVersion,
+        mut changes: Vec<Changed>,
+    ) {
+        if self.marks.len() + changes.len() > MOST_MARKS {
+            self.marks.retain(|path, _| path.is_empty());
+            changes = everything(version);
+        }
+        for (Difference { path, old, new }, row) in changes {
+            let seen = self.seen(reader, &path, old.as_ref(), row).await;
+            let (time, path) =
+                (version.time_ms().max(next_second(seen)), String::from_iter(path.nfc()));
+            for at in way_to(&path) {
+                let mark = self.marks.entry(at.to_owned()).or_default();
+                mark.latest = mark.latest.max(time);
+            }
+            let mark = self.marks.entry(path).or_default();
+            (mark.change, mark.gone) = (Some((version.number(), time, new)), seen);
+            tokio::task::consume_budget().await;
+        }
+    }
+}
+
+/// A difference, with the time in the row of what was there.
+type Changed = (Difference, Option<u64>);
+
+fn everything(version: &CollectionVersion) -> Vec<Changed> {
+    vec![(Difference { path: String::new(), old: None, new: Some(version.link().clone()) }, None)]
+}
+
+/// The [`Dates`] of each name.
+pub(super) struct Calendar(Cache<Name, Arc<Mutex<Known>>>);
+
+#[derive(Default)]
+struct Known {
+    /// By their last undated version. Requests that have come just before the newest need the one before it.
+    dates: [Option<(Address, Arc<Dates>)>; 2],
+    /// If something could not be read.
+    redo_at: Option<Instant>,
+}
+
+impl Calendar {
+    pub fn new() -> Self {
+        Self(Cache::new(NAMES))
+    }
+
+    /// The work goes on if the asker gives up, as a long history can take longer than one request may.
+    pub async fn at(&self, reader: &Reader, version: Option<&CollectionVersion>) -> Arc<Dates> {
+        let last = version.and_then(CollectionVersion::last_undated);
+        let Some((version, last)) = version.zip(last) else { return Arc::default() };
+        let Ok(shared) =
+            self.0.get_or_insert_with(version.name(), || Ok::<_, Infallible>(Arc::default()));
+        let (mut known, reader) = (shared.clone().lock_owned().await, reader.clone());
+        if let Some(dates) = known.up_to(last) {
+            if known.redo_at.take_if(|at| *at <= Instant::now()).is_some() {
+                tokio::spawn(async move {
+                    let mut anew = Known::default();
+                    anew.extend(&reader, last).await;
+                    *shared.lock().await = anew;
+                });
+            }
+            return dates;
+        }
+        let work = tokio::spawn(async move { known.extend(&reader, last).await });
+        match work.await {
+            Ok(dates) => dates,
+            Err(cause) if cause.is_panic() => std::panic::resume_unwind(cause.into_panic()),
+            // The gateway is stopping.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+impl Known {
+    fn up_to(&self, last: Address) -> Option<Arc<Dates>> {
+        self.dates.iter().flatten().find(|(own, _)| *own == last).map(|(_, dates)| dates.clone())
+    }
+
+    async fn extend(&mut self, reader: &Reader, last: Address) -> Arc<Dates> {
+        let mut steps = Vec::new();
+        let start = self.go_back(reader, last, &mut steps).await;
+        let mut dates = self.unless_unread(start).unwrap_or_default();
+        let compare = |(previous, version): Step| async move {
+            (patiently(|| changes(reader, previous.as_ref(), &version)).await, version)
+        };
+        let mut compared =
+            stream::iter(steps.into_iter().rev()).map(compare).buffered(VERSIONS_AT_ONCE);
+        while let Some((changes, version)) = compared.next().await {
+            let changes = self.unless_unread(changes).unwrap_or_else(|| everything(&version));
+            dates.note(reader, &version, changes).await;
+        }
+        let dates = Arc::new(dates);
+        self.dates = [Some((last, dates.clone())), self.dates[0].take()];
+        dates
+    }
+
+    /// Gathers the undated versions from `last` back to one whose dates are known, and gives those dates.
+    async fn go_back(
+        &self,
+        reader: &Reader,
+        last: Address,
+        steps: &mut Vec<Step>,
+    ) -> Result<Dates, Error> {
+        let mut next = Some(last);
+        while let Some(address) = next {
+            if let Some(known) = self.up_to(address) {
+                return Ok(Dates::clone(&known));
+            }
+            let version = patiently(|| reader.version(address)).await?;
+            next = version.last_undated();
+            if next != Some(address) {
+                continue;
+            }
+            // A long walk brings its next records into the cache side by side.
+            if steps.len() % VERSIONS_AT_ONCE == VERSIONS_AT_ONCE / 4 {
+                let numbers = (1..version.number()).rev().take(VERSIONS_AT_ONCE);
+                timeout(
+                    RETRY_AFTER,
+                    join_all(numbers.map(|it| reader.version_up_to(&version, it))),
+                )
+                .await
+                .ok();
+            }
+            let previous = patiently(|| reader.previous(&version)).await;
+            steps.push((previous.clone().unwrap_or_default(), version));
+            next = previous?.as_ref().map(CollectionVersion::address);
+        }
+        Ok(Dates::default())
+    }
+
+    fn unless_unread<T>(&mut self, result: Result<T, Error>) -> Option<T> {
+        if let Some(cause) = result.as_ref().err().filter(|cause| may_pass(cause)) {
+            warn!("S3 dates some files too late, as an earlier version cannot be read: {cause}");
+            self.redo_at = Some(Instant::now() + REDO_AFTER);
+        }
+        result.ok()
+    }
+}
+
+/// The version before an undated one, and that one.
+type Step = (Option<CollectionVersion>, CollectionVersion);
+
+async fn changes(
+    reader: &Reader,
+    previous: Option<&CollectionVersion>,
+    version: &CollectionVersion,
+) -> Result<Vec<Changed>, Error> {
+    let Some(old) = previous.map(CollectionVersion::link) else { return Ok(everything(version)) };
+    let ((found, all), attributes) = (mpsc::channel(), Attributes::of(reader, previous));
+    reader
+        .diff_past_takedowns(old, version.link(), MOST_MARKS as u64, &|it| drop(found.send(it)))
+        .await?;
+    let mut changes = Vec::from_iter(all.try_iter().map(|difference| (difference, None)));
+    for (Difference { path, old, .. }, row) in &mut changes {
+        let Some(old) = old else { continue };
+        *row = match Record::read(&attributes, path, old).await {
+            Err(cause) if may_pass(&cause) => return Err(cause),
+            record => record.ok().flatten().map(|record| record.time),
+        };
+    }
+    Ok(changes)
+}
+
+fn may_pass(cause: &Error) -> bool {
+    use Error::{Closed, Flawed, Foreign, TakenDown, TooDifferent};
+    !matches!(cause, TakenDown(_) | Flawed(..) | TooDifferent(_) | Foreign | Closed)
+}
+
+async fn patiently<T, F: Future<Output = Result<T, Error>>>(
+    read: impl Fn() -> F,
+) -> Result<T, Error> {
+    let began = Instant::now();
+    loop {
+        match read().await {
+            Err(cause) if may_pass(&cause) && began.elapsed() < PATIENCE => {}
+            result => return result,
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}

@@ -1,0 +1,204 @@
+//! A bucket's versions, and the times of its keys.
+
+use s3s::S3ErrorCode;
+use sectionstore_client::{Attributes, CollectionVersion, Edit};
+
+use super::super::change::Outcome;
+use super::*;
+
+struct Bucket {
+    memory: Arc<Memory>,
+    calendar: Calendar,
+    versions: Vec<CollectionVersion>,
+}
+
+impl Bucket {
+    fn new() -> Self {
+        Self { memory: Memory::new(1024), calendar: Calendar::new(), versions: Vec::new() }
+    }
+
+    async fn file(&self, text: &str) -> Link {
+        self.memory.publisher().put_stream(text.as_bytes()).await.unwrap()
+    }
+
+    fn publish(&mut self, edit: &Edit, time: u64) {
+        let time = Duration::from_millis(time);
+        self.versions.push(self.memory.publish_at("box", self.versions.last(), edit, time));
+    }
+
+    async fn put(&mut self, path: &str, text: &str, time: u64) {
+        let mut edit = Edit::new(&self.memory.reader(), self.versions.last().map(|it| it.link()));
+        edit.set(path, Some(self.file(text).await)).await.unwrap();
+        self.publish(&edit, time);
+    }
+
+    fn restore(&mut self, number: usize, time: u64) {
+        let mut edit = Edit::new(&self.memory.reader(), Some(self.versions[number - 1].link()));
+        edit.set_attributes(self.versions[number - 1].attributes().cloned());
+        self.publish(&edit, time);
+    }
+
+    async fn commit(&mut self, changes: &[Change]) -> Vec<Outcome> {
+        let (reader, base, mut outcomes) = (self.memory.reader(), self.versions.last(), Vec::new());
+        let mut draft = Draft::after(&reader, base, self.calendar.at(&reader, base).await);
+        for change in changes {
+            outcomes.push(draft.take(change).await.unwrap());
+        }
+        draft.finish().await.unwrap().inspect(|edit| self.publish(edit, 0));
+        outcomes
+    }
+
+    async fn send(&mut self, key: &str, text: &str, time: u64) {
+        self.commit(&[put(key, &self.file(text).await, Record { time, ..record() })]).await;
+    }
+
+    async fn at(&self, path: &str) -> Option<Link> {
+        self.memory.reader().resolve(self.versions.last()?.link(), path).await.ok()
+    }
+
+    /// A gateway that has followed the bucket and one that has just started must agree on it.
+    async fn time(&self, path: &str) -> u64 {
+        let (reader, newest, link) =
+            (self.memory.reader(), self.versions.last(), self.at(path).await.unwrap());
+        let row = Record::read(&Attributes::of(&reader, newest), path, &link)
+            .await
+            .unwrap()
+            .map(|it| it.time);
+        let by =
+            async |it: &Calendar| it.at(&reader, newest).await.of(&reader, path, &link, row).await;
+        assert_eq!(by(&self.calendar).await, by(&Calendar::new()).await);
+        by(&self.calendar).await.unwrap()
+    }
+}
+
+fn delete(key: &str) -> Change {
+    let key = Key::new(key).unwrap();
+    Change { key, object: None, if_match: None, if_none_match: None, basis: Basis::None }
+}
+
+#[tokio::test]
+async fn bytes_that_come_back_have_the_time_of_their_return_and_others_keep_theirs() {
+    for way in ["put", "row", "restore"] {
+        let mut bucket = Bucket::new();
+        bucket.put("d/other", "other", 5_000).await;
+        match way {
+            "put" => bucket.put("d/a", "1884", 10_000).await,
+            _ => bucket.send("d/a", "1884", 10_000).await,
+        }
+        assert_eq!(bucket.time("d/a").await, 10_000);
+        if way == "restore" {
+            bucket.send("d/a", "1885", 20_000).await;
+            bucket.restore(2, 30_000);
+        } else {
+            bucket.put("d/a", "1885", 20_000).await;
+            bucket.put("d/a", "1884", 30_000).await;
+        }
+        bucket.send("d/later", "later", 40_000).await;
+        assert_eq!(
+            (way, bucket.time("d/a").await, bucket.time("d/other").await),
+            (way, 30_000, 5_000)
+        );
+    }
+}
+
+#[tokio::test]
+async fn new_bytes_have_a_later_second_whatever_the_clock_says_and_no_other_key_is_moved() {
+    let mut bucket = Bucket::new();
+    bucket.put("d/a", "1", 600_100).await;
+    for (second, by_put) in (601..).zip([false, false, true, true, false]) {
+        match by_put {
+            true => bucket.put("d/a", &second.to_string(), 9_000).await,
+            false => bucket.send("d/a", &second.to_string(), 9_000).await,
+        }
+        assert_eq!(bucket.time("d/a").await, 1000 * second);
+    }
+    bucket.put("d/b", "b", 9_000).await;
+    bucket.send("d/c", "c", 9_000).await;
+    assert_eq!([bucket.time("d/b").await, bucket.time("d/c").await], [9_000; 2]);
+}
+
+#[tokio::test]
+async fn a_key_that_is_deleted_and_written_again_within_a_second_has_a_later_one() {
+    let mut bucket = Bucket::new();
+    let ahead = object::now() + 600_000;
+    bucket.send("a", "1884", ahead).await;
+    bucket.commit(&[delete("a")]).await;
+    bucket.send("a", "1885", ahead).await;
+    assert_eq!(bucket.time("a").await, crate::s3::dates::next_second(ahead));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the time has gone back")]
+async fn an_upload_is_newer_than_an_object_that_was_written_and_deleted_since_it_began() {
+    let mut bucket = Bucket::new();
+    bucket.send("a", "1884", 20_000).await;
+    bucket.commit(&[delete("a")]).await;
+    bucket.send("a", "1885", 10_000).await;
+    assert!(bucket.time("a").await > 20_000, "the time has gone back");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_versions_of_s3_are_passed_over_and_a_lost_page_does_not_close_the_bucket() {
+    let mut bucket = Bucket::new();
+    bucket.put("a", "a", 5_000).await;
+    bucket.put("b", "b", 8_000).await;
+    for number in 0..50 {
+        bucket.send(&number.to_string(), "x", 9_000).await;
+    }
+    let (reader, before) = (bucket.memory.reader(), bucket.memory.state().reads);
+    Calendar::new().at(&reader, bucket.versions.last()).await;
+    assert!(bucket.memory.state().reads - before < 10);
+
+    let (calendar, link) = (Calendar::new(), bucket.file("a").await);
+    let time = async || {
+        calendar.at(&reader, bucket.versions.last()).await.of(&reader, "a", &link, None).await
+    };
+    bucket.memory.state().unavailable.extend(bucket.versions[0].link().top());
+    assert_eq!(time().await, Some(8_000));
+    bucket.memory.state().unavailable.clear();
+    for _ in 0..2 {
+        tokio::time::sleep(Duration::from_secs(600)).await;
+        time().await;
+    }
+    assert_eq!(time().await, Some(5_000));
+}
+
+#[tokio::test]
+async fn a_version_has_one_change_of_a_key_and_the_others_wait() {
+    let mut bucket = Bucket::new();
+    let (one, two) = (bucket.file("1").await, bucket.file("2").await);
+    let [first, other, same, beside] = [("a", &one), ("a", &two), ("a", &one), ("b", &two)]
+        .map(|(key, link)| put(key, link, record()));
+    let outcomes = bucket.commit(&[first, other, delete("a"), same, beside]).await;
+    let taken = Vec::from_iter(outcomes.into_iter().map(|it| it.map(|it| it.is_ok())));
+    assert_eq!(taken, [Some(true), None, None, Some(true), Some(true)]);
+    assert_eq!(bucket.at("a").await, Some(one));
+}
+
+#[tokio::test]
+async fn a_change_of_metadata_undoes_neither_a_write_nor_a_deletion() {
+    let mut bucket = Bucket::new();
+    let (old, new) = (bucket.file("old").await, bucket.file("new").await);
+    for (between, left) in [(put("a", &new, record()), Some(new)), (delete("a"), None)] {
+        bucket.send("a", "old", 0).await;
+        bucket.commit(&[between]).await;
+        let touch = Change { basis: Basis::Bytes(old.clone()), ..put("a", &old, record()) };
+        let refusal = bucket.commit(&[touch]).await.remove(0).unwrap().unwrap_err();
+        assert_eq!(
+            (refusal.code, bucket.at("a").await),
+            (S3ErrorCode::ConditionalRequestConflict, left)
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_empty_folder_from_put_outlasts_a_key_in_it() {
+    let mut bucket = Bucket::new();
+    let (mut edit, empty) =
+        (Edit::new(&bucket.memory.reader(), None), bucket.memory.save_folder([]));
+    edit.set("bag/data", Some(empty.clone())).await.unwrap();
+    bucket.publish(&edit, 5_000);
+    bucket.send("bag/data/deep/probe", "x", 9_000).await;
+    bucket.commit(&[delete("bag/data/deep/probe")]).await;
+    assert_eq!((bucket.at("bag/data").await, bucket.time("bag/data").await), (Some(empty), 5_000));
+}
