@@ -10,9 +10,10 @@
 //! The tree is a folder, which every walk can follow. Its files are *shards* of rows, each named by its least id.
 
 use std::collections::BTreeMap;
+use std::sync::mpsc;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use rustls::crypto::cipher::NONCE_LEN;
 use rustls::crypto::ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256;
 use rustls::quic::PacketKey;
@@ -29,6 +30,9 @@ const FIRST: &str = "\u{1}attributes";
 const SHARD_BYTES: usize = 8 * 1024;
 /// No shard that was made here is larger, as a row comes from one request's headers.
 const MOST_SHARD_BYTES: u64 = 128 * 1024;
+const SHARDS_AT_ONCE: usize = 32;
+/// So many hold some five million rows, in under 1 GB.
+const MOST_DIFFERING_SHARDS: u64 = 100_000;
 
 type Id = [u8; 20];
 /// A nonce, and what is encrypted with it.
@@ -66,6 +70,49 @@ impl Attributes {
     pub fn set(&mut self, path: &str, link: &Link, value: Option<&[u8]>) {
         let change = value.map(|value| (key(path, link), Bytes::copy_from_slice(value)));
         self.changes.insert(id(path, link), change);
+    }
+
+    /// Gives what `edit` has at `path`, and all in that, the rows that it had in an `earlier` tree.
+    pub async fn bring_back(
+        mut self,
+        earlier: &Link,
+        path: &str,
+        edit: &mut Edit,
+    ) -> Result<(), Error> {
+        let (mut rows, path) =
+            (self.rows_only_in(earlier, edit).await?, edit.as_stored(path).await?);
+        let mut left = Vec::from_iter(edit.get(&path).await?.map(|link| (path, link)));
+        let mut found = Vec::new();
+        while let Some((path, link)) = left.pop().filter(|_| !rows.is_empty()) {
+            if let Link::Folder(folder) = &link {
+                let entries = edit
+                    .reader()
+                    .list(folder)
+                    .map_ok(|it| (format!("{path}/{}", it.name), it.link));
+                left.extend(entries.try_collect::<Vec<_>>().await?);
+            }
+            let row = rows.remove(&id(&path, &link)).and_then(|row| open(key(&path, &link), row));
+            found.extend(row.map(|row| (path, link, row)));
+        }
+        let now = Vec::from_iter(found.iter().map(|(path, link, _)| self.get(path, link)));
+        let now: Vec<_> = stream::iter(now).buffered(SHARDS_AT_ONCE).try_collect().await?;
+        for ((path, link, row), now) in found.iter().zip(now) {
+            if now.as_ref() != Some(row) {
+                self.set(path, link, Some(row));
+            }
+        }
+        self.attach_to(edit).await
+    }
+
+    /// The rows in those shards of `earlier` that this tree lacks, unless they are taken down.
+    async fn rows_only_in(&self, earlier: &Link, edit: &Edit) -> Result<Shard, Error> {
+        let now = self.tree.clone().unwrap_or_else(|| Link::Folder(edit.empty_folder()));
+        let (found, all) = mpsc::channel();
+        let note = |difference: crate::Difference| drop(found.send(difference.old));
+        self.reader.diff_past_takedowns(earlier, &now, MOST_DIFFERING_SHARDS, &note).await?;
+        let links = Vec::from_iter(all.try_iter().flatten());
+        let shards = Vec::from_iter(links.iter().filter_map(content).map(|file| self.read(file)));
+        stream::iter(shards).buffer_unordered(SHARDS_AT_ONCE).try_concat().await
     }
 
     /// Makes these the attributes that `edit` is published with.
@@ -116,13 +163,19 @@ impl Attributes {
                 Page::Entries(entries) => break entries.iter().rfind(|it| it.name <= id).cloned(),
             }
         };
-        let entry = entry.filter(|entry| entry.link.bytes() <= MOST_SHARD_BYTES);
         let Some(FolderEntry { name, link: Link::File(file) }) = entry else {
             return Err(flawed());
         };
-        match self.reader.read(&file, 0..file.bytes).try_collect::<Vec<_>>().await {
-            Err(Error::TakenDown(_)) => Ok((name, Shard::new())),
-            pieces => Ok((name, codec::decode(&pieces?.concat()).map_err(|_| flawed())?)),
+        Ok((name, self.read(&file).await?))
+    }
+
+    async fn read(&self, shard: &FileLink) -> Result<Shard, Error> {
+        let flawed =
+            || shard.top.first().map_or(Error::Foreign, |top| Error::Flawed(*top, Flaw::Malformed));
+        let bytes = Some(shard.bytes).filter(|it| *it <= MOST_SHARD_BYTES).ok_or_else(flawed)?;
+        match self.reader.read(shard, 0..bytes).try_collect::<Vec<_>>().await {
+            Err(Error::TakenDown(_)) => Ok(Shard::new()),
+            pieces => codec::decode(&pieces?.concat()).map_err(|_| flawed()),
         }
     }
 }

@@ -198,6 +198,9 @@ def refusals() -> None:
     same(outcome(wrong.put_object, **write), "403 SignatureDoesNotMatch")
     same(outcome(ONE.create_bucket, Bucket="other"), "403 AccessDenied")
     same(outcome(ONE.get_bucket_location, Bucket="other"), "404 NoSuchBucket")
+    shell("sectionstore steward grant --name letters --dir $DEV/steward > g; touch a")
+    shell("sectionstore put a --into letters/a --grant g --no-wait")
+    until(lambda: outcome(client(URLS[0], UNSIGNED).get_object, Bucket="letters", Key="a") == "403 AccessDenied")
     same(outcome(ONE.get_bucket_policy, Bucket="sample"), "501 NotImplemented")
     same((listed("r/"), read("r/é")), (["r/é"], b"kept"))
 
@@ -212,6 +215,7 @@ def unknown() -> None:
         same([ask(method, "u", b"", {name: value})[0] for name, value in headers.items()], [501] * len(headers))
         same([ask(method, "u?partNumber=2")[0], ask(method, "u", b"", {"If-Match": ""})[0]], [400] * 2)
     same([ask("PUT", "u?uploadId=1")[0], ask("DELETE", "u", b"", {"If-None-Match": "*"})[0]], [400, 501])
+    same(outcome(ONE.put_object, **at("u"), IfNoneMatch=f'"0", {etag(b"kept")}'), "400 InvalidArgument")
     same(outcome(ONE.copy_object, **at("v"), CopySource=at("u"), ChecksumAlgorithm="SHA1"), "501 NotImplemented")
     same((read("u"), outcome(ONE.get_object_acl, **at("u"))), (b"kept", "501 NotImplemented"))
     same(listed("u", s3=client(URLS[0], "s3"), call="list_objects"), ["u"])

@@ -109,6 +109,9 @@ pub(super) fn ensure_allowed(
             (_, Some(start)) => name.starts_with(start),
             _ => rule == name,
         };
+        // `s3s` would take a write's list for one ETag.
+        let is_list =
+            matches!(name, "if-match" | "if-none-match") && value.as_bytes().contains(&b',');
         let mut rules = lists.iter().chain([&ANY_CALL]).flat_map(|list| list.split_whitespace());
         if asks && !rules.any(allows) {
             return Err(refuse!(
@@ -116,7 +119,7 @@ pub(super) fn ensure_allowed(
                 "this gateway cannot do what {name} asks of {call}"
             ));
         } else if asks && headers.get_all(header).iter().any(|other| other != value)
-            || is_condition && value.is_empty() && !method.is_safe()
+            || is_condition && !method.is_safe() && (value.is_empty() || is_list)
         {
             return Err(refuse!(InvalidArgument, "{name} must have one value"));
         }

@@ -15,7 +15,7 @@ use super::refusal::Refusal;
 use crate::content::media;
 
 /// AWS's programs give up after a minute of silence.
-const SILENT_FOR: Duration = Duration::from_secs(55);
+pub(super) const SILENT_FOR: Duration = Duration::from_secs(55);
 const SPACE_EVERY: Duration = Duration::from_secs(1);
 const DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
 

@@ -209,3 +209,11 @@ impl S3 for Api {
         Ok(S3Response::new(GetObjectTaggingOutput::default()))
     }
 }
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_read_gets_503_after_20_seconds() {
+    let began = tokio::time::Instant::now();
+    let late = in_time(std::future::pending::<S3Result<()>>()).await.unwrap_err();
+    assert_eq!((late.status_code().unwrap().as_u16(), began.elapsed().as_secs()), (503, 20));
+}

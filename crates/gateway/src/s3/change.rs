@@ -75,11 +75,15 @@ impl Draft {
         Ok((!self.changed.is_empty()).then_some(self.edit))
     }
 
-    /// An empty folder is a key without any row. It needs one to stay a key once `path` is in it.
-    async fn keep_folder_of(&mut self, mut path: &str) -> Result<(), Error> {
+    /// An empty folder is a key without any row. It needs one to stay a key once `path` is in it. A folder
+    /// that `path` makes is no key, and must not find the row of one that `rm` has removed.
+    async fn prepare_folders_of(&mut self, mut path: &str) -> Result<(), Error> {
         while let Some((parent, _)) = path.rsplit_once('/') {
             path = parent;
-            let Some(folder) = self.edit.get(path).await? else { continue };
+            let Some(folder) = self.edit.get(path).await? else {
+                self.attributes.set(path, &Link::Folder(self.edit.empty_folder()), None);
+                continue;
+            };
             if let Some(mut record) = Record::plain(&folder)
                 && self.attributes.get(path, &folder).await?.is_none()
             {
@@ -174,7 +178,7 @@ impl Change {
     async fn apply(&self, draft: &mut Draft, old: Option<Link>) -> Answer<u64> {
         let Key { path, is_folder } = &self.key;
         if old.is_none() {
-            draft.keep_folder_of(path).await?;
+            draft.prepare_folders_of(path).await?;
         }
         let (Draft { edit, attributes, dates, .. }, mut row) = (draft, None);
         if let Some(old) = &old {

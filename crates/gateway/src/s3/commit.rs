@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::warn;
 
+use super::answer::SILENT_FOR;
 use super::change::{Change, Draft, Outcome};
 use super::dates::Calendar;
 use super::object;
@@ -31,6 +32,8 @@ const MOST_CHANGES: usize = 256;
 const MOST_WAITING: usize = 4 * MOST_CHANGES;
 /// AWS's programs give up on a request after a minute.
 const PATIENCE: Duration = Duration::from_secs(50);
+/// Enough for a version in a section that is well.
+const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 /// The writers that have just been answered get so long to come back: each after the last, and all together.
 /// At one version a second, two groups that take turns would have half the speed.
 const LINGER: (Duration, Duration) = (Duration::from_millis(150), Duration::from_millis(750));
@@ -97,7 +100,19 @@ impl Writer {
 
     /// Succeeds once a version with `change` is decided, and gives its object's time.
     pub async fn commit(&self, change: Change) -> Answer<u64> {
-        let ((reply, answer), deadline) = (oneshot::channel(), Instant::now() + PATIENCE);
+        self.commit_until(change, Instant::now() + PATIENCE).await
+    }
+
+    /// For a request that gets its 200 once it has been [`SILENT_FOR`] since it `came`. If the version has kept it
+    /// waiting by then, it gets a plain 503 first, which more programs understand.
+    pub async fn commit_since(&self, change: Change, came: Instant) -> Answer<u64> {
+        let (now, last) = (Instant::now(), came + SILENT_FOR - Duration::from_secs(1));
+        let is_soon = (now + LEAST_PATIENCE..now + PATIENCE).contains(&last);
+        self.commit_until(change, if is_soon { last } else { now + PATIENCE }).await
+    }
+
+    async fn commit_until(&self, change: Change, deadline: Instant) -> Answer<u64> {
+        let (reply, answer) = oneshot::channel();
         let wait = async {
             self.queue.send(Job { change, reply, deadline }).await.ok()?;
             answer.await.ok()

@@ -7,6 +7,7 @@ use md5::{Digest, Md5};
 use s3s::dto::*;
 use s3s::{S3ErrorCode, S3Request, S3Response};
 use sectionstore_client::Link;
+use tokio::time::Instant;
 
 use super::Store;
 use super::change::{Basis, Change};
@@ -45,6 +46,7 @@ impl Store {
     /// first deletes the parts, so the other's failure counts only if the object is not there.
     async fn finish(&self, request: &S3Request<CompleteMultipartUploadInput>) -> Answer<Record> {
         let S3Request { input, headers, credentials, .. } = request;
+        let came = Instant::now();
         let open = match self
             .open(credentials.as_ref(), [&input.bucket, &input.key, &input.upload_id])
             .await
@@ -56,7 +58,7 @@ impl Store {
         let record = match (self.completed(input, headers).await, open) {
             (Ok(Some(record)), _) => record,
             (Err(cause), Err(_)) | (_, Err(cause)) => return Err(cause),
-            (_, Ok(open)) => match self.assemble(open, input.clone(), headers).await {
+            (_, Ok(open)) => match self.assemble(open, input.clone(), headers, came).await {
                 Err(cause) if !cause.may_pass() => {
                     self.completed(input, headers).await?.ok_or(cause)?
                 }
@@ -96,6 +98,7 @@ impl Store {
         Open { writer, folder, upload }: Open<'_>,
         input: CompleteMultipartUploadInput,
         headers: &HeaderMap,
+        came: Instant,
     ) -> Answer<Record> {
         let CompleteMultipartUploadInput { key, upload_id, if_match, if_none_match, .. } = input;
         let listed = input.multipart_upload.and_then(|it| it.parts).unwrap_or_default();
@@ -136,9 +139,8 @@ impl Store {
         // The first parts may have been saved days ago.
         self.acknowledge(writer, &link).await?;
         let (object, basis) = (Some((link, record.clone())), Basis::Upload(folder));
-        writer
-            .commit(Change { key: writable(&key, true)?, object, if_match, if_none_match, basis })
-            .await?;
+        let change = Change { key: writable(&key, true)?, object, if_match, if_none_match, basis };
+        writer.commit_since(change, came).await?;
         Ok(record)
     }
 
@@ -180,11 +182,11 @@ async fn listed_parts(folder: &Folder, listed: Vec<CompletedPart>) -> Answer<Vec
     for mut listed in listed {
         let (folder, number) = (folder.clone(), listed.part_number.unwrap_or_default());
         let part =
-            blocking(move || folder.part(number)).await?.filter(|(Part { summary, .. }, _)| {
+            blocking(move || folder.part(number)).await?.filter(|Part { summary, .. }| {
                 listed.e_tag.as_ref().is_some_and(|etag| etag.value() == summary.etag())
                     && Checksum::take(fields!(listed)).all(|it| Some(it) == summary.checksum)
             });
-        let (part, _) = part.ok_or_else(|| {
+        let part = part.ok_or_else(|| {
             refuse!(InvalidPart, "there is no part {number} with that ETag and checksum")
         })?;
         if parts.last().is_some_and(|(_, last)| last.summary.bytes < LEAST_PART_BYTES) {

@@ -36,6 +36,7 @@ mod write;
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::HttpBody;
@@ -48,6 +49,7 @@ use s3s::auth::Credentials;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use sectionstore_client::{Client, Error, Grant, Name, Reader};
+use tokio::time::timeout;
 
 use self::commit::Writer;
 use self::dates::Calendar;
@@ -130,6 +132,17 @@ impl Store {
         self.accounts.values().any(|account| account.writers.contains_key(name))
     }
 
+    /// For an unsigned request, which must not hear that a saved file is missing. Most are for no name at all, so
+    /// this waits only briefly.
+    async fn is_bucket(&self, text: &str) -> bool {
+        let Ok(name) = name(text) else { return false };
+        self.is_granted(&name)
+            || matches!(
+                timeout(Duration::from_secs(1), self.shared.names.reaching(&name, 1)).await,
+                Ok(Ok(_))
+            )
+    }
+
     fn chunk_bytes(&self) -> usize {
         self.client.network().params().chunk_bytes()
     }
@@ -199,7 +212,7 @@ async fn dispatch(
     let bucket = request.uri().path().split('/').nth(1).unwrap_or_default();
     let is_routed = request.extensions().get::<MatchedPath>().is_some();
     if !screen::is_signed(request.uri(), request.headers())
-        && (is_routed || !name(bucket).is_ok_and(|it| store.is_granted(&it)))
+        && (is_routed || !store.is_bucket(bucket).await)
     {
         return next.run(request).await;
     }

@@ -12,8 +12,6 @@ use s3s::auth::Credentials;
 use s3s::dto::{self, *};
 use s3s::{S3Request, S3Response};
 use sectionstore_client::{ChunkSource, Client, Link};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio_util::io::ReaderStream;
 
 use super::Store;
 use super::checksum::{Algorithm, Checksum, fields};
@@ -21,14 +19,12 @@ use super::commit::Writer;
 use super::intake::{self, Claims, Pieces, Summary};
 use super::object::{self, timestamp};
 use super::refusal::{Answer, refuse};
-use super::spool::{Folder, Part, Upload, blocking, damaged};
+use super::spool::{Arriving, BUFFER_BYTES, Folder, Part, Upload, blocking, damaged};
 use super::write::writable;
 
 const MOST_PARTS: i32 = 10_000;
 /// The chunks of a part that are read from the network at once.
 pub(super) const READ_AT_ONCE: usize = 4;
-/// For reading and writing the spool.
-const BUFFER_BYTES: usize = 256 * 1024;
 
 /// An upload that a request has named, and may write to.
 pub(super) struct Open<'a> {
@@ -165,22 +161,20 @@ impl Store {
         let (mut intake, chunk_bytes) = (self.intake(claims, body).await?, self.chunk_bytes());
         let waiting =
             if intake.length.is_multiple_of(chunk_bytes as u64) { 0 } else { intake.length };
-        let (draft, folder) = blocking(move || Ok((folder.draft(waiting)?, folder))).await?;
+        let mut arriving = Arriving::new(folder.clone(), waiting).await?;
         let mut chunks = Vec::new();
         if waiting == 0 {
             let publisher = writer.publisher.clone().refusing(self.shared.deny.takedowns());
             chunks = publisher.put_part(&mut intake.input, chunk_bytes).await?;
         } else {
-            let mut file = tokio::fs::File::from_std(draft.as_file().try_clone()?);
-            let mut input = BufReader::with_capacity(BUFFER_BYTES, &mut intake.input);
-            tokio::io::copy_buf(&mut input, &mut file).await?;
-            file.flush().await?;
+            arriving = arriving.fill(&mut intake.input).await?;
         }
         let summary = intake.summary();
         // A body can be made to take hours.
         self.ensure_live(writer).await?;
         let part = Part { summary: summary.clone(), time: object::now(), chunks };
-        let keep = move || folder.keep(draft, &number.to_string(), &part).map(|()| folder);
+        let keep =
+            move || folder.keep(arriving.draft(), &number.to_string(), &part).map(|()| folder);
         tokio::spawn(self.clone().hash_ahead(blocking(keep).await?));
         self.shared.metrics.uploaded_bytes.inc_by(summary.bytes);
         Ok(summary)
@@ -232,9 +226,14 @@ async fn read_unchecked(
         };
         return Ok(stream::iter(part.chunks).map(read).buffered(READ_AT_ONCE).boxed());
     }
-    let found = blocking(move || folder.part(number)).await?.filter(|(now, _)| *now == part);
-    let (_, file) =
-        found.ok_or_else(|| refuse!(InvalidPart, "part {number} has been replaced meanwhile"))?;
-    let file = tokio::fs::File::from_std(file).take(part.summary.bytes);
-    Ok(ReaderStream::with_capacity(file, BUFFER_BYTES).err_into().boxed())
+    let pieces = stream::iter((0..part.summary.bytes).step_by(BUFFER_BYTES)).then(move |start| {
+        let (folder, part) = (folder.clone(), part.clone());
+        async move {
+            let bytes = blocking(move || folder.bytes(number, &part, start)).await?;
+            bytes
+                .map(Into::into)
+                .ok_or_else(|| refuse!(InvalidPart, "part {number} has been replaced meanwhile"))
+        }
+    });
+    Ok(pieces.boxed())
 }

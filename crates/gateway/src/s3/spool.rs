@@ -4,21 +4,25 @@
 //! a value, the value's hash, and the length of those two. It is synced and then renamed, so it is whole or not there.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use sectionstore_client::Name;
 use sectionstore_os as os;
+use sectionstore_os::durable::{self, Draft};
 use sectionstore_protocol::{Address, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::runtime::Handle;
 
 use super::checksum::Algorithm;
 use super::intake::Summary;
 use super::object::Headers;
 
+/// For reading and writing a part.
+pub(super) const BUFFER_BYTES: usize = 256 * 1024;
 const UPLOAD_FILE: &str = "upload";
 /// An upload that has had no part for so long is deleted, when another begins in its bucket.
 const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 86_400);
@@ -58,14 +62,45 @@ pub(super) async fn blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await?
 }
 
+/// A part's draft while its request runs. That can be dropped at any time, and a disk that hangs must not then hold
+/// one of the runtime's threads.
+pub(super) struct Arriving(Option<Draft>);
+
+impl Arriving {
+    pub async fn new(folder: Folder, bytes: u64) -> io::Result<Self> {
+        blocking(move || Ok(Self(Some(folder.draft(bytes)?)))).await
+    }
+
+    pub async fn fill(mut self, mut input: impl AsyncRead + Unpin) -> io::Result<Self> {
+        loop {
+            let mut bytes = Vec::new();
+            if (&mut input).take(BUFFER_BYTES as u64).read_to_end(&mut bytes).await? == 0 {
+                return Ok(self);
+            }
+            self = blocking(move || Ok(Self(Some(self.draft().with(&bytes)?)))).await?;
+        }
+    }
+
+    pub fn draft(mut self) -> Draft {
+        self.0.take().expect("only this takes it")
+    }
+}
+
+impl Drop for Arriving {
+    fn drop(&mut self) {
+        if let (Some(draft), Ok(runtime)) = (self.0.take(), Handle::try_current()) {
+            runtime.spawn_blocking(|| drop(draft));
+        }
+    }
+}
+
 impl Folder {
     /// Gives the new upload's id. Ids rise with time.
     pub fn create(spool: &Path, bucket: &Name, upload: &Upload) -> io::Result<String> {
         let id = format!("{:016x}{:016x}", upload.time, fastrand::u64(..));
         let folder = Self::at(spool, bucket, &id)?;
-        os::create_private_dir(&folder.0)?;
+        durable::create_dir(&folder.0)?;
         folder.keep(folder.draft(0)?, UPLOAD_FILE, upload)?;
-        os::sync_parent(&folder.0)?;
         for other in fs::read_dir(spool.join(bucket.as_str()))?.flatten() {
             let changed = other.metadata().and_then(|it| it.modified());
             if changed.is_ok_and(|at| at.elapsed().is_ok_and(|age| age > ABANDONED_AFTER)) {
@@ -114,33 +149,38 @@ impl Folder {
         Ok(numbers)
     }
 
-    /// A part, and its file from the start.
-    pub fn part(&self, number: i32) -> io::Result<Option<(Part, File)>> {
-        unless_gone(self.read(&number.to_string()))
+    pub fn part(&self, number: i32) -> io::Result<Option<Part>> {
+        Ok(unless_gone(self.read(&number.to_string()))?.map(|(part, _)| part))
+    }
+
+    /// Some of the waiting bytes of `part`, from `start` on. None if it has been replaced. No file stays open, as
+    /// even to close one can hang.
+    pub fn bytes(&self, number: i32, part: &Part, start: u64) -> io::Result<Option<Vec<u8>>> {
+        let found = unless_gone(self.read::<Part>(&number.to_string()))?;
+        let Some((_, mut file)) = found.filter(|(now, _)| now.summary == part.summary) else {
+            return Ok(None);
+        };
+        let mut bytes = vec![0; (part.summary.bytes - start).min(BUFFER_BYTES as u64) as usize];
+        file.seek(SeekFrom::Start(start))?;
+        file.read_exact(&mut bytes)?;
+        Ok(Some(bytes))
     }
 
     /// A file for so many `bytes`, which is deleted unless it is kept.
-    pub fn draft(&self, bytes: u64) -> io::Result<NamedTempFile> {
+    pub fn draft(&self, bytes: u64) -> io::Result<Draft> {
         if bytes > 0 && os::space(&self.0)?.free < bytes + SPARE_BYTES {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        NamedTempFile::new_in(&self.0)
+        Draft::beside(&self.0.join(UPLOAD_FILE))
     }
 
-    pub fn keep(
-        &self,
-        mut draft: NamedTempFile,
-        name: &str,
-        value: &impl Serialize,
-    ) -> io::Result<()> {
+    pub fn keep(&self, draft: Draft, name: &str, value: &impl Serialize) -> io::Result<()> {
         let value = codec::encode(value);
-        draft.seek(SeekFrom::End(0))?;
         let (hash, length) =
             (blake3::hash(&value), (value.len() + blake3::OUT_LEN) as u32 | HASHED);
-        draft.write_all(&[&value[..], hash.as_bytes(), &length.to_le_bytes()].concat())?;
-        draft.as_file().sync_all()?;
-        draft.persist(self.0.join(name))?;
-        os::sync_dir(&self.0)
+        draft
+            .with(&[&value[..], hash.as_bytes(), &length.to_le_bytes()].concat())?
+            .replace(&self.0.join(name))
     }
 
     /// Ends the upload.
@@ -168,7 +208,6 @@ impl Folder {
         file.seek(SeekFrom::Start(start.ok_or_else(|| damaged(name))?))?;
         let mut bytes = vec![0; length as usize];
         file.read_exact(&mut bytes)?;
-        file.rewind()?;
         let value = match bytes.split_last_chunk() {
             _ if !is_hashed => &bytes,
             Some((value, hash)) if blake3::hash(value).as_bytes() == hash => value,
@@ -203,5 +242,21 @@ fn mutants_of_an_uploads_files_are_read_or_refused() {
     sectionstore_fixtures::mutate(&files, 2000, |file| {
         fs::write(folder.0.join("1"), file).unwrap();
         folder.read::<Upload>("1").is_ok() | folder.part(1).is_ok()
+    });
+}
+
+#[test]
+fn a_dropped_part_is_not_deleted_on_the_runtimes_thread() {
+    let (dir, (release, held)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel::<()>());
+    let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build();
+    runtime.unwrap().block_on(async {
+        let files = || fs::read_dir(&dir).unwrap().count();
+        let arriving = Arriving::new(Folder(dir.path().into()), 0).await.unwrap();
+        tokio::task::spawn_blocking(move || held.recv());
+        drop(arriving);
+        let while_held = files();
+        drop(release);
+        blocking(|| Ok(())).await.unwrap();
+        assert_eq!((while_held, files()), (1, 0));
     });
 }

@@ -26,7 +26,7 @@ impl Store {
             let (mut numbers, mut parts) = (folder.numbers()?, Vec::new());
             numbers.retain(|number| Some(*number) > part_number_marker);
             for number in numbers.iter().take(most) {
-                let Some((kept, _)) = folder.part(*number)? else { continue };
+                let Some(kept) = folder.part(*number)? else { continue };
                 let mut part = Part {
                     e_tag: Some(ETag::Strong(kept.summary.etag())),
                     last_modified: timestamp(kept.time),

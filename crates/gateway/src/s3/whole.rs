@@ -45,7 +45,7 @@ impl Store {
         let Ok(mut running) = self.hashes.of(&folder).try_lock_owned() else { return };
         loop {
             let (place, number) = (folder.clone(), running.parts.len() as i32 + 1);
-            let Ok(Some((part, _))) = blocking(move || place.part(number)).await else { return };
+            let Ok(Some(part)) = blocking(move || place.part(number)).await else { return };
             if let Err(cause) = self.hash(&mut running, &folder, (number, part)).await {
                 return debug!("part {number} is left to be hashed later: {cause}");
             }

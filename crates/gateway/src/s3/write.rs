@@ -4,6 +4,7 @@ use axum::http::{HeaderMap, HeaderName, header};
 use futures_util::future::join_all;
 use s3s::dto::*;
 use s3s::{S3ErrorCode, S3Request, S3Response};
+use tokio::time::Instant;
 
 use super::Store;
 use super::change::{Basis, Change};
@@ -58,13 +59,14 @@ impl Store {
     ) -> Answer<S3Response<CopyObjectOutput>> {
         let S3Request { input, headers, credentials, .. } = request;
         let writer = self.writer(credentials.as_ref(), &input.bucket).await?;
+        let came = Instant::now();
         for _ in 0..MOST_RETRIES {
-            match self.copy_once(writer, &input, &headers).await {
+            match self.copy_once(writer, &input, &headers, came).await {
                 Err(cause) if cause.code == S3ErrorCode::ConditionalRequestConflict => {}
                 answer => return answer,
             }
         }
-        self.copy_once(writer, &input, &headers).await
+        self.copy_once(writer, &input, &headers, came).await
     }
 
     async fn copy_once(
@@ -72,6 +74,7 @@ impl Store {
         writer: &Writer,
         input: &CopyObjectInput,
         headers: &HeaderMap,
+        came: Instant,
     ) -> Answer<S3Response<CopyObjectOutput>> {
         let replaces = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
             None | Some(MetadataDirective::COPY) => false,
@@ -114,7 +117,7 @@ impl Store {
             if_none_match: condition(headers, header::IF_NONE_MATCH)?,
         };
         self.acknowledge(writer, &link).await?;
-        result.last_modified = timestamp(writer.commit(change).await?);
+        result.last_modified = timestamp(writer.commit_since(change, came).await?);
         Ok(S3Response::new(CopyObjectOutput {
             copy_object_result: Some(result),
             ..Default::default()

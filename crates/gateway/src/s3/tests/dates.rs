@@ -202,3 +202,13 @@ async fn an_empty_folder_from_put_outlasts_a_key_in_it() {
     bucket.commit(&[delete("bag/data/deep/probe")]).await;
     assert_eq!((bucket.at("bag/data").await, bucket.time("bag/data").await), (Some(empty), 5_000));
 }
+
+#[tokio::test]
+async fn a_folders_key_that_rm_has_removed_does_not_come_back_with_a_key_in_it() {
+    let mut bucket = Bucket::new();
+    bucket.send("box/", "", 5_000).await;
+    bucket.publish(&Edit::new(&bucket.memory.reader(), None), 7_000);
+    bucket.send("box/page", "x", 9_000).await;
+    bucket.commit(&[delete("box/page")]).await;
+    assert_eq!(bucket.at("box").await, None);
+}

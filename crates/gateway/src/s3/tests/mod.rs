@@ -124,7 +124,7 @@ fn no_flipped_bit_in_a_parts_note_goes_unseen_and_one_of_0_4_0_is_still_read() {
     let path = dir.path().join("box").join(id).join("1");
     let read = |bytes: &[u8]| {
         std::fs::write(&path, bytes).unwrap();
-        folder.part(1).ok().map(|found| found.unwrap().0 == part)
+        folder.part(1).ok().map(|found| found.unwrap() == part)
     };
     let sound = std::fs::read(&path).unwrap();
     for bit in 0..8 * sound.len() {
