@@ -352,6 +352,10 @@ impl Content {
         at: (&str, Option<&Reference>),
         request: &HeaderMap,
     ) -> Result<Response, Problem> {
+        // It would follow only the links of the second part.
+        if mirrors::is_wget(request) {
+            refuse_resuming(request)?;
+        }
         let budget = &self.shared.budget;
         let lease = budget.lease(0).await?;
         let (format, gzip) = (ListingFormat::accepted(request), Gzip::accepted(request));
@@ -407,6 +411,14 @@ fn redirect(to: &Reference, request: &Parts, why: &str) -> Response {
         (header::CACHE_CONTROL, "no-store".to_owned()),
     ];
     (StatusCode::TEMPORARY_REDIRECT, headers, format!("{why}\n")).into_response()
+}
+
+/// For an answer without ranges. wget would skip the start of a whole one, and takes 416 for success.
+fn refuse_resuming(request: &HeaderMap) -> Result<(), Problem> {
+    match text(request, header::RANGE).is_some_and(|range| !range.starts_with("bytes=0-")) {
+        true => Err(Problem::Limit("this cannot be resumed: download all of it again".into())),
+        false => Ok(()),
+    }
 }
 
 fn source(request: &Parts) -> io::Source {

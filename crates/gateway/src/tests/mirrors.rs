@@ -39,3 +39,11 @@ async fn wget_is_not_sent_to_a_folder_that_it_would_not_enter() {
     assert_eq!(site.get("/c/rolls/a", &wget).await.status(), 307);
     assert_eq!(site.get("/c/rolls/", &[]).await.status(), 307);
 }
+
+#[tokio::test]
+async fn wget_cannot_resume_a_listing() {
+    let site = Site::new(0, 64).await;
+    let url = format!("/a/{}/", site.folder(&[("a", "scan")]).await);
+    let resumed = site.get(&url, &[("user-agent", "Wget/1.21.3"), ("range", "bytes=9-")]).await;
+    assert_eq!(resumed.status(), 400);
+}

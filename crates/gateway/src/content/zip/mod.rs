@@ -84,12 +84,8 @@ impl Content {
         (folder, name): (FolderLink, &str),
         request: &Parts,
     ) -> Result<Response, Problem> {
-        // wget would skip the start of a whole answer, which may be another ZIP by now. It takes 416 for success.
-        if super::text(&request.headers, header::RANGE)
-            .is_some_and(|it| !it.starts_with("bytes=0-"))
-        {
-            return Err(Problem::Limit("a ZIP cannot be resumed: download all of it again".into()));
-        }
+        // It may be another ZIP by now.
+        super::refuse_resuming(&request.headers)?;
         if admitted.link.entries() > MOST_ENTRIES {
             let most = number(MOST_ENTRIES);
             return Err(Problem::Limit(format!(
