@@ -5,7 +5,8 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::{
-    Client, CollectionVersion, Difference, Edit, Error, Link, Publisher, Reader, escape, spelling,
+    Attributes, Client, CollectionVersion, Difference, Edit, Error, Link, Publisher, Reader,
+    escape, spelling,
 };
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::Takedowns;
@@ -30,7 +31,7 @@ pub enum CollectionChange {
     Restore {
         link: Link,
         path: String,
-        /// Those of its version. They come back only with the whole of that.
+        /// Those of its version.
         attributes: Option<Link>,
     },
     Move {
@@ -96,6 +97,27 @@ impl CollectionChange {
         }
         let found = self.apply(&mut edit).await?;
         Ok(Applied { edit, old, found })
+    }
+
+    /// Gives a restored part the ETags and metadata that it had.
+    pub(super) async fn bring_rows_back(
+        &self,
+        client: &Client,
+        newest: Option<&CollectionVersion>,
+        edit: &mut Edit,
+    ) -> Result<()> {
+        if let Self::Restore { path, attributes: Some(earlier), .. } = self
+            && !path.is_empty()
+        {
+            // Rows that are taken down stay away. A node would only say that they are not there.
+            let takedowns = client.takedowns().await?;
+            let check =
+                move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
+            let reader = client.reader().with_filter(check);
+            let done = Attributes::of(&reader, newest).bring_back(earlier, path, edit).await;
+            done.context("not published, as its S3 metadata cannot be read (`cp` brings back the files alone)")?;
+        }
+        Ok(())
     }
 
     /// Makes the change, and gives its paths with what each had before.
@@ -170,8 +192,17 @@ impl CollectionChange {
         };
         let [had, has] =
             [base.as_ref(), newest].map(|it| it.and_then(CollectionVersion::attributes));
-        if had != has && matches!(self, Self::Restore { path, .. } if path.is_empty()) {
-            return Ok(false);
+        if had != has
+            && let Self::Restore { path, .. } = self
+        {
+            // This changes if the part has got any row since `base`.
+            let mut probe = Edit::new(reader, Some(old));
+            if let Some(has) = has.filter(|_| !path.is_empty()) {
+                Attributes::of(reader, base.as_ref()).bring_back(has, path, &mut probe).await?;
+            }
+            if path.is_empty() || newest.is_some_and(|it| it.is_changed_by(&probe)) {
+                return Ok(false);
+            }
         }
         let mut then = Edit::new(reader, base.as_ref().map(CollectionVersion::link));
         let now = then.beside(Some(old));

@@ -151,7 +151,8 @@ impl Publishing {
             let is_new = matches!(change, CollectionChange::Put { .. });
             ensure!(is_new || newest.is_some(), Error::NoSuchName(name.clone()));
             let root = newest.as_ref().map(CollectionVersion::link);
-            let applied = change.apply_to(&reader, root, last_try.take()).await?;
+            let mut applied = change.apply_to(&reader, root, last_try.take()).await?;
+            change.bring_rows_back(client, newest.as_ref(), &mut applied.edit).await?;
             let applied = &*last_try.insert(applied);
             let Applied { edit, old, found, .. } = applied;
             if let Some(newest) = newest.as_ref().filter(|newest| !newest.is_changed_by(edit)) {

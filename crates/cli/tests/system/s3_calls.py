@@ -333,6 +333,8 @@ def beside_put() -> None:
     until(lambda: time.time() > changed["LastModified"].timestamp() + 1)
     ONE.delete_object(**at("p/b"))
     same(TWO.head_object(**at("p/a"))["LastModified"], changed["LastModified"])
+    shell(f"sectionstore restore sample@{version}/p --no-wait --yes")
+    same([TWO.head_object(**at(f"p/{name}"))["Metadata"] for name in "ab"], [{}, {"by": "s3"}])
     shell(f"sectionstore restore sample@{version - 1} --no-wait --yes")
     same([TWO.head_object(**at(f"p/{name}"))["Metadata"] for name in "ab"], [{"by": "s3"}] * 2)
 
