@@ -13,7 +13,7 @@ use sectionstore_client::audit::{
     self, Copies, CountScope, Gap, Histories, Inventory, Records, Round, UnderReplicated,
 };
 use sectionstore_client::cover::KeptManifests;
-use sectionstore_client::{Client, Link, PATIENCE, Reference};
+use sectionstore_client::{Client, Link, PATIENCE, Reference, Root};
 use sectionstore_protocol::history::Refounding;
 use sectionstore_protocol::{Address, Prefix};
 use serde::Serialize;
@@ -82,18 +82,29 @@ struct Json<'a> {
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         let audit = async |client: &Client| {
-            let link = match &self.link {
-                Some(what) => Some(resolve(client, what).await?.link),
-                None => None,
-            };
+            let (mut link, mut is_earlier) = (None, false);
+            if let Some(what) = &self.link {
+                let found = resolve(client, what).await?;
+                if let Root::Name(name, Some(number)) = &what.root {
+                    let section = client.locate(name.address(client.network())).await?;
+                    is_earlier = section.names.get(name).is_some_and(|head| head.number > *number);
+                }
+                link = Some(found.link);
+            }
             link.iter().try_for_each(|link| self.limit.check(link))?;
-            let verdict = self.audit(client, link, console).await;
+            let verdict = self.audit(client, (link, is_earlier), console).await;
             raise_alarm(client).await.and(verdict)
         };
         self.access.run_patiently(SHORT_PATIENCE, audit).await
     }
 
-    async fn audit(&self, client: &Client, link: Option<Link>, console: Console) -> Result<()> {
+    /// The link comes with whether it is in an earlier version of a name.
+    async fn audit(
+        &self,
+        client: &Client,
+        (link, is_earlier): (Option<Link>, bool),
+        console: Console,
+    ) -> Result<()> {
         let record = self.record.as_ref().map(|dir| Record::open(dir, client.network()));
         let record = record.transpose()?;
         let began = record.as_ref().map_or_else(Timestamp::now, |record| record.began);
@@ -116,14 +127,21 @@ impl Args {
             chunks: inventory.as_ref().map(Inventory::chunks).cloned(),
             proved: !self.quick,
         };
-        let copies = match &record {
+        let mut copies = match &record {
             _ if self.histories_only => None,
             Some(record) => Some(self.go_round(client, record).await?),
             None => Some(audit::copies(client, &scope).await?),
         };
         // Only now, as records may have been withdrawn during the count.
         let inventory = match inventory {
-            Some(inventory) => Some(inventory.with_takedowns(client.fresh_takedowns().await?)),
+            Some(inventory) => {
+                let takedowns = client.fresh_takedowns().await?;
+                // As in a whole audit: no later version can mend an earlier one.
+                if let Some(copies) = copies.as_mut().filter(|_| is_earlier) {
+                    give_up(copies, |chunk| takedowns.of(chunk).is_some());
+                }
+                Some(inventory.with_takedowns(takedowns))
+            }
             None => None,
         };
         let files = inventory
@@ -187,6 +205,17 @@ impl Args {
         let kept = KeptManifests::open(&record.manifests(), Arc::new(client.clone()), &takedowns)?;
         Ok(audit::go_round(&client.reading_from(kept), round).await?)
     }
+}
+
+/// Leaves out the withdrawn chunks that are known to be lost.
+fn give_up(copies: &mut Copies, is_withdrawn: impl Fn(&Address) -> bool) {
+    let Copies { short, silent, chunks, chunks_by_copies, .. } = copies;
+    let is_lost =
+        |it: &UnderReplicated| it.copies == 0 && !it.lacking.iter().any(|at| silent.contains(at));
+    let lost = short.extract_if(.., |it| is_lost(it) && is_withdrawn(&it.chunk)).count();
+    *chunks -= lost;
+    chunks_by_copies.entry(0).and_modify(|chunks| *chunks -= lost);
+    chunks_by_copies.retain(|_, chunks| *chunks > 0);
 }
 
 fn judge(

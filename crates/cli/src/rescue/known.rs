@@ -94,10 +94,19 @@ impl Known {
         }
         let mut takedowns = Takedowns::default();
         takedowns.follow(&notices);
-        // A withdrawal that was undone is in an old folder's list, and in no later one.
+        // A withdrawal that was undone is in an old folder's list, and in no later one. Only the network's
+        // own keys can undo one.
+        let is_authentic = |notices: &Notices| {
+            let mut networks = self.network.iter();
+            networks
+                .any(|network| Notices::newest(network, [notices]).versions() == notices.versions())
+        };
         let replaces = |later: &Notices, old: &Notices| {
             let (its, olds) = (later.versions(), old.versions());
-            later.has_takedown_lists() && its.root >= olds.root && its.steward >= olds.steward
+            later.has_takedown_lists()
+                && its.root >= olds.root
+                && its.steward >= olds.steward
+                && is_authentic(later)
         };
         if !self.takedowns.iter().any(|(other, _)| replaces(other, &notices) || *other == notices) {
             self.takedowns.retain(|(other, _)| !replaces(&notices, other));
@@ -116,7 +125,10 @@ impl Known {
     /// A register's later versions are all given, as each lists records of its own.
     pub fn heads(&self, heap: &Heap) -> (BTreeMap<Name, Head>, Vec<Version>) {
         let mut heads = self.decided.clone();
-        heads.retain(|_, head| heap.copies(head.record).next().is_some());
+        // A journal can only choose among the versions that a publisher has signed.
+        heads.retain(|name, head| {
+            self.version(heap, head.record).is_some_and(|it| it.name == *name && it.head() == *head)
+        });
         // By name, and by whether they lie beyond a journal's word.
         let mut highest = BTreeMap::<(Name, bool), Version>::new();
         let mut listings = Vec::new();
@@ -167,5 +179,33 @@ impl Known {
         let mut stamps = heap.copies(address).filter_map(|(_, stamp)| stamp);
         let is_signed = |stamp| StampedVersion { version: version.clone(), stamp }.verify(network);
         stamps.any(is_signed).then_some(version)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::Params;
+    use sectionstore_protocol::testing::Cast;
+
+    use super::*;
+
+    /// To another network, all that a true folder has is forged.
+    #[test]
+    fn a_journal_lifts_no_withdrawal_and_names_no_version_that_the_network_has_not_signed()
+    -> Result<()> {
+        let (dir, mut tar) = (tempfile::tempdir()?, std::process::Command::new("tar"));
+        tar.arg("xf").arg(sectionstore_fixtures::path("rescue-bbedf5e5.tar.gz")).current_dir(&dir);
+        ensure!(tar.status()?.success());
+        let folder = Remains::open(&dir.path().join("node"))?;
+        let (own, other) = (folder.recollect()?.network, Cast::new(Params::default()).network);
+        for (network, is_believed) in [(own, true), (Some(other), false)] {
+            let mut known = Known::default();
+            known.add(Recollection { network, ..Default::default() });
+            known.add(folder.recollect()?);
+            assert_eq!(known.takedowns.len() == 1, is_believed);
+            let (heads, _) = known.heads(&Heap::new(vec![folder.clone()], None));
+            assert_eq!(heads.is_empty(), !is_believed);
+        }
+        Ok(())
     }
 }

@@ -234,6 +234,20 @@ fn fixity_passes_unreadable_files() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_lost_file_that_is_withdrawn_and_removed_fails_no_audit_of_its_version() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
+    shell.script("echo -n lost | sectionstore put - --into sample/letter --no-wait")?;
+    network.await_repair("every copy", || shell.run("audit"))?;
+    destroy(&network, &[Address::of(b"lost")].into())?;
+    shell.run("rm sample/letter --no-wait")?;
+    assert!(shell.run("audit sample@2").is_err());
+    shell.run(&format!("steward withdraw sample@2/letter --yes --dir {}", steward.display()))?;
+    let report = network.await_repair("a sound audit", || shell.run("audit sample@2"));
+    report.map(drop)
+}
+
 /// Whether an audit of the whole network passes once a record that was put with `flags` is on no node.
 fn passes_without_a_record(flags: &str) -> Result<bool> {
     let network = start("--nodes 5 --elders 1");
