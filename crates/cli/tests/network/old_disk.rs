@@ -149,9 +149,7 @@ fn a_copy_of_the_founder_admits_nobody_until_its_owner_vouches_for_it() -> Resul
     assert_eq!(status("copy")?.generation, 0);
 
     shell.run("node vouch --dir copy")?;
-    wait_until("the admission", || {
-        Ok(matches!(status("volunteer")?.standing, Standing::Adult | Standing::Elder))
-    })
+    wait_until("the admission", || is_promoted(&shell, "volunteer"))
 }
 
 /// A second name for the word's file brings that very file back, as an image from before the first start would.
@@ -178,7 +176,7 @@ fn a_founder_that_restarts_admits_nobody_until_its_owner_vouches_for_it() -> Res
 
     // The inner half alone, as when the node is a service under another user.
     shell.script("touch founder/no-backup")?;
-    wait_until("the admission", || Ok(status("volunteer")?.standing == Standing::Adult))
+    wait_until("the admission", || is_promoted(&shell, "volunteer"))
 }
 
 /// As with `sudo`, for a service. A word that the node could not read kept it from starting.
