@@ -83,7 +83,7 @@ def read_slowly(net: Network, film: Event) -> None:
             time.sleep(0.1)
         is_cut = bool(reply.length)
     net.note('read', by=gateway.name, a=began, file=film['files']['film'], span=None, status=status, is_cut=is_cut, length=len(body),
-             digest=digest(body), must=False)
+             digest=digest(body), must=False, is_slow=True)
 
 
 def browse(net: Network) -> None:
@@ -113,7 +113,7 @@ def browsing(net: Network) -> None:
     """Listings, ranges, slow downloads and a deny list that keeps changing, on small disks that are measured all through a storm."""
     capacities = {k: 2_000_000 if k < 13 else 12_000_000 for k in range(10, 16)}
     net.flags = lambda k: ['--capacity', capacities[k]] if k in capacities else []
-    net.found(16, '--elders 7', kib=64)
+    net.found(16, '--elders 7', kib=64, must_see='browsing')
     shared, deny_list = net.new_file(55), Path(net.work, 'denied')
     files = {f'bag-{k}/{name}': file for k in (1, 2, 3) for name, file in (('bagit.txt', shared), ('scan', net.new_file(3 << 16)))}
     bags = surely(lambda: net.put('archivist', {'film': net.new_file(3 << 20), **files}))

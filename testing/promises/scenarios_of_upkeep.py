@@ -134,7 +134,7 @@ def ration(net: Network, nodes: list[Party]) -> Undo:
 def upkeep(net: Network) -> None:
     """In a storm the staff withdraw, purge, revoke and replace keys. Nodes drop their history, pause, run out of traffic, and lose disks and power."""
     net.prepare, net.flags = lambda node: net.own_disk(node, 160), lambda _: ['--keep-entries', 144]
-    net.found(60, '--elders 19 --split-at 24 --merge-at 20')
+    net.found(60, '--elders 19 --split-at 24 --merge-at 20', must_see='upkeep')
     signers = sign_checkpoints(net)
     for name in ('maps', 'letters'):
         net.add_name(name)
