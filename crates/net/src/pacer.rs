@@ -501,6 +501,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_holders_copy_does_not_wait_for_the_lists_of_each_other_member() {
+        let pacer = Pacer::new(Some(10_000));
+        for member in 2..30 {
+            let (pacer, by) = (pacer.clone(), Initiator::Lister(PublicKey([member; 32])));
+            tokio::spawn(async move {
+                loop {
+                    pass_for(&pacer, by, Priority::Urgent, 2000).await;
+                }
+            });
+        }
+        sleep(Duration::from_secs(1)).await;
+        let start = Instant::now();
+        pass(&pacer, Priority::Urgent, 16_000).await;
+        assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn agreement_never_waits_and_the_others_pay_for_it() {
         let (pacer, start) = (Pacer::new(Some(20_000)), Instant::now());
         pass(&pacer, Priority::Agreement, 20_000).await;

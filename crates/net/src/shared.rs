@@ -103,10 +103,11 @@ impl Shared {
         frame: FrameHeader,
     ) -> Initiator {
         let key = conn.origin.key;
-        Initiator::new(
-            conn.origin,
-            self.peers.is_member(&key) && rations.allows(key, purpose, frame),
-        )
+        let is_member = self.peers.is_member(&key) && rations.allows(key, purpose, frame);
+        if is_member && frame.priority == wire::Priority::Urgent && frame.payload_len == 0 {
+            return Initiator::Lister(key);
+        }
+        Initiator::new(conn.origin, is_member)
     }
 
     /// Counts the bytes of packets, sent and received, against the allowance and the limits.

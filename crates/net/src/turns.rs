@@ -23,6 +23,9 @@ pub enum Initiator {
     /// We ourselves, or a member of our section. Its key took an invite, so it is a source of its
     /// own, whoever shares its address or its relay.
     Member(PublicKey),
+    /// A member, for the lists and questions of repair. Those of all members are one source. After a drop
+    /// dozens ask for lists, and the one holder that asks for a chunk would wait until each has had as much.
+    Lister(PublicKey),
     Stranger(Source, PublicKey),
 }
 
@@ -38,6 +41,7 @@ impl Initiator {
     fn source(self) -> Self {
         match self {
             Self::Member(_) => self,
+            Self::Lister(_) => Self::Lister(PublicKey([0; 32])),
             Self::Stranger(source, _) => Self::Stranger(source, PublicKey([0; 32])),
         }
     }

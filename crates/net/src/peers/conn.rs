@@ -227,6 +227,11 @@ impl Conn {
             / (stats.sent_packets as f64 + USUAL_PACKETS)
     }
 
+    /// How many packets have left.
+    pub fn sent(&self) -> u64 {
+        self.connection.stats().udp_tx.datagrams
+    }
+
     /// How many packets have arrived.
     pub fn heard(&self) -> u64 {
         self.connection.stats().udp_rx.datagrams

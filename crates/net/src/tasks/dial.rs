@@ -43,16 +43,16 @@ pub fn start(shared: &Arc<Shared>, session: &Arc<Session>, reach: &Arc<Reach>) {
     });
 }
 
-/// Closes `conn` if it proves dead. `heard` is its count from before something was sent.
+/// Closes `conn` if it proves dead. `sent` and `heard` are its counts from before it was given a message.
 pub async fn watch(
     shared: &Arc<Shared>,
     session: &Arc<Session>,
     reach: &Arc<Reach>,
     conn: &Arc<Conn>,
-    heard: u64,
+    (sent, heard): (u64, u64),
 ) {
     let rtt = conn.rtt();
-    loop {
+    'anew: loop {
         let silence = SILENCE + 3 * rtt.max(2 * shared.dialler.usual());
         // Checking the relays costs no handshake with the peer, so that need not wait as long.
         let quiet = SILENCE + 3 * rtt;
@@ -60,6 +60,12 @@ pub async fn watch(
             sleep(pause).await;
             if conn.heard() != heard {
                 return;
+            } else if conn.sent() == sent {
+                // The message waits for our own limit. A handshake would only make the next wait longer.
+                while conn.sent() == sent {
+                    sleep(SILENCE).await;
+                }
+                continue 'anew;
             }
             shared.relays.request_check();
         }

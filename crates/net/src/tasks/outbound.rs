@@ -33,6 +33,8 @@ use crate::{pass, pieces};
 
 /// One connection may be dead and the next be closed as unused just as we pick it.
 const CONNECTIONS_TRIED: usize = 3;
+/// A request that fits one packet.
+const QUESTION_BYTES: usize = 1200;
 
 /// Makes a call. The `watch` follows it if it is a far reader's.
 pub async fn call(
@@ -146,7 +148,11 @@ async fn ask(
     let watch = watch.filter(|_| is_far_reader).inspect(|watch| watch.start());
     let (mut to, mut from) = (Sender::new(to), ReplyReceiver::new(from, watch));
     if !is_far_reader {
-        to.send(frame, &shared.upload, us).await?;
+        // In one share, all our questions together would get no more turns than each who asks us.
+        let is_question =
+            frame.header.len() <= QUESTION_BYTES && shared.peers.is_member(&conn.origin.key);
+        let by = if is_question { Initiator::Member(conn.origin.key) } else { us };
+        to.send(frame, &shared.upload, by).await?;
     } else if !to.send_with_copies(frame, &shared.upload, us, &conn.connection).await? {
         conn.tail.expect();
     }
@@ -199,12 +205,15 @@ async fn notify_peer(
     exchange(shared, session, to, |conn| async move {
         let frame = &Frame::new(conn.protocol, Priority::Agreement, note.clone());
         let mut to = Sender::new(conn.connection.open_uni().await.map_err(|_| Fault::Lost)?);
-        // This one is an answer, which anyone can draw with a note of its own.
-        let by = match note.body {
-            NoteBody::Ahead => {
-                shared.initiator(&conn, &shared.answers, Purpose::Voting, frame.header)
-            }
-            _ => Initiator::Member(shared.key),
+        // Anyone can draw these with a note of its own.
+        let is_answer = match &note.body {
+            NoteBody::Ahead => true,
+            NoteBody::Moved(contact) => contact.peer.key != shared.key,
+            _ => false,
+        };
+        let by = match is_answer {
+            true => shared.initiator(&conn, &shared.answers, Purpose::Voting, frame.header),
+            false => Initiator::Member(shared.key),
         };
         to.send(frame, &shared.upload, by).await?;
         to.ended().await
@@ -229,9 +238,9 @@ async fn exchange<T, F: Future<Output = Result<T, Fault>>>(
             .conn(None, &to.reach, || dial::start(shared, session, &to.reach))
             .await?
             .enter();
-        let heard = conn.heard();
+        let counts = (conn.sent(), conn.heard());
         let watched = async {
-            dial::watch(shared, session, &to.reach, &conn, heard).await;
+            dial::watch(shared, session, &to.reach, &conn, counts).await;
             pending().await
         };
         let outcome = tokio::select! {

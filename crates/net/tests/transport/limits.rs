@@ -345,3 +345,21 @@ async fn a_members_votes_do_not_pass_a_download_limit() {
         assert!(heard * 256_000 <= allowed, "a member's notes have passed the limit");
     }
 }
+
+/// Each handshake would take more of the limit, and make more requests wait.
+#[tokio::test]
+async fn a_request_that_waits_for_our_own_limit_causes_no_new_handshake() {
+    let mut caller = Party::new(Config { upload: Some(20_000), ..config(0) }).await;
+    let callees = [Party::node(1).await.serve(), Party::node(2).await.serve()];
+    for callee in &callees {
+        caller.ping(callee).await;
+    }
+    // The last packets of a handshake would count as signs of life.
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    caller.begin(&callees[0], write(30_000));
+    caller.begin(&callees[1], write(40_000));
+    for _ in &callees {
+        caller.result().await.1.unwrap();
+    }
+    assert_eq!(caller.transport.stats().dials, 2);
+}
