@@ -153,6 +153,29 @@ mod tests {
         );
     }
 
+    fn assert_few_stripes_are_refused(tally: &Tally) {
+        let (refused, all) =
+            (tally.get("stripes: refused for the allowance"), tally.get("stripes"));
+        assert!(refused * 50 < all, "over 2% of the stripes are refused: {refused} of {all}");
+    }
+
+    #[test]
+    fn few_stripes_are_refused_with_a_twentieth_of_the_records() {
+        assert_few_stripes_are_refused(&two_hours(false));
+    }
+
+    #[test]
+    fn few_stripes_are_refused_with_a_hundredth_of_the_records() {
+        let settings = Settings { spares: 6, chunk_mib: 8, detection: 15, doze: 60 };
+        let archive = Archive { tb: 3, sections: 256, disk_gb: 4, disk_gb_abroad: 8, abroad: 20 };
+        let (hours, unnamed) = (2, false);
+        let tally =
+            Blackout { hours, allowance_gb: 300, used_gb: 230, unnamed, archive, settings }.run(0);
+        assert_eq!(tally.get("chunks: with no live copy"), 0);
+        assert_eq!(tally.get("chunks: under five copies in the end"), 0);
+        assert_few_stripes_are_refused(&tally);
+    }
+
     /// One section of the target, with so many percent `abroad`.
     fn at_250_tb(abroad: u8, hours: u32, seed: u32) -> Tally {
         let settings = Settings { spares: 6, chunk_mib: 1024, detection: 15, doze: 60 };

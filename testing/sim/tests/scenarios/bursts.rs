@@ -21,5 +21,5 @@ fn a_new_clients_reads_of_other_sections_do_not_wait_for_each_other() {
     let alone = chunks.chunks(1).map(&mut slowest).max().unwrap();
     let together = slowest(&chunks);
     println!("{together:?} together, and {alone:?} alone");
-    assert!(together < alone * 7 / 4, "{together:?} together, and {alone:?} alone");
+    assert!(together < alone * 3 / 2, "{together:?} together, and {alone:?} alone");
 }

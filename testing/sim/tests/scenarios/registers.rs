@@ -89,18 +89,17 @@ fn a_busy_register_does_not_push_the_rest_of_the_history_out() {
     let mut world = one_section(6, 4, 6);
     let (client, sleeper) = (world.add_client(), adults(&world)[0]);
     for grant in 0..16 {
-        if grant % 4 == 0 {
-            world.kill(sleeper);
-        }
+        world.kill(sleeper);
         let mut next = world.cast().listing(grant, None, "");
         while next.version.number <= 490 {
             assert_eq!(list(&mut world, client, &next), Ok(next.version.head()));
             next = world.cast().listing(grant, Some(&next.version), "");
         }
-        // More admissions than these would have to wait for the throttle.
-        if grant % 4 == 3 {
-            world.restart(sleeper);
-            world.run_for(secs(60));
+        world.restart(sleeper);
+        world.run_for(secs(30));
+        // The throttle on admissions forgives an address after a calm hour.
+        if grant % 4 == 3 && grant < 15 {
+            world.run_for(secs(3700));
         }
     }
     world.grow(1);

@@ -8,7 +8,7 @@ use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::wire::{Priority, Refusal, Request, Response, custody};
 use sectionstore_protocol::{Address, Params, Prefix};
 use sectionstore_sim::{
-    Bandwidth, Detail, Envelope, Fate, HostId, Kind, Setup, Storm, World, secs,
+    Bandwidth, Detail, Envelope, Fate, HostId, Kind, Setup, Storm, World, millis, secs,
 };
 
 use crate::words::*;
@@ -469,23 +469,23 @@ fn a_spare_that_is_late_causes_no_challenge() {
     world.stock(100, 1024);
     let is_spare = |e: &Envelope| e.is_fetch() && e.priority == Priority::Spare;
     let (spares, _) = (world.record(is_spare), world.drop_messages(is_spare));
-    let reads = world.record(|e| e.kind == Kind::Read);
+    let reads = world.record(|e| e.kind == Kind::Read && e.message.request().is_some());
     let lost = adults(&world)[0];
     remove(&mut world, &[lost]);
-    world.run_for(secs(120));
-    let subject = |e: Envelope| match e.message.request()? {
-        Request::Read { address, .. }
-        | Request::Custody(custody::Request::Fetch { address, .. }) => {
-            Some((e.from, e.to, *address))
+    reads.take();
+    // A node makes all routine challenges of a round at one moment, and its rounds are 20 s apart.
+    let mut rounds = BTreeMap::new();
+    for _ in 0..1200 {
+        world.run_for(millis(100));
+        for challenger in BTreeSet::from_iter(reads.take().iter().map(|e| e.from)) {
+            let last = rounds.insert(challenger, world.now());
+            assert!(
+                last.is_none_or(|at| world.now() - at > secs(19)),
+                "sources are challenged for spares"
+            );
         }
-        _ => None,
-    };
-    let [late, read] =
-        [spares, reads].map(|it| BTreeSet::from_iter(it.take().into_iter().filter_map(subject)));
-    assert!(late.len() > 10);
-    // A routine challenge picks any of the source's chunks, and so now and then a late one.
-    let challenged = late.intersection(&read).count();
-    assert!(challenged * 10 < late.len(), "{challenged} of {} spares draw a challenge", late.len());
+    }
+    assert!(spares.count() > 10 && rounds.len() == 11);
 }
 
 /// A section with the default spares and chunks of 16 KiB, in which every uplink carries 10 KB/s.

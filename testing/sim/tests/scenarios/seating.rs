@@ -166,6 +166,13 @@ fn a_grown_section_survives_the_loss_of_a_zone_with_most_of_its_adults() {
     lose_a_zone_of(42, false);
 }
 
+/// Open: journal/bug-zone-and-one-more.md.
+#[test]
+#[should_panic(expected = "the zone has taken the quorum with it")]
+fn a_grown_section_survives_the_loss_of_a_zone_with_most_of_its_adults_and_one_more_elder() {
+    lose_a_zone_of(42, true);
+}
+
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn random_faults_and_liars_break_no_promise_while_the_sizes_change() {
