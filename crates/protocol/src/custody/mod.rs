@@ -297,6 +297,11 @@ impl Custody {
         Ok(serve::noted(&self.storage))
     }
 
+    /// The owner's, in bytes a second.
+    pub fn upload_limit(&self) -> Option<u64> {
+        self.limits.upload
+    }
+
     /// Whether this call is custody's.
     pub fn awaits(&self, id: CallId) -> bool {
         self.refusers.awaits(id)

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::catalog::{Catalog, Known};
 use super::flags::{Flag, Flags};
+use super::verdict::LONGEST_ROUND_TRIP;
 pub use super::verdict::Neighbour;
 use crate::abroad::{Abroad, COPIES_ABROAD};
 use crate::history::{Generation, Role, State};
@@ -35,6 +36,8 @@ pub struct Neighbours {
     copies: usize,
     abroad: Abroad,
     table: BTreeMap<Address, Neighbour>,
+    /// See [`Neighbour::least_round_trip`].
+    least_round_trip: Duration,
     /// The generation that gave this node its radius as an adult, if it is one.
     adult_since: Option<Generation>,
     /// An adult's signed radius, or the one that a newcomer aims at.
@@ -75,6 +78,7 @@ impl Neighbours {
             copies,
             abroad: Abroad::default(),
             table: BTreeMap::new(),
+            least_round_trip: Duration::ZERO,
             adult_since: None,
             radius,
             aim: radius,
@@ -90,6 +94,14 @@ impl Neighbours {
             dirty: true,
             has_news: false,
         }
+    }
+
+    /// Allows for the queues under a limit of `rate` bytes a second.
+    pub fn with_limit(self, rate: Option<u64>) -> Self {
+        /// A short message from each member of a section.
+        const QUEUED_BYTES: u64 = 32_000;
+        let millis = rate.map_or(0, |rate| QUEUED_BYTES * 1000 / rate.max(1));
+        Self { least_round_trip: LONGEST_ROUND_TRIP.min(Duration::from_millis(millis)), ..self }
     }
 
     pub fn get(&self, address: &Address) -> Option<&Neighbour> {
@@ -246,8 +258,12 @@ impl Neighbours {
             let is_left_out = self.stands_in() && it.1.serves() && !self.counts(it.1);
             is_left_out && known.claims.has(it.1.flag) && self.is_behind(chunk, *it)
         });
+        self.is_unsettled(chunk) && rank + leavers.count() >= HOLDERS
+    }
+
+    /// Whether there are newcomers, and the node is no keeper of `chunk` once they are all adults.
+    pub fn is_unsettled(&self, chunk: &Address) -> bool {
         self.settled_share.as_ref().is_some_and(|share| !share.covers(chunk))
-            && rank + leavers.count() >= HOLDERS
     }
 
     /// The node's share by the signed state alone.
@@ -448,7 +464,8 @@ impl Neighbours {
             let taken = self.flags(|_| true);
             let flag = (0..=u16::MAX).map(Flag).find(|flag| !taken.has(*flag))?;
             let neighbour = Neighbour::new(cx.now, cx.book.peer(adult.key), adult.radius, flag);
-            self.table.insert(address, neighbour);
+            let least_round_trip = self.least_round_trip;
+            self.table.insert(address, Neighbour { least_round_trip, ..neighbour });
         }
         self.table.get_mut(&address)
     }

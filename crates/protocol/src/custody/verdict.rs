@@ -16,7 +16,7 @@ pub const MISSES: u8 = 3;
 /// Each call gets so many of the neighbour's round trips on top of its own time.
 const ROUND_TRIPS: u32 = 4;
 /// A liar can be as slow as it likes, and must not gain more time than this by it.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(3);
+pub const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(3);
 
 /// The first of these that applies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +51,8 @@ pub struct Neighbour {
     pub heard: bool,
     /// How long its small answers take, smoothed.
     pub round_trip: Duration,
+    /// What they may take under the owner's limit. A queue grows faster than answers can show it.
+    pub least_round_trip: Duration,
     pub silent_since: Option<Time>,
     /// The challenges that it has missed since it last served two in a row.
     pub misses: u8,
@@ -81,6 +83,7 @@ impl Neighbour {
             watched_until: now,
             heard: false,
             round_trip: Duration::ZERO,
+            least_round_trip: Duration::ZERO,
             silent_since: None,
             misses: 0,
             unproved: None,
@@ -132,7 +135,8 @@ impl Neighbour {
         let peer = known.unwrap_or(&self.peer).clone();
         let request = request.into();
         let round_trips = if matches!(request, Request::Ping) { 0 } else { ROUND_TRIPS };
-        let timeout = timeout + self.round_trip * round_trips;
+        let round_trip = self.round_trip.max(self.least_round_trip);
+        let timeout = timeout + round_trip * round_trips;
         cx.out.call(Part::Custody, peer, cx.section.tip(), request, timeout)
     }
 

@@ -45,6 +45,8 @@ pub struct Follower {
     /// How many times it has polled sparingly since the last entry.
     polls: u32,
     not_before: Time,
+    /// Whether a node has told of a fork since the last entry. No tip shows that, and only a whole proof does.
+    pub is_warned_of_fork: bool,
     /// The members who are being asked for a split, and for what of it.
     asks: BTreeMap<CallId, (PublicKey, Asked)>,
 }
@@ -105,6 +107,7 @@ impl Follower {
     /// The node's section has moved on. If that was not far enough, the next tip will show it.
     pub fn advanced(&mut self) {
         (self.due, self.not_before, self.polls) = (None, Time::default(), 0);
+        self.is_warned_of_fork = false;
     }
 
     /// Whether the node is as far as it can get. Claims that came to nothing do not hold it up.

@@ -85,7 +85,17 @@ impl Node {
                     if chain.identity.invite.ticket.peers.iter().any(|it| it.key == peer.key) {
                         self.contacts.set_awaits_outsider(false);
                     }
+                    if self.liveness.is_cut_off() {
+                        self.directory.seek_introduction(&mut chain.cx(now), &peer);
+                    }
                     chain.show_refounding(peer, tip);
+                }
+                if let Ok(Reply { tip, response: Response::Pong { contacts, .. } }) = result
+                    && (tip, contacts) == (chain.section.tip(), self.directory.digest())
+                    && !self.follower.is_warned_of_fork
+                    && !chain.rests_on_replaced_key()
+                {
+                    chain.resolver.handle_no_news(now, &mut chain.out, id, tip);
                 }
                 chain.resolver.handle_reply(now, &mut chain.out, id, result);
             }

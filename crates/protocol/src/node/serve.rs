@@ -6,7 +6,7 @@ use crate::history::{Intent, Invalid, MemberRequest};
 use crate::io::{Origin, RequestId};
 use crate::notice::Swap;
 use crate::wire::{Call, Note, NoteBody, Refusal, Request, Response, custody, fitting};
-use crate::{PublicKey, Time};
+use crate::{Contact, Prefix, PublicKey, Time};
 
 impl Node {
     /// Takes a request, which gets exactly one reply, now or later.
@@ -157,6 +157,7 @@ impl Node {
             NoteBody::Refounded(_) => {}
             NoteBody::Forked => {
                 if tip.prefix.overlaps(own.prefix) && self.chain.conflicts().next().is_none() {
+                    self.follower.is_warned_of_fork = true;
                     self.follower.behind(now, from);
                 }
             }
@@ -168,7 +169,7 @@ impl Node {
             {
                 return self.handle_note(now, from, Note { tip, body: NoteBody::Leaving });
             }
-            NoteBody::Moved(contact) => self.learn(now, vec![contact]),
+            NoteBody::Moved(contact) => self.hear_of_move(now, from, tip.prefix, contact),
             _ => {
                 // An elder that has decided says no more, so one that is stuck must be told.
                 if own.is_ahead_of(tip) && !matches!(note.body, NoteBody::Merge) {
@@ -181,6 +182,22 @@ impl Node {
         }
         self.handle_tip(now, from, tip);
         self.settle(now);
+    }
+
+    /// Takes a `contact` that has come `from` a party which claims to be in the section `theirs`.
+    fn hear_of_move(&mut self, now: Time, from: PublicKey, theirs: Prefix, contact: Contact) {
+        let key = contact.peer.key;
+        if key == from && !self.chain.section.knows(&key) {
+            if let Some(fellow) = self.introductions.exchange(theirs, contact) {
+                self.chain.cx(now).notify(from, NoteBody::Moved(fellow));
+            }
+        } else if self.chain.learn(vec![contact]) {
+            self.publish_contacts(now);
+            // That member may not know where this one is, and neither need be among those that the other probes.
+            if key != from {
+                self.directory.swap(&mut self.chain.cx(now), key);
+            }
+        }
     }
 }
 

@@ -78,7 +78,8 @@ fn fifty_newcomers_are_adults_within_twice_the_time_that_the_links_need() {
         secs(25) + repair + promotions(&mut world, &chunks, waiting).pop().unwrap_or_default();
     let needed = link_time(&world, &chunks, &newcomers, 30 * LINK.up);
     println!("repair took {repair:?}, the last promotion {last:?}, and the links need {needed:?}");
-    assert!(last < 2 * needed);
+    // They take seven quarters of it if they do not serve each other.
+    assert!(last < needed * 3 / 2);
     world.run_until("every keeper has its copies", secs(180), |world| {
         let has = |chunk| nearest(world, chunk, 11).iter().all(|node| world.disk(*node).has(chunk));
         chunks.iter().all(has)
@@ -151,4 +152,21 @@ fn fifty_who_ask_to_join_over_slow_links_do_not_keep_the_dead_in() {
         old.iter().filter(|node| world.is_member(**node)).count() == 23
     });
     world.await_repair();
+}
+
+/// Half of them offer their chunks and answer no request for one.
+#[test]
+fn newcomers_that_withhold_what_they_offer_keep_no_other_waiting() {
+    let (mut world, chunks) = thirty(4);
+    let [liars, honest] = [(); 2].map(|()| Vec::from_iter((0..6).map(|_| world.add_node())));
+    world.nodes().into_iter().for_each(|node| world.set_bandwidth(node, LINK));
+    let asked = liars.clone();
+    let unanswered = world.record(move |e| e.is_fetch() && asked.contains(&e.to));
+    world.drop_messages(move |e| {
+        e.is_fetch() && liars.contains(&e.to) || e.is_member_request() && liars.contains(&e.from)
+    });
+    let last = promotions(&mut world, &chunks, honest).pop().unwrap();
+    assert!(last < secs(180), "{last:?}");
+    // Each of the eleven others asks each liar once at most.
+    assert!((1..=6 * 11).contains(&unanswered.count()), "{}", unanswered.count());
 }

@@ -753,6 +753,31 @@ fn a_slow_holder_that_is_named_does_not_fail_its_challenges() {
     }
 }
 
+/// Samples at each look, by all its neighbours, took a third of a slow holder's uplink.
+#[test]
+fn a_holder_that_keeps_being_named_gives_each_neighbour_many_samples_only_once_a_minute() {
+    let mut world = one_section(0, 4, 12);
+    let chunks = world.stock(50, 1024);
+    let (named, liar) = (adults(&world)[0], adults(&world)[1]);
+    let chunk = chunks.into_iter().find(|chunk| world.disk(named).has(chunk));
+    let mut others = world.holders(&chunk.unwrap()).into_iter();
+    let neighbour = others.find(|node| ![named, liar].contains(node)).unwrap();
+    let (mut compare, member) = (some_compare(&mut world), world.address(named));
+    let custody::Request::Compare { suspicions, .. } = &mut compare else { unreachable!() };
+    *suspicions = vec![custody::Suspicion { member, chunk }];
+    let samples = world.record(move |e| {
+        (e.from, e.to) == (neighbour, named)
+            && e.kind == Kind::Read
+            && e.message.request().is_some()
+    });
+    for _ in 0..36 {
+        world.inject_call(liar, neighbour, compare.clone().into());
+        world.run_for(secs(5));
+    }
+    // Three of the nine looks take six, and each of the nine rounds may add one.
+    assert!((18..=18 + 6 + 9).contains(&samples.count()), "{}", samples.count());
+}
+
 /// A node doubts only four on others' word. More name each of these than hold a chunk with the shirker.
 #[test]
 fn members_that_name_honest_holders_do_not_hide_one_that_claims_nothing() {

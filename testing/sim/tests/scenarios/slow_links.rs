@@ -1,10 +1,10 @@
 //! On full links, an answer that is late must not cause more load.
 
-use sectionstore_protocol::wire::{Response, custody};
+use sectionstore_protocol::wire::{NoteBody, Response, custody};
 use sectionstore_protocol::{Address, Params};
 use sectionstore_sim::{Bandwidth, Fate, HostId, Kind, Setup, World, secs};
 
-use crate::words::displaced_copies;
+use crate::words::*;
 
 /// Thirty adults on uplinks of so many bytes a second. Their state and contacts take 8 KB.
 fn section(up: u64, chunks: usize) -> World {
@@ -122,4 +122,37 @@ fn a_leaver_soon_sends_an_extra_copy_that_its_provers_do_not_pass_on() {
     world.leave(old[0]);
     world.run_until("it has left", secs(90), |world| !world.is_member(old[0]));
     assert!(new.iter().filter(|holder| world.disk(**holder).has(&chunk)).count() >= 4);
+}
+
+/// Such proofs once filled every link, and made each other late.
+#[test]
+fn a_member_calls_off_a_late_proof_that_would_bring_no_news() {
+    let mut world = section(Bandwidth::HOME.up, 0);
+    // Without a quorum the dead stay, and whoever watches one keeps asking for news.
+    world.elders(&world.sections()[0])[..5].iter().for_each(|elder| world.kill(*elder));
+    world.run_for(secs(300));
+    world.drop_messages(|e| matches!(e.message.response(), Some(Response::Map(_))));
+    let asks = world.record(|e| e.kind == Kind::Map && e.message.request().is_some());
+    world.step_until("a member asks", secs(120), |_| asks.count() > 0);
+    world.run_for(secs(20));
+    let asks = asks.take();
+    let asked = asks.iter().filter(|e| e.from == asks[0].from).count();
+    assert!(asked <= 3 + 5, "it has asked {asked} nodes for the same state");
+}
+
+/// Reports wait for no limit. One each second to all others took most of such an uplink.
+#[test]
+fn an_elder_repeats_its_report_less_often_under_a_low_limit() {
+    let mut setup = Setup::new(1).one_section(19);
+    setup.limits.upload = Some(10_000);
+    let mut world = World::grown(setup, 22);
+    let (elder, dead) = (elders(&world)[0], adults(&world)[0]);
+    world.drop_messages(|e| matches!(body(e), Some(NoteBody::Consensus(_))));
+    world.kill(dead);
+    let reports =
+        world.record(move |e| e.from == elder && matches!(body(e), Some(NoteBody::Report(_))));
+    world.step_until("it reports", secs(60), |_| reports.count() > 0);
+    reports.take();
+    world.run_for(secs(12));
+    assert!((2 * 18..=6 * 18).contains(&reports.count()), "{}", reports.count());
 }

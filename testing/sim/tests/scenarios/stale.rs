@@ -1,10 +1,10 @@
 //! Nodes that have lost touch with their section, and sections that have lost touch with each other.
 
-use sectionstore_protocol::Prefix;
 use sectionstore_protocol::history::{Change, VoteKind};
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{NoteBody, Response};
-use sectionstore_sim::{Direction, HostId, Kind, Setup, World, secs};
+use sectionstore_protocol::wire::{NoteBody, Request, Response};
+use sectionstore_protocol::{Address, Invite, Prefix, Ticket};
+use sectionstore_sim::{Direction, Fate, HostId, Kind, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -321,4 +321,111 @@ fn elders_that_catch_up_by_a_proof_keep_the_entry_that_they_voted_for() {
     world.run_for(secs(600));
     let have = world.nodes().into_iter().filter(|node| world.disk(*node).has_entry(&entry));
     assert!(have.count() > 0, "no running node has the entry, so `audit` cannot replay it");
+}
+
+/// After a power cut, all come back at other sockets but the founder, whom every ticket names.
+fn return_at_new_addresses(setup: Setup, nodes: u32) -> (World, Vec<Address>) {
+    let mut world = World::new(setup);
+    let ticket = world.ticket();
+    let mut add = |number| {
+        let invite = Invite { ticket: ticket.clone(), ..world.cast().invite(1000 + number, None) };
+        world.add_node_with(invite)
+    };
+    let movers = Vec::from_iter((1..nodes).map(&mut add));
+    world.calm_down();
+    let client = world.add_client();
+    let (chunks, sections) = (world.save(client, 20), world.sections());
+    assert!(sections.len() > 1);
+    movers.iter().for_each(|node| world.kill(*node));
+    world.run_for(secs(5));
+    for node in movers {
+        world.move_home(node);
+        world.restart(node);
+    }
+    world.run_for(secs(90));
+    let is_cut_off = |node: &HostId| world.node(*node).unwrap().health().is_cut_off;
+    assert_eq!(world.nodes().into_iter().filter(is_cut_off).count(), 0, "nodes are cut off");
+    for section in sections {
+        let peers = vec![world.peer(world.elders(&section)[0])];
+        let client = world.add_client_with(&Ticket { peers, ..ticket.clone() }, None);
+        let chunk = chunk_under(&mut world, section.prefix());
+        world.write(client, chunk).unwrap();
+    }
+    (world, chunks)
+}
+
+#[test]
+fn small_sections_whose_members_all_return_at_new_addresses_resume() {
+    return_at_new_addresses(Setup::new(0).sections(4, 7, 7), 60);
+}
+
+/// Open: journal/bug-network-returns-at-new-addresses.md.
+#[test]
+#[should_panic(expected = "no route leads to")]
+fn sections_that_return_at_new_addresses_soon_find_each_other() {
+    for seed in 0..6 {
+        let (mut world, chunks) = return_at_new_addresses(Setup::new(seed).sections(4, 7, 7), 60);
+        let ticket = Ticket { peers: vec![world.peer(world.nodes()[0])], ..world.ticket() };
+        let client = world.add_client_with(&ticket, None);
+        for chunk in chunks {
+            assert!(world.read(client, chunk).is_ok(), "no route leads to {chunk}");
+        }
+    }
+}
+
+/// Each member probes only a few of the others.
+#[test]
+fn large_sections_whose_members_all_return_at_new_addresses_resume() {
+    return_at_new_addresses(Setup::new(0).sections(7, 40, 20), 110);
+}
+
+/// Open: journal/release-sweep.md. A joiner that knows only the founder asks no other elder, so at first only that one has its contact.
+#[test]
+#[should_panic(expected = "healthy h1 was found Unreachable")]
+fn a_joiner_stays_although_three_lookups_through_its_only_contact_are_lost() {
+    let nearly_split = |seed| {
+        let mut world = World::new(Setup::new(seed).sections(4, 7, 7));
+        let founder = world.nodes()[0];
+        let home = Prefix::of(&world.address(founder), 1);
+        let other = home.sibling().unwrap();
+        let joiner = world.add_node_under(other);
+        let early = world.drop_messages(move |e| e.from == joiner && e.kind == Kind::Join);
+        let mut proofs = 0;
+        world.filter(move |e| {
+            let is_proof = e.to == joiner && e.kind == Kind::Map;
+            proofs += u32::from(is_proof);
+            if is_proof && (2..=4).contains(&proofs) { Fate::Drop } else { Fate::Deliver }
+        });
+        world.run_for(millis(150));
+        fill(&mut world, home, 8);
+        fill(&mut world, other, 7);
+        world.step_until("all others are adults", secs(20), |w| root(w).adults().count() == 14);
+        world.run_for(secs(1));
+        world.unfilter(early);
+        world.is_elder(founder).then_some((world, joiner, other))
+    };
+    let (mut world, joiner, other) =
+        (0..40).find_map(nearly_split).expect("a founder keeps its seat");
+    let key = world.key(joiner);
+    // The split comes before the contact has gone round.
+    let unspread = world.drop_messages(move |e| {
+        let contacts = match (body(e), e.message.request(), e.message.response()) {
+            (Some(NoteBody::Decided { contacts, .. }), ..)
+            | (_, Some(Request::Contacts(contacts)), _)
+            | (.., Some(Response::Contacts(contacts))) => contacts,
+            (.., Some(Response::Map(correction))) if e.to != joiner => &correction.contacts,
+            _ => return false,
+        };
+        contacts.iter().any(|contact| contact.peer.key == key)
+    });
+    world.step_until("it is admitted", secs(10), |w| w.is_member(joiner));
+    let last = world.add_node_under(other);
+    // Its ticket may name the joiner.
+    world.drop_messages(move |e| (e.from, e.to) == (last, joiner));
+    world.step_until("the section splits", secs(15), |w| {
+        let sides = w.sections();
+        sides.len() == 2 && w.nodes().iter().all(|it| *it == joiner || w.is_up_to_date(*it))
+    });
+    world.unfilter(unspread);
+    world.run_until("it is an adult", secs(120), |w| w.is_adult(joiner));
 }

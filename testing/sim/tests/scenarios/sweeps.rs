@@ -101,13 +101,6 @@ fn a_proof_is_void_once_a_split_has_parted_its_prover_from_the_chunk() {
     chaos::run(1041000528, Detail::Nothing);
 }
 
-/// An open bug: see journal/release-sweep.md.
-#[test]
-#[should_panic(expected = "healthy h29 was found Unreachable")]
-fn a_joiner_stays_although_three_lookups_through_its_only_contact_are_lost() {
-    chaos::run(41001988, Detail::Nothing);
-}
-
 /// A limit: see journal/release-sweep.md.
 #[test]
 #[should_panic(expected = "h8 is still leaving")]

@@ -197,6 +197,10 @@ impl Exam {
             // It has taken this claim back, or another member has named a chunk that it never claimed.
             _ if denies && !catalog.get(&chunk).is_some_and(|it| it.claims.has(n.flag)) => {
                 (n.unproved, self.chunk) = (None, None);
+                // It is named for lacking the chunk. Samples say nothing of that, and would slow it further.
+                if n.heard && n.misses == 0 && catalog.get(&chunk).is_some() {
+                    self.left = self.left.min(1);
+                }
                 return false;
             }
             _ => {

@@ -15,12 +15,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::chunk::footprint;
+use super::fellows::Fellows;
+use crate::chunk::{Chunk, footprint};
 use crate::custody::catalog::{Catalog, Known};
 use crate::custody::flags::Flags;
 use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::custody::storage::{Purpose, Storage, Work};
-use crate::io::{CallError, CallId, CallResult, Context, said};
+use crate::io::{CallError, CallId, CallResult, Context, Part, said};
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::custody::{LONGEST_HOLD, Need, Request, Response};
 use crate::wire::{self, Refusal};
@@ -140,6 +141,11 @@ pub struct Fetcher {
     hedged_with: Option<Address>,
     /// The sources that have just delivered to a newcomer. Each keeps a place for it until it asks again.
     unacknowledged: BTreeSet<Address>,
+    pub fellows: Fellows,
+    /// While there are fellows: the chunks of the queue that nobody is being asked for.
+    planned: BTreeSet<Address>,
+    /// Each with its fellow and its chunk.
+    from_fellows: BTreeMap<CallId, (Address, Address)>,
 }
 
 impl Fetcher {
@@ -162,6 +168,9 @@ impl Fetcher {
             next_hedge: Time::default(),
             hedged_with: None,
             unacknowledged: BTreeSet::new(),
+            fellows: Fellows::default(),
+            planned: BTreeSet::new(),
+            from_fellows: BTreeMap::new(),
         }
     }
 
@@ -174,7 +183,9 @@ impl Fetcher {
     pub fn is_done(&self) -> bool {
         let groups =
             self.queue.keys().chain(self.transfers.values().map(|transfer| &transfer.group));
-        self.storing.is_empty() && groups.into_iter().all(|group| group.copies == 0)
+        self.storing.is_empty()
+            && self.from_fellows.is_empty()
+            && groups.into_iter().all(|group| group.copies == 0)
     }
 
     /// Sorts the missing chunks anew. The copies that the node wants as a spare are only counted as
@@ -192,7 +203,8 @@ impl Fetcher {
         let willing = neighbours.flags(Neighbour::serves);
         let (wants, room) = (neighbours.wants(), storage.room());
         let can_wait = neighbours.can_wait();
-        let under_way: BTreeSet<_> = self.transfers.values().map(|t| t.chunk).collect();
+        let mut under_way: BTreeSet<_> = self.transfers.values().map(|t| t.chunk).collect();
+        under_way.extend(self.from_fellows.values().map(|(_, chunk)| *chunk));
         let denying = neighbours.iter().filter(|(source, _)| self.is_denying(source));
         let denying = Flags::from_iter(denying.map(|(_, source)| source.flag));
         self.queue.clear();
@@ -227,14 +239,23 @@ impl Fetcher {
                 self.shortfall.lacks_room_to_grow |=
                     copies > 0 && neighbours.is_growing_into(chunk);
             } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
+                let passing = passing || !neighbours.is_adult() && neighbours.is_unsettled(chunk);
                 let (as_holder, spare) = (!spare, spare || passing || can_wait(chunk, known));
                 let gives_way = !as_holder && neighbours.share().rank_abroad(chunk).is_none();
                 let group = Group { spare, passing, gives_way, copies, sources, as_holder };
                 self.queue.entry(group).or_default().push(*chunk);
             }
         }
+        // A newcomer first takes what it will keep. By then others may be adults, and it needs less of the rest.
+        if !neighbours.is_adult() && self.queue.keys().any(|it| !it.passing && it.copies > 0) {
+            self.queue.retain(|group, _| !group.passing);
+        }
         // Nodes that lack the same chunks start on different ones, and then serve each other.
         self.queue.values_mut().for_each(|chunks| rng.shuffle(chunks));
+        let planned = self.queue.values().filter(|_| !self.fellows.is_empty());
+        self.planned = planned.flatten().copied().collect();
+        self.fellows
+            .retain(|chunk| !storage.catalog.holds(chunk) && neighbours.share().covers(chunk));
         if self.shortfall.lacks_room {
             storage.turned_away();
         }
@@ -274,12 +295,15 @@ impl Fetcher {
 
     pub fn poll_timeout(&self, now: Time) -> Option<Time> {
         let rests = self.sources.values().flat_map(|source| source.rests_until);
-        rests.filter(|until| now < *until).chain(self.paused_until).min()
+        let others = self.paused_until.into_iter().chain(self.fellows.poll_timeout(now));
+        rests.filter(|until| now < *until).chain(others).min()
     }
 
     /// Starts as many transfers as the limits allow.
     pub fn pump(&mut self, cx: &mut Context, storage: &Storage, neighbours: &Neighbours) {
         self.paused_until.take_if(|until| *until <= cx.now);
+        self.fellows.send_due(cx, &storage.catalog);
+        self.ask_fellows(cx, storage);
         while self.paused_until.is_none()
             && let Some((group, source, neighbour)) = self.next(cx.now, neighbours)
         {
@@ -288,22 +312,64 @@ impl Fetcher {
             if chunks.is_empty() {
                 self.queue.remove(&group);
             }
-            let len = |chunk| storage.catalog.get(chunk).map_or(0, |known| self.len(known));
-            let needs = |chunk| footprint(len(chunk) as u32);
-            // Or else a few large chunks that are made up would keep all the room from the real ones.
-            let coming = self.transfers.values().filter(|it| !self.is_denying(&it.source));
-            let coming: u64 = coming.map(|transfer| needs(&transfer.chunk)).sum();
-            let room =
-                if group.as_holder { storage.room().free() } else { storage.room().for_spares() };
-            if storage.expects(&address) || coming + needs(&address) > room {
+            self.planned.remove(&address);
+            if !self.takes(storage, &group, &address) {
                 continue;
             }
-            let (began, timeout) = (cx.now, self.timeout(len(&address)));
+            let (began, timeout) = (cx.now, self.timeout(self.len_of(storage, &address)));
             let fetch =
                 ChunkFetch { chunk: address, group, source, began, timeout, is_hedge: false };
             self.send(cx, neighbours, neighbour, fetch);
         }
         self.hedge(cx, neighbours);
+    }
+
+    fn len_of(&self, storage: &Storage, chunk: &Address) -> u64 {
+        storage.catalog.get(chunk).map_or(0, |known| self.len(known))
+    }
+
+    /// Whether `chunk` is still missing, and fits beside those that are on their way.
+    fn takes(&self, storage: &Storage, group: &Group, chunk: &Address) -> bool {
+        let needs = |chunk| footprint(self.len_of(storage, chunk) as u32);
+        // Or else a few large chunks that are made up would keep all the room from the real ones.
+        let coming = self.transfers.values().filter(|it| !self.is_denying(&it.source));
+        let coming = coming.map(|it| &it.chunk).chain(self.from_fellows.values().map(|it| &it.1));
+        let room =
+            if group.as_holder { storage.room().free() } else { storage.room().for_spares() };
+        !storage.expects(chunk) && coming.chain([chunk]).map(needs).sum::<u64>() <= room
+    }
+
+    /// Takes the chunks that [`Fellows`] can give out of the queue, and asks for them there.
+    fn ask_fellows(&mut self, cx: &mut Context, storage: &Storage) {
+        while self.pauses == 0
+            && self.from_fellows.len() + self.storing.len() < self.max_transfers * 2 / 3
+            && let Some((address, (fellow, key))) = self.fellows.next(cx, &self.planned, |fellow| {
+                self.from_fellows.values().any(|(asked, _)| asked == fellow)
+            })
+        {
+            self.planned.remove(&address);
+            if self.dequeue(&address).is_some_and(|group| self.takes(storage, &group, &address)) {
+                let timeout = self.timeout(self.len_of(storage, &address)) + LONGEST_HOLD;
+                let fetch = Request::Fetch { address, need: Need::Spare };
+                let call = cx.call(Part::Custody, key, fetch.into(), timeout);
+                self.from_fellows.insert(call, (fellow, address));
+            }
+        }
+    }
+
+    fn dequeue(&mut self, chunk: &Address) -> Option<Group> {
+        let (group, chunks) = self.queue.iter_mut().find(|(_, chunks)| chunks.contains(chunk))?;
+        let group = group.clone();
+        chunks.retain(|other| other != chunk);
+        if chunks.is_empty() {
+            self.queue.remove(&group);
+        }
+        Some(group)
+    }
+
+    fn put_back(&mut self, group: Group, chunk: Address) {
+        self.planned.extend((!self.fellows.is_empty()).then_some(chunk));
+        self.queue.entry(group).or_default().push(chunk);
     }
 
     fn send(&mut self, cx: &mut Context, all: &Neighbours, to: &Neighbour, transfer: ChunkFetch) {
@@ -313,7 +379,7 @@ impl Fetcher {
         // would then get ahead of those.
         let urgent = Need::Urgent { copies: copies_in(&group.sources) };
         let need = if group.spare || !all.is_adult() { Need::Spare } else { urgent };
-        let need = if group.passing { Need::Passing } else { need };
+        let need = if group.passing && all.is_adult() { Need::Passing } else { need };
         self.sources.entry(source).or_default().owes_since.get_or_insert(cx.now);
         let call = to.call(cx, Request::Fetch { address, need }, timeout + LONGEST_HOLD);
         self.unacknowledged.remove(&source);
@@ -428,18 +494,14 @@ impl Fetcher {
                 } else if took > HEDGE_WITHIN {
                     self.next_hedge = cx.now + STALLED_AFTER;
                 }
-                if storage.fits(&address, &chunk) && !storage.expects(&address) {
-                    self.storing.insert(address);
-                    storage.bringers.note(cx, &storage.catalog, (address, &chunk), source);
-                    storage.submit(cx, address, Work::Store(*chunk), Purpose::Fetch);
-                }
+                self.store(cx, storage, (address, *chunk), source);
                 return Ok(());
             }
             // The first request is still open, and its end says what to make of its source.
             _ if is_hedge => return Ok(()),
             Ok(wire::Response::Refused(Refusal::Busy)) if group.spare => {
                 record.rest_for_spares(cx.now, busy_rest);
-                self.queue.entry(group).or_default().push(address);
+                self.put_back(group, address);
                 return Ok(());
             }
             Ok(wire::Response::Refused(Refusal::Busy)) => (busy_rest, Ok(())),
@@ -463,8 +525,46 @@ impl Fetcher {
             }
         };
         record.rests_until[0] = cx.now + rest;
-        self.queue.entry(group).or_default().push(address);
+        self.put_back(group, address);
         outcome
+    }
+
+    pub fn awaits_fellow(&self, id: CallId) -> bool {
+        self.from_fellows.contains_key(&id)
+    }
+
+    /// Says whether the chunk is being stored. If not, it is missing from the queue until the next plan.
+    pub fn handle_fellows_reply(
+        &mut self,
+        cx: &mut Context,
+        storage: &mut Storage,
+        (id, result): (CallId, CallResult),
+    ) -> bool {
+        let Some((fellow, address)) = self.from_fellows.remove(&id) else { return false };
+        match said(result) {
+            Ok(wire::Response::Custody(Response::Chunk(chunk)))
+                if chunk.verify(cx.network, address).is_ok() =>
+            {
+                self.store(cx, storage, (address, *chunk), fellow)
+            }
+            Ok(wire::Response::Refused(Refusal::Busy)) => self.fellows.handle_busy(cx.now, &fellow),
+            _ => self.fellows.handle_failure(&fellow),
+        }
+        self.storing.contains(&address)
+    }
+
+    fn store(
+        &mut self,
+        cx: &mut Context,
+        storage: &mut Storage,
+        (address, chunk): (Address, Chunk),
+        source: Address,
+    ) {
+        if storage.fits(&address, &chunk) && !storage.expects(&address) {
+            self.storing.insert(address);
+            storage.bringers.note(cx, &storage.catalog, (address, &chunk), source);
+            storage.submit(cx, address, Work::Store(chunk), Purpose::Fetch);
+        }
     }
 
     /// The disk has ended a store that [`Self::handle_reply`] gave it.

@@ -10,7 +10,7 @@
 //! | `reconciliation` | what a neighbour claims | `fetch` | pulls what is wanted |
 //! | `examine` | whether it answers, and serves its claims | `offer` | tells others what has come |
 //! | `census` | whether much of the section is silent | `resize` | the rule for the radius |
-//! | `scrub` | whether the node's own copies are sound | | |
+//! | `scrub` | whether the node's own copies are sound | `fellows` | shares among newcomers |
 //! | `search` | who else has what no neighbour can give | | |
 //!
 //! `anti_entropy` picks whom to look at as a routine, and `suspicions` whom to look at on others' word.
@@ -18,6 +18,7 @@
 mod anti_entropy;
 mod census;
 mod examine;
+mod fellows;
 mod fetch;
 mod offer;
 mod reconciliation;
@@ -118,7 +119,7 @@ impl Repair {
         storage.catalog.dismiss_all();
         let returned = storage.catalog.usage().0 > 0;
         Self {
-            neighbours: Neighbours::new(cx),
+            neighbours: Neighbours::new(cx).with_limit(rate),
             scrubber: Scrubber::new(Address(nonces.draw().0)),
             search: Search::default(),
             resizer: Resizer::default(),
@@ -186,6 +187,7 @@ impl Repair {
     }
 
     pub fn handle_section(&mut self, cx: &mut Context, storage: &mut Storage) {
+        self.fetcher.fellows.handle_section(cx);
         self.demoted = cx.section.demoted().any(|address| *address == cx.address);
         if self.has_returned && !self.neighbours.is_adult() && cx.section.is_adult(&cx.address) {
             self.rejoin_grace = Some(cx.now + REJOIN_GRACE);
@@ -286,7 +288,9 @@ impl Repair {
             self.examiner.probe(cx.now, member);
             self.reconciliations.request(cx.now, member);
             if chunk.is_some() {
-                self.examiner.challenge(cx.now, member, chunk, SAMPLES_AFTER_A_REPORT);
+                let many = self.suspicions.allow_samples(cx.now, member);
+                let samples = if many { SAMPLES_AFTER_A_REPORT } else { 1 };
+                self.examiner.challenge(cx.now, member, chunk, samples);
             }
         }
     }
@@ -300,7 +304,8 @@ impl Repair {
     ) {
         let Some((_, neighbour)) = self.neighbours.with_key(from).filter(|(_, n)| n.serves())
         else {
-            return;
+            let lacked = chunks.map(|(chunk, _)| chunk).filter(|it| !storage.catalog.holds(it));
+            return self.fetcher.fellows.handle_offer(from, lacked);
         };
         let mut chunks = chunks.filter(|(chunk, _)| self.neighbours.share().covers(chunk));
         // What there is no room to remember now, a later reconciliation brings.
@@ -354,6 +359,8 @@ impl Repair {
         self.fetcher.stored(now, &chunk, durable, self.neighbours.is_adult());
         if durable && self.neighbours.is_adult() {
             self.offers.stored(now, chunk, false);
+        } else if durable {
+            self.fetcher.fellows.stored(now, chunk);
         }
         if !durable || self.fetcher.is_done() {
             self.set_dirty(now);
@@ -368,7 +375,7 @@ impl Repair {
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
-        self.callee(id).is_some()
+        self.callee(id).is_some() || self.fetcher.awaits_fellow(id)
     }
 
     pub fn handle_reply(
@@ -378,6 +385,12 @@ impl Repair {
         id: CallId,
         result: CallResult,
     ) -> Option<Refused> {
+        if self.fetcher.awaits_fellow(id) {
+            if !self.fetcher.handle_fellows_reply(cx, storage, (id, result)) {
+                self.set_dirty(cx.now);
+            }
+            return None;
+        }
         let callee = self.callee(id)?;
         if result.is_ok() {
             self.examiner.answered(&mut self.neighbours, callee);

@@ -29,6 +29,8 @@ const MAX_STEPS: u32 = 1024;
 /// The time for an answer. It grows with each failure, up to `MAX_PATIENCE` times as much.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PATIENCE: u32 = 6;
+/// Under a limit, a list waits for so many times as long as a short answer. One that is given up begins anew.
+const LIST_ROUND_TRIPS: u32 = 16;
 /// A pass gives way to another's list so many times, and each time for so long at most, as that may be a liar's.
 const YIELDS: (u32, Duration) = (3, Duration::from_secs(3));
 /// The first wait before another try, and the longest. Most failures are a neighbour that has
@@ -244,7 +246,8 @@ impl Pass {
                 neighbour.call(cx, compare, timeout)
             }
             Query::List { prefix, after, count } => {
-                let timeout = timeout + TIME_TO_LIST * count.min(PAGE as u32);
+                let queued = neighbour.least_round_trip * LIST_ROUND_TRIPS;
+                let timeout = timeout + queued + TIME_TO_LIST * count.min(PAGE as u32);
                 neighbour.call(cx, Request::ListShare { share, prefix, after }, timeout)
             }
         }

@@ -24,6 +24,8 @@ use crate::{Address, PublicKey, Radius, Time};
 /// At most so many looks that have not confirmed their report, in any such time. That is about
 /// enough for all the other keepers of one chunk.
 const LOOKS: (usize, Duration) = (6, Duration::from_secs(20));
+/// The least time between two looks at one adult that take many samples. All its neighbours take them.
+const SAMPLES_EVERY: Duration = Duration::from_secs(60);
 /// Long enough to fetch some of a doubted holder's chunks, and then to see for oneself.
 const REPORT_LASTS: Duration = Duration::from_secs(180);
 /// A holder is doubted if it gets under a quarter of what it lacks in a quarter of the time to repair.
@@ -47,6 +49,8 @@ pub struct Suspicions {
     spent: BTreeMap<PublicKey, u64>,
     /// When each recent look began.
     looks: BTreeMap<Address, Time>,
+    /// When each of the recent looks with many samples began.
+    sampled: BTreeMap<Address, Time>,
     /// Whether something has happened that may make a look due.
     pub dirty: bool,
     /// When to judge each holder that lacks chunks, and by which.
@@ -125,6 +129,12 @@ impl Suspicions {
         self.looks.insert(member, now);
         due.remove(&member);
         Some(Suspicion { member, chunk })
+    }
+
+    /// Whether the look at `member` that begins now may take many samples.
+    pub fn allow_samples(&mut self, now: Time, member: Address) -> bool {
+        self.sampled.retain(|_, at| now - *at < SAMPLES_EVERY);
+        *self.sampled.entry(member).or_insert(now) == now
     }
 
     /// A reconciliation has just shown all that `holder` claims.
