@@ -143,9 +143,11 @@ impl Node {
         }
     }
 
-    /// A member that asks has been heard by then, so this never refuses it a repair.
+    /// A member that asks has been heard by then, so this never refuses it a repair. A node that has
+    /// been removed is no exception, as readers' maps may still list it.
     fn is_out_of_touch(&self, now: Time) -> bool {
-        self.touch.is_lost(now) && self.chain.is_member() && self.chain.section.members.len() > 1
+        let is_only_member = self.chain.is_member() && self.chain.section.members.len() == 1;
+        self.touch.is_lost(now) && !is_only_member
     }
 
     /// Takes a one-way message.

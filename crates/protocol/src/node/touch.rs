@@ -1,4 +1,4 @@
-//! Whether a member is in touch with any other node, and so would have heard of a takedown.
+//! Whether a node is in touch with any other, and so would have heard of a takedown.
 //!
 //! The probes usually see to that. But if most of a section has died, those that are left need not be
 //! each other's neighbours, and must still serve. So a node that hears nothing asks the member that it

@@ -10,7 +10,7 @@ use sectionstore_protocol::wire::{Note, NoteBody, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Grant, Hash, Notices};
 use sectionstore_sim::{Batch, Detail, HostId, Message, Setup, World, chaos, secs};
 
-use crate::words::{elders, one_section, root};
+use crate::words::*;
 
 pub fn withdrawing(world: &World, mut notices: Notices, chunks: &[Address]) -> Notices {
     let (list, pieces) = List::new(chunks.iter().map(|chunk| chunk.0));
@@ -311,6 +311,26 @@ fn answers_of_cut_off_keepers(count: usize) -> Vec<Response> {
 #[test]
 fn a_keeper_that_has_heard_from_no_node_for_20_s_serves_no_reader() {
     assert_eq!(answers_of_cut_off_keepers(1), [Response::Refused(Refusal::Busy)]);
+}
+
+/// Readers' saved maps still list it.
+#[test]
+fn nor_does_a_node_that_has_heard_of_its_removal_and_then_nothing() {
+    let mut world = one_section(54, 4, 12);
+    let (client, node) = (world.add_client(), adults(&world)[0]);
+    let chunks = world.save(client, 10);
+    world.settle();
+    let chunk = chunks.into_iter().find(|chunk| world.disk(node).has(chunk)).unwrap();
+    remove(&mut world, &[node]);
+    world.drop_messages(move |e| {
+        e.from == node && matches!(e.message.request(), Some(Request::Join(_)))
+    });
+    world.restart(node);
+    world.run_for(secs(40));
+    assert_eq!(world.standing(node), Some(sectionstore_protocol::node::Standing::Joining));
+    cut_off(&mut world, vec![node]);
+    world.run_for(secs(21));
+    assert_eq!(read_beside(&mut world, node, chunk), Response::Refused(Refusal::Busy));
 }
 
 /// They cannot tell that from a section whose other members have died, which must go on serving.
