@@ -4,7 +4,7 @@ use sectionstore_protocol::history::{Change, VoteKind};
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::{NoteBody, Request, Response};
 use sectionstore_protocol::{Address, Invite, Prefix, Ticket};
-use sectionstore_sim::{Direction, Fate, HostId, Kind, Setup, World, millis, secs};
+use sectionstore_sim::{Direction, HostId, Kind, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -390,21 +390,16 @@ fn a_joiner_stays_although_three_lookups_through_its_only_contact_are_lost() {
         let other = home.sibling().unwrap();
         let joiner = world.add_node_under(other);
         let early = world.drop_messages(move |e| e.from == joiner && e.kind == Kind::Join);
-        let mut proofs = 0;
-        world.filter(move |e| {
-            let is_proof = e.to == joiner && e.kind == Kind::Map;
-            proofs += u32::from(is_proof);
-            if is_proof && (2..=4).contains(&proofs) { Fate::Drop } else { Fate::Deliver }
-        });
         world.run_for(millis(150));
+        let lost = world.drop_messages(move |e| e.to == joiner && e.kind == Kind::Map);
         fill(&mut world, home, 8);
         fill(&mut world, other, 7);
         world.step_until("all others are adults", secs(20), |w| root(w).adults().count() == 14);
         world.run_for(secs(1));
         world.unfilter(early);
-        world.is_elder(founder).then_some((world, joiner, other))
+        world.is_elder(founder).then_some((world, joiner, other, lost))
     };
-    let (mut world, joiner, other) =
+    let (mut world, joiner, other, lost) =
         (0..40).find_map(nearly_split).expect("a founder keeps its seat");
     let key = world.key(joiner);
     // The split comes before the contact has gone round.
@@ -427,5 +422,8 @@ fn a_joiner_stays_although_three_lookups_through_its_only_contact_are_lost() {
         sides.len() == 2 && w.nodes().iter().all(|it| *it == joiner || w.is_up_to_date(*it))
     });
     world.unfilter(unspread);
+    // Each lookup waits 20 s.
+    world.run_for(secs(55));
+    world.unfilter(lost);
     world.run_until("it is an adult", secs(120), |w| w.is_adult(joiner));
 }
