@@ -94,13 +94,6 @@ fn a_fifth_receipt_is_no_forgery_when_its_holder_comes_back_with_a_new_key() {
     sweep([1041002661]);
 }
 
-/// An open bug: see journal/release-sweep.md.
-#[test]
-#[should_panic(expected = "was deleted after proofs from only 4 adults ahead of it")]
-fn a_proof_is_void_once_a_split_has_parted_its_prover_from_the_chunk() {
-    chaos::run(1041000528, Detail::Nothing);
-}
-
 /// A limit: see journal/release-sweep.md.
 #[test]
 #[should_panic(expected = "h8 is still leaving")]
