@@ -11,3 +11,9 @@ Found by an independent test of the gateway, at 71c9db53.
 **Test.** `a_folder_that_is_denied_in_one_version_keeps_its_old_files_denied_when_it_changes`.
 
 **Cost.** A corrected large file in such a folder is refused if it shares a chunk with the old one. A line for the file alone avoids that.
+
+## The attack
+
+An independent test of the fix found that any line which cannot be followed made the corrected folder undecided, and so the collection's top gave 503. Now only a line for that folder does.
+
+It also showed that the bug stays if the line gives the folder by a link. That is open: `gateway/folder-denied-by-link-returns-with-a-new-file.py`. Left to try: treat a link that is a version of the collection as that version.

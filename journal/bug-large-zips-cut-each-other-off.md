@@ -12,4 +12,8 @@ Reserving before the answer was the other way. But the paths' lengths are known 
 
 **Test.** `a_zip_that_has_begun_ends_whole_although_no_memory_is_left_to_borrow`.
 
-**Cost.** About 30 MB of a temporary file for the largest ZIP. A full temporary disk cuts it.
+**Cost.** About 30 MB of a temporary file for the largest ZIP.
+
+## The attack
+
+An independent test of the fix found that a full temporary disk cut every ZIP of over 200 files. Such ZIPs now share 128 MiB of memory: `bytes_wait_in_memory_if_the_disk_is_full`.

@@ -9,3 +9,7 @@ Found by an independent test of the gateway, at 71c9db53.
 **Fix.** Such a listing's links keep the dot as `%2E`.
 
 **Test.** `a_listings_links_keep_the_dot_that_rclone_puts_before_a_name_with_a_colon`.
+
+## The attack
+
+An independent test of the fix found that the redirect of an unconfirmed name drops the dot. Such a listing now gives 503. It also saw once that nginx drops the dot if it serves the gateway under a folder, where the bug then stays.

@@ -54,7 +54,7 @@ impl SortKey {
 }
 
 /// A name's stem, and its extension with the dot. The ends of `scan.017` and `Letter to J.Smith` are none.
-/// That of a text may have two parts, as in `7.alto.xml` and `7.tif.txt`.
+/// It may have two parts, as in `7.alto.xml` and `7.tif.jpg`.
 pub(crate) fn split(name: &str) -> (&str, &str) {
     let is_archival = |end: &str| ARCHIVAL.iter().any(|known| end.eq_ignore_ascii_case(known));
     let is_extension = |end: &str| {
@@ -63,9 +63,9 @@ pub(crate) fn split(name: &str) -> (&str, &str) {
     };
     let dot = |name: &str| name.rfind('.').filter(|at| *at > 0 && is_extension(&name[at + 1..]));
     let Some(last) = dot(name) else { return (name, "") };
-    let is_image = |name| image_rank(name).is_some();
     let is_part = |at: &usize| {
-        !is_image(name) && (is_image(&name[..last]) || is_archival(&name[at + 1..last]))
+        let end = &name[at + 1..last];
+        image_rank(&name[..last]).is_some() || is_archival(end) || end.eq_ignore_ascii_case("pdf")
     };
     name.split_at(dot(&name[..last]).filter(is_part).unwrap_or(last))
 }

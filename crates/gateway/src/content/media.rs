@@ -139,7 +139,9 @@ pub(crate) fn encodings(start: &[u8]) -> [&'static Encoding; 2] {
     // Editors leave a declaration as it is, whatever they save the text in.
     match xmldecl::parse(start).or_else(|| declared_in_html(start)) {
         Some(declared) if declared == UTF_8 => [guessed, UTF_8],
-        Some(declared) if guessed != UTF_8 || start.is_ascii() => [declared; 2],
+        Some(declared) if guessed != UTF_8 || start.is_ascii() => {
+            [declared, if start.is_ascii() { declared } else { guessed }]
+        }
         _ => [guessed; 2],
     }
 }

@@ -163,8 +163,9 @@ impl Content {
             Start::At { place, version } => (place, version),
             Start::Unconfirmed(last_seen) => {
                 // A later version may have the path, so the reader must not be sent to a 404. Nor must wget be
-                // sent to another folder, whose files it would leave out of a mirror.
-                let is_mirror = mirrors::is_wget(&request.headers) && whole_path.ends_with('/');
+                // sent to another folder, whose files it would leave out of a mirror, or rclone away from its dot.
+                let is_mirror = (mirrors::is_wget(&request.headers) || whole_path.contains("/./"))
+                    && whole_path.ends_with('/');
                 if let Root::Name(name, seen) = &last_seen.root
                     && (is_mirror || Box::pin(self.is_missing(&last_seen)).await?)
                 {

@@ -115,6 +115,8 @@ struct Denied {
     held_back: HashSet<String>,
     /// Whether there is a line that is neither walked nor held back.
     has_unwalked: bool,
+    /// Whether such a line is for one of the `numbered_folders`.
+    has_unwalked_folder: bool,
     /// The lines outside any collection that the last search followed as far as it could.
     tried: HashSet<String>,
     /// Whether there is a line that is neither walked, held back nor tried.
@@ -136,14 +138,19 @@ impl Denied {
     }
 
     fn find_unwalked(&mut self) {
-        let places = self.lines.iter().map(|line| follow::place(line).url());
+        let places = self.lines.iter().map(|line| (follow::place(line).url(), &line.path));
         let named = self.named.iter().filter(|(line, _)| !self.is_up_to_date(line));
-        let mut unwalked = places
-            .filter(|url| !self.is_walked(url, Reach::Whole) && !self.held_back.contains(url))
-            .chain(named.map(|(line, _)| line.url()))
-            .peekable();
-        (self.has_unwalked, self.has_untried) =
-            (unwalked.peek().is_some(), unwalked.any(|url| !self.tried.contains(&url)));
+        let unwalked = Vec::from_iter(
+            places
+                .filter(|(url, _)| {
+                    !self.is_walked(url, Reach::Whole) && !self.held_back.contains(url)
+                })
+                .chain(named.map(|(line, _)| (line.url(), &line.path))),
+        );
+        self.has_unwalked = !unwalked.is_empty();
+        self.has_untried = unwalked.iter().any(|(url, _)| !self.tried.contains(url));
+        self.has_unwalked_folder = (self.numbered_folders.iter())
+            .any(|folder| unwalked.iter().any(|(_, path)| folder.covers_path(path)));
     }
 
     /// Unless it has met a chunk that is no longer withdrawn.

@@ -104,9 +104,13 @@ impl Way {
             true => !is_spared && denied.undecided.contains(chunk),
             false => denied.is_undecided(chunk),
         };
+        let awaits_a_line = match is_collection || self.began_in_collection {
+            true => denied.has_unwalked_folder && !may_spare,
+            false => denied.has_unwalked,
+        };
         if let Some(chunk) = chunks.iter().find(is_gone) {
             Verdict::Denied(Error::TakenDown(*chunk).into())
-        } else if let Err(doubt) = denied.is_sure(denied.has_unwalked && !was_spared) {
+        } else if let Err(doubt) = denied.is_sure(awaits_a_line) {
             Verdict::Undecided(doubt)
         } else if let Some(chunk) = chunks.iter().find(is_undecided) {
             Verdict::Undecided(Error::Unavailable(*chunk).into())

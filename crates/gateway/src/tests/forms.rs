@@ -9,6 +9,8 @@ async fn a_hit_leads_to_its_own_scan_or_else_to_the_text() {
     for (text, page, others) in [
         ("Text/7.txt", "Text/7.tif", &["Photos/7.jpg"][..]),
         ("1.txt", "1.jpg", &details),
+        ("7.tif.txt", "7.tif.jpg", &["7.tif"]),
+        ("7.pdf.txt", "7.jpg", &[]),
         ("1.alto.xml", "1.jpg", &["1.a.jpg"]),
         ("ocr/1.txt", "scans/1.png", &["covers/1.jpg"]),
         ("ocr/1.txt", "jpg/1.jpg", &["images/1.tif"]),

@@ -33,9 +33,10 @@ async fn rclone_is_told_of_a_file_although_the_gateway_is_cut_off() {
 #[tokio::test(start_paused = true)]
 async fn wget_is_not_sent_to_a_folder_that_it_would_not_enter() {
     let (site, wget) = (Site::new(0, 64).await, [("user-agent", "Wget/1.21.3")]);
-    site.rolls(&site.folder(&[("a", "scan")]).await);
+    site.rolls(&site.folder(&[("a", "scan"), ("b:c/d", "")]).await);
     sleep(Duration::from_secs(6)).await;
     assert_eq!(site.get("/c/rolls/", &wget).await.status(), 503);
+    assert_eq!(site.get("/c/rolls/./b:c/", &[]).await.status(), 503);
     assert_eq!(site.get("/c/rolls/a", &wget).await.status(), 307);
     assert_eq!(site.get("/c/rolls/", &[]).await.status(), 307);
 }

@@ -29,6 +29,8 @@ async fn a_word_is_found_whatever_markup_is_in_it_or_around_it() {
     let xml = [
         "har\n<lb break='no'/>bour",
         "har-<pb break='no'/>\nbour",
+        "harbour-<lb break='no'/>wall",
+        "<damage>harbour</damage><damage>wall</damage>",
         "har<add>b</add>our",
         "har<del>p</del>bour",
         "<del>harbour</del><add>quay</add>",
@@ -44,6 +46,9 @@ async fn a_word_is_found_whatever_markup_is_in_it_or_around_it() {
     let html = [
         "<span>har</span><span>bour</span>",
         "<span>quay</span><span>harbour</span>",
+        "<span>H</span>arbour<sup>1</sup>",
+        "<span class=ocrx_word>New <b>Harbour</b></span>",
+        "<![CDATA[ <p>harbour",
         "har<wbr>b<a id=2></a>our",
         "<script>for(i=0;i<n;i++){}</script>harbour",
         "<script src=a.js /><style>a>b{}</style>harbour",
@@ -77,6 +82,9 @@ async fn a_text_is_read_in_the_encoding_that_it_declares() {
         ("5.xml", b"<?xml version='1.0' encoding='UTF-8'?>Herr M\xfcller".into()),
     ];
     finds_all(&files, "muller").await;
+    let russian =
+        encoding_rs::WINDOWS_1251.encode("<meta charset=iso-8859-1>Письмо из Москвы в деревню").0;
+    finds_all(&[("a.html", russian)], "письмо").await;
 }
 
 #[tokio::test]

@@ -82,6 +82,8 @@ async fn a_folder_that_is_denied_in_one_version_keeps_its_old_files_denied_when_
         assert_eq!(site.get(&own, &[]).await.status(), 451);
         sleep(Duration::from_secs(60)).await;
     }
+    deny(&dir, &format!("box@1/a\n{}", Memory::new(CHUNK).save_repetitive(&[3]))).await;
+    assert_eq!(site.get("/c/box@2/", &JSON).await.status(), 200, "beside a line that is lost");
 }
 
 #[tokio::test]

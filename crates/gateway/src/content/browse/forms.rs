@@ -54,7 +54,8 @@ pub(super) async fn scan_of(top: &Inside, path: &str) -> Result<Option<String>, 
             best = found.into_iter().min();
         }
     }
-    Ok(best.map(|(_, path)| path))
+    let Some((_, scan)) = best else { return Ok(None) };
+    Ok(top.admit(&scan).await?.map(|_| scan))
 }
 
 /// The texts in other folders that belong to the record at `path`.
@@ -67,13 +68,16 @@ pub(super) async fn texts_of(top: &Inside, path: &str) -> Result<Vec<(String, Li
     for other in near.iter().filter(|it| *it != folder && is_among(TEXT_FOLDERS, parent(it).1)) {
         for text in forms_in(top, other, name).await? {
             let scan = scan_of(top, &text.0).await?;
-            texts.extend(scan.is_some_and(|it| parent(&it).0 == folder).then_some(text));
+            if scan.is_some_and(|it| parent(&it).0 == folder) && top.admit(&text.0).await?.is_some()
+            {
+                texts.push(text);
+            }
         }
     }
     Ok(texts)
 }
 
-/// The files in `folder` that are served, and have the stem of `name`.
+/// The files in `folder` that have the stem of `name`. Denied ones count, or another image would stand in for one.
 async fn forms_in(top: &Inside, folder: &str, name: &str) -> Result<Vec<(String, Link)>, Problem> {
     let (stem, mut forms) = (split(name).0, Vec::new());
     let Some(admitted @ Admitted { link: Link::Folder(link), .. }) = top.admit(folder).await?
@@ -88,7 +92,7 @@ async fn forms_in(top: &Inside, folder: &str, name: &str) -> Result<Vec<(String,
         let mut entries = entries.try_take_while(|it| ready(Ok(it.name.starts_with(&start))));
         while let Some(entry) = entries.try_next().await? {
             let is_form = spelling::same(split(&entry.name).0, stem);
-            if is_form && matches!(entry.link, Link::File(_)) && admitted.serves(&entry).await? {
+            if is_form && matches!(entry.link, Link::File(_)) {
                 forms.push((join(folder, &entry.name), entry.link));
             }
         }

@@ -11,12 +11,11 @@ use html5gum::{Emitter, ForwardingEmitter, Span, State, Tokenizer};
 use super::Words;
 
 /// Elements that end no word.
-const WITHIN_WORDS: &str =
-    "b i u em strong sub font small wbr hi ex supplied unclear damage g charparams";
+const WITHIN_WORDS: &str = "b i u em strong sub font small wbr hi ex supplied unclear charparams";
 /// Elements of HTML, TEI and EAD that stand within a word in some files, and between words in others.
-const MAYBE_WITHIN: &str = "a abbr acronym add am bdi bdo big c choice cite code corr del dfn emph expan gap ins kbd \
-    mark milestone anchor name nobr orig pc persname placename q ref reg restore rs s samp seg sic span strike style \
-    subst sup surplus time tspan tt var";
+const MAYBE_WITHIN: &str = "a abbr acronym add am bdi bdo big c choice cite code corr damage del dfn emph expan g \
+    gap ins kbd mark milestone anchor name nobr orig pc persname placename q ref reg restore rs s samp seg sic span \
+    strike style subst sup surplus time tspan tt var";
 /// Within TEI's `choice`, what stands beside the word as it is to be read.
 const AS_WRITTEN: &str = "abbr am orig sic";
 const ATTRIBUTES: &str = "break class content id subs_content subs_type";
@@ -41,9 +40,9 @@ impl ForwardingEmitter for Dialect<'_> {
         &mut self.0
     }
 
-    /// So CDATA is text.
+    /// So XML's CDATA is text.
     fn adjusted_current_node_present_but_not_in_html_namespace(&mut self) -> bool {
-        true
+        !self.0.callback_mut().is_html
     }
 
     fn emit_current_tag(&mut self) -> Option<State> {
@@ -123,7 +122,7 @@ impl Callback<Infallible, ()> for Reader<'_> {
             CallbackEvent::EndTag { name } => self.end(&local(name)),
             CallbackEvent::String { value } if !state.unseen.is_in() => {
                 let text = text(value);
-                let is_layout = state.word.is_in() || state.is_after_letter;
+                let is_layout = state.word.is_in() && text.contains('\n') || state.is_after_letter;
                 let text = if is_layout { text.trim() } else { &text };
                 self.words.shown.push(text);
                 if !state.replaced.is_in() {
@@ -153,8 +152,10 @@ impl Reader<'_> {
         state.is_after_letter = false;
         match (&**name, get("break")) {
             _ if state.unseen.is_in() => {}
-            (_, Some("no")) => self.words.both().into_iter().for_each(|it| it.go_on()),
-            ("hyp", _) => self.words.joined.go_on(),
+            (_, Some("no")) | ("hyp", _) => {
+                self.words.shown.push(" ");
+                self.words.joined.go_on();
+            }
             ("string", _) => {
                 self.words.push(" ");
                 // Of a word that is broken over two lines, the first part gives the whole.
@@ -193,6 +194,8 @@ impl Reader<'_> {
             self.words.shown.push(" ");
             if is_word || !has(MAYBE_WITHIN, name) {
                 self.words.joined.push(" ");
+            } else {
+                self.words.joined.edge();
             }
         }
     }

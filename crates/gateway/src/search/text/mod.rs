@@ -42,6 +42,8 @@ enum Gap {
     #[default]
     Nothing,
     Space,
+    /// Nothing, but between a word and a number, which is a footnote's.
+    Edge,
     /// Nothing, whatever white space comes first.
     Closed,
 }
@@ -50,7 +52,10 @@ impl Reading {
     fn push(&mut self, text: &str) {
         for c in text.chars() {
             if !(c.is_whitespace() || c.is_control()) {
-                let is_apart = std::mem::take(&mut self.gap) == Gap::Space && !self.text.is_empty();
+                let is_apart = match std::mem::take(&mut self.gap) {
+                    Gap::Edge => c.is_numeric() && self.text.ends_with(char::is_alphabetic),
+                    gap => gap == Gap::Space && !self.text.is_empty(),
+                };
                 let start =
                     self.text.strip_suffix(HYPHENS).filter(|_| is_apart && self.joins_lines);
                 match start.filter(|it| it.ends_with(char::is_alphabetic) && c.is_alphabetic()) {
@@ -58,7 +63,7 @@ impl Reading {
                     None => self.text.extend(is_apart.then_some(' ')),
                 }
                 self.text.push(c);
-            } else if self.gap == Gap::Nothing {
+            } else if self.gap != Gap::Closed {
                 self.gap = Gap::Space;
             }
         }
@@ -70,18 +75,21 @@ impl Reading {
         self.gap = Gap::Closed;
     }
 
+    fn edge(&mut self) {
+        if self.gap == Gap::Nothing {
+            self.gap = Gap::Edge;
+        }
+    }
+
     fn end_word(&mut self) {
         self.gap = Gap::Space;
     }
 }
 
 impl Words {
-    fn both(&mut self) -> [&mut Reading; 2] {
-        [&mut self.shown, &mut self.joined]
-    }
-
     fn push(&mut self, text: &str) {
-        self.both().into_iter().for_each(|reading| reading.push(text));
+        self.shown.push(text);
+        self.joined.push(text);
     }
 }
 
