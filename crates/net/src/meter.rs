@@ -164,7 +164,7 @@ impl Meter {
     pub(crate) fn served(&self, source: Source, answer: u64, stored: Option<u64>) {
         self.0.send_if_modified(|books| {
             stored.into_iter().for_each(|bytes| books.allowance.accept(source, bytes));
-            books.allowance.give(source, answer);
+            books.allowance.answer(source, answer);
             false
         });
     }

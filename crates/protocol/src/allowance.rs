@@ -13,6 +13,10 @@
 //! In an [outage](Allowance::is_in_outage) the survivors have all the readers, while repair takes the hour's budget.
 //! So readers may then draw on the coming week: each hour gives them seven average hours' worth, up to 90%.
 //!
+//! A stranger's *work* is the uploads that the node stores, and the answers that bring no chunk, such as an
+//! audit's proofs. No other node can do that in this one's place. So repair does not count against it: a source
+//! gets half of what other strangers have left of the hour's budget. Beyond that it is told "busy" beforehand.
+//!
 //! What a stranger moves beyond its share of that budget is *rubbish*, be it sent unasked or an answer that
 //! the node gives all the same. It has a budget of its own, so it takes nothing from the hour's readers, and
 //! ends below the level of stepping aside. A source that has moved too much of it is [shut out](Allowance::shuts_out).
@@ -68,6 +72,8 @@ const OVERHEAD: u64 = 6;
 const DIALLED_BYTES: u64 = 4_000_000;
 /// The largest piece of a list, with what it takes to ask for it and to send it.
 const NEWS_BYTES: u64 = 160_000;
+/// A small request, and the headers and acknowledgments of its packets and its answer's.
+const CALL_BYTES: u64 = 400;
 /// Further sources in one hour count as one.
 const MAX_SOURCES: usize = 4096;
 
@@ -235,8 +241,40 @@ impl Allowance {
         self.hour.rubbish -= counted;
         self.hour.used_before -= counted;
         self.used -= counted;
-        self.give(source, bytes);
+        self.promise(source, bytes, self.remains_for_work());
         self.count(Some(source), counted);
+    }
+
+    /// The node answers a stranger with so many `bytes`, which are no chunk. Neither they nor the question
+    /// are rubbish, as far as the source's share goes.
+    pub fn answer(&mut self, source: Source, bytes: u64) {
+        self.promise(source, bytes + CALL_BYTES, self.remains_for_work());
+    }
+
+    /// How many bytes of work the node may still begin for `source` in this hour, and not come near to
+    /// shutting it out.
+    pub fn room_for_work(&self, source: Source) -> u64 {
+        self.limit.map_or(u64::MAX, |_| self.share_for_work(source) + self.slack(source))
+    }
+
+    /// How much of that a publisher is told of. It asks about many chunks at once, so some is kept back for
+    /// those that have been invited already.
+    pub fn room_to_offer(&self, source: Source) -> u64 {
+        let share =
+            self.share_for_work(source).saturating_sub(TRUSTED_BYTES.min(self.budget() / 4));
+        self.limit
+            .map_or(u64::MAX, |_| share.max(self.slack(source).saturating_sub(self.budget()) / 2))
+    }
+
+    fn share_for_work(&self, source: Source) -> u64 {
+        let Account { moved, promised, arriving, rubbish, .. } = self.hour.account(source);
+        let taken = moved + promised + arriving.saturating_sub(rubbish);
+        self.remains_for_work().saturating_sub(arriving + taken) / 2
+    }
+
+    /// What `source` may move beyond its share. The other half of its rubbish is for hearing "busy".
+    fn slack(&self, source: Source) -> u64 {
+        (self.most_rubbish(source) / 2).saturating_sub(self.hour.account(source).rubbish)
     }
 
     /// Whether so many `bytes`, which have moved to or from a stranger that the node has itself
@@ -261,10 +299,14 @@ impl Allowance {
     /// So one source gets at most half of the hour's budget, however it asks. The dynamic thresholds
     /// of Choudhury and Hahne share a switch's memory in the same way.
     pub fn give(&mut self, source: Source, bytes: u64) -> bool {
+        self.promise(source, bytes, self.remains())
+    }
+
+    fn promise(&mut self, source: Source, bytes: u64, remains: u64) -> bool {
         if self.limit.is_none() {
             return true;
         }
-        let remains = self.remains().saturating_sub(bytes);
+        let remains = remains.saturating_sub(bytes);
         let account = self.hour.accounts.entry(self.hour.name(source)).or_default();
         let is_fair = account.moved + account.promised + bytes <= remains;
         if is_fair {
@@ -282,9 +324,14 @@ impl Allowance {
         if self.limit.is_none() {
             return false;
         }
+        self.hour.blamed > self.rubbish_limits().1
+            || self.hour.account(source).proved_rubbish() > self.most_rubbish(source)
+    }
+
+    fn most_rubbish(&self, source: Source) -> u64 {
         let ((of_one, of_all), own) = (self.rubbish_limits(), self.hour.account(source));
         let halvings = RUBBISH_HALVINGS * (self.hour.blamed - own.blamed) / of_all;
-        self.hour.blamed > of_all || own.proved_rubbish() > of_one >> halvings
+        of_one >> halvings.min(RUBBISH_HALVINGS)
     }
 
     /// Whether it must not even begin a handshake with `source`, though a member may be calling.
@@ -306,6 +353,13 @@ impl Allowance {
     fn remains(&self) -> u64 {
         let taken = self.used.saturating_sub(self.hour.used_before) + self.hour.promised;
         self.budget().saturating_sub(taken).max(self.advance())
+    }
+
+    /// The same if repair is left out.
+    fn remains_for_work(&self) -> u64 {
+        let room = self.percent(STRANGERS_UP_TO).saturating_sub(self.used + self.hour.promised);
+        let given = self.hour.given + self.hour.given / OVERHEAD;
+        self.budget().saturating_sub(given).min(room).max(self.remains())
     }
 
     /// What strangers may still draw on later hours, whatever repair has taken of this one.
@@ -346,6 +400,17 @@ pub fn read_bytes(response: &Response) -> Option<u64> {
         Response::Custody(custody::Response::Chunk(chunk)) => Some(chunk.bytes.len() as u64),
         _ => None,
     }
+}
+
+/// Whether `request` is one of those of which an audit, or a node of another section, sends thousands.
+pub fn is_check(request: &Request) -> bool {
+    use custody::Request::{List, Lost, LostStamp, Prove, Stamp};
+    matches!(
+        request,
+        Request::Custody(
+            Prove { .. } | Stamp { .. } | LostStamp { .. } | List { .. } | Lost { .. }
+        )
+    )
 }
 
 /// The bytes of the chunk that `request` brings the node, if it is such a one.
@@ -647,6 +712,63 @@ mod tests {
         use Level::{Ample, Low, Spent, SteppingAside};
         assert_eq!(levels, [Ample, Low, Low, SteppingAside, SteppingAside, Spent]);
         assert_eq!([level(Some(0), 0), level(None, 1_000_000)], [Spent, Ample]);
+    }
+
+    /// How many chunks an audit can check before it is told "busy".
+    fn audit(allowance: &mut Allowance, from: Source) -> usize {
+        let check = |_: &u32| {
+            let has_room = allowance.room_for_work(from) > 0;
+            for answer in [300, 1800].into_iter().filter(|_| has_room) {
+                allowance.answer(from, answer);
+                allowance.count(Some(from), answer + 350);
+            }
+            has_room
+        };
+        (0..1_000_000).take_while(check).count()
+    }
+
+    #[test]
+    fn an_audit_gets_its_proofs_although_repair_has_taken_the_hour_and_is_never_shut_out() {
+        for (used, chunks) in [(GB, 15_000..25_000), (80 * GB, 1000..2000)] {
+            let mut allowance = Allowance::new(Some(100 * GB), used, HOURS);
+            allowance.count(None, GB);
+            let checked = audit(&mut allowance, source(1));
+            assert!(chunks.contains(&checked), "{checked}");
+            assert!(!allowance.shuts_out(source(1)) && allowance.room_for_work(source(2)) > 0);
+        }
+    }
+
+    #[test]
+    fn a_month_of_work_beside_repair_makes_no_node_step_aside() {
+        let mut allowance = Allowance::new(Some(100 * GB), 0, HOURS);
+        for left in (1..=HOURS).rev() {
+            allowance.set_hours_left(left);
+            allowance.count(None, 36 * GB / u64::from(HOURS));
+            for from in (0..12).map(source) {
+                while allowance.room_for_work(from) > 0 {
+                    allowance.answer(from, CHUNK / 8);
+                    allowance.count(Some(from), CHUNK / 7);
+                }
+            }
+        }
+        assert!(allowance.level() <= Level::Low, "{}", allowance.used());
+    }
+
+    #[test]
+    fn a_publisher_who_sends_what_it_is_offered_sends_no_rubbish() {
+        let mut allowance = Allowance::new(Some(100 * GB), 0, HOURS);
+        let (budget, mut sent) = (allowance.budget(), 0);
+        allowance.count(None, GB);
+        while allowance.room_to_offer(source(1)) >= CHUNK {
+            for _ in 0..8 {
+                assert!(allowance.room_for_work(source(1)) >= CHUNK, "an invited chunk is refused");
+                allowance.count(Some(source(1)), CHUNK + CHUNK / 10);
+                allowance.accept(source(1), CHUNK);
+                sent += CHUNK;
+            }
+        }
+        assert!((budget / 4..budget / 2).contains(&sent), "{sent} of {budget}");
+        assert_eq!(allowance.hour.rubbish, 0);
     }
 
     #[test]

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use iroh::endpoint::RecvStream;
-use sectionstore_protocol::allowance::{is_stored, read_bytes, upload_bytes};
+use sectionstore_protocol::allowance::{Allowance, is_check, is_stored, read_bytes, upload_bytes};
+use sectionstore_protocol::io::Source;
 use sectionstore_protocol::wire::{Call, Priority, Reply, Request, Response};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -123,6 +124,12 @@ impl Caller {
         let (mut is_piece, mut can_be_cut) = (false, false);
         let answered = async {
             let header = from.header(self.shared.max_message_bytes).await?;
+            // Before its body, which would count as rubbish.
+            if self.is_publishers(header)
+                && self.allowed(Allowance::room_for_work) < header.payload_len as u64
+            {
+                return Err(Fault::Busy);
+            }
             let (purpose, trusted) = (Purpose::of_call(header.priority), self.trust(header));
             // No call of agreement has chunk bytes.
             let ((call, piece), room) =
@@ -194,12 +201,30 @@ impl Caller {
             return Ok((self.ration(priority, reply, upload)?, held));
         }
         let can_be_cut = pieces::can_be_cut(&call.request);
-        let reply = self.request(call, room).await?;
+        if is_check(&call.request) && self.allowed(Allowance::room_for_work) == 0 {
+            return Err(Fault::Busy);
+        }
+        let mut reply = self.request(call, room).await?;
+        if let Response::Lacks { room, makes_room, .. } = &mut reply.response {
+            // The next hour makes room, so the publisher must not take the disk for full.
+            let offered = self.allowed(Allowance::room_to_offer);
+            (*room, *makes_room) = (offered.min(*room), *makes_room || offered < *room);
+        }
         trusted.iter_mut().for_each(|upload| upload.is_stored = is_stored(&reply.response));
         let frame = self.ration(priority, reply, upload)?;
         match self.claim_bytes(frame.header) {
             Err(_) if can_be_cut && !self.has_other_room() => Err(Fault::Crowded),
             held => Ok((frame, held?)),
+        }
+    }
+
+    /// The `room` that the allowance has for this peer. A member is never held back.
+    fn allowed(&self, room: fn(&Allowance, Source) -> u64) -> u64 {
+        match self.shared.peers.is_member(&self.session.key) {
+            true => u64::MAX,
+            false => {
+                self.shared.config.meter.look(|it| room(&it.allowance, self.conn.origin.source()))
+            }
         }
     }
 

@@ -69,7 +69,8 @@ pub enum WriteError {
     )]
     FullInOutage,
     #[error(
-        "only {0} of {HOLDERS} holders take the chunk, and it needs {RECEIPTS}: try again later"
+        "only {0} of {HOLDERS} holders take the chunk, and it needs {RECEIPTS}: try again later, as \
+         the others may be off, busy, or at this hour's limit of their monthly traffic"
     )]
     TooFewReceipts(usize),
     #[error("too few of the section's elders answer: try again later")]
