@@ -147,8 +147,9 @@ impl Server {
         Ok(Some(match asks {
             RequestKind::Read(None) => Work::Load,
             RequestKind::Read(Some(range)) if !range.is_empty() => Work::Cut(range.clone()),
+            // The asker may give up the last sound copy for it, and one leaf says nothing of the others.
             RequestKind::Proof(range) if (1..=MAX_PROOF_BYTES as usize).contains(&range.len()) => {
-                Work::Cut(range.clone())
+                Work::Check
             }
             RequestKind::Read(_) | RequestKind::Proof(_) => return Err(Refusal::Nonsense),
             RequestKind::Receipt { chunk: None, .. } if expected => Work::Check,
@@ -220,13 +221,14 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
         }
         // It is withdrawn. Or it is set aside, and the tree in its file is not to be relied on.
         (RequestKind::Read(Some(range)), Ok(Done::Chunk(Chunk { bytes, .. }))) => {
-            let (len, tree) = (bytes.len() as u32, chunk::tree(&bytes));
-            let slice = Slice::cut(question.address, &bytes[..], len, &tree, range);
-            slice.map_or(Response::Absent, Response::Slice)
+            cut(question.address, &bytes, range).map_or(Response::Absent, Response::Slice)
         }
         (RequestKind::Read(_), Ok(Done::Chunk(chunk))) => Response::Whole(chunk.bytes),
         (RequestKind::Read(_), Ok(Done::Slice(slice))) => Response::Slice(slice),
-        (RequestKind::Proof(_), Ok(Done::Slice(slice))) => custody::Response::Proof(slice).into(),
+        (RequestKind::Proof(range), Ok(Done::Chunk(Chunk { bytes, .. }))) => {
+            let slice = cut(question.address, &bytes, range);
+            slice.map_or(custody::Response::Missing, custody::Response::Proof).into()
+        }
         (RequestKind::Copy(_), Ok(Done::Chunk(chunk))) => {
             custody::Response::Chunk(chunk.into()).into()
         }
@@ -253,6 +255,10 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
         (asks, Ok(done)) => panic!("the disk answered {asks:?} with {done:?}"),
     };
     cx.out.reply(question.id, response);
+}
+
+fn cut(address: Address, bytes: &[u8], range: &Range<u32>) -> Option<Slice> {
+    Slice::cut(address, bytes, bytes.len() as u32, &chunk::tree(bytes), range).ok()
 }
 
 /// Says that a request has been taken, and how much room the node has.

@@ -12,12 +12,14 @@
 //! An error from the disk may be the file's or the whole disk's. A read of another chunk tells which.
 
 mod purge;
+mod undeleted;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use self::purge::Purged;
+use self::undeleted::Undeleted;
 use super::absence::Absence;
 use super::bringers::Bringers;
 use super::catalog::Catalog;
@@ -26,7 +28,7 @@ use super::room::{DiskBudget, Load, Watermark};
 use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskOp, DiskResult, Done};
 use crate::history::Join;
-use crate::io::{Context, DiskId, Origin, RequestId, back_off};
+use crate::io::{Context, DiskId, Origin, RequestId, back_off, earliest};
 use crate::voucher::Voucher;
 use crate::wire::custody::Need;
 use crate::{Address, Hash, Time};
@@ -173,6 +175,10 @@ impl SetAside {
         }
     }
 
+    fn due_at(&self) -> Option<Time> {
+        (!self.reading && !self.lens.is_empty()).then_some(self.rests_until)
+    }
+
     fn rest(&mut self, now: Time, passes: u32) {
         (self.passes, self.rests_until) = (passes, now + back_off(SALVAGE_REST, passes));
     }
@@ -195,8 +201,7 @@ pub struct Storage {
     pub lacks_proofs: bool,
     /// Whether the disk was last measured to have room for a chunk. Other files may have filled it before this start.
     pub disk_has_room: bool,
-    /// Bytes in files that could not be deleted.
-    leaked: u64,
+    undeleted: Undeleted,
     aside: SetAside,
     purged: Purged,
     running: BTreeMap<DiskId, Job>,
@@ -260,7 +265,7 @@ impl Storage {
 
     /// The bytes that all files take up.
     pub fn used(&self) -> u64 {
-        self.catalog.usage().1 + self.aside.bytes + self.leaked
+        self.catalog.usage().1 + self.aside.bytes + self.undeleted.bytes
     }
 
     pub fn jobs(&self) -> impl Iterator<Item = &Job> {
@@ -364,9 +369,10 @@ impl Storage {
         self.absence.handle_section(cx.now, cx.section, has_room);
     }
 
-    /// Reads the next of the copies that are set aside, if it is time to.
+    /// Reads the next of the copies that are set aside, and repeats a deletion that has failed, if it is time to.
     pub fn salvage_due(&mut self, cx: &mut Context) {
-        if !cx.now.reached(self.poll_timeout()) {
+        self.delete_again(cx);
+        if !cx.now.reached(self.aside.due_at()) {
             return;
         }
         let aside = &mut self.aside;
@@ -382,7 +388,7 @@ impl Storage {
 
     /// When to call [`Self::salvage_due`].
     pub fn poll_timeout(&self) -> Option<Time> {
-        (!self.aside.reading && !self.aside.lens.is_empty()).then_some(self.aside.rests_until)
+        earliest([self.aside.due_at(), self.undeleted.due_at()])
     }
 
     pub fn awaits(&self, id: DiskId) -> bool {
@@ -416,6 +422,7 @@ impl Storage {
             (Work::Store(chunk), Ok(_)) => {
                 self.stuck &= self.catalog.holds(&address);
                 self.aside.remove(&address);
+                self.undeleted.remove(cx.now, &address);
                 self.load.add(footprint(chunk.bytes.len() as u32));
                 self.catalog.hold(address, chunk.bytes.len() as u32);
                 // It may have been on its way when the notice came.
@@ -424,8 +431,11 @@ impl Storage {
                 }
             }
             (Work::Store(_), Err(_)) => self.stuck = true,
-            (Work::Delete(_), Ok(_)) => self.stuck = false,
-            (Work::Delete(len), Err(_)) => self.leaked += footprint(*len),
+            (Work::Delete(_), Ok(_)) => {
+                self.stuck = false;
+                self.undeleted.remove(cx.now, &address);
+            }
+            (Work::Delete(len), Err(_)) => self.undeleted.insert(cx.now, address, *len),
             (Work::Salvage, _) => self.salvaged(cx, address, &result),
             (Work::Probe(aside), _) => {
                 self.aside.judge(*aside, matches!(result, Ok(_) | Err(DiskError::Corrupt)))

@@ -1,5 +1,6 @@
 //! Giving up a copy waits neither for a section to fall quiet, nor for a verdict on who lies.
 
+mod evidence;
 mod misdated;
 mod quotas;
 

@@ -1,7 +1,7 @@
 //! Which copies to delete, and when: only to make room, the farthest first.
 //!
 //! The exception is a chunk of another section, which a split has left here. No reader would look
-//! for it here, so it goes as soon as it has its proofs.
+//! for it here, so it goes as soon as it has its proofs, unless it is withdrawn.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -156,6 +156,13 @@ fn poll_for(
     chunk: Address,
 ) -> Option<Poll> {
     let (len, (tip, mut ahead)) = (storage.len_of(&chunk)?, peers.ahead(cx, &chunk, usize::MAX)?);
+    if !cx.section.prefix().covers(&chunk) && storage.catalog.takedowns.of(&chunk).is_some() {
+        // That section gives no byte of it. A liar can keep a stamp without the bytes, so only the
+        // holders are asked, and only when the room is needed.
+        let line = Vec::from_iter(ahead.into_iter().take(HOLDERS).map(Adult::from));
+        return (line.len() == HOLDERS && storage.excess(Watermark::EvictTo) > 0)
+            .then(|| Poll::new(cx.now, (chunk, len), Aim::DeleteWithheld, tip, line));
+    }
     // Without a quorum the dead stay in the order, and the copies are far behind them.
     let known = storage.catalog.get(&chunk);
     let claims = |n: &Neighbour| known.is_some_and(|known| known.claims.has(n.flag));

@@ -45,6 +45,12 @@ const MEMORY: Duration = Duration::from_secs(90);
 /// The most polls that may fail in one round, so that asking again leaves the links to the copying.
 const MAX_FAILURES: u32 = 256;
 
+/// A leaver goes on no proof that is older than this, as a prover may have lost its copy since.
+const FRESH_FOR: Duration = Duration::from_secs(600);
+/// Proving all of a large share can take longer. So each time that old proofs have kept the node from
+/// going, the next ones last this many times as long.
+const FRESH_GROWTH: u32 = 4;
+
 /// The time for others to prove a chunk whose copy it cannot read: four rounds.
 const UNPROVED_AFTER: Duration = Duration::from_secs(20);
 /// A node that only unreadable copies keep may stay for months, so it closes no more often than this.
@@ -67,14 +73,27 @@ pub enum HeldUp {
     OtherSection,
 }
 
+/// The adults that have proved one chunk, and stay.
+#[derive(Clone, Debug)]
+struct Proofs {
+    provers: Vec<PublicKey>,
+    /// When the first of them was asked.
+    since: Time,
+    /// That of their section.
+    prefix: Prefix,
+}
+
 /// A leaver's chunks, on their way to the next holders.
 #[derive(Clone, Debug, Default)]
 pub struct Leave {
     closed_at: Option<Time>,
     /// The chunks that were not safe at the last look. None until it has looked again.
     owed: Option<BTreeSet<Address>>,
-    /// For each chunk, the adults that have proved it and stay.
-    proved: BTreeMap<Address, Vec<PublicKey>>,
+    proved: BTreeMap<Address, Proofs>,
+    /// None of those is older.
+    proved_since: Time,
+    /// How often some were too old when the last came.
+    renewals: u32,
     /// Those that are owed and worth a poll now.
     todo: Vec<Address>,
     pub polls: Polls,
@@ -123,7 +142,7 @@ impl Leave {
         }
         let staying = cx.section.adults().filter(|(a, m)| self.stays(neighbours, &(**a, m.key)));
         let staying = BTreeSet::from_iter(staying.map(|(_, adult)| adult.key));
-        for (_, provers) in self.proved.range_mut(prefix.range()) {
+        for (_, Proofs { provers, .. }) in self.proved.range_mut(prefix.range()) {
             is_unsafe |= provers.extract_if(.., |key| !staying.contains(key)).count() > 0;
         }
         if is_unsafe {
@@ -199,6 +218,7 @@ impl Leave {
         neighbours: &Neighbours,
         (peers, courier): (&mut Peers, &mut Courier),
     ) -> Option<Time> {
+        let was_done = self.is_done();
         while let Some((poll, provers)) = self.polls.ended(cx, peers) {
             self.record(cx, neighbours, courier, &poll, provers);
         }
@@ -211,6 +231,11 @@ impl Leave {
             && cx.section.adults().nth(cx.section.leaving_floor()).is_none();
         self.closed_at.take_if(|_| self.is_needed);
         self.look(cx, storage);
+        if self.is_done() && self.void_old_proofs(cx.now) {
+            (self.closed_at, self.owed) = (None, None);
+            self.renewals += u32::from(!was_done);
+            self.look(cx, storage);
+        }
         while self.polls.has_room()
             && self.failures < MAX_FAILURES
             && let Some(chunk) = self.todo.pop()
@@ -224,6 +249,19 @@ impl Leave {
         }
         let round = (!self.is_done()).then(|| self.pass_at.unwrap_or(self.ask_at));
         earliest([round, self.polls.poll_timeout()])
+    }
+
+    /// Drops the proofs that are no longer fresh, or soon will not be, and says if there were any.
+    fn void_old_proofs(&mut self, now: Time) -> bool {
+        let fresh_for = FRESH_FOR * FRESH_GROWTH.saturating_pow(self.renewals);
+        if now - self.proved_since >= fresh_for {
+            self.proved_since = self.proved.values().map(|it| it.since).min().unwrap_or(now);
+        }
+        let has_old = now - self.proved_since >= fresh_for;
+        if has_old {
+            self.proved.retain(|_, proofs| now - proofs.since < fresh_for / 2);
+        }
+        has_old
     }
 
     /// Finds out what is owed, if that is due, and closes once nothing is.
@@ -271,7 +309,7 @@ impl Leave {
     }
 
     fn is_proved(&self, chunk: &Address) -> bool {
-        self.proved.get(chunk).is_some_and(|provers| provers.len() >= RECEIPTS)
+        self.proved.get(chunk).is_some_and(|proofs| proofs.provers.len() >= RECEIPTS)
     }
 
     fn unsafe_chunks(&self, storage: &Storage) -> BTreeSet<Address> {
@@ -324,8 +362,9 @@ impl Leave {
         // The reconciliations have shown who is worth asking, but only for the node's share.
         let has_hints = known.is_some() && !is_overdue && neighbours.is_keeper(&chunk);
         let mut line = Vec::from_iter(staying.into_iter().map(Adult::from));
+        let earlier = self.proved.get(&chunk).filter(|proofs| proofs.prefix == section.prefix());
         for Adult { address, key, answer, is_asked, .. } in &mut line {
-            if self.proved.get(&chunk).is_some_and(|provers| provers.contains(key)) {
+            if earlier.is_some_and(|proofs| proofs.provers.contains(key)) {
                 (*answer, *is_asked) = (Answer::Proved, true);
             } else if aim != Aim::Leave && self.taken.contains(&(chunk, *key)) {
                 *answer = Answer::HasOrLies;
@@ -363,8 +402,8 @@ impl Leave {
                 && neighbours.get(&address).is_none()
                 && self.refusing.insert(key, cx.now + MEMORY).is_none()
             {
-                for others in self.proved.values_mut().filter(|it| it.contains(&key)) {
-                    others.retain(|prover| *prover != key);
+                for others in self.proved.values_mut().filter(|it| it.provers.contains(&key)) {
+                    others.provers.retain(|prover| *prover != key);
                     self.owed = None;
                 }
             }
@@ -376,7 +415,9 @@ impl Leave {
             && (provers.is_empty()
                 || stalled >= STALLED_AFTER
                 || !cx.section.prefix().covers(&chunk));
-        self.proved.insert(chunk, provers);
+        let is_kept = |earlier: &&Proofs| earlier.provers.iter().any(|key| provers.contains(key));
+        let since = self.proved.get(&chunk).filter(is_kept).map_or(poll.opened_at, |it| it.since);
+        self.proved.insert(chunk, Proofs { provers, since, prefix: poll.tip.prefix });
         let is_stuck = stalled >= OVERDUE_AFTER;
         if self.is_proved(&chunk) {
             if let Some(owed) = &mut self.owed

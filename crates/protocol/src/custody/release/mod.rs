@@ -17,16 +17,19 @@
 //!
 //! **The copies that stay are in the right place.** A proof counts only if neither node's role or
 //! radius has changed since it was asked for or given, and only once the asker has reached the prover's
-//! generation. So a node never deletes by an order that one of its provers knows to be old. Other entries
-//! cannot change which of the two is ahead, and void nothing.
+//! generation. So a node never deletes by an order that one of its provers knows to be old. A new term of
+//! the elders voids the proofs of an open poll too, as each split and merge begins one.
+//!
+//! **They are whole, and lately seen.** A prover first checks all of its copy. A leaver that has waited
+//! long asks again for the proofs that have grown old.
 //!
 //! **A leaver loses a chunk only if four of its next holders fail.** An adult loses its place in the
 //! line only by its own word or lie: it is leaving or full, has been caught lying, or says that it has
 //! the chunk and yet fails its challenges or sends no proof that counts. To wait for such an adult would gain no copy.
 //! One that is silent or lacks the chunk keeps its place for ever, as it may be honest and slow while all behind it lie.
 //!
-//! Another section gives no byte of a withdrawn chunk, so a leaver takes stamps as proofs of one. Step 1
-//! does not withhold stamps. But the leaver is no adult there, so nobody relies on it.
+//! Another section gives no byte of a withdrawn chunk, so a node takes stamps as proofs of one. Step 1
+//! does not withhold stamps. But the node is no adult there, so nobody relies on it.
 //!
 //! `poll` asks and counts. `evict` and `leave` pick the copies and their lines, `handoff` finds extra
 //! copies that the holders lack, `courier` sends chunks, and `peers` reaches other sections.

@@ -1,7 +1,7 @@
 //! Asks a line of adults about one chunk, and counts their answers.
 //!
 //! A proof is a kilobyte of the chunk from a place that the prover could not foresee, with the hashes
-//! that tie it to the address. A poll ends as soon as it has enough, whoever has yet to answer.
+//! that tie it to the address. An honest prover has just checked all of its copy. A poll ends as soon as it has enough, whoever has yet to answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -72,6 +72,18 @@ pub enum Aim {
     /// The same for a chunk of which this node may get no byte. Its stamp must do as a proof, which an
     /// honest adult sends only when it has read and checked all of its copy.
     LeaveWithheld,
+    /// Deleting such a chunk.
+    DeleteWithheld,
+}
+
+impl Aim {
+    fn deletes(self) -> bool {
+        matches!(self, Self::Delete | Self::DeleteWithheld)
+    }
+
+    fn takes_stamps(self) -> bool {
+        matches!(self, Self::LeaveWithheld | Self::DeleteWithheld)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -106,7 +118,7 @@ impl Poll {
             Answer::Full | Answer::HasOrLies | Answer::Leaves => false,
         };
         let places = self.line.iter().enumerate().filter(move |(_, adult)| keeps_place(adult));
-        places.take(if self.aim == Aim::Delete { usize::MAX } else { HOLDERS })
+        places.take(if self.aim.deletes() { usize::MAX } else { HOLDERS })
     }
 
     fn count(&self, answer: Answer) -> usize {
@@ -114,7 +126,7 @@ impl Poll {
     }
 
     pub fn needed(&self) -> usize {
-        if self.aim == Aim::Delete { HOLDERS } else { RECEIPTS }
+        if self.aim.deletes() { HOLDERS } else { RECEIPTS }
     }
 
     /// Tells the misdated proofs from the rest, now that the chunk's section is known as far as `section`.
@@ -140,7 +152,7 @@ impl Poll {
             && self.line.iter().any(|adult| adult.proved_at.is_some_and(is_ahead));
         let proofs = self.count(Answer::Proved) + self.count(Answer::Misdated);
         (is_behind || !self.calls.is_empty())
-            && (self.aim != Aim::Delete || proofs + self.calls.len() >= HOLDERS)
+            && (!self.aim.deletes() || proofs + self.calls.len() >= HOLDERS)
     }
 
     fn read(&self, Reply { response, .. }: &Reply, range: Option<&Range<u32>>) -> Answer {
@@ -151,9 +163,7 @@ impl Poll {
                 Ok(_) => Answer::Proved,
                 Err(_) => Answer::HasOrLies,
             },
-            (Some(_), Custody(Response::Stamp(_))) if self.aim == Aim::LeaveWithheld => {
-                Answer::Proved
-            }
+            (Some(_), Custody(Response::Stamp(_))) if self.aim.takes_stamps() => Answer::Proved,
             (Some(_), Refused(Refusal::NotResponsible)) => Answer::Leaves,
             (None, Receipt(_)) => Answer::HasOrLies,
             (None, Custody(Response::Noted { full: true, .. })) => Answer::Full,
@@ -164,11 +174,15 @@ impl Poll {
 }
 
 /// Whether `prover` is an adult, and both it and this node had their present roles and radii at `tips`.
+///
+/// Those must also lie in the present term. Every split and merge begins one, and the prefix alone would
+/// not show a split that a merge has undone.
 fn is_unchanged(section: &Section, own: &Address, prover: &Address, tips: [Tip; 2]) -> bool {
     let gone = section.departures.iter().filter(|it| it.address == *own).map(|it| it.generation);
     let own_since = section.members.get(own).map(|it| it.since).or_else(|| gone.max()).unwrap_or(0);
     section.members.get(prover).is_some_and(|member| {
-        let unchanged = member.since.max(own_since)..=section.generation;
+        let unchanged =
+            member.since.max(own_since).max(section.authority.since)..=section.generation;
         let is_current =
             |tip: &Tip| tip.prefix == section.prefix() && unchanged.contains(&tip.generation);
         member.role == Role::Adult && tips.iter().all(is_current)
@@ -278,21 +292,21 @@ impl Records {
             Answer::Nothing => !self.failed.contains(&it.key) && !self.late.contains_key(&it.key),
             answer => answer == Answer::Proved,
         };
-        let four_do = poll.aim != Aim::Delete && poll.places().take(RECEIPTS).all(does_well);
+        let four_do = !poll.aim.deletes() && poll.places().take(RECEIPTS).all(does_well);
         let last = poll.places().nth(if four_do { RECEIPTS } else { HOLDERS } - 1);
-        let last = last.map(|(at, _)| at).filter(|_| poll.aim != Aim::Delete);
+        let last = last.map(|(at, _)| at).filter(|_| !poll.aim.deletes());
         for at in 0..last.map_or(poll.line.len(), |last| last + 1) {
             if std::mem::replace(&mut poll.line[at].is_asked, true) {
                 continue;
             }
             let (address, key) = (poll.chunk, poll.line[at].key);
             let range = sample(&mut peers.nonces, poll.len);
-            let prove = match poll.aim {
-                Aim::LeaveWithheld => Request::Stamp { address },
-                _ => Request::Prove { address, range: range.clone() },
+            let prove = match poll.aim.takes_stamps() {
+                true => Request::Stamp { address },
+                false => Request::Prove { address, range: range.clone() },
             };
             let mut questions = vec![(wire::Request::from(prove), Some((range, cx.now)))];
-            if poll.aim != Aim::Delete && self.failed.contains(&key) {
+            if !poll.aim.deletes() && self.failed.contains(&key) {
                 // The answer to any offer says whether the node is full.
                 questions.push((Request::Offer { chunks: Vec::new() }.into(), None));
                 let receipt = wire::Request::Write { address, nonce: Hash(address.0), chunk: None };
@@ -304,5 +318,29 @@ impl Records {
                 poll.calls.insert(peers.call(cx, (key, poll.tip), request, timeout), (at, sample));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::Params;
+    use crate::history::Authority;
+    use crate::testing::Cast;
+
+    #[test]
+    fn a_proof_from_before_a_split_is_void_although_a_merge_has_brought_the_prefix_back() {
+        let cast = Cast::new(Params::default());
+        let (mut section, prover) = (Section::genesis(&cast.network), cast.network.founder());
+        let before = section.tip();
+        let counts =
+            |section: &Section, tip| is_unchanged(section, &cast.address(9), &prover, [tip; 2]);
+        Arc::make_mut(&mut section.state).generation = 4;
+        assert!(counts(&section, before));
+        let merged = Authority { since: 4, ..Authority::clone(&section.authority) };
+        Arc::make_mut(&mut section.state).authority = merged.into();
+        assert!(!counts(&section, before) && counts(&section, section.tip()));
     }
 }
