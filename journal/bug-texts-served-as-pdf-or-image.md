@@ -6,6 +6,6 @@ Found by an independent test of the gateway, at 71c9db53.
 
 **Cause.** The library's loose signatures outranked both names and text.
 
-**Fix.** `media::kind` is the one rule, for serving, pages, searches and manifests. Eleven exact signatures outrank the name. Without a name, being text outranks the loose signatures.
+**Fix.** `media::kind` is the one rule, for serving, pages, searches and manifests. Twelve exact signatures outrank the name. Without a name, being text outranks the loose signatures.
 
 **Test.** `a_text_keeps_its_type_and_its_sandbox_whatever_it_mentions`.

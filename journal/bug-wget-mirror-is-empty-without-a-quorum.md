@@ -11,3 +11,7 @@ Found by an independent test of the clients and connectors, at 71c9db53.
 **Test.** `wget_is_not_sent_to_a_folder_that_it_would_not_enter`.
 
 **Cost.** D45's redirect no longer holds for wget at a folder. The numbered URL still works.
+
+## The attack
+
+The first fix took a final slash for a folder. An independent test found that this refused `?zip`, and missed a folder without its slash. It now goes by what the path leads to.

@@ -21,7 +21,7 @@ pub(crate) const PICTURES: [&str; 7] = [
     "image/bmp",
 ];
 /// Beginnings that no other file has by chance. A `?` is any byte.
-const SIGNATURES: [(&[u8], &str); 11] = [
+const SIGNATURES: [(&[u8], &str); 12] = [
     (b"\xff\xd8\xff", "image/jpeg"),
     (b"\x89PNG\r\n\x1a\n", "image/png"),
     (b"RIFF????WEBP", "image/webp"),
@@ -33,6 +33,8 @@ const SIGNATURES: [(&[u8], &str); 11] = [
     (b"II+\0", "image/tiff"),
     (b"MM\0+", "image/tiff"),
     (b"%PDF-", "application/pdf"),
+    // What a Mac saves as `._7.txt` beside `7.txt`.
+    (b"\0\x05\x16\x07", "application/applefile"),
 ];
 /// These take about 20 MiB.
 const LABELS: usize = 1 << 16;

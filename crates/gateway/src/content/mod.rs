@@ -133,10 +133,15 @@ async fn respond(
 }
 
 impl Content {
-    /// Whether the version in `asked` lacks its path. It fails if that cannot be told.
-    async fn is_missing(&self, asked: &Reference) -> Result<bool, Problem> {
+    /// Whether a redirect to the version in `asked` would mislead. It fails if that cannot be told.
+    ///
+    /// A later version may have a path that this one lacks. A mirror would leave a redirected folder's files out: wget
+    /// as they lie elsewhere, and rclone as its dot is gone.
+    async fn would_mislead(&self, asked: &Reference, request: &Parts) -> Result<bool, Problem> {
         let Shared { budget, deny, names, .. } = &self.shared;
-        if asked.path.is_empty() {
+        let is_mirror = request.uri.query().is_none()
+            && (mirrors::is_wget(&request.headers) || request.uri.path().contains("/./"));
+        if asked.path.is_empty() && !is_mirror {
             return Ok(false);
         }
         let Start::At { place, version } = deny.start(names, asked).await? else {
@@ -145,7 +150,7 @@ impl Content {
         let _lease = budget.lease(0).await?;
         match deny.admit(version.as_ref(), &place, &self.reader).await {
             Err(Problem::Client(Error::NoSuchPath(_))) => Ok(true),
-            admitted => admitted.map(|_| false),
+            admitted => admitted.map(|it| is_mirror && matches!(it.link, Link::Folder(_))),
         }
     }
 
@@ -162,12 +167,8 @@ impl Content {
         let (place, version) = match deny.start(names, &asked).await? {
             Start::At { place, version } => (place, version),
             Start::Unconfirmed(last_seen) => {
-                // A later version may have the path, so the reader must not be sent to a 404. Nor must wget be
-                // sent to another folder, whose files it would leave out of a mirror, or rclone away from its dot.
-                let is_mirror = (mirrors::is_wget(&request.headers) || whole_path.contains("/./"))
-                    && whole_path.ends_with('/');
                 if let Root::Name(name, seen) = &last_seen.root
-                    && (is_mirror || Box::pin(self.is_missing(&last_seen)).await?)
+                    && Box::pin(self.would_mislead(&last_seen, request)).await?
                 {
                     return Err(Error::Unconfirmed { name: name.clone(), seen: *seen }.into());
                 }

@@ -531,6 +531,9 @@ async fn while_the_collection_is_searched_it_is_served_and_what_may_be_denied_is
     archive.site.memory.state().delay = Duration::ZERO;
     assert_eq!(archive.status(&archive.url("a/data/scan")).await, 451);
     assert_eq!(archive.status(&archive.url("b/data/scan")).await, 200);
+    let chunk = archive.link("a/data/scan").await.top()[0];
+    let refusal = archive.site.shared.deny.check(chunk).unwrap_err();
+    assert!(matches!(refusal, sectionstore_client::Error::Unavailable(_)), "the search goes on");
     until(&archive.site, &scan, 451).await;
 }
 

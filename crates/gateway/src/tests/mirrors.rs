@@ -37,6 +37,8 @@ async fn wget_is_not_sent_to_a_folder_that_it_would_not_enter() {
     sleep(Duration::from_secs(6)).await;
     assert_eq!(site.get("/c/rolls/", &wget).await.status(), 503);
     assert_eq!(site.get("/c/rolls/./b:c/", &[]).await.status(), 503);
+    assert_eq!(site.get("/c/rolls/b:c", &wget).await.status(), 503);
+    assert_eq!(site.get("/c/rolls/?zip", &wget).await.status(), 307);
     assert_eq!(site.get("/c/rolls/a", &wget).await.status(), 307);
     assert_eq!(site.get("/c/rolls/", &[]).await.status(), 307);
 }

@@ -31,8 +31,8 @@ impl Site {
         let answer = self.get(&format!("{folder}?search={query}&json"), &[]).await;
         let (is_json, text) =
             (header(&answer, "content-type") == "application/json", text(answer).await);
-        // A new index waits for the disk, which other tests may keep busy. A damaged one fails once.
-        if text.contains("in time") || text.contains("index has failed") {
+        // A new index waits for the disk, which other tests may keep busy.
+        if text.contains("in time") {
             return Value::Null;
         }
         assert!(is_json, "{text}");

@@ -112,6 +112,7 @@ async fn a_text_that_cannot_be_read_whole_makes_searches_of_its_folder_incomplet
         ("a/long.txt", vec![b'a'; 17 * MIB]),
         ("b/wide.txt", b"q\0u\0a\0y\0".into()),
         ("c/own.xml", b"<!DOCTYPE a [<!ENTITY q 'quay'>]><a>&q;</a>".into()),
+        ("d/._cut.xml", b"\0\x05\x16\x07\0\x02\0\0Mac OS X".into()),
         ("d/cut.xml", [&b"<a>quay "[..], &[0; 1000]].concat()),
     ];
     let top = site.rolls(&site.folder(&files).await);
@@ -149,6 +150,13 @@ async fn an_index_that_is_damaged_while_it_is_open_is_made_anew_and_gives_no_wro
                 std::io::Write::write_all(&mut file, &zeros).unwrap();
             }
         }
+        let first = site.get(&format!("{top}?search=%22the+quay%22"), &[]).await;
+        assert!(
+            first.status() == 503 || {
+                let page = text(first).await;
+                page.contains("20 records") || page.contains("hits may be missing")
+            }
+        );
     }
     assert_eq!(site.paths(&top, "\"the quay\"").await.len(), 20);
     fs::remove_dir_all(dir.path()).unwrap();
