@@ -251,9 +251,16 @@ mod formats {
         assert_eq!(saved.get(path, &file).await.unwrap().unwrap(), "a row");
         let (_, shard) = saved.shard(&id(path, &file)).await.unwrap();
         assert_eq!(open(key("box/other", &file), shard[&id(path, &file)].clone()), None);
+        let mut dated = Edit::new(&reader, None);
+        let first = memory.publish("maps", None, &edit);
+        dated.set_dating(Some(&first));
         let lines = [
             ("a version's link".into(), hex(&versions::field(&edit, None))),
             (format!("its shard, with `a row` for `scan` at {path}"), hex(&codec::encode(&shard))),
+            (
+                "the link of a dated version after it".into(),
+                hex(&versions::field(&dated, Some(&first))),
+            ),
         ];
         sectionstore_fixtures::assert_lines("attributes", lines);
     }

@@ -171,6 +171,7 @@ impl Steward {
             // With one elder to a section, every term is a lone one.
             notice.founding.is_required = !founder.is_trial && sizes.seating.elders > 1;
             notice.seating = sizes.noticed();
+            notice.least_protocol = sectionstore_protocol::release::PROTOCOL;
             notice.contacts = founder.contacts;
         })?;
         let ticket = Ticket { genesis, peers, notices: notices.clone() };

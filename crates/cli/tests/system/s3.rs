@@ -82,7 +82,7 @@ fn a_request_is_done_as_it_asks_or_changes_nothing() -> Result<()> {
 
 #[test]
 fn nothing_damaged_lost_or_revoked_gets_into_an_object() -> Result<()> {
-    boto3("damage revoked")
+    boto3("upgrade damage revoked")
 }
 
 #[test]
