@@ -8,4 +8,4 @@
 
 **Test.** `get_waits_for_a_section_whose_last_node_answers_lookups_and_no_reads`.
 
-**Cost.** Four more small calls after a command's failed read, and at most 20.
+**Cost.** Five more small calls after a command's failed read, and at most 20.

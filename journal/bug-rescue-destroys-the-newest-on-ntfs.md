@@ -6,6 +6,6 @@
 
 **Fix.** See [the log of what is written](bug-rescue-second-run-puts-old-files-back.md).
 
-**Test.** `no_order_of_runs_and_disks_loses_a_file_mixes_versions_or_hides_a_withdrawn_one`. Its names change their case, which shows this bug if `TMPDIR` is on such a disk.
+**Test.** `no_order_of_runs_and_disks_loses_a_file_mixes_versions_or_hides_a_withdrawn_one`. Its names change their case, and it passed once with `TMPDIR` on exFAT. CI runs it only on a disk that keeps case.
 
 **Cost.** None more.

@@ -5,7 +5,8 @@
 //!
 //! A failed read looks the same whether the chunk is lost or the reader's own link is down. So the
 //! chunk's section is looked up, and asked whether it serves readers. While the section is silent, the read waits. A chunk is given up
-//! once a read of it has failed between two answers of its section.
+//! once a read of it has failed between two answers of its section, unless all that would hold it are away: that is
+//! waited for too, and does not keep the section's other chunks from being read.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,9 +19,10 @@ use futures_util::{StreamExt, stream};
 use sectionstore_protocol::client::{PublishError, WriteError};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::lookup::LookupError;
+use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Refusal, Request, Response};
-use sectionstore_protocol::{Address, Prefix};
+use sectionstore_protocol::{Address, Prefix, PublicKey};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -35,7 +37,7 @@ pub(crate) const PAUSE: Duration = Duration::from_secs(2);
 /// Once a section has been waited for in vain, one read in so long sees whether it is back. The others fail at once.
 const LOOK_AGAIN: Duration = Duration::from_secs(60);
 /// So many members are asked whether they serve, a few at a time. With 55% dark, all of them are one time in 150,000.
-const ASKED: (usize, usize) = (20, 4);
+const ASKED: (usize, usize) = (20, HOLDERS);
 /// For a small call over a new connection.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// A section that has just come back has so long to find its quorum.
@@ -155,6 +157,9 @@ pub(crate) trait Sections: Send + Sync + 'static {
     /// The section of `chunk`, if it does not answer now.
     fn silent(&self, chunk: Address) -> impl Future<Output = Result<Option<Prefix>, Error>> + Send;
 
+    /// The section of `chunk`, if all its holders are silent, counting those that have lately been removed.
+    fn holders_away(&self, chunk: Address) -> impl Future<Output = Option<Prefix>> + Send;
+
     fn is_taken_down(&self, chunk: Address) -> impl Future<Output = Result<bool, Error>> + Send;
 
     /// Whether any node has answered, though the section of `chunk` does not.
@@ -170,11 +175,22 @@ struct AskingClient {
 impl Sections for AskingClient {
     async fn silent(&self, chunk: Address) -> Result<Option<Prefix>, Error> {
         if let Ok(section) = self.client.locate(chunk).await
-            && serves(&self.client, &section, chunk).await
+            && let keys = Vec::from_iter(section.adults().map(|(_, it)| it.key).take(ASKED.0))
+            && any_serves(&self.client, &section, keys, chunk).await
         {
             return Ok(None);
         }
         self.client.look(move |driver| Some(driver.machine.map().anchor(&chunk).0)).await
+    }
+
+    async fn holders_away(&self, chunk: Address) -> Option<Prefix> {
+        let section = self.client.look(move |it| it.machine.map().section(&chunk).cloned());
+        let section = section.await.ok()??;
+        let gone = section.departures.iter().map(|it| (it.address, it.key));
+        let all = gone.chain(section.adults().map(|(at, member)| (*at, member.key)));
+        let nearest = BTreeMap::from_iter(all.map(|(at, key)| (at.distance(&chunk), key)));
+        let keys = nearest.into_values().take(HOLDERS).collect();
+        (!any_serves(&self.client, &section, keys, chunk).await).then(|| section.prefix())
     }
 
     async fn is_taken_down(&self, chunk: Address) -> Result<bool, Error> {
@@ -187,10 +203,14 @@ impl Sections for AskingClient {
     }
 }
 
-/// Whether any member of `section` serves readers. One that has been alone for a while still answers lookups, but
+/// Whether any of these nodes of `section` serves readers. One that has been alone for a while still answers lookups, but
 /// refuses reads, as it may have missed a takedown.
-async fn serves(nodes: &Client, section: &Section, address: Address) -> bool {
-    let keys = Vec::from_iter(section.adults().map(|(_, member)| member.key).take(ASKED.0));
+async fn any_serves(
+    nodes: &Client,
+    section: &Section,
+    keys: Vec<PublicKey>,
+    address: Address,
+) -> bool {
     let ask = |key| async move {
         let read = Nodes::call(nodes, section, key, Request::Read { address, range: Some(0..1) });
         !matches!(
@@ -213,6 +233,8 @@ struct State {
     last_read: Option<Address>,
     /// All chunks of a section share one wait.
     silent_since: BTreeMap<Prefix, Instant>,
+    /// The chunks of a section whose holders are away share another, until one of them is read.
+    away_since: BTreeMap<Prefix, Instant>,
     /// When a read last failed in a section whose wait is over.
     given_up: BTreeMap<Prefix, Instant>,
 }
@@ -240,6 +262,20 @@ impl<S: Sections> Patient<S> {
         }
         lock(&self.state).given_up.insert(section, Instant::now());
         Err(Error::Unavailable(chunk))
+    }
+
+    /// Whether to try again as the holders of `chunk` are away. If so, it has paused.
+    async fn awaits_holders(&self, chunk: Address) -> bool {
+        let Some(section) = self.sections.holders_away(chunk).await else { return false };
+        let since = *lock(&self.state).away_since.entry(section).or_insert_with(|| {
+            (self.patience.tell)(section);
+            Instant::now()
+        });
+        let waits = since.elapsed() < self.patience.limit;
+        if waits {
+            sleep(PAUSE).await;
+        }
+        waits
     }
 
     fn is_given_up(&self, chunk: &Address) -> bool {
@@ -272,12 +308,16 @@ impl<S: Sections> ChunkSource for Patient<S> {
         Box::pin(async move {
             // Before the first chunk the link may be wrong, and one failed read in a section that answers is enough.
             let mut has_answered = lock(&self.state).last_read.is_none();
+            let mut was_away = false;
             loop {
                 if self.is_given_up(&chunk) {
                     return Err(Error::Unavailable(chunk));
                 }
                 let read = self.source.read(chunk, range.clone(), len).await;
                 let Err(Error::Unavailable(_)) = read else {
+                    if was_away {
+                        lock(&self.state).away_since.retain(|section, _| !section.covers(&chunk));
+                    }
                     return read.inspect(|_| self.note_read(chunk));
                 };
                 let silent = self.sections.silent(chunk).await?;
@@ -289,6 +329,9 @@ impl<S: Sections> ChunkSource for Patient<S> {
                     self.wait(chunk, section, last_read).await?;
                 } else if self.sections.is_taken_down(chunk).await? {
                     return Err(Error::TakenDown(chunk));
+                } else if self.awaits_holders(chunk).await {
+                    (was_away, has_answered) = (true, false);
+                    continue;
                 } else if has_answered {
                     return read;
                 }

@@ -11,10 +11,17 @@ use crate::Reader;
 use crate::patience::{self, PATIENCE, Patience, Sections};
 use crate::rescue::{Cause, Event, Rescue};
 
-/// A chunk is in a silent section while it is marked as unavailable, and lost if it is removed.
+/// A chunk is in a silent section while it is marked as unavailable, and lost if it is removed. But the
+/// holders of a chunk that says `away` are so while it is removed.
 impl Sections for Arc<Memory> {
     async fn silent(&self, chunk: Address) -> Result<Option<Prefix>, Error> {
         Ok(self.state().unavailable.contains(&chunk).then(|| Prefix::of(&chunk, 1)))
+    }
+
+    async fn holders_away(&self, chunk: Address) -> Option<Prefix> {
+        let is_away =
+            chunk == Address::of_chunk(b"away") && !self.state().chunks.contains_key(&chunk);
+        is_away.then_some(Prefix::ROOT)
     }
 
     async fn is_taken_down(&self, _: Address) -> Result<bool, Error> {
@@ -116,6 +123,24 @@ async fn once_its_wait_is_over_a_silent_section_costs_no_failed_read_for_each_ch
     memory.state().unavailable.clear();
     sleep(Duration::from_secs(60)).await;
     reader.source.read(silent[0], None, 0).await.expect("the section is back");
+}
+
+#[tokio::test(start_paused = true)]
+async fn holders_that_are_away_are_waited_for_and_cost_no_other_chunk() {
+    let (memory, _, reader, _) = book().await;
+    let chunk = Address::of_chunk(b"away");
+    for minutes in [9, 9, 11] {
+        let outage = async {
+            sleep(Duration::from_secs(60 * minutes)).await;
+            save(&memory, b"away").await;
+        };
+        let read = async {
+            assert_eq!(reader.source.read(chunk, None, 0).await.is_ok(), minutes == 9);
+            reader.source.read(page(1), None, 0).await.unwrap();
+        };
+        tokio::join!(read, outage);
+        memory.state().chunks.remove(&chunk);
+    }
 }
 
 #[tokio::test(start_paused = true)]

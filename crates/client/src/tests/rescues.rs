@@ -159,6 +159,17 @@ async fn a_withdrawn_folder_of_an_earlier_version_gives_no_name_away() {
 }
 
 #[tokio::test]
+async fn a_file_is_written_although_the_next_version_has_it_only_in_a_withdrawn_folder() {
+    let (memory, out) = (Memory::new(KIB), tempdir().unwrap());
+    let old = save_files(&memory, &named(&["box/deed"])).await;
+    let new = save_files(&memory, &named(&["box/deed", "box/junk"])).await;
+    let second = memory.save_version("maps", Some(&memory.save_version("maps", None, &old)), &new);
+    let folder = memory.reader().resolve(&new, "box").await.unwrap();
+    assert!(!has_failed(&rescue((&memory, &[]), Some(&second), folder.top(), out.path()).await));
+    assert_eq!(files(out.path()), named(&["maps@1/box/deed"]));
+}
+
+#[tokio::test]
 async fn a_folder_that_no_rescue_has_written_is_left_alone_and_named() {
     let (memory, out) = (Memory::new(KIB), tempdir().unwrap());
     let version = memory.save_version("maps", None, &save_files(&memory, &named(&["a"])).await);

@@ -346,3 +346,25 @@ async fn kept_files_outlast_a_second_audit_at_once_and_one_from_a_start_that_is_
     }
     assert_eq!(story.audit_into(&heads, &again).await.fault, None);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a sound history fails")]
+async fn an_audit_passes_although_an_entry_takes_over_15_s_to_arrive() {
+    let (story, root) = Story::begin();
+    let longest = story.entries.iter().map(sectionstore_protocol::codec::encoded_len).max();
+    let slow = OnSlowLinks(&story, longest.unwrap() as u32 / 20);
+    let found = story.audit_with(&slow, &[root], &unrecorded()).await;
+    assert_eq!(found.fault, None, "a sound history fails");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nothing was kept")]
+async fn a_first_audit_that_fails_keeps_the_sections_that_are_sound() {
+    let (dir, (mut story, root)) = (tempfile::tempdir().unwrap(), Story::begin());
+    let (records, halves) = (records(&dir, true), story.split(&root));
+    let heads = [story.idle(&halves[0], 2), story.idle(&halves[1], 1)];
+    let withheld = story.entries.pop().unwrap();
+    assert!(story.audit_into(&heads, &records).await.fault.is_some());
+    story.entries = vec![withheld];
+    assert_eq!(story.audit_into(&heads, &records).await.fault, None, "nothing was kept");
+}
