@@ -6,9 +6,9 @@
 
 **Cause.** The clock was taken as it was.
 
-**Fix.** New bytes get a later second than those that they replace: in the row for S3's writes, and [when it is read](bug-time-goes-back.md) for `put`'s. A write waits for that second if it is the next. A deletion of an object that is dated further ahead leaves a row with that time.
+**Fix.** New bytes get a later second than those that they replace: in the row for S3's writes, and [when it is read](bug-time-goes-back.md) for `put`'s, [if its clock is behind](bug-quick-versions-date-a-key-in-the-future.md). A write waits for that second if it is the next. A deletion leaves a row with its object's time.
 We did not make the versions' own times rise. One clock that is a year ahead would then date every later file of the name, and a sync would pass over all corrections for that year.
 
 **Test.** `new_bytes_have_a_later_second_whatever_the_clock_says_and_no_other_key_is_moved`.
 
-**Cost.** To replace or delete an object within the second of its writing takes up to a second more.
+**Cost.** To replace an object within the second of its writing takes up to a second more.

@@ -14,8 +14,8 @@
 | Look back through a fixed number of versions | The time goes back as soon as the change has left that window. |
 | Answer 503 while an old version cannot be read | One lost page of long ago would close the bucket for good. |
 
-Still open: a key can get an earlier time if it is written and deleted while a longer upload to it is under way. By reading, a `restore` that changes a key's row but not its bytes brings the older row's time back too.
+A test of this fix found [two](bug-upload-after-a-delete-turns-time-back.md) [more](bug-restore-of-same-bytes-turns-time-back.md) ways back.
 
-**Test.** `s3/tests/dates.rs`. Expected to fail: `an_upload_is_newer_than_an_object_that_was_written_and_deleted_since_it_began`.
+**Test.** `s3/tests/dates.rs`.
 
 **Cost.** After each start, a name's first request waits for a record and a few pages of each version that `put` or 0.4.0 has made. That was not timed on home links. An unreadable version, or the one that brings a name's changes over 250,000, dates every file anew, so a sync may pass over a correction from before it.

@@ -9,20 +9,25 @@
 //!
 //! The tree is a folder, which every walk can follow. Its files are *shards* of rows, each named by its least id.
 
-use std::collections::BTreeMap;
-use std::sync::mpsc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use quick_cache::sync::Cache;
 use rustls::crypto::cipher::NONCE_LEN;
 use rustls::crypto::ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256;
 use rustls::quic::PacketKey;
-use sectionstore_protocol::{Hash, codec};
+use sectionstore_protocol::{Address, Hash, codec};
 
 use crate::client::entropy;
 use crate::folder::{Page, Run};
 use crate::manifest::Manifest;
-use crate::{CollectionVersion, Edit, Error, FileLink, Flaw, FolderEntry, Link, Reader};
+use crate::{
+    ChunkSource, CollectionVersion, Edit, Error, FileLink, Flaw, FolderEntry, Link, Reader,
+};
 
 /// The first shard's name. It comes before every id, and tells the tree from a record.
 const FIRST: &str = "\u{1}attributes";
@@ -30,6 +35,8 @@ const FIRST: &str = "\u{1}attributes";
 const SHARD_BYTES: usize = 8 * 1024;
 /// No shard that was made here is larger, as a row comes from one request's headers.
 const MOST_SHARD_BYTES: u64 = 128 * 1024;
+/// About 64 MB.
+const KEPT_SHARDS: usize = 8192;
 const SHARDS_AT_ONCE: usize = 32;
 /// So many hold some five million rows, in under 1 GB.
 const MOST_DIFFERING_SHARDS: u64 = 100_000;
@@ -38,6 +45,53 @@ type Id = [u8; 20];
 /// A nonce, and what is encrypted with it.
 type Row = ([u8; NONCE_LEN], Bytes);
 type Shard = BTreeMap<Id, Row>;
+
+/// Rows that earlier versions had. Like any, they are found only by a path and a link.
+#[derive(Clone, Default)]
+pub struct DroppedRows {
+    rows: BTreeSet<(Id, Row)>,
+    bytes: usize,
+}
+
+impl DroppedRows {
+    /// The values of those for `link` at `path`.
+    pub fn get(&self, path: &str, link: &Link) -> Vec<Bytes> {
+        let id = id(path, link);
+        let rows = self.rows.range((id, Row::default())..).take_while(|(own, _)| *own == id);
+        rows.filter_map(|(_, row)| open(key(path, link), row.clone())).collect()
+    }
+
+    /// Adds `more`, unless the values of all would have over `most_bytes`. Says whether it has.
+    pub fn add(&mut self, more: Self, most_bytes: usize) -> bool {
+        let fits = self.bytes + more.bytes <= most_bytes;
+        if fits {
+            self.bytes += more.bytes;
+            self.rows.extend(more.rows);
+        }
+        fits
+    }
+}
+
+/// A source that keeps what it has read.
+struct Keeping(Arc<dyn ChunkSource>, Cache<(Address, Option<Range<u32>>), Bytes>);
+
+impl ChunkSource for Keeping {
+    fn chunk_bytes(&self) -> usize {
+        self.0.chunk_bytes()
+    }
+
+    fn read(
+        &self,
+        address: Address,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        Box::pin(async move {
+            let key = (address, range.clone());
+            self.1.get_or_insert_async(&key, async { self.0.read(address, range, len).await }).await
+        })
+    }
+}
 
 /// A version's attributes, with changes that have not been saved.
 pub struct Attributes {
@@ -57,6 +111,16 @@ impl Attributes {
         Self { reader: reader.clone(), tree, changes: BTreeMap::new() }
     }
 
+    /// For a `reader` without a cache. Each row reads its shard anew, and each try at a version all its rows.
+    pub fn keeping(reader: &Reader) -> Reader {
+        Reader::new(Arc::new(Keeping(reader.source.clone(), Cache::new(KEPT_SHARDS))))
+    }
+
+    /// Whether the version has any.
+    pub fn exist(&self) -> bool {
+        self.tree.is_some()
+    }
+
     /// What has been set for `link` at `path`. A folder keeps its attributes whatever is in it.
     pub async fn get(&self, path: &str, link: &Link) -> Result<Option<Bytes>, Error> {
         let id = id(path, link);
@@ -72,18 +136,17 @@ impl Attributes {
         self.changes.insert(id(path, link), change);
     }
 
-    /// Gives what `edit` has at `path`, and all in that, the rows that it had in an `earlier` tree.
+    /// Gives what `edit` has at `path`, and all in that, the rows that it had in an `earlier` tree, or in none.
     pub async fn bring_back(
         mut self,
-        earlier: &Link,
+        earlier: Option<&Link>,
         path: &str,
         edit: &mut Edit,
     ) -> Result<(), Error> {
-        let (mut rows, path) =
-            (self.rows_only_in(earlier, edit).await?, edit.as_stored(path).await?);
+        let ([mut then, mut now], is_whole) = self.differing_from(earlier).await?;
+        let path = edit.as_stored(path).await?;
         let mut left = Vec::from_iter(edit.get(&path).await?.map(|link| (path, link)));
-        let mut found = Vec::new();
-        while let Some((path, link)) = left.pop().filter(|_| !rows.is_empty()) {
+        while let Some((path, link)) = left.pop().filter(|_| then.len() + now.len() > 0) {
             if let Link::Folder(folder) = &link {
                 let entries = edit
                     .reader()
@@ -91,28 +154,59 @@ impl Attributes {
                     .map_ok(|it| (format!("{path}/{}", it.name), it.link));
                 left.extend(entries.try_collect::<Vec<_>>().await?);
             }
-            let row = rows.remove(&id(&path, &link)).and_then(|row| open(key(&path, &link), row));
-            found.extend(row.map(|row| (path, link, row)));
-        }
-        let now = Vec::from_iter(found.iter().map(|(path, link, _)| self.get(path, link)));
-        let now: Vec<_> = stream::iter(now).buffered(SHARDS_AT_ONCE).try_collect().await?;
-        for ((path, link, row), now) in found.iter().zip(now) {
-            if now.as_ref() != Some(row) {
-                self.set(path, link, Some(row));
+            let [then, now] = [&mut then, &mut now]
+                .map(|rows| open(key(&path, &link), rows.remove(&id(&path, &link))?));
+            if then != now && (then.is_some() || is_whole) {
+                self.set(&path, &link, then.as_deref());
             }
         }
         self.attach_to(edit).await
     }
 
-    /// The rows in those shards of `earlier` that this tree lacks, unless they are taken down.
-    async fn rows_only_in(&self, earlier: &Link, edit: &Edit) -> Result<Shard, Error> {
-        let now = self.tree.clone().unwrap_or_else(|| Link::Folder(edit.empty_folder()));
-        let (found, all) = mpsc::channel();
-        let note = |difference: crate::Difference| drop(found.send(difference.old));
-        self.reader.diff_past_takedowns(earlier, &now, MOST_DIFFERING_SHARDS, &note).await?;
-        let links = Vec::from_iter(all.try_iter().flatten());
-        let shards = Vec::from_iter(links.iter().filter_map(content).map(|file| self.read(file)));
-        stream::iter(shards).buffer_unordered(SHARDS_AT_ONCE).try_concat().await
+    /// The rows of an `earlier` tree that this one has replaced or lacks.
+    pub async fn dropped_since(&self, earlier: Option<&Link>) -> Result<DroppedRows, Error> {
+        if earlier.is_none() {
+            return Ok(DroppedRows::default());
+        }
+        let ([then, _], _) = self.differing_from(earlier).await?;
+        let bytes = then.values().map(|(_, sealed)| sealed.len()).sum();
+        Ok(DroppedRows { rows: then.into_iter().collect(), bytes })
+    }
+
+    /// The rows that only `earlier` has, those that only this tree has, and whether nothing that is taken down
+    /// hides any.
+    async fn differing_from(&self, earlier: Option<&Link>) -> Result<([Shard; 2], bool), Error> {
+        let (mut rows, mut is_whole) = ([Shard::new(), Shard::new()], true);
+        for (links, rows) in self.differing_shards(earlier).await?.iter().zip(&mut rows) {
+            let reads = Vec::from_iter(links.iter().filter_map(content).map(|it| self.read(it)));
+            let shards: Vec<_> = stream::iter(reads).buffered(SHARDS_AT_ONCE).try_collect().await?;
+            is_whole &= shards.iter().flatten().count() == links.len();
+            rows.extend(shards.into_iter().flatten().flatten());
+        }
+        let [then, now] = &mut rows;
+        then.retain(|id, row| now.get(id) != Some(row) || now.remove(id).is_none());
+        Ok((rows, is_whole))
+    }
+
+    /// The same for shards. A tree with a page that is taken down stands for those that are not known.
+    async fn differing_shards(&self, earlier: Option<&Link>) -> Result<[Vec<Link>; 2], Error> {
+        let mut links = [Vec::new(), Vec::new()];
+        if let Some((then, now)) = earlier.zip(self.tree.as_ref()) {
+            let (found, all) = mpsc::channel();
+            let note = |it: crate::Difference| drop(found.send((it.old, it.new)));
+            self.reader.diff_past_takedowns(then, now, MOST_DIFFERING_SHARDS, &note).await?;
+            for (old, new) in all.try_iter() {
+                links[0].extend(old);
+                links[1].extend(new);
+            }
+        } else if let Some(tree @ Link::Folder(folder)) = earlier.or(self.tree.as_ref()) {
+            let all = self.reader.list(folder).map_ok(|entry| entry.link).try_collect().await;
+            links[usize::from(earlier.is_none())] = match all {
+                Err(Error::TakenDown(_)) => vec![tree.clone()],
+                all => all?,
+            };
+        }
+        Ok(links)
     }
 
     /// Makes these the attributes that `edit` is published with.
@@ -166,16 +260,17 @@ impl Attributes {
         let Some(FolderEntry { name, link: Link::File(file) }) = entry else {
             return Err(flawed());
         };
-        Ok((name, self.read(&file).await?))
+        Ok((name, self.read(&file).await?.unwrap_or_default()))
     }
 
-    async fn read(&self, shard: &FileLink) -> Result<Shard, Error> {
+    /// None if it is taken down.
+    async fn read(&self, shard: &FileLink) -> Result<Option<Shard>, Error> {
         let flawed =
             || shard.top.first().map_or(Error::Foreign, |top| Error::Flawed(*top, Flaw::Malformed));
         let bytes = Some(shard.bytes).filter(|it| *it <= MOST_SHARD_BYTES).ok_or_else(flawed)?;
         match self.reader.read(shard, 0..bytes).try_collect::<Vec<_>>().await {
-            Err(Error::TakenDown(_)) => Ok(Shard::new()),
-            pieces => codec::decode(&pieces?.concat()).map_err(|_| flawed()),
+            Err(Error::TakenDown(_)) => Ok(None),
+            pieces => codec::decode(&pieces?.concat()).map(Some).map_err(|_| flawed()),
         }
     }
 }
@@ -263,6 +358,24 @@ mod formats {
             ),
         ];
         sectionstore_fixtures::assert_lines("attributes", lines);
+    }
+
+    #[tokio::test]
+    async fn a_second_try_at_bringing_rows_back_reads_nothing_again() {
+        let memory = Memory::new(1024);
+        let reader = Attributes::keeping(&memory.reader());
+        let (mut edit, mut attributes) = (Edit::new(&reader, None), Attributes::of(&reader, None));
+        let file = edit.keep_file(b"scan");
+        edit.set("a", Some(file.clone())).await.unwrap();
+        attributes.set("a", &file, Some(b"a row"));
+        attributes.attach_to(&mut edit).await.unwrap();
+        let (earlier, mut reads) = (memory.publish("maps", None, &edit), Vec::new());
+        for _ in 0..2 {
+            let none = Attributes::of(&reader, None);
+            none.bring_back(earlier.attributes(), "a", &mut edit).await.unwrap();
+            reads.push(std::mem::take(&mut memory.state().reads) > 0);
+        }
+        assert_eq!(reads, [true, false]);
     }
 
     #[test]

@@ -102,19 +102,20 @@ impl CollectionChange {
     /// Gives a restored part the ETags and metadata that it had.
     pub(super) async fn bring_rows_back(
         &self,
-        client: &Client,
+        (client, reader): (&Client, &Reader),
         newest: Option<&CollectionVersion>,
         edit: &mut Edit,
     ) -> Result<()> {
-        if let Self::Restore { path, attributes: Some(earlier), .. } = self
+        if let Self::Restore { path, attributes, .. } = self
             && !path.is_empty()
         {
             // Rows that are taken down stay away. A node would only say that they are not there.
             let takedowns = client.takedowns().await?;
             let check =
                 move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
-            let reader = client.reader().with_filter(check);
-            let done = Attributes::of(&reader, newest).bring_back(earlier, path, edit).await;
+            let reader = reader.clone().with_filter(check);
+            let done =
+                Attributes::of(&reader, newest).bring_back(attributes.as_ref(), path, edit).await;
             done.context("not published, as its S3 metadata cannot be read (`cp` brings back the files alone)")?;
         }
         Ok(())
@@ -197,7 +198,7 @@ impl CollectionChange {
         {
             // This changes if the part has got any row since `base`.
             let mut probe = Edit::new(reader, Some(old));
-            if let Some(has) = has.filter(|_| !path.is_empty()) {
+            if !path.is_empty() {
                 Attributes::of(reader, base.as_ref()).bring_back(has, path, &mut probe).await?;
             }
             if path.is_empty() || newest.is_some_and(|it| it.is_changed_by(&probe)) {

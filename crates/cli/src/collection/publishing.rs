@@ -138,6 +138,7 @@ impl Publishing {
         change: &CollectionChange,
     ) -> Result<(CollectionVersion, Option<Summary>)> {
         let (reader, mut publisher, mut shown) = (client.reader(), publisher.clone(), None);
+        let keeping = sectionstore_client::Attributes::keeping(&reader);
         let (mut last_try, mut first_miss) = (None, None);
         loop {
             if last_try.is_some() {
@@ -152,7 +153,7 @@ impl Publishing {
             ensure!(is_new || newest.is_some(), Error::NoSuchName(name.clone()));
             let root = newest.as_ref().map(CollectionVersion::link);
             let mut applied = change.apply_to(&reader, root, last_try.take()).await?;
-            change.bring_rows_back(client, newest.as_ref(), &mut applied.edit).await?;
+            change.bring_rows_back((client, &keeping), newest.as_ref(), &mut applied.edit).await?;
             let applied = &*last_try.insert(applied);
             let Applied { edit, old, found, .. } = applied;
             if let Some(newest) = newest.as_ref().filter(|newest| !newest.is_changed_by(edit)) {
@@ -160,7 +161,7 @@ impl Publishing {
             }
             if newest.as_ref().map(CollectionVersion::head) != base {
                 let is_foreseen =
-                    change.is_foreseen(&reader, (base, newest.as_ref()), applied).await;
+                    change.is_foreseen(&keeping, (base, newest.as_ref()), applied).await;
                 if !matches!(is_foreseen, Ok(true)) {
                     // Whoever runs it again has been told.
                     kept.forget();

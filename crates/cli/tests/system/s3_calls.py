@@ -237,7 +237,7 @@ def presigned() -> None:
 def xml() -> None:
     for key in ["x/a", "x/Icon\r"]:
         ONE.put_object(**at(key))
-    assert b"<Key>x/Icon&#13;</Key>" in ask("GET", "?prefix=x/")[2]
+    assert b"<Key>x/Icon&#13;</Key>" in ask("GET", "?list-type=2&metadata=true&prefix=x/")[2]
     body = b"<Delete><Object><Key>x/a</Key></Object></Delete>"
     for wrong in [{"Content-MD5": "A" * 22 + "=="}, {"x-amz-checksum-crc32": "AAAAAA=="}]:
         assert b"BadDigest" in ask("POST", "?delete", body, wrong)[2]
@@ -341,6 +341,7 @@ def beside_put() -> None:
     until(lambda: time.time() > changed["LastModified"].timestamp() + 1)
     ONE.delete_object(**at("p/b"))
     same(TWO.head_object(**at("p/a"))["LastModified"], changed["LastModified"])
+    ONE.put_object(**at("p/a"), Body=b"1885", Metadata={"by": "mistake"})
     shell(f"sectionstore restore sample@{version}/p --no-wait --yes")
     same([TWO.head_object(**at(f"p/{name}"))["Metadata"] for name in "ab"], [{}, {"by": "s3"}])
     shell(f"sectionstore restore sample@{version - 1} --no-wait --yes")

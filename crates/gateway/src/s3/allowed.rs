@@ -41,8 +41,10 @@ fn allowed(call: &str) -> Option<(&'static str, &'static [&'static str])> {
         ),
         "GetObjectTagging" => ("tagging versionId", &[]),
         "ListObjects" => ("delimiter encoding-type marker max-keys prefix", &[LISTING]),
+        // MinIO's programs add `metadata`, and go on without it as they do at Amazon.
         "ListObjectsV2" => (
-            "list-type continuation-token delimiter encoding-type fetch-owner max-keys prefix start-after",
+            "list-type continuation-token delimiter encoding-type fetch-owner max-keys prefix start-after \
+             metadata",
             &[LISTING],
         ),
         "CreateMultipartUpload" => {

@@ -8,7 +8,7 @@ use sectionstore_client::{Attributes, CollectionVersion, Edit, Error, Link, Name
 use sectionstore_protocol::codec;
 
 use super::dates::{Dates, next_second};
-use super::object::{Key, Place, Record, now};
+use super::object::{Key, Place, Record};
 use super::refusal::{Answer, refuse};
 use super::spool::{Folder, blocking};
 use crate::place::Location;
@@ -173,8 +173,8 @@ impl Change {
         Ok(Some(old))
     }
 
-    /// Makes the change in place of what is `old`, and gives the object's time. A deletion gives the earliest
-    /// time of the key's next object. If that is too far ahead to wait for, it leaves a row that says so.
+    /// Makes the change in place of what is `old`, and gives the object's time. A deletion leaves a row with the
+    /// object's time, as the key's next object may be an upload that began before that.
     async fn apply(&self, draft: &mut Draft, old: Option<Link>) -> Answer<u64> {
         let Key { path, is_folder } = &self.key;
         if old.is_none() {
@@ -204,7 +204,7 @@ impl Change {
             edit.set(path, Some(link)).await?;
             return Ok(time);
         }
-        if next_second(seen) > now() + 1000 {
+        if attributes.exist() {
             attributes.set(path, &Attributes::NO_FILE, Some(&codec::encode(&seen)));
         }
         // A folder goes with its last key, unless it is a key itself.
@@ -216,6 +216,6 @@ impl Change {
             let Some((parent, _)) = path.rsplit_once('/') else { break };
             (path, link) = (parent, edit.get(parent).await?);
         }
-        Ok(next_second(seen))
+        Ok(0)
     }
 }

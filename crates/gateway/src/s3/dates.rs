@@ -4,8 +4,8 @@
 //! bytes together with their earlier row. So each undated version is compared with the one before it, once. A
 //! version of S3's names the last undated one, so all between are passed over.
 //!
-//! Clocks may be wrong, and a header has only whole seconds. So new bytes count as from a later second than the
-//! bytes that they replace, whatever their version says.
+//! Clocks may be wrong, and a header has only whole seconds. So new bytes whose version is no later than the
+//! bytes that they replace count as from the second after those.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -15,8 +15,10 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use quick_cache::sync::Cache;
-use sectionstore_client::{Attributes, CollectionVersion, Difference, Error, Link, Name, Reader};
-use sectionstore_protocol::Address;
+use sectionstore_client::{
+    Attributes, CollectionVersion, Difference, DroppedRows, Error, Link, Name, Reader,
+};
+use sectionstore_protocol::{Address, codec};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
@@ -27,6 +29,8 @@ use super::object::Record;
 const NAMES: usize = 1024;
 /// So many take about 60 MB. The version that brings more counts as a change of every file.
 const MOST_MARKS: usize = 250_000;
+/// The same for the rows that `restore` has replaced.
+const MOST_DROPPED_BYTES: usize = 32 << 20;
 const VERSIONS_AT_ONCE: usize = 32;
 /// What cannot be read for so long counts as changed, so that old damage does not close a bucket.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -39,6 +43,9 @@ const REDO_AFTER: Duration = Duration::from_secs(600);
 pub(super) struct Dates {
     /// By path, with composed accents.
     marks: HashMap<String, Mark>,
+    /// `restore` can give a file an older row and leave its bytes. It keeps the later time, as it may have had
+    /// other bytes between the two.
+    dropped: DroppedRows,
 }
 
 #[derive(Clone, Default)]
@@ -71,7 +78,9 @@ impl Dates {
         link: &Link,
         row: Option<u64>,
     ) -> Option<u64> {
-        let path = String::from_iter(path.nfc());
+        let dropped = self.dropped.get(path, link).into_iter();
+        let dropped = dropped.filter_map(|row| Some(codec::decode::<Record>(&row).ok()?.time));
+        let (row, path) = (row.max(dropped.max()), String::from_iter(path.nfc()));
         let changes =
             way_to(&path).filter_map(|at| Some((at, self.marks.get(at)?.change.as_ref()?)));
         match (changes.max_by_key(|(_, (number, time, _))| (number, time)), row) {
@@ -95,12 +104,12 @@ impl Dates {
         old: Option<&Link>,
         row: Option<u64>,
     ) -> u64 {
-        let path = String::from_iter(path.nfc());
-        let gone = way_to(&path).filter_map(|at| Some(self.marks.get(at)?.gone)).max();
         let own = match old {
-            Some(old) => self.of(reader, &path, old, row).await,
+            Some(old) => self.of(reader, path, old, row).await,
             None => None,
         };
+        let path = String::from_iter(path.nfc());
+        let gone = way_to(&path).filter_map(|at| Some(self.marks.get(at)?.gone)).max();
         gone.max(own).max(self.marks.get(&path).map(|mark| mark.latest)).unwrap_or(0)
     }
 
@@ -108,16 +117,20 @@ impl Dates {
         &mut self,
         reader: &Reader,
         version: &CollectionVersion,
-        mut changes: Vec<Changed>,
+        (mut changes, dropped): Changes,
     ) {
-        if self.marks.len() + changes.len() > MOST_MARKS {
+        if self.marks.len() + changes.len() > MOST_MARKS
+            || !self.dropped.add(dropped, MOST_DROPPED_BYTES)
+        {
+            self.dropped = DroppedRows::default();
             self.marks.retain(|path, _| path.is_empty());
-            changes = everything(version);
+            changes = everything(version).0;
         }
         for (Difference { path, old, new }, row) in changes {
             let seen = self.seen(reader, &path, old.as_ref(), row).await;
-            let (time, path) =
-                (version.time_ms().max(next_second(seen)), String::from_iter(path.nfc()));
+            // Were a time in the same second moved too, a burst of versions would date a file in the future.
+            let time = Some(version.time_ms()).filter(|it| *it > seen).unwrap_or(next_second(seen));
+            let path = String::from_iter(path.nfc());
             for at in way_to(&path) {
                 let mark = self.marks.entry(at.to_owned()).or_default();
                 mark.latest = mark.latest.max(time);
@@ -129,11 +142,12 @@ impl Dates {
     }
 }
 
-/// A difference, with the time in the row of what was there.
-type Changed = (Difference, Option<u64>);
+/// A version's differences, each with the time in the row of what was there, and the rows that it has dropped.
+type Changes = (Vec<(Difference, Option<u64>)>, DroppedRows);
 
-fn everything(version: &CollectionVersion) -> Vec<Changed> {
-    vec![(Difference { path: String::new(), old: None, new: Some(version.link().clone()) }, None)]
+fn everything(version: &CollectionVersion) -> Changes {
+    let top = Difference { path: String::new(), old: None, new: Some(version.link().clone()) };
+    (vec![(top, None)], DroppedRows::default())
 }
 
 /// The [`Dates`] of each name.
@@ -252,7 +266,7 @@ async fn changes(
     reader: &Reader,
     previous: Option<&CollectionVersion>,
     version: &CollectionVersion,
-) -> Result<Vec<Changed>, Error> {
+) -> Result<Changes, Error> {
     let Some(old) = previous.map(CollectionVersion::link) else { return Ok(everything(version)) };
     let ((found, all), attributes) = (mpsc::channel(), Attributes::of(reader, previous));
     reader
@@ -266,7 +280,12 @@ async fn changes(
             record => record.ok().flatten().map(|record| record.time),
         };
     }
-    Ok(changes)
+    Ok((
+        changes,
+        Attributes::of(reader, Some(version))
+            .dropped_since(previous.and_then(CollectionVersion::attributes))
+            .await?,
+    ))
 }
 
 fn may_pass(cause: &Error) -> bool {

@@ -128,13 +128,12 @@ async fn a_key_that_is_deleted_and_written_again_within_a_second_has_a_later_one
 }
 
 #[tokio::test]
-#[should_panic(expected = "the time has gone back")]
 async fn an_upload_is_newer_than_an_object_that_was_written_and_deleted_since_it_began() {
     let mut bucket = Bucket::new();
     bucket.send("a", "1884", 20_000).await;
     bucket.commit(&[delete("a")]).await;
     bucket.send("a", "1885", 10_000).await;
-    assert!(bucket.time("a").await > 20_000, "the time has gone back");
+    assert_eq!(bucket.time("a").await, 21_000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -211,4 +210,35 @@ async fn a_folders_key_that_rm_has_removed_does_not_come_back_with_a_key_in_it()
     bucket.send("box/page", "x", 9_000).await;
     bucket.commit(&[delete("box/page")]).await;
     assert_eq!(bucket.at("box").await, None);
+}
+
+#[tokio::test]
+async fn a_restore_of_the_same_bytes_with_an_older_row_or_none_keeps_the_later_time() {
+    for number in [1, 2] {
+        let mut bucket = Bucket::new();
+        bucket.put("a", "right", 5_000).await;
+        for (text, time) in [("right", 10_000), ("wrong", 20_000), ("right", 30_000)] {
+            bucket.send("a", text, time).await;
+        }
+        bucket.restore(number, 40_000);
+        assert_eq!(bucket.time("a").await, 30_000);
+    }
+}
+
+#[tokio::test]
+async fn a_burst_of_versions_dates_no_file_in_the_future() {
+    let mut bucket = Bucket::new();
+    for time in 5_000..5_020 {
+        bucket.put("a", &time.to_string(), time).await;
+    }
+    assert_eq!(bucket.time("a").await, 5_019);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a header cannot tell them apart")]
+async fn two_puts_of_a_file_within_a_second_have_different_seconds() {
+    let mut bucket = Bucket::new();
+    bucket.put("a", "1884", 5_100).await;
+    bucket.put("a", "1885", 5_900).await;
+    assert!(bucket.time("a").await >= 6_000, "a header cannot tell them apart");
 }
