@@ -338,10 +338,8 @@ fn return_at_new_addresses(setup: Setup, nodes: u32) -> (World, Vec<Address>) {
     assert!(sections.len() > 1);
     movers.iter().for_each(|node| world.kill(*node));
     world.run_for(secs(5));
-    for node in movers {
-        world.move_home(node);
-        world.restart(node);
-    }
+    movers.iter().for_each(|node| world.move_home(*node));
+    movers.iter().for_each(|node| world.restart(*node));
     world.run_for(secs(90));
     let is_cut_off = |node: &HostId| world.node(*node).unwrap().health().is_cut_off;
     assert_eq!(world.nodes().into_iter().filter(is_cut_off).count(), 0, "nodes are cut off");
