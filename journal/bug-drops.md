@@ -50,7 +50,7 @@ These are means for each node in the minute of the deaths. Answers are counted w
 ## Every run
 
 Each is one run on four cores of a machine with a load of 50 to 400. A run takes six to nine minutes, so the changes went in three batches, and **what each gains by itself is not measured.**
-All but the last ended after the three minutes, without reading everything back. Reads, writes and `status` are counted from the first death.
+All ended after the three minutes, without reading everything back. Reads, writes and `status` are counted from the first death.
 
 | code | run | chunks short: at first, at the end | reads served | writes saved | `status` worked |
 |---|---|---|---|---|---|
@@ -60,12 +60,15 @@ All but the last ended after the three minutes, without reading everything back.
 | 1 to 7, without the lists' time | one section | 2, 2 | 122 of 122 | 26 of 28 | 37 of 37 |
 | 1 to 8 | `drops` 9101 | 149, 126 | 296 of 298 | 49 of 57 | 25 of 25 |
 | 1 to 8 | `drops` 9102 | 6, 1 | 288 of 295 | 50 of 54 | 26 of 26 |
+| 1 to 8, and [the patch](patches/wait-for-queued-copies.patch) | one section | 1, none at 84 s | 98 of 98 | 17 of 17 | 26 of 26 |
 
 No healthy node was removed in any. 0.3.0, seed 50001, new seeds and default sections were not run.
 
 ## What is left
 
-- **Holders' copies are given up half sent.** A source releases copies at the rate of its limit, and they get a quarter to a third of that. In the unlucky run its four sources sent 11 KB/s in that class, and 23 copies arrived.
+- **Holders' copies time out, and probably half sent.** A source releases copies at the rate of its limit, and they get a quarter to a third of that. In the unlucky run its four sources sent 11 KB/s in that class, and 23 copies arrived.
+  [A patch](patches/wait-for-queued-copies.patch) gives such a copy 40 times as long as the node's own limit needs for it, which is 65 s here and was about 25. Its test fails without it. It came too late for a run of all scenarios, and is **not applied.**
+  Its one run passed. But that had a single chunk to repair, and change 8 had not been run on that section, so it shows little. A run of `drops` with it was ended before the deaths, for lack of time.
 - **Elders keep looking the other section up,** about once a second each, with a handshake for every second question. Members' states still took 1 to 2 KB/s of the sources. By reading, each elder hands over the record of each register's version, and the other section has moved on each time.
 - **A slow holder draws inquiries.** By reading, each elder then fetches the chunk from the same few sources, as a holder's copy.
 - **Lists are still 1 to 2 KB/s.** While spares are fetched, each neighbour's set keeps changing, so each comparison leads to lists.

@@ -11,7 +11,8 @@
 **Fix.** A member that has moved and is cut off leaves its contact with each outsider that answers its lookups, and is told the last one left for its section (`node/introductions.rs`). It then swaps all contacts with that member.
 No message has changed. An older outsider ignores the note.
 
-**Tests.** `small_sections_whose_members_all_return_at_new_addresses_resume` and its twin for large ones. The script had failed four times of four, and passed its one run with the fix, after 95 s.
+**Tests.** `small_sections_whose_members_all_return_at_new_addresses_resume`: without the fix, 52 of 60 nodes are cut off after 90 s. At first it passed either way, as each node came back before the next had moved.
+Its twin with two large sections passes without the introductions too. The script had failed four times of four, and passed its one run with the fix, after 95 s.
 
 **Cost.** One short note for each outsider's answer while such a node is cut off, and up to 200 KB of memory. Whoever names a section falsely can spoil its introductions.
 
