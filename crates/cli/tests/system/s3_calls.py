@@ -218,6 +218,8 @@ def unknown() -> None:
     same(outcome(ONE.put_object, **at("u"), IfNoneMatch=f'"0", {etag(b"kept")}'), "400 InvalidArgument")
     same(outcome(ONE.copy_object, **at("v"), CopySource=at("u"), ChecksumAlgorithm="SHA1"), "501 NotImplemented")
     same((read("u"), outcome(ONE.get_object_acl, **at("u"))), (b"kept", "501 NotImplemented"))
+    old = f"curl -s -X PUT -H 'Authorization: AWS {DEV['s3']['access_key']}:x' -H 'Date: {past}' {URLS[0]}/sample/u"
+    assert "RequestTimeTooSkewed" in shell(old)
     same(listed("u", s3=client(URLS[0], "s3"), call="list_objects"), ["u"])
     ONE.create_multipart_upload(**at("page.mht"), ContentType="multipart/related")
 
@@ -329,6 +331,10 @@ def races() -> None:
     same(sorted(outcomes), ["412 PreconditionFailed"] * 39 + ["ok"])
     same(int(read("lock")), outcomes.index("ok"))
     same([int(read(key)) for key in listed("race/")], list(range(40)))
+    bodies = {f"transcript {number}" for number in range(4)}
+    list(ThreadPoolExecutor(4).map(lambda body: ONE.put_object(**at("busy"), Body=body), bodies))
+    newest = json.loads(shell("touch end; sectionstore put end --into sample/end --no-wait --json"))["version"]
+    same({shell(f"curl -fsS {URLS[0]}/c/sample@{newest - back}/busy") for back in range(1, 5)}, bodies)
 
 
 def beside_put() -> None:
@@ -344,6 +350,8 @@ def beside_put() -> None:
     ONE.put_object(**at("p/a"), Body=b"1885", Metadata={"by": "mistake"})
     shell(f"sectionstore restore sample@{version}/p --no-wait --yes")
     same([TWO.head_object(**at(f"p/{name}"))["Metadata"] for name in "ab"], [{}, {"by": "s3"}])
+    same(TWO.head_object(**at("p/b"))["ETag"], etag(b"1884"))
+    ONE.delete_object(**at("p/b"))
     shell(f"sectionstore restore sample@{version - 1} --no-wait --yes")
     same([TWO.head_object(**at(f"p/{name}"))["Metadata"] for name in "ab"], [{"by": "s3"}] * 2)
 
