@@ -86,7 +86,10 @@ pub async fn swap(shared: Arc<Shared>, peer: Peer, pushes_lists: bool) -> Option
     }
     // Each call gives the notices or a piece, so an honest peer needs no more calls than this.
     for _ in 0..=ours().since(Default::default()).missing().count() {
-        let offer = ours().swap(Some(&theirs));
+        let offer = match shared.config.role {
+            PartyRole::Client => ours().push(&theirs),
+            PartyRole::Node => ours().swap(Some(&theirs)),
+        };
         let pushes = pushes_lists || offer.has.is_ahead_of(theirs.has);
         if !pushes || !shared.config.spreads_notices || offer.gives == Notices::default() {
             break;

@@ -173,6 +173,33 @@ fn a_list_spreads_in_pieces_and_proves_what_it_has_and_lacks() {
     }
 }
 
+/// Whether a node has the lists after one message from a steward that withdraws and purges so many chunks.
+fn has_lists_after_one_push(count: u32) -> bool {
+    let (cast, mut giver) = (Cast::new(Params::default()), Notices::default());
+    let [withdrawn, purged] = [0, 1].map(|first| List::new((first..count).map(item)));
+    giver
+        .amend_steward(&cast.network, &cast.steward().secret, |n| n.withdrawn = withdrawn.0)
+        .unwrap();
+    giver.amend_root(&cast.network, cast.root(), |n| n.purged = purged.0).unwrap();
+    giver.add_pieces(&[withdrawn.1, purged.1].concat());
+    let sent = giver.push(&Swap::default());
+    assert!(codec::encoded_len(&sent) < crate::wire::MAX_CONTROL_BYTES);
+    let taker = Notices::newest(&cast.network, [&sent.gives]);
+    assert_eq!(taker.versions(), giver.versions());
+    taker.has_takedown_lists()
+}
+
+#[test]
+fn a_steward_that_is_killed_leaves_no_notice_without_its_list() {
+    assert!(has_lists_after_one_push(2) && has_lists_after_one_push(4095));
+}
+
+#[test]
+#[should_panic(expected = "the list is missing")]
+fn nor_does_it_if_the_list_is_long() {
+    assert!(has_lists_after_one_push(4096), "the list is missing");
+}
+
 #[test]
 fn a_proof_shows_nothing_if_altered_or_for_another_item_or_list() {
     let (list, pieces) = List::new((0..20).map(item));
