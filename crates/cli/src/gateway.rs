@@ -163,7 +163,7 @@ impl Args {
         // Before anything is logged, or any script is told that the gateway is up.
         let network = Network::new(self.access.ticket()?.genesis)?;
         ensure!(grant.verify(&network), Error::ForeignGrant);
-        let notes = self.access.notes(&network);
+        let notes = self.access.notes(&network).of(&grant);
         Ok(Some(Uploads { token, grant, notes }))
     }
 

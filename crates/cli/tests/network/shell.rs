@@ -66,8 +66,6 @@ impl Shell {
         command.env_clear().env("HOME", self.home.path()).envs(self.exported.clone());
         // As long as tests wait for anything else that has no promised time.
         command.env("SECTIONSTORE_NOTICE_PATIENCE", "360");
-        // Audits and takedowns go by what has been listed, which takes a busy machine over the usual 3 s.
-        command.env("SECTIONSTORE_LISTING_PATIENCE", "30");
         command
     }
 

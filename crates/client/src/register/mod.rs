@@ -4,9 +4,10 @@
 //! Each grant has a register, which is a [name](Name::register) like a collection's. Each version links to
 //! a file of one chunk, the *list*, with the links that are new. A version and its list are a [`Page`].
 //!
-//! Saving never waits for listing, and nothing else depends on it: an unlisted record is served and
-//! repaired like any other. A writer keeps its links in [`Notes`] until a page has them.
+//! Saving never waits for listing: an unlisted record is served and repaired like any other. A writer keeps its
+//! links in [`Notes`] until a page has them, and [bookmarks](crate::Publisher::bookmark) any that it gives out sooner.
 
+mod bookmark;
 mod notes;
 mod pages;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use sectionstore_protocol::history::Invalid;
 use sectionstore_protocol::names::{Head, StampedVersion};
 use sectionstore_protocol::{Address, Grant, Name, Network, codec};
 
+pub use self::bookmark::bookmarked;
 pub use self::notes::Notes;
 pub use self::pages::Page;
 use crate::versions::now;

@@ -1,8 +1,9 @@
 //! The links that a machine has saved and not yet listed.
 //!
 //! A note is an empty file whose name is the link, so it is whole or not there, and any number of programs
-//! can share the folder. It is deleted only once a page has the link. Notes belong to a network and not to
-//! a grant, so those of a revoked grant go with its successor's.
+//! can share the folder. It is deleted only once a page has the link. Each grant has a folder of its own,
+//! as a takedown of one grant's work goes by whose register has a link. The folder above those has the notes that
+//! their own grant cannot list. The next sender takes those over, and those of revoked grants.
 
 use std::collections::HashSet;
 use std::fs::{self, File, TryLockError};
@@ -12,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use sectionstore_protocol::client::PublishError;
-use sectionstore_protocol::{Grant, Name, Network};
+use sectionstore_protocol::{Grant, Name, Network, Notices, PublicKey};
 use tokio::time::{sleep, timeout};
 
 use super::lists;
@@ -28,6 +29,8 @@ const TURN_EVERY: Duration = Duration::from_millis(10);
 #[derive(Clone, Default)]
 pub struct Notes {
     dir: Option<PathBuf>,
+    /// The network's folder, if `dir` is one grant's.
+    above: Option<PathBuf>,
     /// Those that could not be written down.
     unwritten: Arc<Mutex<HashSet<Link>>>,
 }
@@ -36,6 +39,13 @@ impl Notes {
     /// Keeps the notes for `network` in a folder within `dir`. Without one they last as long as the program.
     pub fn new(dir: Option<&Path>, network: &Network) -> Self {
         Self { dir: dir.map(|dir| dir.join(format!("{}.notes", network.id()))), ..Self::default() }
+    }
+
+    /// Only those that `grant` is to list.
+    #[must_use]
+    pub fn of(self, grant: &Grant) -> Self {
+        let above = self.above.or(self.dir);
+        Self { dir: above.as_ref().map(|it| it.join(grant.public().to_string())), above, ..self }
     }
 
     /// Notes a saved record, durably. If that fails, the link is still sent for as long as this program runs.
@@ -52,7 +62,7 @@ impl Notes {
     /// Whether `link` has been noted, and not yet listed.
     pub fn has(&self, link: &Link) -> bool {
         self.unwritten().contains(link)
-            || self.dir.as_ref().is_some_and(|dir| dir.join(link.to_string()).exists())
+            || self.dir.iter().chain(&self.above).any(|dir| dir.join(link.to_string()).exists())
     }
 
     /// The links that wait.
@@ -71,6 +81,8 @@ impl Notes {
     /// Lists all that waits in the register of `grant`, or as much as it can within `limit`.
     pub async fn send(&self, client: &Client, grant: &Grant, limit: Duration) -> Result<(), Error> {
         let send = async {
+            // What cannot be moved now waits for the next sender.
+            self.take_over(&client.notices().await?).await.ok();
             let turn = self.turn(&Name::register(&grant.public())).await;
             for links in lists(&self.waiting().await?, client.network().params().chunk_bytes()) {
                 if turn.as_ref().is_some_and(is_throttled) {
@@ -82,12 +94,41 @@ impl Notes {
                 {
                     turn.set_modified(SystemTime::now() + THROTTLED_FOR).ok();
                 }
+                if let (
+                    Err(Error::BrokenRegister | Error::TooManyRegisters),
+                    Some(own),
+                    Some(above),
+                ) = (&listed, self.dir.clone(), self.above.clone())
+                {
+                    blocking(move || shift(&own, &above).map_err(Error::at(&own))).await.ok();
+                }
                 listed?;
                 self.remove(links.to_vec()).await?;
             }
             Ok(())
         };
         timeout(limit, send).await.unwrap_or(Err(Error::ListingTooSlow))
+    }
+
+    /// Makes those notes its own whose grants cannot list them, or are revoked in `notices`.
+    pub(super) async fn take_over(&self, notices: &Notices) -> Result<(), Error> {
+        let (Some(own), Some(above)) = (self.dir.clone(), self.above.clone()) else {
+            return Ok(());
+        };
+        let notices = notices.clone();
+        let is_revoked = move |dir: &PathBuf| {
+            let grant = dir.file_name().and_then(|name| name.to_str()?.parse::<PublicKey>().ok());
+            grant
+                .is_some_and(|it| notices.contains(&notices.steward().revoked, &it.0) == Some(true))
+        };
+        blocking(move || {
+            let all =
+                fs::read_dir(&above).map_err(Error::at(&above))?.flatten().map(|it| it.path());
+            let mut others =
+                all.filter(|dir| *dir != own && is_revoked(dir)).chain([above.clone()]);
+            others.try_for_each(|dir| shift(&dir, &own).map_err(Error::at(&dir)))
+        })
+        .await
     }
 
     /// Waits until no other program sends from this folder to `register`, so that they do not race, and
@@ -129,12 +170,17 @@ fn is_throttled(turn: &File) -> bool {
 }
 
 fn write(dir: &Path, name: &str) -> io::Result<()> {
-    if !dir.is_dir() {
-        fs::create_dir_all(dir)?;
-        sectionstore_os::sync_parent(dir)?;
-    }
+    sectionstore_os::durable::create_plain_dir(dir)?;
     File::create(dir.join(name))?.sync_all()?;
     sectionstore_os::sync_parent(&dir.join(name))
+}
+
+/// Moves the notes in one folder to another. A crash may leave one in both.
+fn shift(from: &Path, to: &Path) -> io::Result<()> {
+    read(from)?.iter().map(Link::to_string).try_for_each(|name| {
+        write(to, &name)?;
+        fs::remove_file(from.join(name))
+    })
 }
 
 fn read(dir: &Path) -> io::Result<Vec<Link>> {

@@ -109,3 +109,25 @@ async fn a_note_that_cannot_be_written_is_reported_and_still_waits() {
         assert!(!notes.has(&link(1)));
     }
 }
+
+#[tokio::test]
+async fn a_grant_takes_over_anothers_notes_only_once_that_is_revoked() {
+    use sectionstore_protocol::Notices;
+    use sectionstore_protocol::notice::List;
+    use sectionstore_protocol::testing::key;
+
+    let (dir, cast) = (tempfile::tempdir().unwrap(), Cast::new(Params::default()));
+    let [ada, bob] = [1, 2].map(|n| Grant::issue(&cast.network, cast.steward(), key("grant", n)));
+    let all = Notes::new(Some(dir.path()), &cast.network);
+    let (own, mut notices) = (all.clone().of(&ada), Notices::default());
+    all.add(&link(1)).await.unwrap();
+    all.of(&bob).add(&link(2)).await.unwrap();
+    own.take_over(&notices).await.unwrap();
+    assert_eq!(own.waiting().await.unwrap(), [link(1)]);
+
+    let (list, pieces) = List::new([bob.credential().item]);
+    notices.amend_steward(&cast.network, &cast.steward().secret, |it| it.revoked = list).unwrap();
+    notices.add_pieces(&pieces);
+    own.take_over(&notices).await.unwrap();
+    assert_eq!(own.waiting().await.unwrap().len(), 2);
+}

@@ -92,6 +92,8 @@ impl Uploader {
         let refused = deny.takedowns();
         let publisher = self.publisher.clone().refusing(refused.clone());
         let link = publisher.put_stream(pin!(input)).await?;
+        // This gateway may be off, or its register throttled, for longer than a purge waits for the listing.
+        publisher.bookmark(&link).await?;
         // The lists may have been old, or missing just after a start, and an upload may last for hours.
         let now = deny.current_takedowns().await?;
         if now != refused {

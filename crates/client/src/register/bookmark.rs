@@ -1,0 +1,45 @@
+//! Bookmarks: what shows a takedown that a record was saved by itself, while no register lists it.
+//!
+//! A small file, or a record that also lies inside another, leaves no other trace. A bookmark is an ordinary
+//! chunk with the link in it. So no elder decides it and no throttle holds it up, and a takedown's search for
+//! unlisted records comes across it. See `journal/bug-purge-destroys-an-acknowledged-upload.md`.
+
+use bytes::Bytes;
+use sectionstore_protocol::{Address, Prefix, codec};
+
+use crate::{Error, Link, Publisher};
+
+/// How a bookmark begins. The digit is its format.
+const MARK: [u8; 8] = *b"ssmark1\n";
+/// Its address shares so many bits with a chunk of its record. With up to some thousand sections it then needs
+/// none that the record has not needed. Finding it takes about a millisecond.
+const SHARED_BITS: u8 = 12;
+
+/// The link in `chunk`, if that reads as a bookmark.
+pub fn bookmarked(chunk: &[u8]) -> Option<Link> {
+    let (_nonce, link) = codec::decode::<(u64, _)>(chunk.strip_prefix(&MARK)?).ok()?;
+    Some(link)
+}
+
+/// The bookmarks that `link` can have, always in the same order. An empty file needs none.
+fn bookmarks(link: &Link) -> impl Iterator<Item = Bytes> {
+    link.top().first().into_iter().flat_map(move |top| {
+        let near = Prefix::of(top, SHARED_BITS);
+        let all = (0u64..).map(move |nonce| [&MARK[..], &codec::encode(&(nonce, link))].concat());
+        all.filter(move |chunk| near.covers(&Address::of_chunk(chunk))).map(Bytes::from)
+    })
+}
+
+impl Publisher {
+    /// Has takedowns spare the record of `link`, which must be saved, although no register lists it.
+    pub async fn bookmark(&self, link: &Link) -> Result<(), Error> {
+        for chunk in bookmarks(link) {
+            match self.put_chunks([chunk]).await {
+                // Anyone can foresee these bytes, save them as a file and have that taken down.
+                Err(Error::TakenDown(_)) => {}
+                saved => return saved,
+            }
+        }
+        Ok(())
+    }
+}
