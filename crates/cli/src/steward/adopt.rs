@@ -67,7 +67,7 @@ fn grant(Steward { network, key, .. }: &Steward) -> Grant {
 }
 
 fn report(found: &Unlisted, console: Console) -> Result<()> {
-    let Unlisted { records, loose, has_more, scarce, incomplete } = found;
+    let Unlisted { records, loose, has_more, scarce, incomplete, leftovers } = found;
     let words = |links: &[Link]| Vec::from_iter(links.iter().map(Link::to_string));
     let mut text = format!(
         "Not listed: {} (folders and large files), and {} (small files, or pieces of them).",
@@ -80,6 +80,13 @@ fn report(found: &Unlisted, console: Console) -> Result<()> {
             count(incomplete.len(), "record")
         );
     }
+    if !leftovers.is_empty() {
+        text += &format!(
+            "\nLeft out: {} that `mv` or `rm` may have left behind. Purges spare those, and withdrawals do not. \
+             --json has their links: `put` again any that is a record.",
+            count(leftovers.len(), "folder")
+        );
+    }
     if *scarce > 0 {
         text += &format!(
             "\nLeft out: {} that fewer than four members have. Run this again once `audit` passes.",
@@ -88,7 +95,7 @@ fn report(found: &Unlisted, console: Console) -> Result<()> {
     }
     let json = json!({
         "records": words(records), "loose": words(loose), "incomplete": words(incomplete), "has_more": has_more,
-        "scarce": scarce,
+        "scarce": scarce, "leftovers": words(leftovers),
     });
     console.report(&json, text)
 }

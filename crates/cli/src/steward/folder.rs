@@ -17,6 +17,7 @@ use sectionstore_protocol::{
 };
 
 use super::ledger::{self, Issued};
+use super::takedown::Withdrawals;
 use super::undone::Undone;
 use crate::console::note;
 use crate::params::Sizes;
@@ -189,6 +190,7 @@ impl Steward {
         secret::create(&dir.join(SECOND_KEY_FILE), &codec::to_word(SECOND_KEY_WORD, &second))?;
         secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
         secret::create(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, &notices))?;
+        Withdrawals::default().save(dir)?;
         ledger::create(dir, &Issued::of_invite(&network, &invite, Some("founder".into())))?;
         let (seen, witness, stored) = (Versions::default(), None, notices.versions());
         Ok((Self { dir: dir.into(), key, notices, network, ticket, seen, witness, stored }, invite))
@@ -212,6 +214,10 @@ impl Steward {
             "the ticket in {} is another network's: put this network's back",
             dir.display()
         );
+        if Withdrawals::is_open_to_old_releases(dir) {
+            // Whoever has the lock has seen to it, and a folder that cannot be written to signs nothing.
+            lock(dir).ok();
+        }
         Ok(steward)
     }
 
@@ -365,6 +371,7 @@ pub fn lock(dir: &Path) -> Result<File> {
     let file = File::open(dir.join(TICKET_FILE)).and_then(|_| File::create(dir.join("lock")));
     let file = file.with_context(|| no_folder(dir))?;
     file.try_lock().map_err(|_| anyhow!("another command is signing a notice: wait for it"))?;
+    Withdrawals::close_to_old_releases(dir)?;
     Ok(file)
 }
 

@@ -5,7 +5,7 @@ use sectionstore_client::Client;
 
 use super::folder::{Steward, StewardDir, lock};
 use super::rivals::Patience;
-use super::takedown::Withdrawals;
+use super::takedown::{Withdrawals, undelivered};
 use super::undone::{Undone, ensure_not_late};
 use crate::access::Access;
 
@@ -41,7 +41,12 @@ impl SharedFlags {
         let access = self.access.clone().with_key(steward.key.secret.clone());
         let work = async |client: &Client| {
             client.fetch_notices().await?;
-            let theirs = client.notices().await?;
+            let mut theirs = client.notices().await?;
+            if steward.notices.versions().root > theirs.versions().root {
+                // The few that have been asked may only be behind.
+                theirs.merge(client.network(), &client.notices_of_network().await?.root_alone());
+                undelivered::forget(&mut steward, &theirs)?;
+            }
             ensure_not_late(&steward.notices, &theirs, false)?;
             steward.take_roots(&theirs);
             let withdrawals = Withdrawals::load(dir)?.without_unsigned_purges(&steward.notices);

@@ -122,12 +122,14 @@ impl Root {
 
     /// The second half.
     pub fn sign(&self, draft: Draft, notices: &mut Notices) -> Result<Signatures> {
+        let (path, purges) =
+            (self.dir.join(PURGES_FILE), draft.next.purges_after(draft.last.root()));
+        if purges > read_count(&path)? {
+            secret::replace(&path, &purges.to_string())?;
+        }
         let signatures = match &self.step {
             Step::All(key) => draft.sign(&self.network, key)?,
             Step::Gather(file) => {
-                let (path, purges) =
-                    (self.dir.join(PURGES_FILE), draft.next.purges_after(draft.last.root()));
-                secret::replace(&path, &purges.max(read_count(&path)?).to_string())?;
                 secret::replace(file, &codec::to_word(GATHERED, &draft))?;
                 bail!(Gathered { file: file.clone(), fingerprint: draft.fingerprint() })
             }
@@ -152,7 +154,6 @@ impl Root {
             }
         };
         notices.merge(&self.network, &signatures.notices);
-        let purges = draft.next.purges_after(draft.last.root());
         ensure!(
             *notices.root() == RootNotice { purges, ..draft.next },
             "the root key has not signed what that file says: gather again"

@@ -1,5 +1,6 @@
 //! What a withdrawal and a purge must leave alone, whatever publishers do to steer them.
 
+mod doubts;
 mod nameless;
 
 use std::collections::BTreeSet;
@@ -69,11 +70,17 @@ impl Archive {
     /// Purges a withdrawal, waits until the copies are gone, and gives back what is left of it.
     fn purge(&self, number: u64, flags: &str) -> Result<BTreeSet<String>> {
         self.steward(&format!("purge {number} {flags}"))?;
+        let purged = self.await_deletion(number)?;
+        self.steward(&format!("withdraw --undo {number}"))?;
+        Ok(purged)
+    }
+
+    /// Waits until no node has what a withdrawal has had purged, and gives that.
+    fn await_deletion(&self, number: u64) -> Result<BTreeSet<String>> {
         let purged = self.chunks(number, "purged")?;
         wait_until("no copy", || {
             Ok(!self.network.census()?.chunks().iter().any(|c| purged.contains(&c.to_string())))
         })?;
-        self.steward(&format!("withdraw --undo {number}"))?;
         Ok(purged)
     }
 

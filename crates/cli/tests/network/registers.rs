@@ -59,7 +59,7 @@ fn await_listed(network: &Network, links: &[String], nudge: impl Fn() -> Result<
 }
 
 /// A gateway of the shell's own, and a function that uploads a text to it.
-fn gateway<'a>(
+pub fn gateway<'a>(
     shell: &'a Shell,
     log: &str,
 ) -> Result<(Job, impl Fn(&str) -> Result<String> + use<'a>)> {

@@ -2,7 +2,8 @@
 //!
 //! An edit of several paths saves the folder as it is after each step: `mv` without the path that it moves,
 //! and `rm` without its first few. No version has such a *leftover*, and it holds nearly all of the collection.
-//! Taken for a record, it would spare everything from every later takedown.
+//! Taken for a record, it would spare everything from every later withdrawal. But a record can have the same
+//! shape, so it does spare from a purge, until the steward gives it up.
 
 use std::collections::HashSet;
 use std::sync::Mutex;

@@ -4,7 +4,8 @@
 //! release or by the library, or their notes are still on their way. They are found by their manifests, among
 //! the chunks that nothing known reaches (`strays`).
 //!
-//! Chunks say nothing of who was given a link to them. So two kinds of unlisted record cannot be seen:
+//! Chunks say nothing of who was given a link to them. So two kinds of unlisted record can be seen only by a
+//! [bookmark](crate::Publisher::bookmark):
 //!
 //! - one that lies wholly inside another record, as it is then the same chunks as that part;
 //! - a file of up to four chunks, as its link is all that ties them together. Those of its chunks that no
@@ -67,6 +68,8 @@ pub struct Unlisted {
     pub scarce: usize,
     /// Records that lack chunks. They are being saved, or were never finished, or have had a loss.
     pub incomplete: Vec<Link>,
+    /// Folders that are a version less some of what the next has removed, as an edit of 0.3.0 left them.
+    pub leftovers: Vec<Link>,
 }
 
 /// The records without a name.
@@ -79,7 +82,7 @@ pub(crate) struct Nameless {
     listed: BTreeMap<Name, Vec<Link>>,
     /// The registers whose newest version is withdrawn. What they list may be made up, and spares if it is stored.
     given_up: BTreeSet<Name>,
-    strays: Vec<Stray>,
+    pub strays: Vec<Stray>,
     /// How many chunks are loose, or have been adopted as files by themselves. Only a thorough search counts them.
     pub pieces: usize,
     /// The registers' own chunks.
@@ -163,7 +166,7 @@ impl Nameless {
                 found.unread_in.insert(handle);
             }
         }
-        found.leave_out_parts(lines, &seeking).await;
+        found.leave_out_parts(lines, &seeking, sparing.earlier_versions).await;
         if seeking.is_thorough {
             found.pieces = found.count_pieces(&seeking.adopters)?;
         }
@@ -217,7 +220,7 @@ impl Nameless {
     }
 
     /// Leaves out what passes for a record only because nothing ties it to the rest of one of the `lines`.
-    async fn leave_out_parts(&mut self, lines: &[TakedownLine], seeking: &Seeking) {
+    async fn leave_out_parts(&mut self, lines: &[TakedownLine], seeking: &Seeking, is_purge: bool) {
         // Its parent has been purged, or its line is only a set of chunks.
         let withdrawn = HashSet::<&Address>::from_iter(lines.iter().flat_map(|line| &line.known));
         let stock = &self.stock;
@@ -225,10 +228,18 @@ impl Nameless {
             !withdrawn.contains(manifest) || stock.is(manifest, Mark::Data)
         });
 
+        // A bookmark says again what a register or a manifest may have said.
+        let mut met = HashSet::<Link>::from_iter(self.strays.iter().map(|it| it.link.clone()));
+        self.listed.values().flatten().for_each(|listed| _ = met.remove(listed));
+        self.strays.sort_by_key(Stray::is_guessed);
+        self.strays.retain(|stray| met.remove(&stray.link));
+
         // It has been adopted, and has turned out to be a piece of a file or a thief's work.
         let sets = lines.iter().filter(|line| target(line).is_none());
         let mut pieces = HashSet::<Address>::from_iter(sets.flat_map(|line| line.known.clone()));
-        let mut cut = HashSet::<&Link>::from_iter(lines.iter().filter_map(target));
+        // Those pieces show that the file was also saved by itself. Only its own link lets a purge take them.
+        let meant = lines.iter().filter(|line| !is_purge || line.is_own_link());
+        let mut cut = HashSet::<&Link>::from_iter(meant.filter_map(target));
         cut.retain(|link| link.top().len() > 1);
         // A publisher could otherwise make a file of other people's, and have those taken down with it.
         self.listed.values().flatten().for_each(|listed| _ = cut.remove(listed));
@@ -252,9 +263,9 @@ impl Nameless {
         // A listed record has been saved whole, so what it lacks may come back, unless that is given up as lost.
         // A withdrawal can be undone, and does not wait for that: any publisher can list a link that leads nowhere.
         let can_wait = sparing.earlier_versions || !self.is_stock_whole;
-        let (stock, takedowns) = (self.stock.clone(), self.takedowns.clone());
+        let (stock, lost) = (self.stock.clone(), sparing.lost.clone());
         let unless_lost = self.reader.clone().with_filter(move |chunk| {
-            let is_lost = !stock.has(&chunk) && (!can_wait || takedowns.of(&chunk).is_some());
+            let is_lost = !stock.has(&chunk) && (!can_wait || lost.contains(&chunk));
             if is_lost { Err(Error::TakenDown(chunk)) } else { Ok(()) }
         });
         let collection = |root: Root, link: &Link, reader: &Reader| Collection {
@@ -262,6 +273,7 @@ impl Nameless {
             root,
             link: link.clone(),
             reader: Some(reader.clone()),
+            paths: None,
         };
         let stored = stored_only(&self.reader, &self.stock);
         let readers = [unless_lost, stored.clone()];
@@ -273,7 +285,9 @@ impl Nameless {
                 .map(move |links| Vec::from_iter(links.iter().map(&listed)))
         });
         let strays = self.strays.chunks(RECORDS_IN_A_WALK).map(move |strays| {
-            let spares = |it: &&Stray| it.draft_of.is_none() || sparing.earlier_versions;
+            let is_given_up = |it: &Stray| sparing.given_up.contains(&Root::Link(it.link.clone()));
+            let spares =
+                |it: &&Stray| !it.is_guessed() || sparing.earlier_versions && !is_given_up(it);
             Vec::from_iter(strays.iter().filter(spares).map(|Stray { link, draft_of, .. }| {
                 collection(draft_of.clone().unwrap_or(Root::Link(link.clone())), link, &stored)
             }))
@@ -291,7 +305,9 @@ impl Nameless {
         doubt.clone().map_or(Ok(()), Err)?;
         let (reader, mut found) = (&stored_only(reader, stock), Unlisted::default());
         strays.iter().for_each(|stray| stock.mark(&stray.manifest, Mark::Opened));
-        let records = strays.iter().filter(|stray| stray.draft_of.is_none());
+        found.leftovers.extend(strays.iter().filter(|it| it.is_leftover).map(|it| it.link.clone()));
+        let is_served = |it: &Stray| it.link.top().iter().all(|top| takedowns.of(top).is_none());
+        let records = strays.iter().filter(|stray| !stray.is_guessed() && is_served(stray));
         let mut records = stream::iter(records.filter(|it| takedowns.of(&it.manifest).is_none()))
             .map(async |Stray { link, .. }| (link.clone(), reader.chunks(link).await))
             .buffered(CHECKS_AT_ONCE);

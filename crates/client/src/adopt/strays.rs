@@ -32,12 +32,21 @@ const READS_AT_ONCE: usize = 128;
 /// longer believed, and so many that cannot be read end the sweep.
 const MOST_IN_VAIN: usize = 128;
 
-/// A manifest that nothing else names.
+/// A manifest that nothing else names, or a [bookmark](crate::Publisher::bookmark).
 pub(crate) struct Stray {
     pub manifest: Address,
     pub link: Link,
     /// The version that it was to be, if its publisher has lost a race or has not got that far.
     pub draft_of: Option<Root>,
+    /// Whether it has the shape of a [leftover](leftovers). A record can have that too.
+    pub is_leftover: bool,
+}
+
+impl Stray {
+    /// Whether it is probably no record. Such a guess may hide a chunk, but never deletes one.
+    pub fn is_guessed(&self) -> bool {
+        self.draft_of.is_some() || self.is_leftover
+    }
 }
 
 pub(crate) struct Search<'a> {
@@ -50,6 +59,7 @@ pub(crate) struct Search<'a> {
 #[derive(Default)]
 struct Swept {
     manifests: Vec<(Address, Link)>,
+    bookmarks: Vec<(Address, Link)>,
     /// The links of the version records that no name leads to.
     drafts: HashMap<Link, (Name, u64)>,
     unread: Vec<Address>,
@@ -76,7 +86,7 @@ impl Search<'_> {
             versions.insert(name, links);
         }
         missed.extend(self.mark_links(known).await?);
-        let Swept { mut manifests, drafts, mut unread, .. } = self.sweep().await?;
+        let Swept { mut manifests, bookmarks, drafts, mut unread, .. } = self.sweep().await?;
         // A part of what is known does not become a record by having been away for a moment.
         let missed = HashSet::<Address>::from_iter(missed);
         let back = manifests.iter().filter(|(manifest, _)| missed.contains(manifest));
@@ -96,11 +106,19 @@ impl Search<'_> {
         let mut strays = Vec::new();
         for (manifest, link) in manifests.iter().cloned() {
             let draft_of = drafts.get(&link).map(|(name, at)| Root::Name(name.clone(), Some(*at)));
-            if leftovers.contains(&link) || link.size() == Size::default() {
+            let is_leftover = leftovers.contains(&link);
+            if link.size() == Size::default() {
                 self.stock.mark(&manifest, Mark::Opened);
             } else {
-                strays.push(Stray { manifest, link, draft_of });
+                strays.push(Stray { manifest, link, draft_of, is_leftover });
             }
+        }
+        for (manifest, link) in bookmarks {
+            // Its manifests stay unmarked, or a thief's bookmark could hide a record and then be taken down.
+            let tops = Branch::top(self.reader.shape(), &link).unwrap_or_default();
+            let data = tops.iter().filter(|top| top.is_data());
+            data.for_each(|top| self.stock.mark(&top.address(), Mark::Data));
+            strays.push(Stray { manifest, link, draft_of: None, is_leftover: false });
         }
         Ok((strays, unread))
     }
@@ -192,6 +210,8 @@ impl Search<'_> {
             return self.mark(reader, below).await.map(drop);
         } else if let Ok(Version { name, number, link, .. }) = codec::decode(bytes) {
             lock(swept).drafts.extend(unpack_links(&link).map(|(link, _)| (link, (name, number))));
+        } else if let Some(link) = register::bookmarked(bytes) {
+            lock(swept).bookmarks.push((address, link));
         } else if !register::is_list(bytes) {
             return Ok(());
         }

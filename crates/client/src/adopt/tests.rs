@@ -398,3 +398,106 @@ async fn a_draft_that_spares_from_a_purge_is_shown_by_its_link() {
     assert_eq!(outcome.spared_in, Some(Root::Link(draft.clone())));
     assert_eq!(outcome.spared_in_records, [(draft, 1)].into());
 }
+
+#[tokio::test]
+async fn a_bookmark_spares_a_record_inside_another_unless_it_is_taken_down_itself() {
+    let mut store = Store::new();
+    let (small, large) = (store.file(10).await, store.file(9000).await);
+    let doomed = store.folder(&[("large", &large), ("small", &small)]);
+    for link in [&small, &large, &large] {
+        store.memory.publisher().bookmark(link).await.unwrap();
+    }
+    for sparing in [seeking(&[]), purging(false)] {
+        assert_eq!(store.covered(whole(&doomed), &sparing).await, [doomed.top()[0]].into());
+        assert_eq!(store.covered(whole(&large), &sparing).await, store.chunks(&large).await);
+    }
+    let found = store.unlisted().await.unwrap();
+    assert_eq!((found.records.len(), found.loose), (3, Vec::new()));
+    assert_eq!(set(&found.records), set(&[small, large, doomed]));
+
+    // As for all that a thief has written.
+    let all = BTreeSet::from_iter(store.memory.state().chunks.keys().copied());
+    let line = TakedownLine::of_chunks(all.iter().copied().collect());
+    assert_eq!(store.covered(line, &purging(false)).await, all);
+}
+
+/// The line for `path` in `version`.
+async fn named(store: &Store, version: &CollectionVersion, path: &str) -> TakedownLine {
+    let mut line = TakedownLine::new(version.link().clone(), path.into());
+    line.resolve(&store.memory.reader()).await.unwrap();
+    TakedownLine { named: Some(version.root()), ..line }
+}
+
+#[tokio::test]
+async fn what_looks_like_a_leftover_spares_from_a_purge_until_it_is_given_up() {
+    let mut store = Store::new();
+    let [a, b, c] = [store.file(10).await, store.file(11).await, store.file(12).await];
+    let all = [("a", &a), ("b", &b), ("c", &c)];
+    let [last, record, top] = [1, 2, 3].map(|count| store.folder(&all[..count]));
+    let first = store.decide(store.memory.save_version("maps", None, &top));
+    store.decide(store.memory.save_version("maps", Some(&first), &last));
+    assert_eq!(store.unlisted().await.unwrap().leftovers, std::slice::from_ref(&record));
+    let line = named(&store, &first, "b").await;
+    assert_eq!(store.covered(line.clone(), &seeking(&[])).await, store.chunks(&b).await);
+    assert_eq!(store.covered(line.clone(), &purging(false)).await, BTreeSet::new());
+    let sparing = Sparing { given_up: [Root::Link(record)].into(), ..purging(false) };
+    assert_eq!(store.covered(line, &sparing).await, store.chunks(&b).await);
+}
+
+#[tokio::test]
+async fn adopted_pieces_are_purged_only_by_their_files_own_link() {
+    let mut store = Store::new();
+    let file = store.file(2 * KIB + 1).await;
+    let pieces = store.unlisted().await.unwrap().loose;
+    let page = store.decide(store.memory.save_page(None, &pieces));
+    let version =
+        store.decide(store.memory.save_version("maps", None, &store.folder(&[("a", &file)])));
+    let purge = Sparing { earlier_versions: true, ..seeking(&[page.publisher()]) };
+    assert_eq!(store.covered(named(&store, &version, "a").await, &purge).await, BTreeSet::new());
+    assert_eq!(store.covered(whole(&file), &purge).await, store.chunks(&file).await);
+}
+
+#[tokio::test]
+async fn a_withdrawn_page_that_no_member_has_stops_a_purge_until_it_is_given_up_as_lost() {
+    use sectionstore_protocol::notice::List;
+    use sectionstore_protocol::testing::Cast;
+    use sectionstore_protocol::{Notices, Params};
+
+    let (mut store, cast, mut notices) =
+        (Store::new(), Cast::new(Params::default()), Notices::default());
+    let shared = store.file(10).await;
+    let (away, doomed) = (store.folder(&[("a", &shared)]), store.folder(&[("b", &shared)]));
+    store.decide(store.memory.save_page(None, std::slice::from_ref(&away)));
+    let page = away.top()[0];
+    store.memory.state().chunks.remove(&page);
+    let (list, pieces) = List::new([page.0]);
+    notices.amend_steward(&cast.network, &cast.steward().secret, |it| it.withdrawn = list).unwrap();
+    notices.add_pieces(&pieces);
+    let (lines, reader, heads) = ([whole(&doomed)], store.memory.reader(), BTreeMap::new());
+    for lost in [BTreeSet::new(), [page].into()] {
+        let sparing = Sparing { lost, ..purging(false) };
+        let mut nameless = store.find(&lines, &sparing).await;
+        nameless.takedowns.follow(&notices);
+        let (cover, _) =
+            cover_names(&reader, &lines, &sparing, (&heads, Some(&nameless))).await.unwrap();
+        assert_eq!(cover.unread.is_some(), sparing.lost.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn the_link_of_an_earlier_version_spares_its_attributes_too() {
+    let mut store = Store::new();
+    let (scan, reader) = (store.file(10).await, store.memory.reader());
+    let (mut edit, mut attributes) =
+        (Edit::new(&reader, None), crate::Attributes::of(&reader, None));
+    edit.set("scan", Some(scan.clone())).await.unwrap();
+    attributes.set("scan", &scan, Some(b"row"));
+    attributes.attach_to(&mut edit).await.unwrap();
+    let good = store.decide(store.memory.publish("maps", None, &edit));
+    store.decide(store.memory.save_version("maps", Some(&good), &store.folder(&[])));
+    let tree = store.chunks(good.attributes().unwrap()).await;
+    let line = TakedownLine::of_chunks(tree.iter().copied().collect());
+    assert_eq!(store.covered(line.clone(), &seeking(&[])).await, tree);
+    let sparing = Sparing { links: vec![good.link().clone()], ..seeking(&[]) };
+    assert_eq!(store.covered(line, &sparing).await, BTreeSet::new());
+}

@@ -12,6 +12,7 @@ mod stamps;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::slice::from_ref;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
@@ -36,6 +37,9 @@ const SIFTED_AT_ONCE: usize = 128;
 pub struct Sparing {
     /// Collections without a name.
     pub links: Vec<Link>,
+    /// The same, but these spare even what a line takes down wherever it lies. Only a line that was given as a
+    /// path in one of them holds there.
+    pub kept: Vec<Link>,
     /// Whether all other records without a name spare too, and how those are found.
     pub nameless: Option<Seeking>,
     /// Whether the earlier versions spare too. A purge needs that, as citations lead there.
@@ -45,11 +49,19 @@ pub struct Sparing {
     pub but_for_earlier_states: bool,
     /// Versions, whole names or links that spare as far as they can be read, and are never unread.
     pub given_up: HashSet<Root>,
+    /// The chunks that have been given up as lost. A purge waits for any other part of a listed record.
+    pub lost: BTreeSet<Address>,
     /// Where the names stood at an earlier look. The versions up to there are left out.
     pub looked_at: BTreeMap<Name, Head>,
 }
 
 impl Sparing {
+    /// Whether `cause` is only that a chunk is gone which has been given up as lost. That is enough for a withdrawal.
+    /// But the files of a version outlast its record, so a purge needs the steward's word for it.
+    fn is_lost(&self, cause: &Error) -> bool {
+        matches!(cause, Error::Unavailable(chunk) if !self.earlier_versions && self.lost.contains(chunk))
+    }
+
     pub(crate) fn gives_up(&self, root: &Root) -> GivenUp {
         match root {
             _ if self.given_up.contains(root) => GivenUp::Itself,
@@ -72,6 +84,8 @@ pub struct NetworkCover {
     /// The stored chunks that are known only as files by themselves, or not at all. Each may be a piece of
     /// a small file, whose other chunks only its link names.
     pub pieces: usize,
+    /// The folders that spare, although they look like what an edit or a lost race has left behind.
+    pub guessed: Vec<Link>,
     /// Where the names stood.
     pub heads: BTreeMap<Name, Head>,
     /// Whether a section has been re-founded, which may have lost names or set them back.
@@ -98,6 +112,23 @@ impl Client {
         lines: &[TakedownLine],
         sparing: &Sparing,
     ) -> Result<NetworkCover, Error> {
+        let (found, strays) = self.cover_once(lines, sparing, None).await?;
+        let mut records = found.cover.lines.iter().flat_map(|line| line.spared_in_records.keys());
+        if sparing.earlier_versions || !records.any(|record| strays.contains(record)) {
+            return Ok(found);
+        }
+        // Members list their chunks at different moments, so a page of a version that was being saved can be seen
+        // without its record. That was saved first, and a second search finds it.
+        Ok(self.cover_once(lines, sparing, Some(&strays)).await?.0)
+    }
+
+    /// Also gives the unlisted records. If some were `seen` before, no others count.
+    async fn cover_once(
+        &self,
+        lines: &[TakedownLine],
+        sparing: &Sparing,
+        seen: Option<&HashSet<Link>>,
+    ) -> Result<(NetworkCover, HashSet<Link>), Error> {
         let stock = OptionFuture::from(sparing.nameless.as_ref().map(|it| self.stock(it))).await;
         let (reader, scanned) = (self.unpurged_reader().await?, self.scan_and_confirm().await?);
         let names = scanned.sections.iter().flat_map(|section| section.names.clone());
@@ -109,15 +140,23 @@ impl Client {
         let mut nameless = None;
         if let Some(stock) = stock.transpose()? {
             let network = (reader.clone(), self.takedowns().await?, stock);
-            nameless = Some(Nameless::find(network, &heads, lines, sparing).await?);
+            let mut found = Nameless::find(network, &heads, lines, sparing).await?;
+            found.strays.retain(|stray| seen.is_none_or(|seen| seen.contains(&stray.link)));
+            nameless = Some(found);
         }
         heads.retain(|name, _| !name.is_register());
 
         let (mut cover, needed) =
             cover_names(&reader, lines, sparing, (&heads, nameless.as_ref())).await?;
         cover.unread = cover.unread.or(unreached).or(unconfirmed);
-        let (doubt, pieces) = nameless.map(|it| (it.doubt, it.pieces)).unwrap_or_default();
-        Ok(NetworkCover { cover, needed, doubt, pieces, heads, is_refounded })
+        let (doubt, pieces, strays) =
+            nameless.map(|it| (it.doubt, it.pieces, it.strays)).unwrap_or_default();
+        let spares =
+            |link| cover.lines.iter().any(|line| line.spared_in_records.contains_key(link));
+        let guessed = strays.iter().filter(|stray| stray.is_guessed() && spares(&stray.link));
+        let guessed = guessed.map(|stray| stray.link.clone()).collect();
+        let found = NetworkCover { cover, needed, doubt, pieces, guessed, heads, is_refounded };
+        Ok((found, strays.into_iter().map(|stray| stray.link).collect()))
     }
 
     /// Fails if a chunk under `link` is taken down `now`, and was not when `publisher` was made, which has
@@ -217,9 +256,12 @@ pub(crate) async fn cover_names(
     let shared = [Manifest::Entries(Vec::new()).encode(), black, white];
     let mut needed = BTreeSet::from(shared.map(|chunk| Address::of_chunk(&chunk)));
     needed.extend(nameless.iter().flat_map(|nameless| &nameless.needed));
-    let mut walks = Vec::from_iter(sparing.links.iter().map(|link| {
+    let within_spared = Arc::new(Paths::within_spared(lines));
+    let kept = sparing.kept.iter().map(|link| (link, Some(within_spared.clone())));
+    let given = sparing.links.iter().map(|link| (link, None)).chain(kept);
+    let mut walks = Vec::from_iter(given.map(|(link, paths)| {
         let given = Collection::nameless(link);
-        vec![Collection { given_up: sparing.gives_up(&given.root), ..given }]
+        vec![Collection { given_up: sparing.gives_up(&given.root), paths, ..given }]
     }));
     let mut unread = None;
     let mut unread_in = nameless.map(|nameless| nameless.unread_in.clone()).unwrap_or_default();
@@ -237,18 +279,22 @@ pub(crate) async fn cover_names(
             let given_up = sparing.gives_up(&root);
             let spares = sparing.earlier_versions || number == head.number;
             match links.get(&number) {
-                Some(Ok(link)) if spares => {
-                    let both = [link].into_iter().chain(attributes.get(&number)).cloned();
-                    let spare =
-                        |link| Collection { root: root.clone(), link, given_up, reader: None };
-                    versions.extend(both.map(spare));
+                Some(Ok(link)) => {
+                    // A version that is spared by its link may be restored, and then brings its attributes.
+                    let tree =
+                        attributes.get(&number).filter(|_| spares || sparing.links.contains(link));
+                    let spare = |link| Collection {
+                        root: root.clone(),
+                        given_up,
+                        ..Collection::nameless(link)
+                    };
+                    versions.extend(spares.then_some(link).into_iter().chain(tree).map(spare));
                 }
-                Some(Ok(_)) => {}
                 Some(Err(Error::Flawed(_, Flaw::Version))) if !spares => {}
                 // If it is not there at all, only a later record that is unread leads to it.
                 failed => {
                     cause = failed.and_then(|failed| failed.clone().err()).unwrap_or(cause);
-                    if given_up == GivenUp::No {
+                    if given_up == GivenUp::No && !sparing.is_lost(&cause) {
                         unread.get_or_insert_with(|| cause.clone());
                         unread_in.insert(root);
                     }

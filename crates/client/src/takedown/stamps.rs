@@ -19,7 +19,7 @@ use crate::{Client, Error, Root};
 /// Each has a call to every holder and spare under way.
 const STAMPS_AT_ONCE: usize = 16;
 
-/// What [`Client::stamped_by`] has found.
+/// What [`Client::stamped_by`] or [`Client::saved_by`] has found.
 #[derive(Default)]
 pub struct Stamped {
     /// The chunks that the publisher has written.
@@ -68,26 +68,29 @@ impl Client {
         })
     }
 
-    /// Those of `chunks` for which four keepers show a stamp that is not by one of the `own` grants.
-    pub async fn saved_by_others(
+    /// Those of `chunks` for which the first four keepers that answer all show a stamp by one of the `own` grants.
+    /// Fewer will do if no more answer. A chunk for which none does is undecided.
+    pub async fn saved_by(
         &self,
         own: &BTreeSet<PublicKey>,
         chunks: Vec<Address>,
-    ) -> Result<BTreeSet<Address>, Error> {
+    ) -> Result<Stamped, Error> {
         let sections = &if chunks.is_empty() { Vec::new() } else { self.sections().await? };
-        let others = async |chunk| {
-            // The first stamp of its own settles it, so a keeper that is off holds nothing up as a rule.
+        let stamps = async |chunk| {
+            // So a keeper that is off holds nothing up as a rule.
             let shown = FuturesUnordered::from_iter(self.ask_keepers(sections, chunk));
-            let shown =
-                shown.filter_map(ready).take_while(|publisher| ready(!own.contains(publisher)));
-            (shown.take(RECEIPTS).count().await == RECEIPTS).then_some(chunk)
+            (chunk, shown.filter_map(ready).take(RECEIPTS).collect().await)
         };
-        Ok(stream::iter(chunks)
-            .map(others)
-            .buffer_unordered(STAMPS_AT_ONCE)
-            .filter_map(ready)
-            .collect()
-            .await)
+        let judge = async |mut stamped: Stamped, (chunk, shown): (_, BTreeSet<PublicKey>)| {
+            if shown.is_empty() || own.is_empty() {
+                stamped.undecided += 1;
+            } else if shown.is_subset(own) {
+                stamped.chunks.insert(chunk);
+            }
+            stamped
+        };
+        let shown = stream::iter(chunks).map(stamps).buffer_unordered(STAMPS_AT_ONCE);
+        Ok(shown.fold(Stamped::default(), judge).await)
     }
 
     /// A call to each holder of `address` and then to each spare, for the publisher whose stamp it has.

@@ -103,7 +103,7 @@ impl Args {
                 notice.cleared.extend(&entries);
                 notice.founding.retired.extend(&terms);
             })?;
-            store_and_deliver(client, steward, Notices::root_alone)
+            store_and_deliver(client, steward, Notices::root_alone, || Ok(()))
                 .await?
                 .run(client, self.patience)
                 .await?;

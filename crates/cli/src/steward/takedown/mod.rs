@@ -1,6 +1,8 @@
 //! The steward's commands that take records down, and the folder's record of what they have done.
 
 mod purge;
+mod savers;
+pub mod undelivered;
 mod withdraw;
 mod withdrawals;
 

@@ -11,12 +11,13 @@ use bytesize::ByteSize;
 use sectionstore_client::adopt::Seeking;
 use sectionstore_client::cover::{LineOutcome, TakedownLine};
 use sectionstore_client::{Client, Link, NetworkCover, Reference, Root, Sparing};
-use sectionstore_protocol::notice::List;
+use sectionstore_protocol::notice::{List, Takedowns};
 use sectionstore_protocol::{Address, Name, Notices};
 use serde_json::json;
 
+use super::savers::{leave_what_others_saved, note_savers};
 use super::withdraw::kept_by_records;
-use super::withdrawals::{LOST, UNRECORDED, Withdrawal, Withdrawals};
+use super::withdrawals::{UNRECORDED, Withdrawal, Withdrawals};
 use crate::console::{self, Console, count, note};
 use crate::steward::adopt;
 use crate::steward::announce::store_and_deliver;
@@ -24,8 +25,8 @@ use crate::steward::folder::Steward;
 use crate::steward::session::SharedFlags;
 use crate::steward::steps::{Draft, RootSteps};
 
-/// How old a withdrawal must be. By then publishers have heard of it, and gateways have sent the notes of
-/// what they had acknowledged before. A small file can be seen in no other way.
+/// How long a purge watches a withdrawal hold. By then publishers have heard of it, and gateways that leave no
+/// bookmarks have listed what they had acknowledged before.
 const NOTES_ARRIVE_WITHIN: Duration = Duration::from_secs(35);
 /// How often a purge looks for further versions after the steward's word, before it gives up.
 const LAST_LOOKS: usize = 8;
@@ -40,10 +41,10 @@ pub struct Purge {
     /// The withdrawals, as `steward withdraw --list` shows them
     #[arg(value_name = "NUMBER", required = true)]
     numbers: Vec<u64>,
-    /// Spare this record too. That is needed only for one that is not listed, and is small or lies inside what is purged
+    /// Spare this record too, from now on and until it is withdrawn by this link
     #[arg(long, value_name = "LINK")]
     spare: Vec<Link>,
-    /// Go on although a part of NAME@VERSION, of any version of NAME, or of a LINK cannot be read. What that part shares with these is lost
+    /// Go on although a part of NAME@VERSION, of any version of NAME, or of a LINK cannot be read, or although a LINK may be an edit's leftover. What that shares with these is lost
     #[arg(long, value_name = "VERSION")]
     give_up: Vec<Root>,
     /// Go on although a section has been re-founded. Check first that `log` shows every name's versions
@@ -87,13 +88,17 @@ impl Purge {
              that you mean by name, undo it, and purge those"
         );
         ensure!(
-            chosen.iter().all(|at| !withdrawals.all[*at].what.starts_with(LOST)),
+            chosen.iter().all(|at| !withdrawals.all[*at].is_lost()),
             "those chunks were withdrawn as lost, so a purge could delete only what has come back: \
              undo that withdrawal if they have, and withdraw what should go by its link or path"
         );
-        await_notes(chosen.iter().map(|at| &withdrawals.all[*at])).await;
+        ensure_in_step(&steward, &client.notices_of_network().await?)?;
         // Publishers keep away only from what is withdrawn, and may publish after the last look.
         let takedowns = client.takedowns().await?;
+        if await_notes(&mut withdrawals, &chosen, &takedowns).await {
+            withdrawals.save(dir)?;
+        }
+        withdrawals.keep_sparing(&self.spare);
         let mut lines = Vec::from_iter(chosen.iter().map(|at| withdrawals.all[*at].line(true)));
         lines.iter_mut().for_each(|line| line.holds_in_versions = line.outlasts_edits(&takedowns));
         let mut sparing = self.sparing(&steward, &withdrawals, &chosen);
@@ -118,22 +123,16 @@ impl Purge {
         let sifted = client.sift(goes.difference(&purged).copied().collect(), Duration::MAX).await;
         goes.retain(|chunk| !sifted.needed.contains(chunk) && !sifted.unread.contains(chunk));
         let (mut text, mut shown, mut warnings) = (Vec::new(), Vec::new(), Vec::new());
-        // A small file, or a record that lies wholly inside these, leaves no other trace unless it is listed.
-        let mut of_others = if self.whoever_saved { BTreeSet::new() } else { goes.clone() };
-        for ((at, line), LineOutcome { covered, .. }) in
-            chosen.iter().zip(&lines).zip(&found.cover.lines)
-        {
-            let savers = &mut withdrawals.all[*at].savers;
-            savers.extend(client.savers(line).await?);
-            let asked = covered.iter().filter(|it| !savers.is_empty() && of_others.contains(it));
-            let theirs = client.saved_by_others(savers, asked.copied().collect()).await?;
-            covered
-                .iter()
-                .filter(|it| !theirs.contains(it))
-                .for_each(|own| _ = of_others.remove(own));
+        // An earlier purge may have taken some, and their stamps with them.
+        let gone = Vec::from_iter(goes.extract_if(.., |chunk| purged.contains(chunk)));
+        if !self.whoever_saved {
+            let chosen = chosen.iter().copied().zip(&found.cover.lines);
+            warnings.extend(
+                leave_what_others_saved(client, &mut withdrawals, chosen, &mut goes).await?,
+            );
         }
-        goes.retain(|chunk| !of_others.contains(chunk));
-        warnings.extend((!of_others.is_empty()).then(|| saved_by_others(of_others.len())));
+        note_savers(client, &mut withdrawals, &goes).await?;
+        goes.extend(gone);
         for ((at, line), outcome) in chosen.iter().zip(&lines).zip(&found.cover.lines) {
             let withdrawal = &mut withdrawals.all[*at];
             let before = withdrawal.withdrawn.len();
@@ -147,6 +146,8 @@ impl Purge {
             }
             warnings.extend(kept_by_records(&withdrawal.what, outcome));
         }
+        warnings.extend(kept_by_withdrawals(&withdrawals, &chosen, &found.cover.lines));
+        warnings.extend(kept_by_guesses(&found.guessed));
         if found.pieces > 0 && !goes.is_empty() {
             warnings.push(small_files_at_risk(client, found.pieces));
         }
@@ -168,8 +169,7 @@ impl Purge {
         let draft = root.draft(notices, |notice| notice.purged = list)?;
         root.sign(Draft { pieces, ..draft }, notices)?;
         // First, so that the same command can finish what a failure has left.
-        withdrawals.save(dir)?;
-        store_and_deliver(client, steward, Notices::root_alone)
+        store_and_deliver(client, steward, Notices::root_alone, || withdrawals.save(dir))
             .await?
             .run(client, self.common.patience)
             .await?;
@@ -193,7 +193,8 @@ impl Purge {
             patience: None,
         };
         let mut sparing = Sparing {
-            links: [withdrawals.spare(), self.spare.clone()].concat(),
+            kept: withdrawals.spare.clone(),
+            lost: withdrawals.lost(),
             nameless: Some(seeking),
             earlier_versions: true,
             but_for_earlier_states: self.with_earlier_states,
@@ -202,12 +203,11 @@ impl Purge {
         };
         for (_, other) in withdrawals.all.iter().enumerate().filter(|(at, _)| !chosen.contains(at))
         {
-            // One that was given by a link is in no version, and may be junk that nobody can read.
+            // One that was given by a link may be in no version or register.
             if let (None, Some((.., link))) = (other.named(), &other.place)
                 && !sparing.links.contains(link)
             {
                 sparing.links.push(link.clone());
-                sparing.given_up.insert(Root::Link(link.clone()));
             }
         }
         sparing
@@ -255,6 +255,7 @@ impl Purge {
         for _ in 0..LAST_LOOKS {
             if sparing.nameless.is_none() {
                 sparing.links.clear();
+                sparing.kept.clear();
             }
             let began = Instant::now();
             let NetworkCover { cover, heads, .. } = self.cover(client, lines, &sparing).await?;
@@ -282,25 +283,69 @@ impl Purge {
     }
 }
 
-async fn await_notes(chosen: impl Iterator<Item = &Withdrawal>) {
-    let signed = chosen.filter(|it| !it.is_one_chunk()).filter_map(|it| it.signed_at).max();
-    let left =
-        signed.map(|at| NOTES_ARRIVE_WITHIN.saturating_sub(at.elapsed().unwrap_or_default()));
-    if let Some(left) = left.filter(|left| !left.is_zero()) {
-        note(format_args!(
-            "Waiting {} s for gateways to list their latest uploads.",
-            left.as_secs()
-        ));
-        tokio::time::sleep(left).await;
-    }
+/// Only the newest folder knows what is to be spared, and which other withdrawals share a chunk.
+fn ensure_in_step(steward: &Steward, theirs: &Notices) -> Result<()> {
+    ensure!(
+        theirs.versions().steward <= steward.notices.versions().steward,
+        "nothing is purged, as the network has a steward's notice that was not signed in this folder: use the \
+             newest copy. If that is lost, run `steward withdraw --again --overrule`, and give each --spare again"
+    );
+    ensure!(
+        theirs.versions().steward == steward.notices.versions().steward,
+        "nothing is purged, as this folder has signed a notice that the network lacks: run `steward withdraw --again` first"
+    );
+    Ok(())
 }
 
-fn saved_by_others(chunks: usize) -> String {
-    format!(
-        "this does not delete {} that another grant had saved first, perhaps in a record that is not listed. \
-         If that too should go, run this again with --whoever-saved.",
-        count(chunks, "chunk")
-    )
+/// Waits unless an earlier purge has done so for all that are `chosen`, and says whether it has. The date cannot
+/// tell how old a withdrawal is, as it may have been put forwards since.
+async fn await_notes(
+    withdrawals: &mut Withdrawals,
+    chosen: &BTreeSet<usize>,
+    takedowns: &Takedowns,
+) -> bool {
+    let is_new = |it: &Withdrawal| it.signed_at.is_some() && !it.is_one_chunk();
+    if !chosen.iter().any(|at| is_new(&withdrawals.all[*at])) {
+        return false;
+    }
+    note(format_args!(
+        "Waiting {} s for gateways to list their latest uploads.",
+        NOTES_ARRIVE_WITHIN.as_secs()
+    ));
+    tokio::time::sleep(NOTES_ARRIVE_WITHIN).await;
+    for Withdrawal { withdrawn, signed_at, .. } in &mut withdrawals.all {
+        signed_at.take_if(|_| withdrawn.iter().all(|chunk| takedowns.of(chunk).is_some()));
+    }
+    true
+}
+
+/// Names the withdrawals that are not `chosen`, and have chunks that would otherwise go.
+fn kept_by_withdrawals(
+    withdrawals: &Withdrawals,
+    chosen: &BTreeSet<usize>,
+    outcomes: &[LineOutcome],
+) -> Option<String> {
+    let shares = |it: &Withdrawal| {
+        outcomes.iter().flat_map(|line| &line.covered).any(|chunk| it.withdrawn.contains(chunk))
+    };
+    let others =
+        withdrawals.all.iter().enumerate().filter(|(at, it)| !chosen.contains(at) && shares(it));
+    let numbers = Vec::from_iter(others.map(|(_, it)| it.number.to_string())).join(", ");
+    (!numbers.is_empty()).then(|| {
+        format!("this does not delete what other withdrawals ({numbers}) have too. Purge them together, or undo those first.")
+    })
+}
+
+/// The advice for folders that spare although they are probably no records.
+fn kept_by_guesses(links: &[Link]) -> Option<String> {
+    let flags =
+        String::from_iter(links.iter().take(MOST_NAMED).map(|it| format!(" --give-up {it}")));
+    (!links.is_empty()).then(|| {
+        format!(
+            "{} among those may only be what an edit has left behind. If nobody was given such a link, run this again with{flags}",
+            count(links.len(), "folder")
+        )
+    })
 }
 
 /// What a purge does to `withdrawal`, from which it has taken the chunks that are `gone`.

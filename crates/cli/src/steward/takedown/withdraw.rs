@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::adopt::Seeking;
 use sectionstore_client::cover::{Cover, KeptManifests, LineOutcome, TakedownLine};
@@ -34,8 +34,8 @@ const MOST_RECORDS_SHOWN: usize = 20;
 pub struct Withdraw {
     #[command(flatten)]
     action: Action,
-    /// Spare this record too. That is needed only for one that is not listed, and is small or lies inside what is withdrawn
-    #[arg(long, value_name = "LINK")]
+    /// Spare this record too, from now on and until it is withdrawn by this link
+    #[arg(long, value_name = "LINK", conflicts_with = "list")]
     spare: Vec<Link>,
     /// Sign even if the network has a later notice than this folder. What that revokes or withdraws stays so
     #[arg(long)]
@@ -85,53 +85,64 @@ impl Withdraw {
         mut withdrawals: Withdrawals,
         console: Console,
     ) -> Result<()> {
-        steward.catch_up(&client.notices().await?, self.overrule)?;
-        let (takedowns, recorded) = (client.takedowns().await?, withdrawals.withdrawn());
+        let theirs = client.notices().await?;
+        let is_behind = theirs.versions().steward > steward.notices.versions().steward;
+        let takedowns = in_force(client, theirs.clone(), &steward.notices).await?;
+        steward.catch_up(&theirs, self.overrule)?;
+        let recorded = withdrawals.withdrawn();
         let kept = self.kept_manifests(client, &takedowns);
         let client = &kept.clone().map_or_else(|| client.clone(), |it| client.reading_from(it));
         let undone = self.action.undo.map(|number| withdrawals.index(number)).transpose()?;
         let undone = undone.map(|index| withdrawals.all.remove(index));
         let new = self.asked_for(client).await?;
         let new = Vec::from_iter(new.into_iter().map(|new| withdrawals.add(new)));
+        withdrawals.ask_for(&new);
+        // A link that was spared long ago, and is lost since, must not stand in the way.
+        let given_up = withdrawals.spare.iter().cloned().map(Root::Link).collect();
+        withdrawals.keep_sparing(&self.spare);
         // What is signed again stays as it is, and a chunk that no node gives is of no use to any record.
         let seeks = !self.action.again && self.action.chunks.is_empty();
         let nameless = seeks.then(|| Seeking {
             adopters: adopt::adopters(&steward),
             disowned: withdrawals.all.iter().filter_map(|it| it.written_by).collect(),
-            is_thorough: false,
             patience: self.force.then_some(SIFTING),
+            ..Seeking::default()
         });
-        let sparing = Sparing { links: withdrawals.spare(), nameless, ..Sparing::default() };
+        let sparing = Sparing {
+            links: withdrawals.spare.clone(),
+            nameless,
+            given_up,
+            lost: withdrawals.lost(),
+            ..Sparing::default()
+        };
         let mut found = self.cover(client, &withdrawals.lines(&new), &sparing).await?;
         let covered = new.iter().flat_map(|at| &found.cover.lines[*at].covered);
         found.needed.extend(client.sift(covered.copied().collect(), SIFTING).await.needed);
         for line in &mut found.cover.lines {
             line.covered.retain(|chunk| !found.needed.contains(chunk));
         }
-        // What two withdrawals share is with the later one alone, and comes back with either.
-        let lifted = match &undone {
-            Some(undone) => BTreeSet::from_iter(client.chunks_under(undone.line(false)).await?),
-            None => BTreeSet::new(),
-        };
         // What is only proposed so far stays if the cover has it.
-        new.iter().for_each(|at| withdrawals.all[*at].withdrawn.retain(|c| recorded.contains(c)));
-        withdrawals.take(&found, &lifted);
-        let NetworkCover { cover, needed, doubt, .. } = found;
-
-        // A folder that has come from an old backup must not bring records back.
-        let (before, now) = (takedowns.all(Takedown::Withdrawn), withdrawals.withdrawn());
-        let withdrawn = before.filter(|chunk| !recorded.contains(chunk) && !now.contains(chunk));
-        let withdrawn = withdrawn.filter(|c| !takedowns.is_purged(c) && !needed.contains(c));
-        let withdrawn = BTreeSet::from_iter(withdrawn);
-        if !withdrawn.is_empty() {
-            withdrawals.add(Withdrawal {
-                what: UNRECORDED.into(),
-                withdrawn,
-                ..Withdrawal::default()
-            });
+        for at in &new {
+            let is_lost = withdrawals.all[*at].is_lost();
+            withdrawals.all[*at].withdrawn.retain(|chunk| is_lost || recorded.contains(chunk));
         }
+        withdrawals.take(&found);
+        let NetworkCover { cover, doubt, .. } = found;
+        let mut of_others = Vec::new();
+        if let Some(undone) = &undone {
+            let under = BTreeSet::from_iter(client.chunks_under(undone.line(false)).await?);
+            of_others = withdrawals.release(undone, &under, &cover);
+        }
+
+        // A folder that has come from an old backup must not bring records back. The later copy may also have
+        // withdrawn a part of what this one has, or have spared it from purges.
+        let unknown =
+            takedowns.all(Takedown::Withdrawn).filter(|c| is_behind || !recorded.contains(c));
+        withdrawals.add_unrecorded(unknown.filter(|c| !takedowns.is_purged(c)).collect());
         let mut after = withdrawals.withdrawn();
         after.retain(|chunk| !takedowns.is_purged(chunk));
+
+        of_others.extend(self.spared_but_hidden(client, &withdrawals, &takedowns).await?);
 
         let mut text =
             Vec::from_iter(new.iter().map(|at| effect(&withdrawals.all[*at], &cover.lines[*at])));
@@ -147,15 +158,7 @@ impl Withdraw {
         text.push(format!("In all, {} will be withdrawn.", count(after.len(), "chunk")));
         let shown = new.iter().map(|at| withdrawals.all[*at].describe(cover.lines[*at].spared));
         let warnings = new.iter().flat_map(|at| warnings(&withdrawals.all[*at], &cover.lines[*at]));
-        let unread = cover.unread.iter().map(|cause| {
-            format!("less may be spared than should be, as a collection is not all known: {cause}")
-        });
-        let doubt = doubt.iter().map(|cause| {
-            format!(
-                "this may hide a part of a record without a name, as not all were found: {cause}"
-            )
-        });
-        let warnings = Vec::from_iter(warnings.chain(unread).chain(doubt));
+        let warnings = Vec::from_iter(warnings.chain(doubts(&cover, doubt)).chain(of_others));
         text.extend(warnings.iter().map(|warning| format!("Careful: {warning}")));
         let json = json!({
             "withdrawals": Vec::from_iter(shown), "withdrawn_chunks": after.len(), "warnings": warnings,
@@ -167,11 +170,15 @@ impl Withdraw {
         let Steward { key, network, notices, .. } = &mut steward;
         notices.amend_steward(network, &key.secret, |notice| notice.withdrawn = list)?;
         notices.add_pieces(&pieces);
-        let check = store_and_deliver(client, steward, Notices::clone).await?;
         for at in (0..withdrawals.all.len()).filter(|at| self.action.again || new.contains(at)) {
             withdrawals.all[at].signed_at = Some(SystemTime::now());
         }
-        withdrawals.save(&self.common.folder.dir)?;
+        // However this ends, the folder has a record of all that may be withdrawn, and the same command finishes it.
+        let save =
+            |is_due: bool| if is_due { withdrawals.save(&self.common.folder.dir) } else { Ok(()) };
+        let check =
+            store_and_deliver(client, steward, Notices::clone, || save(undone.is_none())).await?;
+        save(undone.is_some())?;
         kept.inspect(|kept| kept.forget(after.iter().copied()));
         check.run(client, self.common.patience).await?;
         if new.iter().any(|at| !withdrawals.all[*at].withdrawn.is_empty()) {
@@ -183,6 +190,30 @@ impl Withdraw {
             ));
         }
         Ok(())
+    }
+
+    /// The warnings for links that are to be spared, and are withdrawn already.
+    async fn spared_but_hidden(
+        &self,
+        client: &Client,
+        withdrawals: &Withdrawals,
+        takedowns: &Takedowns,
+    ) -> Result<Vec<String>> {
+        let mut warnings = Vec::new();
+        for link in &self.spare {
+            let mut under =
+                client.chunks_under(TakedownLine::new(link.clone(), String::new())).await?;
+            under.retain(|chunk| takedowns.of(chunk).is_some());
+            let holders =
+                withdrawals.all.iter().filter(|it| under.iter().any(|c| it.withdrawn.contains(c)));
+            warnings.extend(holders.map(|Withdrawal { number, .. }| {
+                format!(
+                    "purges will spare {link}, but withdrawal {number} still hides it from readers. To give it \
+                     back, run `steward withdraw --undo {number}`, and then ask for that withdrawal again."
+                )
+            }));
+        }
+        Ok(warnings)
     }
 
     /// They lie beside the map, and not in the steward's folder, which is backed up.
@@ -234,8 +265,11 @@ impl Withdraw {
         let sparing = Sparing { links: self.spare.clone(), ..Sparing::default() };
         if let Some(first) = self.action.chunks.first() {
             let named = [TakedownLine::of_chunks(self.action.chunks.clone())];
-            let Cover { lines, .. } = self.cover(client, &named, &sparing).await?.cover;
-            let covered = BTreeSet::from_iter(lines[0].covered.iter().copied());
+            let NetworkCover { cover, needed, .. } = self.cover(client, &named, &sparing).await?;
+            // A version's record can be lost too, and no path leads to that.
+            let records = self.action.chunks.iter().filter(|chunk| needed.contains(chunk));
+            let covered =
+                BTreeSet::from_iter(cover.lines[0].covered.iter().chain(records).copied());
             ensure!(!covered.is_empty(), "collections have all of these: give their paths");
             // An address does not show what it stands for, and a liar may have put it in the audit.
             let withdrawn = client.sift(covered, Duration::MAX).await.unread;
@@ -295,6 +329,20 @@ impl Withdraw {
         }
         Ok(all)
     }
+}
+
+/// What nodes refuse, whose notices are `theirs`. A list that has not come is never taken for an empty one.
+async fn in_force(client: &Client, mut theirs: Notices, own: &Notices) -> Result<Takedowns> {
+    // A command that was killed here may have delivered its notice without them.
+    theirs
+        .add_pieces(&Vec::from_iter(theirs.missing().filter_map(|hash| own.piece(&hash).cloned())));
+    let mut takedowns = Takedowns::default();
+    takedowns.follow(&theirs);
+    if theirs.missing().all(|hash| !theirs.withdrawn().pieces().contains(&hash)) {
+        return Ok(takedowns);
+    }
+    let adopted = client.fresh_takedowns().await;
+    adopted.context("nothing is signed, as that might lift earlier withdrawals")
 }
 
 /// Says which of the two steps that should come first has been left out.
@@ -383,6 +431,16 @@ fn effect(withdrawal: &Withdrawal, outcome: &LineOutcome) -> String {
         text.extend(example.map(|at| format!(", as at {at:?}")));
     }
     text + "."
+}
+
+fn doubts(cover: &Cover, doubt: Option<Error>) -> Vec<String> {
+    let unread = cover.unread.iter().map(|cause| {
+        format!("less may be spared than should be, as a collection is not all known: {cause}")
+    });
+    let doubt = doubt.iter().map(|cause| {
+        format!("this may hide a part of a record without a name, as not all were found: {cause}")
+    });
+    unread.chain(doubt).collect()
 }
 
 fn warnings(withdrawal: &Withdrawal, outcome: &LineOutcome) -> Vec<String> {

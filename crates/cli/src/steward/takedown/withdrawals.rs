@@ -4,19 +4,23 @@
 //! they stand for, and which of them two withdrawals share, is kept here.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
+use std::fs::File;
+use std::io::{ErrorKind, Read};
 use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use sectionstore_client::cover::{TakedownLine, Target};
+use sectionstore_client::cover::{Cover, TakedownLine, Target};
 use sectionstore_client::{Link, NetworkCover, Root};
 use sectionstore_protocol::{Address, Notices, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::console::count;
 use crate::secret;
 
 const FILE: &str = "withdrawals.json";
+/// How this release's file begins.
+const START: &[u8; 11] = br#"{"numbered""#;
 /// What stands for chunks in the notice of which the steward's folder has no record.
 pub const UNRECORDED: &str = "chunks that were withdrawn with another copy of this folder";
 /// How a withdrawal of lost chunks begins to describe itself. No name has a space.
@@ -24,8 +28,15 @@ pub const LOST: &str = "chunks by address";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Withdrawals {
-    /// Numbers are never used twice.
-    last_number: u64,
+    /// The last number that was given. None is used twice.
+    ///
+    /// Releases up to 0.4.0 call it `last_number`, and stop at a file without that. They must: 0.3.0 cannot read
+    /// all versions, and neither knows of `spare`, so their purges would delete what others need.
+    #[serde(alias = "last_number")]
+    numbered: u64,
+    /// Every link that a command has been asked to spare, and that has not been withdrawn by itself since.
+    #[serde(default)]
+    pub spare: Vec<Link>,
     pub all: Vec<Withdrawal>,
 }
 
@@ -36,7 +47,8 @@ pub struct Withdrawal {
     pub what: String,
     /// The link, the path in it and what that leads to. None if it is only a set of chunks.
     pub place: Option<(Link, String, Link)>,
-    /// Collections without a name, which spare chunks as the named ones do.
+    /// Where releases up to 0.4.0 have kept [`Withdrawals::spare`].
+    #[serde(default, skip_serializing)]
     pub spare: Vec<Link>,
     pub withdrawn: BTreeSet<Address>,
     pub purged: BTreeSet<Address>,
@@ -50,7 +62,10 @@ pub struct Withdrawal {
     /// The grants that have saved it, as a purge has found them. A later one could no longer tell.
     #[serde(default)]
     pub savers: BTreeSet<PublicKey>,
-    /// When it was last asked for, by the steward's clock.
+    /// The highest number that any withdrawal had when this one was last asked for.
+    #[serde(default)]
+    pub asked_after: u64,
+    /// When it was last signed, until a purge has waited for it to be known. No rule goes by the time itself.
     #[serde(default)]
     pub signed_at: Option<SystemTime>,
 }
@@ -63,6 +78,16 @@ impl Withdrawal {
             "number": self.number, "what": self.what, "spared": spared,
             "withdrawn": hex(&self.withdrawn), "purged": hex(&self.purged),
         })
+    }
+
+    /// Whether its chunks were given up as lost.
+    pub fn is_lost(&self) -> bool {
+        self.what.starts_with(LOST)
+    }
+
+    /// The chunks without which no reader gets what was asked for.
+    pub fn top(&self) -> &[Address] {
+        self.place.as_ref().map_or(&[], |(.., link)| link.top())
     }
 
     /// Whether it is a file of one chunk, by its own link. Any small file with that chunk is the same record.
@@ -97,10 +122,25 @@ impl Withdrawals {
     pub fn load(dir: &Path) -> Result<Self> {
         let path = dir.join(FILE);
         let cannot = || format!("cannot read {}: put it back from a backup", path.display());
-        match sectionstore_client::text::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
-            read => serde_json::from_str(&read.with_context(cannot)?).with_context(cannot),
-        }
+        let mut loaded = match sectionstore_client::text::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Self::default(),
+            read => serde_json::from_str(&read.with_context(cannot)?).with_context(cannot)?,
+        };
+        let spared = Vec::from_iter(loaded.all.iter_mut().flat_map(|it| it.spare.drain(..)));
+        loaded.keep_sparing(&spared);
+        Ok(loaded)
+    }
+
+    /// Whether an earlier release could still take records down from `dir`.
+    pub fn is_open_to_old_releases(dir: &Path) -> bool {
+        let mut start = [0; START.len()];
+        let read = File::open(dir.join(FILE)).and_then(|mut file| file.read_exact(&mut start));
+        (read.is_err() || start != *START) && Self::load(dir).is_ok()
+    }
+
+    /// Ends that. The caller has the folder's lock.
+    pub fn close_to_old_releases(dir: &Path) -> Result<()> {
+        if Self::is_open_to_old_releases(dir) { Self::load(dir)?.save(dir) } else { Ok(()) }
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
@@ -122,15 +162,20 @@ impl Withdrawals {
     pub fn add(&mut self, new: Withdrawal) -> usize {
         let is_same = |old: &Withdrawal| old.place == new.place && old.what == new.what;
         let Some(index) = self.all.iter().position(is_same) else {
-            self.last_number += 1;
-            self.all.push(Withdrawal { number: self.last_number, ..new });
+            self.numbered += 1;
+            self.all.push(Withdrawal { number: self.numbered, ..new });
             return self.all.len() - 1;
         };
         self.all[index].withdrawn.extend(new.withdrawn);
-        self.all[index].spare.extend(new.spare);
         self.all[index].written_by = new.written_by;
         self.all[index].register = new.register;
         index
+    }
+
+    pub fn add_unrecorded(&mut self, withdrawn: BTreeSet<Address>) {
+        if !withdrawn.is_empty() {
+            self.add(Withdrawal { what: UNRECORDED.into(), withdrawn, ..Withdrawal::default() });
+        }
     }
 
     pub fn index(&self, number: u64) -> Result<usize> {
@@ -144,25 +189,80 @@ impl Withdrawals {
         self.all.iter().enumerate().map(|(at, it)| it.line(!new.contains(&at))).collect()
     }
 
-    pub fn spare(&self) -> Vec<Link> {
-        self.all.iter().flat_map(|withdrawal| withdrawal.spare.clone()).collect()
+    pub fn keep_sparing(&mut self, links: &[Link]) {
+        for link in links {
+            if !self.spare.contains(link) {
+                self.spare.push(link.clone());
+            }
+        }
+    }
+
+    /// Notes that these have just been asked for. One that names a spared link ends the sparing of that.
+    pub fn ask_for(&mut self, new: &[usize]) {
+        for at in new {
+            let line = self.all[*at].line(true);
+            self.all[*at].asked_after = self.numbered;
+            self.spare.retain(|link| !line.is_own_link() || *link != line.root);
+        }
     }
 
     pub fn withdrawn(&self) -> BTreeSet<Address> {
         self.all.iter().flat_map(|it| it.withdrawn.iter().chain(&it.register)).copied().collect()
     }
 
+    pub fn lost(&self) -> BTreeSet<Address> {
+        self.all.iter().filter(|it| it.is_lost()).flat_map(|it| &it.withdrawn).copied().collect()
+    }
+
     pub fn purged(&self) -> BTreeSet<Address> {
         self.all.iter().flat_map(|withdrawal| &withdrawal.purged).copied().collect()
     }
 
-    /// Takes what the [lines](Self::lines) cover now. A chunk that is spared now stays withdrawn unless it is
-    /// `lifted`, or any publisher could end a withdrawal by listing the file under another name.
-    pub fn take(&mut self, found: &NetworkCover, lifted: &BTreeSet<Address>) {
+    /// Takes what the [lines](Self::lines) cover now. A chunk that is spared now stays withdrawn, or any publisher
+    /// could end a withdrawal by listing the file under another name.
+    pub fn take(&mut self, found: &NetworkCover) {
         for (withdrawal, outcome) in self.all.iter_mut().zip(&found.cover.lines) {
-            let stays = |chunk: &Address| !lifted.contains(chunk) && !found.needed.contains(chunk);
-            withdrawal.withdrawn.retain(stays);
+            if !withdrawal.is_lost() && withdrawal.what != UNRECORDED {
+                withdrawal.withdrawn.retain(|chunk| !found.needed.contains(chunk));
+            }
             withdrawal.withdrawn.extend(&outcome.covered);
         }
+    }
+
+    /// Gives back what others have only because `undone` covered its other paths when they were asked for, such
+    /// as the `bagit.txt` of two bags. The chunks `under` it are the candidates. Says what that does to the others.
+    pub fn release(
+        &mut self,
+        undone: &Withdrawal,
+        under: &BTreeSet<Address>,
+        cover: &Cover,
+    ) -> Vec<String> {
+        let mut said = Vec::new();
+        for (other, outcome) in self.all.iter_mut().zip(&cover.lines) {
+            let shared = &other.withdrawn & under;
+            let mut freed = &shared - &BTreeSet::from_iter(outcome.covered.iter().copied());
+            let has_relied_on_it = undone.place.is_some()
+                && (other.place.is_some() || other.written_by.is_some())
+                && other.asked_after.max(other.number) >= undone.number;
+            // To free its top would end it, and nobody has asked for that.
+            if !has_relied_on_it || other.top().iter().any(|top| freed.contains(top)) {
+                freed.clear();
+            }
+            other.withdrawn.retain(|chunk| !freed.contains(chunk));
+            let Withdrawal { number, what, .. } = other;
+            if !freed.is_empty() {
+                let chunks = count(freed.len(), "chunk");
+                said.push(format!(
+                    "withdrawal {number} ({what}) now spares {chunks} that this record has too."
+                ));
+            }
+            if shared.len() > freed.len() {
+                let chunks = count(shared.len() - freed.len(), "chunk");
+                said.push(format!(
+                    "withdrawal {number} ({what}) keeps {chunks} of this record withdrawn."
+                ));
+            }
+        }
+        said
     }
 }

@@ -146,7 +146,6 @@ fn a_purge_says_before_it_signs_that_unlisted_small_files_are_at_risk() -> Resul
     archive.has(&two, "two")
 }
 
-/// Only its note shows that the file has been saved by itself.
 #[test]
 fn a_purge_waits_for_the_note_of_a_small_upload() -> Result<()> {
     let archive = Archive::of(start("--nodes 5 --elders 4 --chunk-kib 4"), &[])?;
@@ -159,9 +158,28 @@ fn a_purge_waits_for_the_note_of_a_small_upload() -> Result<()> {
     let uploaded = shell.script(&format!("{upload} a/bagit.txt -X POST"))?;
     let uploaded: serde_json::Value = serde_json::from_str(&uploaded)?;
     shell.run(&format!("steward withdraw {a} --yes"))?;
-    assert!(shell.run("steward purge 1 --yes")?.contains("deletes 8 chunks"));
+    // The clock is put forwards.
+    shell.script(
+        r#"sed -i 's/"secs_since_epoch":[0-9]*/"secs_since_epoch":1/' steward/withdrawals.json"#,
+    )?;
+    let said = shell.script("sectionstore steward purge 1 --yes 2>&1")?;
+    assert!(said.contains("Waiting 35 s") && said.contains("deletes 8 chunks"), "{said}");
     archive.steward("withdraw --undo 1")?;
     archive.has(uploaded["address"].as_str().unwrap(), "a/bagit.txt")
+}
+
+#[test]
+fn a_purge_spares_an_upload_whose_gateway_was_killed_before_it_listed_that() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    archive.scan("box/bad", 3000)?;
+    archive.shell.write("box/letter", "letter");
+    let link = archive.shell.run("put box")?;
+    let (gateway, upload) = crate::registers::gateway(&archive.shell, "log")?;
+    let letter = upload("letter")?;
+    drop(gateway);
+    archive.steward(&format!("withdraw {link}"))?;
+    assert_eq!(archive.purge(1, "")?.len(), 2);
+    archive.has(&letter, "box/letter")
 }
 
 #[test]

@@ -18,7 +18,7 @@ mod kept;
 mod paths;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_protocol::notice::Takedowns;
@@ -107,6 +107,11 @@ impl TakedownLine {
         Self { target: Target::Absent, known, ..Self::new(root, "none".into()) }
     }
 
+    /// Whether it was given by the link of its target alone.
+    pub fn is_own_link(&self) -> bool {
+        self.named.is_none() && self.path.split('/').all(str::is_empty)
+    }
+
     /// Whether the paths that it covers in a name stay covered, whatever commands its publisher runs.
     ///
     /// A line is tied to a link, or to a version's number. An edit inside that folder makes another link, and
@@ -144,6 +149,8 @@ pub(crate) struct Collection {
     pub given_up: GivenUp,
     /// Takes the place of the search's reader, to pass over chunks that a record without a name need not have.
     pub reader: Option<Reader>,
+    /// Takes the place of the search's covered paths.
+    pub paths: Option<Arc<Paths>>,
 }
 
 /// Whether a part of a collection that cannot be read goes unreported, and why.
@@ -159,7 +166,7 @@ pub(crate) enum GivenUp {
 impl Collection {
     pub fn nameless(link: &Link) -> Self {
         let root = Root::Link(link.clone());
-        Self { root, link: link.clone(), given_up: GivenUp::No, reader: None }
+        Self { root, link: link.clone(), given_up: GivenUp::No, reader: None, paths: None }
     }
 
     /// A draft has the number of a version that is another's, so only its link leads to it.
@@ -457,8 +464,9 @@ impl Search<'_> {
         Ok(())
     }
 
-    fn paths_in(&self, collection: &Collection) -> &Paths {
-        if collection.name().is_some() { &self.paths_in_versions } else { &self.paths }
+    fn paths_in<'a>(&'a self, collection: &'a Collection) -> &'a Paths {
+        let usual = if collection.name().is_some() { &self.paths_in_versions } else { &self.paths };
+        collection.paths.as_deref().unwrap_or(usual)
     }
 
     fn state(&self) -> MutexGuard<'_, SearchState> {

@@ -19,7 +19,7 @@ use crate::{Link, Name, Root};
 #[derive(Default)]
 pub struct Paths {
     roots: HashMap<Link, usize>,
-    /// Where the lines begin that hold only in the versions of one name, or in one of them.
+    /// Where the lines begin that hold only in the versions of one name, in one of them, or in one record.
     named: HashMap<Root, usize>,
     /// Where those begin that hold in all versions of a name below a number.
     earlier: HashMap<(Name, u64), usize>,
@@ -83,6 +83,19 @@ impl Paths {
         paths
     }
 
+    /// The paths that `lines` cover in a record which the steward has asked to spare: those that were given as a
+    /// part of that very link.
+    pub(crate) fn within_spared(lines: &[TakedownLine]) -> Self {
+        let mut paths = Self::default();
+        for line in lines.iter().filter(|it| it.named.is_none() && !it.is_own_link()) {
+            let start =
+                paths.named.entry(Root::Link(line.root.clone())).or_insert(paths.nodes.len());
+            let start = *start;
+            paths.below(start, &line.path).is_covered = true;
+        }
+        paths
+    }
+
     /// Also covers the path of a steward's `line` in the versions before its own, whatever it leads to there.
     pub(crate) fn cover_earlier_states(&mut self, line: &TakedownLine) {
         if let Some(Root::Name(name, Some(number))) = &line.named {
@@ -93,7 +106,9 @@ impl Paths {
 
     /// Like [`Self::start`], for what may be a `version` of a name.
     pub(super) fn start_in(&self, version: &Root, root: &Link) -> Option<PathCursor> {
-        let Root::Name(name, number) = version else { return self.start(root) };
+        let Root::Name(name, number) = version else {
+            return self.arrive(Vec::from_iter(self.named.get(version).copied()), root);
+        };
         let starts = [version, &Root::Name(name.clone(), None)].map(|it| self.named.get(it));
         let earlier = self.earlier.iter().filter_map(|((of, below), start)| {
             (of == name && number.is_some_and(|it| it < *below)).then_some(start)
