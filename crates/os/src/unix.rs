@@ -6,6 +6,8 @@ pub use std::os::unix::fs::FileExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
+use rustix::fs::{CWD, renameat};
+
 /// What to do about a file that is not [private](is_private).
 pub const HOW_TO_MAKE_PRIVATE: &str = "run chmod 600 on it";
 
@@ -16,7 +18,8 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
 
 /// Gives a file that is durable already another name, durably, in place of any file that has it.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
-    fs::rename(from, to)?;
+    // Fault tests pick this call out by its target, which `strace -P` does not do for `rename`.
+    renameat(CWD, from, CWD, to)?;
     crate::sync_parent(to)
 }
 
