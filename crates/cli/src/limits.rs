@@ -89,6 +89,16 @@ pub fn parse(limit: Limit, text: &str) -> Result<u64> {
     })
 }
 
+/// Less is most likely a slip of the unit.
+pub const LEAST_DISK: ByteSize = ByteSize::gb(1);
+
+/// The same as the answer to a question, or in a form.
+pub fn answer(limit: Limit, text: &str) -> Result<u64> {
+    let bytes = parse(limit, text)?;
+    ensure!(limit != Limit::Capacity || bytes >= LEAST_DISK.as_u64(), "give at least 1 GB");
+    Ok(bytes)
+}
+
 /// The same in a command. That may be a script's, so a number too large to mean gigabytes is bytes.
 pub fn argument(limit: Limit, text: &str) -> Result<u64> {
     match text.parse() {
@@ -117,6 +127,11 @@ fn is_unlimited(text: &str) -> bool {
 
 pub fn size(text: &str) -> Result<u64> {
     let size: ByteSize = text.parse().map_err(|_| anyhow!(NoSize))?;
+    // A larger number is cut down to this one, which stands for no limit.
+    ensure!(
+        size.as_u64() < UNLIMITED || text.starts_with(&UNLIMITED.to_string()),
+        "that is too large"
+    );
     Ok(size.as_u64())
 }
 

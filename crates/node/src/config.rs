@@ -41,6 +41,8 @@ pub struct Config {
     pub keep_entries: Option<u32>,
     /// Whether it may update itself. That is remembered, and none means the last answer, or else no.
     pub updates: Option<bool>,
+    /// Whether this start is an update's and not the owner's, and so takes no wish to leave back.
+    pub resumes: bool,
     /// For its updater.
     pub errands: Errands,
 }

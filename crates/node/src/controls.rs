@@ -8,7 +8,7 @@
 //! | `capacity`, `monthly-traffic`, `upload-limit`, `download-limit` | A [`Limit`], as a number of bytes. |
 //! | `paused` | While it is there, the node keeps off the network. |
 //! | `updates` | `on` if the node may update itself, and `off` if its owner has declined. |
-//! | `leave` | The node removes it, and leaves. |
+//! | `leave` | The node leaves. Its owner's next start removes it. |
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -18,9 +18,9 @@ use sectionstore_store::{Condition, Store};
 use tokio::sync::watch;
 use tracing::warn;
 
-use crate::Config;
 use crate::capacity::MeasuredSpace;
 use crate::disk::blocking;
+use crate::{Config, Status};
 
 const PAUSED: &str = "paused";
 const LEAVE: &str = "leave";
@@ -97,9 +97,10 @@ pub fn is_paused(dir: &Path) -> bool {
     dir.join(PAUSED).exists()
 }
 
-/// Has the node that runs in `dir` leave. A restart takes that back.
+/// Has the node that runs in `dir` leave, and ends a pause for that. A restart takes the leaving back.
 pub fn ask_to_leave(dir: &Path) -> io::Result<()> {
-    put(dir, LEAVE, "")
+    put(dir, LEAVE, "")?;
+    set_paused(dir, false)
 }
 
 /// Says whether the node in `dir` may update itself.
@@ -114,6 +115,10 @@ pub fn updates_allowed(dir: &Path) -> Option<bool> {
 
 fn put(dir: &Path, name: &str, text: &str) -> io::Result<()> {
     sectionstore_store::replace(&dir.join("tmp").join(name), &dir.join(name), &[text.as_bytes()])
+        .map_err(|error| {
+            let advice = sectionstore_os::advice(&error);
+            io::Error::new(error.kind(), format!("cannot write the file `{name}`: {error}{advice}"))
+        })
 }
 
 /// Says whether it was there.
@@ -151,20 +156,27 @@ impl Controls {
         if let Some(given) = config.updates.filter(|given| updates_allowed(dir) != Some(*given)) {
             allow_updates(dir, given)?;
         }
-        remove(dir, LEAVE)?;
-        Self::read(dir)
+        if !config.resumes
+            && remove(dir, LEAVE)?
+            && !Status::read(dir).is_ok_and(|last| last.has_left_for_good())
+        {
+            warn!("the node had not yet left when it stopped, and stays: to leave, ask it again");
+        }
+        let (controls, failure) = Self::default().read(dir);
+        failure.map_or(Ok(controls), Err)
     }
 
-    fn read(dir: &Path) -> io::Result<Self> {
-        Ok(Self {
-            space: MeasuredSpace::new(dir, Limit::Capacity.get(dir)?),
-            monthly_traffic: Limit::MonthlyTraffic.get(dir)?,
-            rates: [Limit::Upload.get(dir)?, Limit::Download.get(dir)?],
-            paused: is_paused(dir),
-            leave: remove(dir, LEAVE)?,
-            stop: false,
-            folder: Condition::Whole,
-        })
+    /// What the files say now, and the first error. Each that cannot be read stays as it is.
+    fn read(self, dir: &Path) -> (Self, Option<io::Error>) {
+        let mut errors = Vec::new();
+        let mut limit =
+            |it: Limit, old| it.get(dir).map_err(|error| errors.push(error)).unwrap_or(old);
+        let space = MeasuredSpace::new(dir, limit(Limit::Capacity, self.space.allowed));
+        let monthly_traffic = limit(Limit::MonthlyTraffic, self.monthly_traffic);
+        let rates = [limit(Limit::Upload, self.rates[0]), limit(Limit::Download, self.rates[1])];
+        let mut flag = |name| dir.join(name).try_exists().map_err(|error| errors.push(error));
+        let (paused, leave) = (flag(PAUSED).unwrap_or(self.paused), flag(LEAVE).unwrap_or(false));
+        (Self { space, monthly_traffic, rates, paused, leave, ..self }, errors.into_iter().next())
     }
 }
 
@@ -174,9 +186,9 @@ pub(crate) async fn follow(dir: PathBuf, controls: &watch::Sender<Controls>) -> 
     let mut journal = blocking(move || Store::journal_id(&path)).await;
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        let dir = dir.clone();
-        let look = move || (Store::journal_id(&dir), Controls::read(&dir), Condition::of(&dir));
-        let (before, found, folder) = blocking(look).await;
+        let (dir, last) = (dir.clone(), *controls.borrow());
+        let look = move || (Store::journal_id(&dir), last.read(&dir), Condition::of(&dir));
+        let (before, (new, failure), folder) = blocking(look).await;
         // If another journal has taken its place since the last look, the one that is open is gone.
         let is_replaced =
             std::mem::replace(&mut journal, before).is_some_and(|last| Some(last) != before);
@@ -185,12 +197,11 @@ pub(crate) async fn follow(dir: PathBuf, controls: &watch::Sender<Controls>) -> 
             controls.send_modify(|controls| controls.folder = Condition::Gone);
             continue;
         }
-        if let (Err(error), false) = (&found, was_failing) {
+        if let (Some(error), false) = (&failure, was_failing) {
             warn!("cannot read its limits, and keeps the last ones: {error}");
         }
-        was_failing = found.is_err();
+        was_failing = failure.is_some();
         controls.send_modify(|old| {
-            let new = found.unwrap_or(*old);
             *old = Controls { leave: old.leave || new.leave, stop: old.stop, folder, ..new };
         });
     }
@@ -199,6 +210,37 @@ pub(crate) async fn follow(dir: PathBuf, controls: &watch::Sender<Controls>) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(unix)]
+    #[test]
+    fn a_control_that_cannot_be_read_stays_as_it_was_and_hides_no_other() {
+        let scratch = tempfile::tempdir().unwrap();
+        let dir = scratch.path();
+        fs::write(dir.join("capacity"), "50").unwrap();
+        let (first, _) = Controls::default().read(dir);
+        for (name, text) in [("capacity", "a lot"), ("monthly-traffic", "70"), (PAUSED, "")] {
+            fs::write(dir.join(name), text).unwrap();
+        }
+        let (next, failure) = first.read(dir);
+        assert_eq!((next.space.allowed(), next.monthly_traffic, next.paused), (50, Some(70), true));
+        assert!(failure.is_some());
+        // Every look at a link to itself fails.
+        fs::remove_file(dir.join(PAUSED)).unwrap();
+        std::os::unix::fs::symlink(PAUSED, dir.join(PAUSED)).unwrap();
+        assert!(next.read(dir).0.paused);
+    }
+
+    #[test]
+    fn a_wish_to_leave_outlasts_an_update_and_not_its_owners_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("tmp")).unwrap();
+        ask_to_leave(dir.path()).unwrap();
+        let leaves = |resumes| {
+            let config = Config { dir: dir.path().into(), resumes, ..Config::default() };
+            Controls::at_start(&config).unwrap().leave
+        };
+        assert_eq!([true, true, false, true].map(leaves), [true, true, false, false]);
+    }
 
     #[test]
     fn a_limit_is_read_as_powershell_saves_it() {

@@ -11,10 +11,12 @@ use std::time::Duration;
 use sectionstore_protocol::disk::{DiskError, DiskOp, DiskResult, Done, Record};
 use sectionstore_protocol::io::DiskId;
 use sectionstore_store::{Chunks, JournalFile, StoreError};
-use tokio::sync::{Mutex, Semaphore, mpsc};
+use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 use tracing::warn;
+
+use crate::failures::Failures;
 
 /// Reads at once. They mostly hash, so more would only compete for cores.
 const READERS: usize = 4;
@@ -52,6 +54,7 @@ pub struct Disk {
     measurers: Arc<Semaphore>,
     /// When the scrub may next read.
     scrubber: Arc<Mutex<Instant>>,
+    pub(crate) failures: watch::Sender<Failures>,
     finish: mpsc::UnboundedSender<Finished>,
     finished: mpsc::UnboundedReceiver<Finished>,
 }
@@ -69,6 +72,7 @@ impl Disk {
             writers: Arc::new(Semaphore::new(WRITERS)),
             measurers: Arc::new(Semaphore::new(1)),
             scrubber: Arc::new(Mutex::new(Instant::now())),
+            failures: watch::Sender::default(),
             finish,
             finished,
         }
@@ -103,8 +107,13 @@ impl Disk {
                 });
             }
             DiskOp::Put { address, chunk } => {
+                let failures = self.failures.clone();
                 self.on_chunks(id, &self.writers, move |c| {
-                    c.put(address, &chunk).map(|()| Done::Durable)
+                    let result = c.put(address, &chunk);
+                    let lacks_bytes = result == Err(DiskError::Full)
+                        && c.free().is_ok_and(|free| free <= chunk.bytes.len() as u64);
+                    failures.send_modify(|it| it.note_store(result, lacks_bytes));
+                    result.map(|()| Done::Durable)
                 });
             }
             // It may wait for thousands of seeks, and readers should not wait behind it.
@@ -128,8 +137,11 @@ impl Disk {
                 });
             }
             DiskOp::Delete(address) => {
+                let failures = self.failures.clone();
                 self.on_chunks(id, &self.writers, move |c| {
-                    c.delete(address).map(|()| Done::Durable)
+                    let result = c.delete(address);
+                    failures.send_modify(|it| it.note_deletion(result));
+                    result.map(|()| Done::Durable)
                 });
             }
         }

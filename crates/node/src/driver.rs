@@ -22,6 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use tracing::{error, info, warn};
 
+use crate::capacity::Ceiling;
 use crate::controls::Controls;
 use crate::disk::{Disk, blocking};
 use crate::errands::Runner;
@@ -37,6 +38,8 @@ const REFRESH: Duration = Duration::from_secs(2);
 const TICKS_PER_SWEEP: u64 = 5;
 /// A new node that has heard nothing for this long tells its owner.
 const FIRST_ANSWER: Duration = Duration::from_secs(10);
+/// A leaver whose machine has slept for this long starts afresh, as its clock has not aged its proofs.
+const LONG_SLEEP: Duration = Duration::from_secs(60);
 
 /// How a time on the network, or off it, has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +60,7 @@ pub struct Driver<T> {
     asking: JoinSet<Directions>,
     directions: Option<watch::Sender<(String, Vec<u8>)>>,
     disk: Disk,
+    ceiling: Ceiling,
     errands: Runner,
     status: watch::Sender<Status>,
     controls: watch::Receiver<Controls>,
@@ -148,6 +152,7 @@ impl<T: Tap> Driver<T> {
             directions: config.directions.clone(),
             transport,
             disk: Disk::new(store.journal, store.chunks),
+            ceiling: Ceiling::default(),
             status: watch::Sender::new(status),
             controls,
             meter,
@@ -177,7 +182,9 @@ impl<T: Tap> Driver<T> {
         let outcome = self.drive().await;
         self.transport.read_meter();
         self.follow_stall();
-        self.report(|_| {});
+        let has_left =
+            matches!(outcome, Ok(Exit::ForGood)) && self.node.standing() == Standing::Left;
+        self.report(|status| status.leaving |= has_left);
         let Self { transport, disk, status, .. } = self;
         let last = status.borrow().clone();
         drop(status);
@@ -193,7 +200,12 @@ impl<T: Tap> Driver<T> {
         let mut refresh = interval(REFRESH);
         refresh.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut ticks = 0u64;
+        let mut asleep = sectionstore_os::time_asleep();
         loop {
+            let before = std::mem::replace(&mut asleep, sectionstore_os::time_asleep());
+            if self.is_leaving && asleep >= before + LONG_SLEEP {
+                return Ok(Exit::ForNow);
+            }
             self.drain()?;
             match self.node.standing() {
                 Standing::Left if self.controls.borrow().leave => return Ok(Exit::ForGood),
@@ -201,7 +213,7 @@ impl<T: Tap> Driver<T> {
                 Standing::Banned => return Err(Error::Banned),
                 _ => {}
             }
-            self.node.set_time_asleep(sectionstore_os::time_asleep());
+            self.node.set_time_asleep(asleep);
             let deadline = self.node.poll_timeout().and_then(|at| self.epoch.checked_add(at.0));
             if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
                 timer.as_mut().reset(deadline);
@@ -426,7 +438,15 @@ impl<T: Tap> Driver<T> {
 
     fn follow_space(&mut self) {
         let (space, stats) = (self.controls.borrow().space, self.node.custody());
-        let (capacity, before) = (space.capacity(stats.bytes), stats.capacity.unwrap_or(0));
+        if self.disk.failures.send_if_modified(|it| std::mem::take(&mut it.has_met_ceiling)) {
+            self.ceiling.meet(Instant::now(), stats.bytes);
+        }
+        let trouble = self.disk.failures.borrow().trouble();
+        if trouble != self.status.borrow().trouble {
+            self.report(|status| status.trouble = trouble);
+        }
+        let capacity = space.capacity(stats.bytes).min(self.ceiling.bytes(Instant::now()));
+        let before = stats.capacity.unwrap_or(0);
         let is_news = space.allowed() != self.status.borrow().capacity;
         // The disk's free space changes all the time.
         if is_news || capacity.abs_diff(before) > before / 100 {

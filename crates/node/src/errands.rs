@@ -11,6 +11,7 @@ use sectionstore_net::{Incoming, Transport};
 use sectionstore_protocol::history::Tip;
 use sectionstore_protocol::io::{CallId, CallResult, NetOp};
 use sectionstore_protocol::node::{Node, Stall, Standing};
+use sectionstore_protocol::notice::Versions;
 use sectionstore_protocol::release::Published;
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Peer, Time};
@@ -44,6 +45,8 @@ pub struct Surroundings {
     pub others: Vec<(Peer, bool)>,
     /// How many seats there are. Some may be those of members that have gone.
     pub seats: usize,
+    /// The newest notices that it has.
+    pub notices: Versions,
     /// The network's chunk size.
     pub chunk_bytes: usize,
 }
@@ -133,6 +136,8 @@ impl Runner {
     ) {
         match errand {
             Errand::Look(done) => {
+                // The updater acts on this look, and must not go by an older notice than the node's.
+                self.follow_release(node);
                 let Some(section) = node.section() else { return };
                 let seated = |peer: Peer| (peer.clone(), section.authority.has(&peer.key));
                 let surroundings = Surroundings {
@@ -141,6 +146,7 @@ impl Runner {
                     is_leaving,
                     others: node.other_adults().map(seated).collect(),
                     seats: section.authority.seats.len(),
+                    notices: node.notices().versions(),
                     chunk_bytes: self.chunk_bytes,
                 };
                 done.send(surroundings).ok();

@@ -5,6 +5,8 @@
 //! network some traffic, but not the owner. A clean stop writes the true count.
 //!
 //! Months are those of UTC. Each has its own entry, so a clock that is wrong for a while erases nothing.
+//! A date before all of them is wrong, and the count of the last goes on. What was used in a month that the
+//! clock goes back from also counts in the one that it comes to.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -22,6 +24,8 @@ use crate::controls::Controls;
 use crate::disk::blocking;
 
 const FILE: &str = "traffic.json";
+/// No node ran before this, so an earlier entry is a wrong clock's.
+const FIRST_MONTH: &str = "2025-01";
 /// A lease grows from the least to the most with what this run has used, so a node that crashes at
 /// every start loses little. The most takes a home link some seconds, and a sync far less.
 const LEASE_BYTES: (u64, u64) = (4_000_000, 64_000_000);
@@ -110,9 +114,18 @@ impl TrafficLedger {
     async fn follow(&mut self, now: Timestamp, limit: Option<u64>) {
         let (name, hours_left) = calendar(now);
         let Self { meter, months, month, write_at, .. } = self;
+        let is_credible = months.keys().any(|known| (FIRST_MONTH..=&*name).contains(&&**known));
+        let name = months
+            .keys()
+            .next_back()
+            .filter(|last| !is_credible && **last > name)
+            .cloned()
+            .unwrap_or(name);
         meter.update(|books| {
             if month.as_ref().is_none_or(|(counted, _)| *counted != name) {
                 let Month { used, served } = months.get(&name).copied().unwrap_or_default();
+                let ahead = month.as_ref().filter(|(counted, _)| *counted > name);
+                let used = used + ahead.map_or(0, |(_, before)| books.allowance.used() - before);
                 let ended = month.replace((name, used));
                 months.extend(ended.map(|(name, _)| (name, Month::of(books))));
                 (books.allowance, books.served) = (Allowance::new(None, used, hours_left), served);
@@ -146,7 +159,6 @@ impl TrafficLedger {
         let json = serde_json::to_vec_pretty(&self.months).expect("its keys are strings");
         let compact = serde_json::to_vec(&self.months).expect("its keys are strings");
         let path = self.dir.join(FILE);
-        // Not by way of `tmp`, which is emptied whenever the node goes back on the network.
         let write = move || {
             sectionstore_store::replace(&path.with_extension("new"), &path, &[&json])
                 .or_else(|error| sectionstore_store::overwrite(&path, &compact).or(Err(error)))
@@ -183,11 +195,11 @@ mod tests {
     async fn the_file_is_ahead_of_the_credit_and_a_crash_costs_a_lease() {
         let dir = tempfile::tempdir().unwrap();
         let (mut ledger, now) =
-            (TrafficLedger::open(dir.path().into(), LIMIT).await.unwrap(), at("2001-01-09T12:00"));
+            (TrafficLedger::open(dir.path().into(), LIMIT).await.unwrap(), at("2101-01-09T12:00"));
         for _ in 0..100 {
             ledger.follow(now, LIMIT).await;
             let (used, credit) = ledger.meter.look(|books| (books.allowance.used(), books.credit));
-            let written = Month::all(dir.path()).unwrap()["2001-01"].used;
+            let written = Month::all(dir.path()).unwrap()["2101-01"].used;
             assert!(credit <= written && written <= used + LEASE_BYTES.1, "{used} {written}");
             ledger.meter.update(|books| books.allowance.count(None, credit - used));
         }
@@ -198,7 +210,7 @@ mod tests {
     async fn what_one_source_has_read_before_a_limit_was_set_leaves_others_their_hour() {
         let source = |host| sectionstore_protocol::io::Source::of(Some([10, 0, 0, host].into()));
         for before in [None, Some(500_000_000_000)] {
-            let (dir, now) = (tempfile::tempdir().unwrap(), at("2001-01-02T12:00"));
+            let (dir, now) = (tempfile::tempdir().unwrap(), at("2101-01-02T12:00"));
             let mut ledger = TrafficLedger::open(dir.path().into(), before).await.unwrap();
             ledger.follow(now, before).await;
             ledger.meter.update(|books| {
@@ -222,10 +234,12 @@ mod tests {
             ledger.meter.update(|books| books.allowance.count(None, more));
             ledger.meter.look(Month::of).used
         };
-        assert_eq!(used_at("2001-01-31T23:59", 700).await, 700);
-        assert_eq!(used_at("1970-01-01T00:00", 1).await, 1);
-        assert_eq!(used_at("2001-01-31T23:59", 20).await, 720);
-        assert_eq!(used_at("2001-02-01T00:00", 5).await, 5);
+        assert_eq!(used_at("2101-01-31T23:59", 700).await, 700);
+        assert_eq!(used_at("1970-01-01T00:00", 1).await, 701);
+        assert_eq!(used_at("2101-01-31T23:59", 20).await, 721);
+        assert_eq!(used_at("2200-01-01T00:00", 9).await, 9);
+        assert_eq!(used_at("2101-01-31T23:59", 0).await, 730);
+        assert_eq!(used_at("2101-02-01T00:00", 5).await, 5);
     }
 
     #[cfg(target_os = "linux")]

@@ -13,6 +13,7 @@ mod controls;
 mod disk;
 mod driver;
 mod errands;
+mod failures;
 mod ledger;
 mod life;
 mod memory;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use sectionstore_net::{BindError, Meter};
 use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::node::{Boot, Standing};
-use sectionstore_store::{Condition, Store, StoreError, Whereabouts};
+use sectionstore_store::{Condition, Store, StoreError, Tally, Whereabouts};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
@@ -79,13 +79,15 @@ pub async fn run_tapped<T: Tap>(
         store = open_first(&config) => store?,
         () = &mut stop => return Ok(()),
     };
+    status::amend(&config.dir, |last| last.is_superseded = true).await;
     let given = config.clone();
     let first = blocking(move || Controls::at_start(&given)).await.map_err(Error::Limit)?;
     let ledger = TrafficLedger::open(config.dir.clone(), first.monthly_traffic);
     let ledger = ledger.await.map_err(Error::Ledger)?;
     let (controls, (finish, done)) = (watch::Sender::new(first), oneshot::channel());
     let (meter, is_vouched) = (ledger.meter.clone(), store.journal.is_vouched());
-    let life = Life { config: &config, controls: controls.subscribe(), meter, is_vouched };
+    let tally = store.journal.tally();
+    let life = Life { config: &config, controls: controls.subscribe(), meter, is_vouched, tally };
     let bookkeeper = tokio::spawn(ledger.keep(controls.subscribe(), done));
     let outcome = tokio::select! {
         outcome = life.live(store, tap) => outcome,
@@ -147,6 +149,8 @@ struct Life<'a> {
     meter: Meter,
     /// Whether the owner's word holds for the next time on the network.
     is_vouched: bool,
+    /// That of the last opening of the folder.
+    tally: Tally,
 }
 
 impl Life<'_> {
@@ -178,14 +182,15 @@ impl Life<'_> {
                 Ok((Exit::ForGood, _)) => break,
                 Err(Error::Store(error @ (StoreError::Io(..) | StoreError::Full(_)))) => {
                     warn!("the node's disk has failed, and will be tried again: {error}");
+                    tell_trouble(self.config, &error).await;
                     let is_stopped = self.controls.wait_for(|controls| controls.stop);
                     timeout(AFTER_A_FAILURE, is_stopped).await.ok();
                     Status::default()
                 }
                 Err(error) => return Err(error),
             };
-            // Nothing else would clear a sole elder after a pause or a change of rate. The process has
-            // kept its disk, and a backup that is written over the folder is noticed as a copy.
+            // Nothing else would clear a sole elder after a pause or a change of rate. The next opening
+            // takes that back, unless it finds all that this one has written.
             self.is_vouched =
                 (last.standing, last.elders, last.stall) == (Standing::Elder, 1, None);
             let Some(reopened) = self.reopen().await? else { break };
@@ -228,7 +233,11 @@ impl Life<'_> {
                     ));
                 }
                 let opened = open(&config).await;
-                self.is_vouched |= opened.as_ref().is_ok_and(|store| store.journal.is_vouched());
+                if let Ok(Store { journal, .. }) = &opened {
+                    let earlier = std::mem::replace(&mut self.tally, journal.tally());
+                    self.is_vouched &= self.tally.continues(&earlier);
+                    self.is_vouched |= journal.is_vouched();
+                }
                 match opened {
                     Ok(store) if folder == Condition::Whole => return Ok(Some(store)),
                     // Until the next look, the node would take it for broken still.
@@ -240,6 +249,7 @@ impl Life<'_> {
                         | StoreError::LostJournal(_)),
                     ) => {
                         say(format!("the node waits for its disk: {why}"));
+                        tell_trouble(&config, &why).await;
                     }
                     Err(error) => return Err(error),
                 }
@@ -269,12 +279,17 @@ impl Life<'_> {
                 let before = status.clone();
                 (status.pid, status.rest) = (std::process::id(), Some(rest));
                 (status.capacity, status.traffic) = (controls.space.allowed(), traffic);
-                status.leaving = controls.leave;
+                (status.leaving, status.trouble, status.is_superseded) =
+                    (controls.leave, None, false);
+                // It has only stepped aside. To leave for good takes fresh proofs.
+                if controls.leave && has_left {
+                    status.standing = Standing::Starting;
+                }
                 *status != before
             });
             let publish = || status::publish(self.config.dir.clone(), status.subscribe());
             publisher.get_or_insert_with(|| tokio::spawn(publish()));
-            if controls.stop || controls.leave && has_left {
+            if controls.stop {
                 break Exit::ForGood;
             }
             self.controls.changed().await.expect("the sender outlives us");
@@ -288,13 +303,23 @@ impl Life<'_> {
     }
 }
 
+async fn tell_trouble(config: &Config, error: &StoreError) {
+    let trouble = format!("The node keeps off the network until its disk works: {error}.");
+    status::amend(&config.dir, |status| {
+        (status.pid, status.trouble) = (std::process::id(), Some(trouble));
+        status.health.is_cut_off = true;
+    })
+    .await;
+}
+
 impl Rest {
-    /// Why a node must keep off the network, if it must. Handing over goes before a pause.
+    /// Why a node must keep off the network, if it must. One that `has_left` until next month comes back
+    /// in order to leave for good, while it has any traffic for that.
     pub(crate) fn due(controls: &Controls, level: Level, has_left: bool) -> Option<Self> {
-        if level == Level::Spent || level == Level::SteppingAside && has_left {
+        if level == Level::Spent || level == Level::SteppingAside && has_left && !controls.leave {
             Some(Self::NoTraffic)
         } else {
-            (controls.paused && (!controls.leave || has_left)).then_some(Self::Paused)
+            controls.paused.then_some(Self::Paused)
         }
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::io;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use sectionstore_net::{Meter, Stats};
 use sectionstore_protocol::allowance::Level;
@@ -54,6 +54,10 @@ pub struct Status {
     pub traffic: Traffic,
     /// Why it keeps off the network, if it does. All that concerns the network is then as it last was.
     pub rest: Option<Rest>,
+    /// What its disk keeps it from doing, as a sentence.
+    pub trouble: Option<String>,
+    /// Whether a later process has the folder, and has not yet said how it is.
+    pub is_superseded: bool,
     /// Whether it hears from those that it needs.
     pub health: Health,
     /// While it has a seat: why it does not vote, or why its votes decide nothing.
@@ -145,21 +149,44 @@ impl Status {
 
     /// How long ago it was written.
     pub fn age(dir: &Path) -> io::Result<Duration> {
-        Ok(fs::metadata(dir.join(FILE))?.modified()?.elapsed().unwrap_or_default())
+        Ok(Self::written(dir)?.elapsed().unwrap_or_default())
     }
 
-    /// Replaces the file atomically. It is not synced, as a restart writes it anew.
+    /// When that was.
+    pub fn written(dir: &Path) -> io::Result<SystemTime> {
+        fs::metadata(dir.join(FILE))?.modified()
+    }
+
+    /// Replaces the file atomically. It is synced only if it is to keep the node out after a reboot.
     ///
     /// Commands find the process through this file, so on a full disk it is written in place. Without
     /// its indentation it fits.
     fn write(&self, dir: &Path) -> io::Result<()> {
         let temporary = dir.join("tmp").join(FILE);
-        if let Err(error) = fs::write(&temporary, serde_json::to_vec_pretty(self)?) {
+        let text = serde_json::to_vec_pretty(self)?;
+        if self.has_left_for_good()
+            && sectionstore_store::replace(&temporary, &dir.join(FILE), &[&text]).is_ok()
+        {
+            return Ok(());
+        }
+        if let Err(error) = fs::write(&temporary, text) {
             let compact = serde_json::to_vec(self)?;
             return sectionstore_store::overwrite(&dir.join(FILE), &compact).or(Err(error));
         }
         fs::rename(temporary, dir.join(FILE))
     }
+}
+
+/// Changes the file, if there is one, while nothing [publishes](publish) it. If the disk takes no word at
+/// all, the file's age tells.
+pub(crate) async fn amend(dir: &Path, change: impl FnOnce(&mut Status) + Send + 'static) {
+    let dir = dir.to_owned();
+    let amend = move || {
+        let mut status = Status::read(&dir)?;
+        change(&mut status);
+        status.write(&dir)
+    };
+    crate::disk::blocking(amend).await.ok();
 }
 
 async fn write_latest(dir: &Path, status: &mut watch::Receiver<Status>) -> io::Result<()> {

@@ -151,3 +151,23 @@ async fn a_node_moves_if_its_old_port_is_taken_but_not_from_one_that_was_asked_f
     assert_ne!(status(dir.path(), |_| true).await.sockets, [socket]);
     node.stop().await;
 }
+
+#[tokio::test]
+async fn a_node_that_has_stepped_aside_leaves_for_good_only_on_the_network() {
+    let (dir, founder, _) = found(Standing::Adult).await;
+    founder.stop().await;
+    std::fs::write(dir.path().join("status.json"), r#"{"standing": "Left"}"#).unwrap();
+    let config = Config { monthly_traffic: Some(0), ..config(dir.path(), None) };
+    let node = tokio::spawn(run(config, async {}, pending()));
+    let resting = status(dir.path(), |status| status.leaving && status.rest.is_some()).await;
+    assert!(!resting.has_left_for_good() && !node.is_finished());
+}
+
+#[tokio::test]
+async fn a_leaver_that_has_to_wait_can_be_paused() {
+    let (dir, founder, _) = found(Standing::Adult).await;
+    sectionstore_node::ask_to_leave(dir.path()).unwrap();
+    sectionstore_node::set_paused(dir.path(), true).unwrap();
+    status(dir.path(), |it| it.leaving && it.rest == Some(sectionstore_node::Rest::Paused)).await;
+    founder.stop().await;
+}

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, RwLock};
 use std::thread;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use sectionstore_os::{FileExt, Space, Unmapped};
 use sectionstore_protocol::chunk::{Chunk, Slice};
@@ -26,6 +27,9 @@ const HEADROOM_BYTES: u64 = 64 << 20;
 const LOOKERS: usize = 4;
 /// Ends the name of a file that has been set aside.
 pub(crate) const BAD: &str = ".bad";
+/// The extension of the files in `tmp` that a start deletes.
+pub(crate) const DRAFT: &str = "sectionstore-draft";
+const INDEX: &str = "index";
 
 /// The bytes of chunks that the disk of `dir` could still take.
 pub fn free_bytes(dir: &Path) -> io::Result<u64> {
@@ -50,6 +54,8 @@ pub struct Chunks {
     max_len: usize,
     puts: AtomicU64,
     syncs: FolderSyncs,
+    /// The files that the last listing could neither use nor move, with their lengths.
+    unmoved: Mutex<Vec<(Address, u64)>>,
     _lock: Arc<File>,
 }
 
@@ -88,28 +94,63 @@ impl FolderSyncs {
 impl Chunks {
     pub(crate) fn new(folder: &Path, tmp: PathBuf, max_len: usize, lock: Arc<File>) -> Self {
         let (dir, damaged) = (folder.join("chunks"), folder.join("damaged"));
-        let (puts, syncs) = Default::default();
-        let index = Index::new(folder.join("index"), tmp.join("index"));
-        Self { dir, damaged, tmp, index, max_len, puts, syncs, _lock: lock }
+        let (puts, syncs, unmoved) = Default::default();
+        let index = Index::new(folder.join(INDEX), tmp.join("index"));
+        Self { dir, damaged, tmp, index, max_len, puts, syncs, unmoved, _lock: lock }
+    }
+
+    /// Has the next listing in `folder` take every file for another program's, even after a restart.
+    pub(crate) fn doubt_all(folder: &Path) -> Result<(), StoreError> {
+        let index = folder.join(INDEX);
+        match File::options().write(true).open(&index).and_then(|it| it.set_modified(UNIX_EPOCH)) {
+            // Only a file's owner may set its times, and some disks give all files to root.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied
+                ) =>
+            {
+                Ok(())
+            }
+            set => set.map_err(StoreError::at(&index)),
+        }
     }
 
     /// The address and length of every chunk. It sets aside files whose length no chunk can have.
+    ///
+    /// The node writes its index after each chunk. So a file that has changed since then is another
+    /// program's work, and is synced before it counts.
     pub fn list(&self) -> Result<Vec<(Address, u32)>, StoreError> {
-        let mut chunks = Vec::new();
-        for (address, file_len) in files_in(&self.dir, "")? {
+        let indexed = fs::metadata(self.dir.with_file_name(INDEX)).and_then(|it| it.modified());
+        let indexed = indexed.unwrap_or(UNIX_EPOCH);
+        let durable_len = |entry: &fs::DirEntry| {
+            let file = entry.metadata()?;
+            if changed_at(&file).is_none_or(|changed| changed >= indexed) && file.len() > 0 {
+                files::sync_found(&entry.path())?;
+            }
+            Ok(file.len())
+        };
+        let (mut chunks, mut unmoved) = (Vec::new(), Vec::new());
+        for (address, file_len) in files_in(&self.dir, "", durable_len)? {
             match self.chunk_len(file_len) {
                 Some(len) => chunks.push((address, len)),
-                // A failure has been logged, and one bad file must not keep the node down.
-                None => drop(self.set_aside(address)),
+                // One bad file must not keep the node down. But it may be a last copy, so it is not forgotten.
+                None => unmoved.extend(self.set_aside(address).err().map(|_| (address, file_len))),
             }
         }
+        *self.unmoved.lock().expect("nothing panics under it") = unmoved;
         Ok(chunks)
     }
 
-    /// The same for the copies that have been set aside. The length of a torn one is its file's.
+    /// The same for the copies that have been set aside, or that [`Self::list`] has failed to. The length
+    /// of a torn one is its file's.
     pub fn list_set_aside(&self) -> Result<Vec<(Address, u32)>, StoreError> {
         let len = |file_len| self.chunk_len(file_len).or(file_len.try_into().ok());
-        let files = files_in(&self.damaged, BAD)?.into_iter();
+        let mut files = files_in(&self.damaged, BAD, |entry| Ok(entry.metadata()?.len()))?;
+        files.extend(self.unmoved.lock().expect("nothing panics under it").iter());
+        files.sort_by_key(|(address, _)| *address);
+        files.dedup_by_key(|(address, _)| *address);
+        let files = files.into_iter();
         Ok(files.map(|(address, file_len)| (address, len(file_len).unwrap_or(u32::MAX))).collect())
     }
 
@@ -126,7 +167,8 @@ impl Chunks {
     /// Stores a chunk that has been verified, in place of any other copy of it.
     pub fn put(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
         let path = self.path(address);
-        let temporary = self.tmp.join(self.puts.fetch_add(1, Ordering::Relaxed).to_string());
+        let temporary =
+            self.tmp.join(format!("{}.{DRAFT}", self.puts.fetch_add(1, Ordering::Relaxed)));
         let staged = if self.free()? < chunk.bytes.len().max(1) as u64 {
             Err(DiskError::Full)
         } else {
@@ -138,7 +180,7 @@ impl Chunks {
             Err(DiskError::Full) => return self.take_back(address, chunk).or(Err(DiskError::Full)),
             staged => staged?,
         };
-        files::commit(file, &temporary, || self.name(&temporary, &path)).map_err(fail(&path))?;
+        file.finish(|draft| self.name(draft, &path)).map_err(fail(&path))?;
         // The chunk is safe whatever happens here, and after the next start a leftover is tried again.
         let aside = self.aside(address);
         files::remove(&aside).map_err(fail(&aside)).ok();
@@ -298,9 +340,21 @@ impl Chunks {
     }
 }
 
+/// When a file was last written or put here. Tools that copy keep its time of modification.
+fn changed_at(file: &fs::Metadata) -> Option<SystemTime> {
+    let Some((seconds, nanos)) = sectionstore_os::changed(file) else {
+        return file.created().ok().max(file.modified().ok());
+    };
+    UNIX_EPOCH.checked_add(Duration::new(seconds.try_into().ok()?, nanos.try_into().ok()?))
+}
+
 /// The files in `dir` that are named with an address and `suffix`, in order, and their lengths: 0 for one
 /// that the disk cannot tell.
-fn files_in(dir: &Path, suffix: &str) -> Result<Vec<(Address, u64)>, StoreError> {
+fn files_in(
+    dir: &Path,
+    suffix: &str,
+    len: impl Fn(&fs::DirEntry) -> io::Result<u64> + Sync,
+) -> Result<Vec<(Address, u64)>, StoreError> {
     let entries = Mutex::new(fs::read_dir(dir).map_err(StoreError::at(dir))?.fuse());
     let batch = || Vec::from_iter(entries.lock().expect("nothing panics here").by_ref().take(1024));
     let look = || {
@@ -309,9 +363,7 @@ fn files_in(dir: &Path, suffix: &str) -> Result<Vec<(Address, u64)>, StoreError>
             let entry = entry?;
             let name = entry.file_name();
             let address = name.to_str().and_then(|name| name.strip_suffix(suffix)?.parse().ok());
-            files.extend(
-                address.map(|it: Address| (it, entry.metadata().map_or(0, |file| file.len()))),
-            );
+            files.extend(address.map(|it: Address| (it, len(&entry).unwrap_or(0))));
         }
         files.sort_unstable();
         io::Result::Ok(files)

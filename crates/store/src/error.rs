@@ -15,6 +15,11 @@ use sectionstore_protocol::network::BadParams;
 pub enum StoreError {
     #[error("another node is using {0}: stop it, or choose another folder")]
     InUse(PathBuf),
+    #[error(
+        "{0} holds other files, such as {1:?}, and is left as it is: a node needs a folder of its \
+         own, so name a new or an empty one"
+    )]
+    Occupied(PathBuf, String),
     #[error("{0} belongs to another network: choose another folder")]
     OtherNetwork(PathBuf),
     #[error(

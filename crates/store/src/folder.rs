@@ -4,13 +4,14 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use sectionstore_os::FileId;
+use sectionstore_os::{FileId, durable};
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::{Invite, Network, Notices, PublicKey, SecretKey, Ticket, codec};
 
+use crate::chunks::DRAFT;
 use crate::format::{self, Format};
 use crate::journal::FILE as JOURNAL;
-use crate::{Chunks, JournalFile, StoreError, files, word};
+use crate::{Chunks, JournalFile, StoreError, files, vacancy, word};
 
 /// Holds a node's key from when it is asked for until the invite comes.
 const RESERVED_KEY: &str = "node-key";
@@ -96,9 +97,7 @@ impl Store {
         }
         // A key must not outlive its votes, or a node that lost its journal could vote twice.
         let reserved = dir.join(RESERVED_KEY);
-        if files::remove(&reserved).map_err(StoreError::at(&reserved))? {
-            files::sync_parent(&reserved).map_err(StoreError::at(dir))?;
-        }
+        durable::remove(&reserved).map_err(StoreError::at(&reserved))?;
         let mut store = folder.open(invite)?;
         // A key that has just been made has no past that it could have forgotten.
         store.journal.is_vouched |= is_new;
@@ -114,7 +113,7 @@ impl Store {
             return Ok(key.public());
         }
         let (key, path) = (fresh_key(), dir.join(RESERVED_KEY));
-        files::create_secret(&path, &codec::encode(&key)).map_err(StoreError::at(&path))?;
+        durable::create(&path, &codec::encode(&key)).map_err(StoreError::at(&path))?;
         Ok(key.public())
     }
 
@@ -143,6 +142,17 @@ impl Store {
     /// Whether `dir` holds a node. It may be running.
     pub fn is_set_up(dir: &Path) -> bool {
         dir.join(JOURNAL).exists()
+    }
+
+    /// Fails unless a node of this release may use `dir`, or be set up there. It changes nothing.
+    pub fn ensure_usable(dir: &Path) -> Result<(), StoreError> {
+        Format::read(dir)?.map_or_else(|| vacancy::ensure(dir), |_| Ok(()))
+    }
+
+    /// Whether some process has `dir` open, even one in a container.
+    pub fn is_in_use(dir: &Path) -> bool {
+        let lock = File::open(dir.join("lock"));
+        lock.is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
 
     /// Which file the journal in `dir` is, if one can be seen.
@@ -179,6 +189,20 @@ fn unless_full(written: Result<(), StoreError>, what: &str) -> Result<(), StoreE
     written
 }
 
+/// A folder that has been moved or copied may be in the system's cache alone. Its chunks are synced when
+/// they are next [listed](Chunks::list).
+pub(crate) fn sync_copy(dir: &Path) -> Result<(), StoreError> {
+    Chunks::doubt_all(dir)?;
+    for entry in fs::read_dir(dir).map_err(StoreError::at(dir))? {
+        let path = entry.map_err(StoreError::at(dir))?.path();
+        // One that the node cannot open is of no use to it.
+        if path.is_file() && File::options().read(true).write(cfg!(windows)).open(&path).is_ok() {
+            files::sync_found(&path).map_err(StoreError::at(&path))?;
+        }
+    }
+    files::sync_name_if_possible(dir).map_err(StoreError::at(dir))
+}
+
 fn fresh_key() -> SecretKey {
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).expect("the system has entropy");
@@ -200,9 +224,9 @@ struct Folder {
 
 impl Folder {
     fn lock(dir: &Path) -> Result<Self, StoreError> {
-        // A newer folder must not be touched, not even by its lock.
-        Format::read(dir)?;
-        files::create_folder(dir).map_err(StoreError::at(dir))?;
+        // Any other folder must not be touched, not even by its lock.
+        Store::ensure_usable(dir)?;
+        durable::create_dir(dir).map_err(StoreError::at(dir))?;
         let path = dir.join("lock");
         let lock = File::options()
             .write(true)
@@ -210,7 +234,7 @@ impl Folder {
             .truncate(false)
             .open(&path)
             .map_err(StoreError::at(&path))?;
-        // On Windows, whoever asks whether a node runs holds the lock for an instant.
+        // Whoever asks whether a node runs holds the lock for an instant.
         let again = |_| {
             std::thread::sleep(std::time::Duration::from_millis(50));
             lock.try_lock()
@@ -230,6 +254,9 @@ impl Folder {
         let path = self.dir.join(RESERVED_KEY);
         match fs::read(&path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            Ok(bytes) if bytes.iter().all(|byte| *byte == 0) => {
+                Err(StoreError::Damaged(path, "its key has never reached the disk".into()))
+            }
             bytes => codec::decode(&bytes.map_err(StoreError::at(&path))?)
                 .map(Some)
                 .map_err(|error| StoreError::Damaged(path, error.to_string())),
@@ -240,7 +267,7 @@ impl Folder {
         self.journal().try_exists().map_err(StoreError::at(&self.dir))
     }
 
-    /// Checks that the folder is `network`'s, or makes it so, and gives the empty `tmp`.
+    /// Checks that the folder is `network`'s, or makes it so, and gives its `tmp`.
     fn prepare(&self, network: &Network) -> Result<PathBuf, StoreError> {
         if self.format.is_some_and(|format| format.network != network.id()) {
             return Err(StoreError::OtherNetwork(self.dir.clone()));
@@ -249,7 +276,13 @@ impl Folder {
         let own = Format { version: format::VERSION, network: network.id() };
         let prepare = || {
             SUBFOLDERS.iter().try_for_each(|name| fs::create_dir_all(self.dir.join(name)))?;
-            fs::read_dir(&tmp)?.try_for_each(|entry| files::remove(&entry?.path()).map(drop))?;
+            // An earlier release may have moved in among its owner's files.
+            for entry in fs::read_dir(&tmp)? {
+                let path = entry?.path();
+                if path.extension().is_some_and(|it| it == DRAFT) {
+                    files::remove(&path)?;
+                }
+            }
             if self.format != Some(own) {
                 // Its owner may have made the folder. This comes first, or a second try would skip it.
                 files::sync_name_if_possible(&self.dir)?;
@@ -274,7 +307,7 @@ impl Folder {
         identity: &Identity,
         is_new: bool,
     ) -> Result<(), StoreError> {
-        let temporary = self.prepare(network)?.join("journal");
+        let temporary = self.prepare(network)?.join("journal").with_extension(DRAFT);
         let journal = self.journal();
         // No later sync would write a name that this one has lost, and the key is not in use yet.
         JournalFile::create(&temporary, &journal, identity, is_new)

@@ -211,7 +211,7 @@ impl Index {
         let (listed, mut new) = (self.read()?.1, Log::default());
         let file = files::stage(&self.temporary, &[])?;
         let mut copy = || {
-            let mut writer = BufWriter::new(&file);
+            let mut writer = BufWriter::new(file.file());
             self.scan(|at, record| {
                 if listed.binary_search(&(record.address, at as u32, record.len)).is_err() {
                     return Ok(());
@@ -221,8 +221,8 @@ impl Index {
             })?;
             writer.flush()
         };
-        copy().or_else(|error| files::remove(&self.temporary).and(Err(error)))?;
-        files::commit(file, &self.temporary, || {
+        copy()?;
+        file.finish(|_| {
             let renamed = files::rename(&self.temporary, &self.path);
             // The new file may have the name although its folder could not be synced.
             if !self.temporary.exists() {

@@ -15,10 +15,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
 
-use crate::mark::{Mark, Recorded};
+use crate::mark::{Mark, Recorded, Tally};
 use crate::watched::{self, WatchedFile};
 use crate::word::{self, Word};
-use crate::{StoreError, files, format};
+use crate::{StoreError, files, folder, format};
 
 /// Its name in the node's folder.
 pub(crate) const FILE: &str = "journal.redb";
@@ -49,7 +49,7 @@ const SLICE_BYTES: u64 = 32 << 10;
 pub struct JournalFile {
     path: PathBuf,
     /// The file that was at `path` when it was opened.
-    id: FileId,
+    id: (FileId, Option<u64>),
     /// None after a failed write or [`Self::close`], when redb must be opened again.
     database: Option<Database>,
     /// The key of the next step or vote. It moves only after a commit, so that a write which is
@@ -58,6 +58,7 @@ pub struct JournalFile {
     /// None while the journal is taken for a copy. The record of it then stays as it is, so the next
     /// opening finds the same.
     mark: Option<Mark>,
+    tally: Tally,
     pub(crate) is_vouched: bool,
     _lock: Arc<File>,
 }
@@ -98,9 +99,17 @@ impl JournalFile {
         }
         // On an overlay file system, the first opening for writing makes it another file.
         let file = File::options().write(true).open(&path);
-        let id = file.and_then(|_| files::id(&path)).map_err(StoreError::at(&path))?;
-        let mut journal =
-            Self { path, id, database: None, next: 0, mark: None, is_vouched: false, _lock: lock };
+        let id = file.and_then(|_| identify(&path)).map_err(StoreError::at(&path))?;
+        let mut journal = Self {
+            path,
+            id,
+            database: None,
+            next: 0,
+            mark: None,
+            tally: Tally::default(),
+            is_vouched: false,
+            _lock: lock,
+        };
         journal.keep_reserve();
         if journal.read(|read| latest(read, format::KEY))? > Some(format::VERSION) {
             return Err(StoreError::Newer(journal.path));
@@ -115,6 +124,10 @@ impl JournalFile {
         let (recorded, dir) =
             (journal.read(|read| latest(read, "mark"))?, folder_of(&journal.path));
         journal.mark = Mark::find(dir, recorded).map_err(StoreError::at(dir))?;
+        match &journal.mark {
+            Some(mark) => journal.tally.follow(mark),
+            None => folder::sync_copy(dir)?,
+        }
         let word = word::take(dir).map_err(StoreError::at(dir))?;
         journal.is_vouched = word == Word::Whole;
         if word != Word::Absent && journal.mark.is_none() {
@@ -144,6 +157,11 @@ impl JournalFile {
     /// Whether this opening has used up the owner's whole word, or has made the key.
     pub fn is_vouched(&self) -> bool {
         self.is_vouched
+    }
+
+    /// For telling whether a later opening finds all that this one has written.
+    pub fn tally(&self) -> Tally {
+        self.tally.clone()
     }
 
     /// What a node starts from.
@@ -189,12 +207,13 @@ impl JournalFile {
         let (next, recorded) = (self.next, mark.map(Mark::next));
         self.with(|database| write(database, records, next, recorded))?;
         // A file that has been deleted still takes writes, and no start would ever see them.
-        if files::id(&self.path).map_err(StoreError::at(&self.path))? != self.id {
+        if identify(&self.path).map_err(StoreError::at(&self.path))? != self.id {
             let why = std::io::Error::other("another file has taken its place");
             return Err(StoreError::Io(self.path.clone(), why));
         }
         self.mark = self.mark.take().or(fresh);
         self.mark.iter_mut().filter(|_| recorded.is_some()).for_each(Mark::advance);
+        self.mark.iter().for_each(|mark| self.tally.follow(mark));
         self.next += records.len() as u64;
         self.keep_reserve();
         Ok(())
@@ -288,6 +307,11 @@ impl JournalFile {
             warn!("the journal has no reserve against a full disk: {error}");
         });
     }
+}
+
+/// With its disk, as a snapshot that is mounted in its place has a file of the same id.
+fn identify(path: &Path) -> std::io::Result<(FileId, Option<u64>)> {
+    Ok((files::id(path)?, sectionstore_os::device(&path.metadata()?)))
 }
 
 /// Says whether anything was left of the reserve.

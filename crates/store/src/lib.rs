@@ -11,7 +11,7 @@
 //! | `chunks/` | one file for each chunk: see [`Chunks`] |
 //! | `damaged/` | copies that could not be read, as `ADDRESS.bad`, until they are replaced |
 //! | `index` | the chunks that should be in those two, so that a lost one is missed: see `index.rs` |
-//! | `tmp/` | files that are not complete yet; emptied at every start |
+//! | `tmp/` | files that are not complete yet; each start deletes the drafts of chunks |
 //!
 //! Everything here blocks. What a function has reported as written survives a loss of power.
 
@@ -25,6 +25,7 @@ mod index;
 mod journal;
 mod mark;
 mod remains;
+mod vacancy;
 mod watched;
 mod whereabouts;
 mod word;
@@ -34,6 +35,7 @@ pub use error::StoreError;
 pub use files::{overwrite, replace};
 pub use folder::{Condition, Store};
 pub use journal::JournalFile;
+pub use mark::Tally;
 pub use remains::{Recollection, Remains};
 pub use sectionstore_os::sync_parent;
 pub use whereabouts::Whereabouts;

@@ -9,14 +9,15 @@
 //!   count than the journal's.
 //! - A crash can only leave the mark behind the journal, so the renaming needs no sync.
 //!
-//! Nothing here can notice that the file system itself has gone back, as with a snapshot: that is
-//! bit for bit a folder whose node was switched off then.
+//! No mark can show that the file system itself has gone back, as with a snapshot: that is bit for bit a
+//! folder whose node was switched off then. Only a process that has run throughout can tell, by its [`Tally`].
 
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 use std::{fs, io};
 
-use sectionstore_os::{FileId, file_id};
+use sectionstore_os::{FileId, durable, file_id};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -43,7 +44,7 @@ impl Mark {
     pub fn create(dir: &Path) -> io::Result<Self> {
         all(dir)?.iter().try_for_each(|(path, _)| files::remove(path).map(drop))?;
         let path = dir.join(format!("{PREFIX}0"));
-        files::create_secret(&path, &[])?;
+        durable::create(&path, &[])?;
         Ok(Self { recorded: Recorded { file: identify(&path)?, writes: 0 }, path })
     }
 
@@ -58,8 +59,7 @@ impl Mark {
 
     /// Whether a journal that has `recorded` this has every write that the mark has counted.
     pub fn is_borne_out(&self, recorded: Option<Recorded>) -> bool {
-        recorded
-            .is_some_and(|it| it.file == self.recorded.file && it.writes >= self.recorded.writes)
+        recorded.is_some_and(|it| it.continues(self.recorded))
     }
 
     /// What the journal's next write must record.
@@ -74,6 +74,28 @@ impl Mark {
         if fs::rename(&self.path, &path).is_ok() {
             self.path = path;
         }
+    }
+}
+
+/// How far one opening of a journal has got. Clones follow it, and outlast it.
+#[derive(Clone, Debug, Default)]
+pub struct Tally(Arc<Mutex<Option<Recorded>>>);
+
+impl Tally {
+    /// Whether this journal has every vote and head that the `earlier` opening had.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        let [now, then] = [self, earlier].map(|it| *it.0.lock().expect("nothing panics under it"));
+        then.is_none_or(|then| now.is_some_and(|now| now.continues(then)))
+    }
+
+    pub(crate) fn follow(&self, mark: &Mark) {
+        *self.0.lock().expect("nothing panics under it") = Some(mark.recorded);
+    }
+}
+
+impl Recorded {
+    fn continues(self, earlier: Self) -> bool {
+        self.file == earlier.file && self.writes >= earlier.writes
     }
 }
 

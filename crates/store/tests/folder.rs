@@ -465,7 +465,7 @@ fn a_failure_of_the_disk_is_not_taken_for_a_missing_chunk_or_for_success() {
 fn a_start_clears_what_a_crash_left() {
     let ((dir, store), (address, _)) = (fresh(), chunk(10));
     drop(store);
-    let leftovers = [dir.path().join("tmp/0"), file_of(dir.path(), address)];
+    let leftovers = [dir.path().join("tmp/0.sectionstore-draft"), file_of(dir.path(), address)];
     leftovers.iter().for_each(|path| fs::write(path, "half").unwrap());
     assert_eq!(Store::open(dir.path(), None).unwrap().chunks.list().unwrap(), []);
     assert!(!leftovers.iter().any(|path| path.exists()));
@@ -478,7 +478,7 @@ fn a_full_disk_refuses_the_chunk_and_harms_no_other() {
     let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(10));
     chunks.put(address, &chunk).unwrap();
     // The temporary files of the next two writes are a device that is always full.
-    for name in ["tmp/1", "tmp/2"] {
+    for name in ["tmp/1.sectionstore-draft", "tmp/2.sectionstore-draft"] {
         std::os::unix::fs::symlink("/dev/full", dir.path().join(name)).unwrap();
     }
     assert_eq!(chunks.put(new_address, &new), Err(DiskError::Full));
@@ -560,7 +560,8 @@ fn a_copy_that_is_set_aside_is_mended_where_it_lies_if_the_disk_is_full() {
         flipped.into_iter().for_each(|at: usize| file[at] ^= 1);
         fs::write(&path, file).unwrap();
         chunks.set_aside(address).unwrap();
-        std::os::unix::fs::symlink("/dev/full", dir.path().join("tmp/1")).unwrap();
+        std::os::unix::fs::symlink("/dev/full", dir.path().join("tmp/1.sectionstore-draft"))
+            .unwrap();
         assert_eq!(chunks.put(address, &chunk), if stored { Ok(()) } else { Err(DiskError::Full) });
         assert_eq!(chunks.get(address).ok(), stored.then_some(chunk));
         assert_eq!(chunks.list_set_aside().unwrap().is_empty(), stored);
@@ -576,7 +577,7 @@ fn a_copy_that_could_not_be_moved_aside_is_taken_back_on_a_full_disk_too() {
     let mut file = fs::read(&path).unwrap();
     file[40_000] ^= 1;
     fs::write(&path, file).unwrap();
-    std::os::unix::fs::symlink("/dev/full", dir.path().join("tmp/1")).unwrap();
+    std::os::unix::fs::symlink("/dev/full", dir.path().join("tmp/1.sectionstore-draft")).unwrap();
     assert_eq!(chunks.put(address, &chunks.salvage(address).unwrap()), Ok(()));
     assert_eq!(chunks.get(address), Ok(chunk));
 }
@@ -771,4 +772,42 @@ fn a_backup_that_is_written_over_an_open_journal_is_left_whole_and_is_a_copy() {
             assert!(journal.is_copy && journal.votes.len() == 1, "{restore}");
         }
     }
+}
+
+#[test]
+fn a_file_that_a_start_can_neither_use_nor_move_counts_as_set_aside() {
+    let ((dir, store), (address, chunk)) = (fresh(), chunk(100));
+    store.chunks.put(address, &chunk).unwrap();
+    let sound = fs::read(file_of(dir.path(), address)).unwrap();
+    fs::write(file_of(dir.path(), address), "").unwrap();
+    fs::remove_dir(dir.path().join("damaged")).unwrap();
+    assert_eq!(store.chunks.list().unwrap(), []);
+    fs::create_dir(dir.path().join("damaged")).unwrap();
+    assert_eq!(store.chunks.list_set_aside().unwrap(), [(address, 0)]);
+    fs::write(file_of(dir.path(), address), sound).unwrap();
+    assert_eq!(store.chunks.salvage(address).unwrap().bytes, chunk.bytes);
+}
+
+#[test]
+fn a_process_notices_that_its_folder_has_gone_back_to_a_snapshot() {
+    let (dir, store) = fresh();
+    let (path, first) = (|name| dir.path().join(name), store.journal.tally());
+    drop(store);
+    let snapshot = fs::read(path("journal.redb")).unwrap();
+    let mut store = Store::open(dir.path(), None).unwrap();
+    let latest = store.journal.tally();
+    store.journal.append(&[Record::Head(Section::genesis(&cast().network))]).unwrap();
+    assert!(latest.continues(&first));
+    drop(store);
+    fs::write(path("journal.redb"), snapshot).unwrap();
+    fs::rename(path("mark-2"), path("mark-0")).unwrap();
+    let mut store = Store::open(dir.path(), None).unwrap();
+    assert!(!store.journal.load().unwrap().is_copy && !store.journal.tally().continues(&latest));
+}
+
+#[test]
+fn a_key_of_zeros_is_never_taken() {
+    let dir = tempdir().unwrap();
+    fs::write(dir.path().join("node-key"), [0; 32]).unwrap();
+    assert!(matches!(Store::reserve_key(dir.path()), Err(StoreError::Damaged(..))));
 }

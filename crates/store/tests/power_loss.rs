@@ -270,7 +270,7 @@ fn a_copy_that_is_being_set_aside_or_replaced_is_never_in_neither_folder() {
 /// Leaves the first hundred puts no room for a second file.
 fn fill(disk: &TempDir) {
     for put in 0..100 {
-        let temporary = disk.path().join(format!("node/tmp/{put}"));
+        let temporary = disk.path().join(format!("node/tmp/{put}.sectionstore-draft"));
         std::os::unix::fs::symlink("/dev/full", temporary).unwrap();
     }
 }
@@ -473,6 +473,31 @@ fn a_chunk_that_a_killed_node_had_only_renamed_survives_once_the_next_start_has_
     let restarted = Store::open(&disk.path().join("node"), None).unwrap();
     assert!(restarted.chunks.get(address).is_ok());
     assert!(cut_power(&disk).1.chunks.get(address).is_ok(), "the power cut took a chunk");
+}
+
+#[test]
+fn the_files_of_a_folder_that_has_just_been_moved_survive_once_they_are_listed() {
+    let cast = Cast::new(Params::default());
+    let ((old, store), (address, chunk)) = (fresh(&cast), record(&cast));
+    store.chunks.put(address, &chunk).unwrap();
+    drop(store);
+    let disk = tempdir().unwrap();
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.arg("-a").arg(old.path().join("node")).arg(disk.path()).status().unwrap().success()
+    );
+    let moved = Store::open(&disk.path().join("node"), None).unwrap();
+    assert_eq!(moved.chunks.list().unwrap().len(), 1);
+    assert!(cut_power(&disk).1.chunks.get(address).is_ok(), "the power cut took a chunk");
+}
+
+#[test]
+fn a_key_whose_sync_has_failed_is_not_found_by_the_next_try() {
+    for sound in 0..2 {
+        let dir = tempdir().unwrap();
+        losing_sync(sound, || Store::reserve_key(dir.path())).unwrap().unwrap_err();
+        assert!(!dir.path().join("node-key").exists());
+    }
 }
 
 /// Copies the folder `from`, durably.

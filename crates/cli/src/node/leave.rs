@@ -2,17 +2,15 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use sectionstore_node::Status;
+use anyhow::{Context, Result, bail, ensure};
+use sectionstore_node::{Rest, Status, is_paused};
 use sectionstore_protocol::custody::HeldUp;
-use sectionstore_protocol::node::Standing;
 use serde_json::json;
 use tokio::time::{Duration, Instant, sleep};
 
 use super::start_command;
 use super::status::NodeProblem;
 use crate::console::{Console, Exit, count, note, quoted};
-use crate::signals;
 
 /// The last step takes a second or two, unless the section has no quorum.
 const LAST_STEP: Duration = Duration::from_secs(60);
@@ -25,7 +23,7 @@ const KEPT_BY_UNREADABLE: u8 = 3;
 pub async fn leave(dir: &Path, console: Console) -> Result<()> {
     let start = start_command(dir);
     // The status outlives its process, whose id may by now be another's.
-    let runs = |status: &Status| signals::runs_on(status.pid, dir);
+    let runs = |status: &Status| super::runs(status, dir);
     let status = Status::read(dir).ok().filter(runs).with_context(|| {
         format!("no node runs in {}: check --dir, or start it with `{start}`", dir.display())
     })?;
@@ -43,28 +41,43 @@ pub async fn leave(dir: &Path, console: Console) -> Result<()> {
                 Exit { code: KEPT_BY_UNREADABLE, message: format!("{what} {advice}") }.into()
             );
         }
-        if latest.leaving && step(&latest) != shown {
+        if latest.leaving && latest.rest.is_none() && step(&latest) != shown {
             (shown, since) = (step(&latest), Instant::now());
             note(format_args!("Leaving: {shown}"));
         }
-        ensure!(
-            !latest.leaving || latest.rest.is_none() || latest.standing == Standing::Left,
-            "the node has no traffic left to hand its chunks over with: it leaves once it has, \
-             next month or after `node limit monthly-traffic SIZE`"
-        );
+        // The node may not yet have seen that this command has ended its pause.
+        let rest =
+            latest.rest.filter(|rest| latest.leaving && (*rest != Rest::Paused || is_paused(dir)));
+        if let Some(NodeProblem { what, advice }) = rest.map(resting) {
+            bail!("{what} {advice}");
+        }
         ensure!(
             latest.owed.is_some() || since.elapsed() < LAST_STEP,
             "the section does not answer: the node keeps asking, and stops once it has left"
         );
         sleep(LOOK_EVERY).await;
     }
-    let left = Status::read(dir)?.standing == Standing::Left;
+    let left = Status::read(dir)?.has_left_for_good();
     ensure!(left, "the node stopped before it had left: its section will find it missing");
     note(format_args!("The node has left. Its folder is as it was. To rejoin:\n  {start}"));
     if console.json {
         console.report(&json!({ "left": true, "unreadable": [] }), "")?;
     }
     Ok(())
+}
+
+/// Why a node that is to leave does nothing about it.
+pub fn resting(rest: Rest) -> NodeProblem {
+    let (why, cure) = match rest {
+        Rest::Paused => ("it is paused", "after `node resume`"),
+        Rest::NoTraffic => (
+            "it has no traffic left to hand its chunks over with",
+            "next month, or after `node limit monthly-traffic SIZE`",
+        ),
+    };
+    let advice =
+        format!("Keep its folder. It leaves {cure}. If it is restarted first, ask it again.");
+    NodeProblem { what: format!("The node has not left, as {why}."), advice }
 }
 
 /// What the owner must know, if only copies that the node cannot read keep it from leaving.
@@ -86,7 +99,11 @@ pub fn unreadable(dir: &Path, status: &Status) -> Option<NodeProblem> {
 /// The file of an unreadable copy. A failing disk may have refused to move it.
 fn file_of(dir: &Path, chunk: &str) -> PathBuf {
     let unmoved = dir.join("chunks").join(chunk);
-    if unmoved.exists() { unmoved } else { dir.join(DAMAGED).join(chunk).with_extension("bad") }
+    if unmoved.try_exists().unwrap_or(true) {
+        unmoved
+    } else {
+        dir.join(DAMAGED).join(chunk).with_extension("bad")
+    }
 }
 
 /// What a leaving node waits for.

@@ -18,7 +18,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 use futures_util::FutureExt;
@@ -64,6 +64,9 @@ pub struct Args {
     /// Ask the router to forward the port (UPnP, PCP or NAT-PMP), for more direct connections
     #[arg(long)]
     map_port: bool,
+    /// Do not start a node that has left, until `node resume`. It is for starts that nobody attends
+    #[arg(long)]
+    unless_left: bool,
     /// Do not serve the page that `node page` opens
     #[arg(long)]
     no_page: bool,
@@ -85,7 +88,7 @@ enum Command {
     Page(NodeDir),
     /// Take the node off the network, also after a restart, until `node resume`
     Pause(NodeDir),
-    /// End a pause
+    /// End a pause, or let a service start a node that has left
     Resume(NodeDir),
     /// Say whether the node installs the releases that the archive signs, which runs its programs on this machine
     Updates {
@@ -184,10 +187,16 @@ impl Args {
             Some(Command::Pause(NodeDir { dir })) => return pause(dir).await,
             Some(Command::Resume(NodeDir { dir })) => {
                 set_paused(dir, false)?;
-                note("The node resumes.");
+                if has_left(dir) {
+                    Status::forget(dir)?;
+                    note("The node had left, and joins again at its next start.");
+                } else {
+                    note("The node resumes.");
+                }
                 return Ok(());
             }
             Some(Command::Vouch(NodeDir { dir })) => {
+                ensure_not_foreign(dir)?;
                 Store::vouch(dir)?;
                 note("The node takes this folder for its latest. Never start another copy of it.");
                 return Ok(());
@@ -205,12 +214,18 @@ impl Args {
 
     async fn serve(mut self) -> Result<()> {
         let (dir, launch) = (self.dir.expect("clap requires it"), Launch::own());
-        if launch.is_none() && Shelf::of(&dir).newest(None).is_some() {
+        if self.unless_left && has_left(&dir) {
+            note("The node has left, and is not started. To rejoin, run `node resume` first.");
+            return Ok(());
+        } else if launch.is_none() && Shelf::of(&dir).newest(None).is_some() {
             // Its failure to get the folder would count against the newer program.
-            let is_taken =
-                |it: Status| it.pid != std::process::id() && signals::runs_on(it.pid, &dir);
+            let is_taken = |it: Status| it.pid != std::process::id() && runs(&it, &dir);
             ensure!(!Status::read(&dir).is_ok_and(is_taken), StoreError::InUse(dir));
-            return Err(Relaunch { dir, has_run: false }.into());
+            let shelf = Shelf::of(&dir);
+            shelf
+                .reconsider()
+                .with_context(|| format!("cannot write in {}", shelf.path().display()))?;
+            ensure!(shelf.newest(None).is_none(), Relaunch { dir, has_run: false });
         } else if launch.is_some_and(|launch| launch.resumes) {
             let LimitFlags { capacity, upload_limit, download_limit, monthly_traffic, .. } =
                 &mut self.limits;
@@ -237,6 +252,7 @@ impl Args {
             refound_after: self.limits.refound_after.map(Duration::from_secs),
             keep_entries: self.limits.keep_entries,
             updates: self.updates,
+            resumes: launch.is_some_and(|launch| launch.resumes),
             errands: Errands::default(),
         };
         page::serve(&config, !self.no_page);
@@ -271,6 +287,7 @@ fn allow_updates(dir: &Path, is_allowed: bool) -> Result<()> {
 }
 
 fn set_capacity(dir: &Path, bytes: u64) -> Result<()> {
+    ensure_not_foreign(dir)?;
     sectionstore_node::set_capacity(dir, bytes).with_context(|| {
         format!("cannot set the capacity in {}: check that --dir is a node's folder", dir.display())
     })?;
@@ -283,6 +300,7 @@ fn set_limit(dir: &Path, limit: Limit, text: &str) -> Result<()> {
     let name = limit.name();
     let bytes =
         crate::limits::argument(limit, text).with_context(|| format!("`{text}` is no {name}"))?;
+    ensure_not_foreign(dir)?;
     limit.set(dir, bytes).with_context(|| {
         format!("cannot set a limit in {}: check that --dir is a node's folder", dir.display())
     })?;
@@ -299,8 +317,7 @@ fn set_paused(dir: &Path, is_paused: bool) -> Result<()> {
 /// Returns once the node has let go of its journal, so that its folder can be copied or restored.
 async fn pause(dir: &Path) -> Result<()> {
     set_paused(dir, true)?;
-    // Handing over goes before a pause.
-    let is_at_work = |it: Status| it.rest.is_none() && !it.leaving && signals::runs_on(it.pid, dir);
+    let is_at_work = |it: Status| it.rest.is_none() && runs(&it, dir);
     let end = Instant::now() + PAUSE_TAKES;
     while Status::read(dir).is_ok_and(is_at_work) {
         ensure!(Instant::now() < end, "the node has not paused yet, and will as soon as it can");
@@ -308,6 +325,26 @@ async fn pause(dir: &Path) -> Result<()> {
     }
     note("The node pauses until `node resume`.");
     Ok(())
+}
+
+/// For commands that write in a node's folder. A newer release's is fine, as the node may have updated itself.
+fn ensure_not_foreign(dir: &Path) -> Result<()> {
+    match Store::ensure_usable(dir) {
+        Err(StoreError::Occupied(..)) => {
+            bail!("there is no node in {}: check that --dir is a node's folder", dir.display())
+        }
+        Err(obsolete @ StoreError::Obsolete(_)) => Err(obsolete.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Whether a node runs in `dir`, whose `last` status this is. In a container it has another process id.
+fn runs(last: &Status, dir: &Path) -> bool {
+    signals::runs_on(last.pid, dir) || Store::is_in_use(dir)
+}
+
+fn has_left(dir: &Path) -> bool {
+    Status::read(dir).is_ok_and(|last| last.has_left_for_good())
 }
 
 fn start_command(dir: &Path) -> String {

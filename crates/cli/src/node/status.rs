@@ -7,14 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use indicatif::HumanDuration;
-use sectionstore_node::{Rest, Status, Traffic};
+use sectionstore_node::{Limit, Rest, Status, Traffic};
 use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::node::{Stall, Standing};
 use serde::Serialize;
 
 use super::start_command;
 use crate::console::{Console, count};
-use crate::signals;
 
 /// A running node writes its status every ten seconds.
 const STALE: Duration = Duration::from_secs(60);
@@ -57,7 +56,7 @@ pub fn show(dir: &Path, console: Console) -> Result<()> {
             dir.display()
         )
     })?;
-    let running = signals::runs_on(status.pid, dir);
+    let running = super::runs(&status, dir);
     let report = StatusReport::new(dir, status, running)?;
     console.report(&report, report.text()?)?;
     ensure!(report.healthy, "the node needs attention");
@@ -67,16 +66,25 @@ pub fn show(dir: &Path, console: Console) -> Result<()> {
 fn problems(dir: &Path, status: &Status, running: bool) -> Result<Vec<NodeProblem>> {
     Ok(if !running {
         vec![stopped(status, dir)]
+    } else if status.is_superseded && status.trouble.is_none() {
+        vec![problem("The node is starting, so these figures are old.", "Ask again in a moment.")]
     } else if let Some(rest) = status.rest {
-        [Some(resting(rest)), of_release(status)].into_iter().flatten().collect()
+        let rest = if status.leaving { super::leave::resting(rest) } else { resting(rest) };
+        [of_trouble(status), Some(rest), of_release(status), of_limits(dir)]
+            .into_iter()
+            .flatten()
+            .collect()
     } else if Status::age(dir).is_ok_and(|age| age > STALE) {
         let what = "The node has not reported for a minute, so these figures are old.";
-        vec![problem(what, "Check that its disk works and has room, and restart it.")]
+        let stale = problem(what, "Check that its disk works and has room, and restart it.");
+        of_trouble(status).into_iter().chain([stale]).collect()
     } else {
         let free = sectionstore_os::space(dir).context("cannot look at the disk")?.free;
         let seat = of_seat(status);
         [
             of_history(status),
+            of_trouble(status),
+            of_limits(dir),
             super::leave::unreadable(dir, status),
             of_release(status),
             of_place(status),
@@ -102,6 +110,18 @@ fn resting(rest: Rest) -> NodeProblem {
     }
 }
 
+fn of_trouble(status: &Status) -> Option<NodeProblem> {
+    let advice = "It keeps trying, and its log has the errors. Check that the disk works, and has room for more files.";
+    Some(problem(status.trouble.clone()?, advice))
+}
+
+fn of_limits(dir: &Path) -> Option<NodeProblem> {
+    let (limit, error) =
+        Limit::ALL.into_iter().find_map(|it| Some((it.name(), it.get(dir).err()?)))?;
+    let what = format!("The node keeps its last limit, as it cannot read {error}.");
+    Some(problem(what, format!("Set it again, with `node limit {limit}`.")))
+}
+
 fn of_traffic(status: &Status) -> Option<NodeProblem> {
     let what = "This month's traffic is nearly used up, so the node hands its chunks over.";
     (status.traffic.level >= Level::SteppingAside).then(|| problem(what, MORE_TRAFFIC))
@@ -110,7 +130,9 @@ fn of_traffic(status: &Status) -> Option<NodeProblem> {
 fn stopped(status: &Status, dir: &Path) -> NodeProblem {
     let start = start_command(dir);
     match status.standing {
-        Standing::Left => problem("The node has left the network.", format!("To rejoin: {start}")),
+        Standing::Left if status.leaving => {
+            problem("The node has left the network.", format!("To rejoin: {start}"))
+        }
         Standing::Banned => problem(
             "The node is banned for voting both ways. That happens when a folder runs twice.",
             "Ask the steward for a new invite, and use it with a new folder.",
@@ -304,6 +326,28 @@ impl StatusReport {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_not_healthy_while_its_disk_fails_or_it_starts_or_cannot_read_a_limit() {
+        let dir = tempfile::tempdir().unwrap();
+        let is_healthy = |status| StatusReport::new(dir.path(), status, true).unwrap().healthy;
+        assert!(is_healthy(Status::default()));
+        assert!(!is_healthy(Status { trouble: Some("It fails.".into()), ..Status::default() }));
+        assert!(!is_healthy(Status { is_superseded: true, ..Status::default() }));
+        std::fs::write(dir.path().join("capacity"), "a lot").unwrap();
+        assert!(!is_healthy(Status::default()));
+    }
+
+    #[test]
+    fn a_node_runs_while_its_folder_is_locked_whatever_its_process_id() {
+        let (dir, status) = (tempfile::tempdir().unwrap(), Status { pid: 1, ..Status::default() });
+        let lock = std::fs::File::create(dir.path().join("lock")).unwrap();
+        assert!(!crate::node::runs(&status, dir.path()));
+        lock.lock().unwrap();
+        assert!(crate::node::runs(&status, dir.path()));
+    }
+
     #[test]
     fn only_a_limit_below_the_least_link_is_remarked_on() {
         let notes = |rates| Vec::from_iter(super::slow_link(rates));

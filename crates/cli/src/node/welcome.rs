@@ -16,7 +16,7 @@ use super::paste::{self, Paste};
 use super::{home, page, service, status};
 use crate::console::{self, Console, note};
 use crate::desk::claim::InviteWord;
-use crate::{limits, secret, signals};
+use crate::{limits, secret};
 
 const WHAT_IT_MEANS: &str = "\
 Sectionstore keeps an archive on volunteers' computers. If you join:
@@ -39,8 +39,6 @@ install them yourself. You can change your mind on the node's page.";
 pub const LOG_FILTER: &str = "error,iroh::socket=off,sectionstore=warn";
 const SUGGESTED_DISK_GB: u64 = 100;
 const SUGGESTED_TRAFFIC: &str = "500GB";
-/// Less is most likely a slip of the unit.
-const LEAST_DISK: ByteSize = ByteSize::gb(1);
 
 /// Whether a person has started the program, and has not said what for.
 pub fn is_wanted(args: &[OsString]) -> bool {
@@ -54,7 +52,7 @@ pub fn greet() -> Result<Option<Vec<OsString>>> {
         _ => set_up()?,
     };
     match Status::read(&dir) {
-        Ok(last) if signals::runs_on(last.pid, &dir) => {
+        Ok(last) if super::runs(&last, &dir) => {
             let (old, own) = (last.custody.release, Release::OWN);
             let question = format!("Your node runs {old}. Upgrade it to {own}?");
             if old < own && service::is_installed() && agrees(&question, "yes")? {
@@ -187,12 +185,8 @@ fn folder(given: &str) -> Result<PathBuf> {
     let is_word = given.trim_start_matches(['>', ' ']).chars().all(|c| c.is_ascii_alphanumeric());
     ensure!(!is_word, "press Enter to take that folder, or give another's whole path");
     let given = expand(given)?;
-    // The files are those of a set-up that was cut short, and of `node key`.
-    let is_ours = |dir: &Path| {
-        Store::is_set_up(dir) || ["capacity", "node-key"].iter().any(|it| dir.join(it).is_file())
-    };
     let mut places = [given.clone(), given.join("sectionstore")].into_iter();
-    let place = places.find(|dir| is_ours(dir) || secret::is_vacant(dir));
+    let place = places.find(|dir| Store::is_set_up(dir) || Store::ensure_usable(dir).is_ok());
     let place =
         place.context("there are other files in that place: name an empty or a new folder")?;
     // Better to find out now than after the last question. The trial folder is removed at once.
@@ -213,9 +207,8 @@ fn free_bytes(dir: &Path) -> Result<u64> {
 }
 
 fn disk(given: &str, free: u64) -> Result<u64> {
-    let bytes = limits::parse(Limit::Capacity, given)?;
-    ensure!(bytes >= LEAST_DISK.as_u64(), "give at least 1 GB");
-    ensure!(bytes <= free.max(LEAST_DISK.as_u64()), "that is more than is free");
+    let bytes = limits::answer(Limit::Capacity, given)?;
+    ensure!(bytes <= free.max(limits::LEAST_DISK.as_u64()), "that is more than is free");
     Ok(bytes)
 }
 

@@ -218,3 +218,19 @@ fn a_node_is_set_up_anew_if_its_folder_was_deleted_or_its_owner_gives_the_disk_u
     std::fs::remove_file(note.expect(&refusal).0)?;
     runs("replaced.log").map(drop)
 }
+
+#[test]
+fn a_node_that_has_left_is_not_started_by_its_unit() -> Result<()> {
+    let unit = include_str!("../../../../dist/sectionstore-node.service");
+    let line =
+        unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/local/bin/sectionstore "));
+    let line = line.context("the unit starts nothing")?.replace("%d", ".").replace("%S", "state");
+    let shell = Shell::new();
+    shell.write("settings.toml", "");
+    fs::create_dir_all(shell.path("state/sectionstore"))?;
+    shell.write("state/sectionstore/status.json", r#"{"standing": "Left", "leaving": true}"#);
+    shell.run(&line)?;
+    shell.run("node resume --dir state/sectionstore")?;
+    shell.refuses(&line, "holds no node yet");
+    Ok(())
+}

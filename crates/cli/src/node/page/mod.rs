@@ -200,7 +200,7 @@ async fn set_limits(
 ) -> Response {
     let filled = view::FIELDS.iter().filter_map(|field| {
         let text = form.get(field.limit.name()).map(|it| it.trim()).filter(|it| !it.is_empty())?;
-        let bytes = limits::parse(field.limit, text);
+        let bytes = limits::answer(field.limit, text);
         let bytes = bytes.with_context(|| format!("Nothing was changed. {}", field.label));
         Some(bytes.map(|bytes| (field.limit, bytes)))
     });

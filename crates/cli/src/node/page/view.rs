@@ -56,12 +56,14 @@ pub fn front(site: &NodeSite) -> Result<Markup> {
     let (status, paused) = (&report.status, is_paused(&site.dir));
     let body = html! {
         // The button has been pressed, and the node has yet to see it.
-        @if paused && status.rest.is_none() && !status.leaving {
+        @if paused && status.rest.is_none() {
             p role="status" { strong { "Pausing…" } }
         } @else if !paused && status.rest == Some(Rest::Paused) {
             p role="status" { strong { "Resuming…" } }
         } @else if report.problems.is_empty() && matches!(status.standing, Standing::Starting | Standing::Joining) {
             p role="status" { strong { "Connecting…" } " The node has yet to find its place in the network." }
+        } @else if report.problems.is_empty() && status.leaving {
+            p role="status" { strong { "Leaving…" } " Keep the machine on, and the folder, until the node has left." }
         } @else if report.problems.is_empty() {
             p.well role="status" { strong { "All is well." } " There is nothing that you need to do." }
         } @else {
@@ -74,7 +76,7 @@ pub fn front(site: &NodeSite) -> Result<Markup> {
             a.button href="limits" { "Change limits" }
             @if paused {
                 form method="post" action="resume" { button { "Resume" } }
-            } @else if !status.leaving {
+            } @else {
                 form method="post" action="pause" { button { "Pause" } }
             }
             @if !status.leaving { a.button href="leave" { "Leave…" } }
@@ -213,8 +215,16 @@ pub fn leaving() -> Markup {
     let body = html! {
         p { a href="./" { "Your node's page" } " shows how far it has got. Once the node has left, that no longer opens. It also tells you if you must keep files that the node cannot read." }
         p {
-            "Then start the program once more, as you did to join, and say that you do not want to join "
-            "again. It no longer starts with the machine after that, and names the folder to delete."
+            "Keep the machine on until then: after a restart the node stays, and you must ask it again."
+        }
+        p {
+            "If you joined by answering questions, then start the program once more, with no arguments, and say "
+            "that you do not want to join again. It no longer starts with the machine after that, and names the "
+            "folder to delete."
+        }
+        p {
+            "If you joined with a command, do not run that again, as the node would rejoin. Delete its folder once "
+            code { "node status" } " says that it has left."
         }
     };
     frame("The node is leaving", false, &body)

@@ -2,15 +2,15 @@
 //!
 //! So nothing outside the node's folder is written, a service or a terminal sees one process throughout, and
 //! the way back does not depend on the program that has failed. A program is on trial until it has been at
-//! work for [`TRIAL`]. If it fails before that, ends before it has been at work, or is not at work within as long,
-//! the one before it runs.
+//! work for [`TRIAL`]. If it fails or freezes before that, ends before it has been at work, or is not at work within
+//! as long, the one before it runs. A program that dies because its disk is unplugged is started again once that is back.
 //!
 //! Every later release must keep to this, as the launcher is never updated:
 //!
 //! - It takes the launcher's arguments, and has its own number in [`NUMBER`].
 //! - With [`RESUMES`] set, it ignores what those arguments say of the invite, ticket, limits and updates.
 //! - It stops when its standard input ends. So it never outlives a launcher that is killed.
-//! - It [notes](Program::note_start) when it is at work.
+//! - It [notes](Program::note_start) when it is at work, and keeps writing its status unless it rests.
 //! - It exits with [`RELAUNCH`] to have the newest chosen program started.
 
 use std::ffi::OsString;
@@ -23,9 +23,10 @@ use std::{env, fmt, thread};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::FutureExt;
+use sectionstore_node::Store;
 use sectionstore_protocol::release::ReleaseNumber;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::shelf::{Program, Shelf};
@@ -39,6 +40,8 @@ const RELAUNCH: u8 = 75;
 const TRIAL: Duration = Duration::from_secs(600);
 /// For printing a number behind a virus scanner, or for stopping.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A node reports every ten seconds. A trial does not end during a longer silence than this.
+const QUIET: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// The error by which `node` has the newest program started on this folder.
@@ -110,6 +113,8 @@ struct Launcher<'a> {
 enum End {
     Exited(Option<i32>),
     FailedTrial(String),
+    /// It ran from a disk that has been away since.
+    LostDisk,
 }
 
 impl Launcher<'_> {
@@ -126,7 +131,7 @@ impl Launcher<'_> {
                         biased;
                         () = stops.next() => return dismiss(child),
                         () = &mut leave => sectionstore_node::ask_to_leave(self.dir)?,
-                        end = watch(&mut child, program.as_ref(), TRIAL) => break end?,
+                        end = watch_with_disk(&mut child, program.as_ref(), self.dir) => break end?,
                     }
                 },
                 Err(error) => End::FailedTrial(format!("it cannot be run ({error})")),
@@ -136,6 +141,15 @@ impl Launcher<'_> {
                     (self.resumes, failed) = (true, None);
                 }
                 End::Exited(code) => return Ok(exit_code(code)),
+                End::LostDisk => {
+                    warn!("the node waits for its folder {}: plug its disk in", self.dir.display());
+                    while !Store::is_set_up(self.dir) {
+                        if timeout(LOOK_EVERY, stops.next()).await.is_ok() {
+                            return Ok(ExitCode::SUCCESS);
+                        }
+                    }
+                    self.resumes = true;
+                }
                 End::FailedTrial(why) => {
                     let program =
                         program.with_context(|| format!("install the program again: {why}"))?;
@@ -164,14 +178,36 @@ fn own_program() -> io::Result<PathBuf> {
     env::current_exe().map(|path| if path.exists() { path } else { "/proc/self/exe".into() })
 }
 
+/// Like [`watch`], but a program is not to blame for its end if its folder `dir` has been away.
+async fn watch_with_disk(child: &mut Child, program: Option<&Program>, dir: &Path) -> Result<End> {
+    let (mut ending, mut was_away) = (pin!(watch(child, program, TRIAL)), false);
+    loop {
+        let end = timeout(LOOK_EVERY, &mut ending).await.ok().transpose()?;
+        was_away |= program.is_some() && !Store::is_set_up(dir);
+        match end {
+            Some(End::Exited(None) | End::FailedTrial(_)) if was_away => return Ok(End::LostDisk),
+            Some(end) => return Ok(end),
+            None => {}
+        }
+    }
+}
+
 /// Waits for the end of `child`, which runs `program` or else the installed one.
 async fn watch(child: &mut Child, mut on_trial: Option<&Program>, trial: Duration) -> Result<End> {
     let began = Instant::now();
+    let mut report = (None, began);
     loop {
         let exit = child.try_wait()?;
+        let written = on_trial.and_then(Program::last_report);
+        if written.is_none() || written != report.0 {
+            report = (written, Instant::now());
+        }
+        let silence = report.1.elapsed();
         let started = on_trial.and_then(Program::started);
         let age = started.map(|at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()));
-        on_trial.take_if(|it| age.is_some_and(|age| age >= trial) || it.has_converted());
+        on_trial.take_if(|it| {
+            age.is_some_and(|age| age >= trial && silence < QUIET) || it.has_converted()
+        });
         if let Some(exit) = exit {
             let is_meant = |it: &Program| {
                 (exit.success() || exit.code() == Some(RELAUNCH.into()))
@@ -184,6 +220,9 @@ async fn watch(child: &mut Child, mut on_trial: Option<&Program>, trial: Duratio
         } else if on_trial.is_some() && started.is_none() && began.elapsed() >= trial {
             end_within(child, Duration::ZERO)?;
             return Ok(End::FailedTrial("it has not got to work in time".into()));
+        } else if on_trial.is_some() && started.is_some() && silence >= trial / 2 {
+            end_within(child, Duration::ZERO)?;
+            return Ok(End::FailedTrial("it has frozen".into()));
         }
         sleep(LOOK_EVERY).await;
     }

@@ -106,3 +106,49 @@ async fn a_program_that_ends_before_it_has_worked_is_given_up_whatever_its_code(
     assert_eq!(end_of(&leave, &program, TRIAL).await, End::Exited(Some(0)));
     assert_ne!(end_of("exit 0", &program, TRIAL).await, End::Exited(Some(0)));
 }
+
+#[tokio::test]
+async fn a_program_that_stops_reporting_on_trial_is_given_up() {
+    let dir = folder();
+    let program = chosen(&dir, NEWER);
+    fs::write(dir.path().join("status.json"), "{}").unwrap();
+    // However slow this machine is, the trial does not run out first.
+    let started = program.path().with_file_name("started");
+    let script = format!("while :; do touch {}; sleep 0.1; done", started.display());
+    let end = end_of(&script, &program, Duration::from_secs(10)).await;
+    assert_eq!(end, End::FailedTrial("it has frozen".into()));
+}
+
+#[tokio::test]
+async fn a_program_is_not_blamed_for_its_death_if_its_disk_is_gone() {
+    let dir = folder();
+    let program = chosen(&dir, NEWER);
+    let end = async || {
+        let mut child = Command::new("sh").args(["-c", "kill -KILL $$"]).spawn().unwrap();
+        watch_with_disk(&mut child, Some(&program), dir.path()).await.unwrap()
+    };
+    assert_eq!(end().await, End::LostDisk);
+    fs::write(dir.path().join("journal.redb"), "").unwrap();
+    assert!(matches!(end().await, End::FailedTrial(_)));
+}
+
+#[test]
+fn a_start_takes_back_the_choice_only_of_a_program_that_has_never_worked() {
+    let dir = folder();
+    let program = chosen(&dir, NEWER);
+    Shelf::of(dir.path()).reconsider().unwrap();
+    assert_eq!(newest(&dir), None);
+    program.choose().and_then(|()| program.note_start()).unwrap();
+    Shelf::of(dir.path()).reconsider().unwrap();
+    assert_eq!(newest(&dir), Some(NEWER));
+}
+
+#[test]
+fn the_shelf_is_cleared_only_of_the_nodes_own_files() {
+    let dir = folder();
+    let (program, owners) = (chosen(&dir, NEWER), dir.path().join("programs/1.2.3"));
+    fs::create_dir(&owners).unwrap();
+    fs::write(owners.join("draft"), "a letter").unwrap();
+    Shelf::of(dir.path()).prepare([ReleaseNumber::OWN; 2]).unwrap();
+    assert!(owners.join("draft").exists() && !program.path().parent().unwrap().exists());
+}

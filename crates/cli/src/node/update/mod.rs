@@ -14,7 +14,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 pub use launcher::{Launch, Relaunch, relaunch};
 use sectionstore_node::{Errands, Excuse, updates_allowed};
 use sectionstore_protocol::release::{Published, ReleaseNumber};
@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use self::shelf::Program;
+use self::turn::Peak;
 
 /// The file with one line on how the latest update has gone.
 const NEWS: &str = "update-news";
@@ -118,6 +119,10 @@ impl Updater {
                 ready = pursue => ready,
                 _ = releases.changed() => continue,
             };
+            // It may have been halted at the last moment.
+            if releases.has_changed().unwrap_or(true) {
+                continue;
+            }
             match self.on_disk(&Shelf::of(&self.dir).program(number), |it, _| it.choose()).await {
                 Ok(()) => {
                     self.tell(format!("restarting for release {number}")).await;
@@ -130,11 +135,19 @@ impl Updater {
         }
     }
 
-    /// Tries ever more seldom, and at random, so that nodes that have stood in each other's way part.
     async fn pursue(&self, release: &Published) -> Excuse {
+        let peak = Peak::default();
+        tokio::select! {
+            never = peak.follow(&self.errands) => never,
+            excuse = self.keep_trying(release, &peak) => excuse,
+        }
+    }
+
+    /// Tries ever more seldom, and at random, so that nodes that have stood in each other's way part.
+    async fn keep_trying(&self, release: &Published, peak: &Peak) -> Excuse {
         let mut failing_since = None;
         loop {
-            let (why, pause) = match self.attempt(release).await {
+            let (why, pause) = match self.attempt(release, peak).await {
                 Ok(Ok(excuse)) => return excuse,
                 Ok(Err(why)) => {
                     failing_since = None;
@@ -152,7 +165,7 @@ impl Updater {
     }
 
     /// The inner error says why it is not time to try.
-    async fn attempt(&self, release: &Published) -> Result<Result<Excuse, String>> {
+    async fn attempt(&self, release: &Published, peak: &Peak) -> Result<Result<Excuse, String>> {
         let (program, own) = (Shelf::of(&self.dir).program(release.number), self.running);
         let is_allowed = || self.on_disk(&program, |_, dir| updates_allowed(dir) == Some(true));
         let declined = Ok(Err("install it by hand, or run `node updates on`".into()));
@@ -192,7 +205,12 @@ impl Updater {
             self.on_disk(&program, move |it, _| it.fail(&why)).await?;
             return Err(error);
         }
-        let excuse = turn::take(&self.errands).await.context("its section cannot spare it yet")?;
+        let excuse =
+            turn::take(&self.errands, peak).await.context("its section cannot spare it yet")?;
+        ensure!(
+            turn::has_newest_notices(&self.errands).await,
+            "it may not have heard of a halt yet"
+        );
         if is_allowed().await { Ok(Ok(excuse)) } else { declined }
     }
 

@@ -21,6 +21,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use data_encoding::HEXLOWER;
 use sectionstore_node::Status;
+use sectionstore_os::durable;
 use sectionstore_protocol::release::{Published, ReleaseNumber};
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
@@ -65,14 +66,21 @@ impl Shelf {
     pub fn prepare(&self, keep: [ReleaseNumber; 2]) -> Result<()> {
         // An unplugged disk's folder must not be made anew.
         ensure!(self.node.join("format").exists(), "the node's folder is gone");
-        sectionstore_os::create_private_dir(&self.path())?;
+        durable::create_dir(&self.path())?;
         ensure!(
             self.is_safe(),
             "another user could change what is in {}, so nothing there is run: install it by hand",
             self.path().display()
         );
         let others = self.numbers().into_iter().filter(|number| !keep.contains(number));
-        Ok(others.map(|number| self.program(number).place).try_for_each(fs::remove_dir_all)?)
+        Ok(others.map(|number| self.program(number)).try_for_each(|it| it.clear())?)
+    }
+
+    /// Takes back the choice of a program that has never been at work. The node has been off since it made
+    /// that choice, and the release may have been halted meanwhile.
+    pub fn reconsider(&self) -> io::Result<()> {
+        let untried = self.newest(None).filter(|it| it.started().is_none() && !it.has_converted());
+        untried.map_or(Ok(()), |it| it.remove("chosen"))
     }
 
     /// Otherwise whoever has broken into a node would be root once its owner started it with `sudo`.
@@ -103,11 +111,8 @@ impl Program {
             Some(part) => part,
             None => {
                 // Two copies of the steward's folder may have signed other programs under one number.
-                if self.place.exists() {
-                    fs::remove_dir_all(&self.place)?;
-                }
-                fs::create_dir(&self.place)?;
-                self.place.ancestors().take(2).try_for_each(sectionstore_os::sync_parent)?;
+                self.clear()?;
+                durable::create_dir(&self.place)?;
                 let part = super::chance();
                 self.write("heard", &format!("{link} {part}")).map(|()| part)?
             }
@@ -162,6 +167,12 @@ impl Program {
         Status::read(&self.node).is_ok_and(|it| it.pid == process && it.has_left_for_good())
     }
 
+    /// When the node last wrote its status, if it should go on doing so every few seconds.
+    pub fn last_report(&self) -> Option<SystemTime> {
+        Status::read(&self.node).ok().filter(|it| it.rest.is_none() && it.trouble.is_none())?;
+        Status::written(&self.node).ok()
+    }
+
     pub fn note_start(&self) -> io::Result<()> {
         self.write("started", "")
     }
@@ -191,10 +202,16 @@ impl Program {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.place.join(name);
-        if path.try_exists()? {
-            fs::remove_file(&path)?;
-            sectionstore_os::sync_parent(&path)?;
+        durable::remove(&self.place.join(name)).map(drop)
+    }
+
+    /// Deletes the node's own files. An earlier release may have moved in among its owner's.
+    fn clear(&self) -> io::Result<()> {
+        if self.written("heard").is_some() {
+            let program = format!("sectionstore{EXE_SUFFIX}");
+            let names = ["chosen", "failed", "started", "sha256", &program, "draft", "heard"];
+            names.into_iter().try_for_each(|name| self.remove(name))?;
+            fs::remove_dir(&self.place).ok();
         }
         Ok(())
     }

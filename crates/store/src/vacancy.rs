@@ -1,0 +1,73 @@
+//! Which folders a node may take.
+//!
+//! It writes and deletes files under plain names, and its owner is told to delete the folder after a leave.
+//! So it moves into none that holds anything else.
+
+use std::fs::{self, DirEntry};
+use std::io;
+use std::path::Path;
+
+use sectionstore_protocol::Address;
+
+use crate::chunks::BAD;
+use crate::{StoreError, journal, mark};
+
+/// What systems put on an empty disk, and the settings that the guide keeps in the folder.
+const HARMLESS: [&str; 6] = [
+    "lost+found",
+    "System Volume Information",
+    "$RECYCLE.BIN",
+    ".DS_Store",
+    "@eaDir",
+    "settings.toml",
+];
+/// Set before the node is.
+const LIMITS: [&str; 4] = ["capacity", "monthly-traffic", "upload-limit", "download-limit"];
+
+/// Fails unless `dir`, which has no file `format`, is a node's all the same or has nothing of anyone else's.
+pub fn ensure(dir: &Path) -> Result<(), StoreError> {
+    if dir.join(journal::FILE).exists() || mark::exists(dir) && dir.join("lock").exists() {
+        return Ok(());
+    }
+    match find_other(dir, is_of_a_set_up) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !dir.exists() => Ok(()),
+        Err(error) => Err(StoreError::at(dir)(error)),
+        Ok(other) => other.map_or(Ok(()), |name| Err(StoreError::Occupied(dir.into(), name))),
+    }
+}
+
+fn find_other(
+    dir: &Path,
+    is_ours: fn(&str, &DirEntry) -> io::Result<bool>,
+) -> io::Result<Option<String>> {
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if !is_ours(&name, &entry)? {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether it is harmless, is left of a set-up that has not ended, or holds a former node's chunks.
+fn is_of_a_set_up(name: &str, entry: &DirEntry) -> io::Result<bool> {
+    let has_only =
+        |is_ours| Ok(entry.path().is_dir() && find_other(&entry.path(), is_ours)?.is_none());
+    match name {
+        "lock" => Ok(entry.metadata()?.len() == 0),
+        "tmp" => has_only(|name, _| Ok(name == "format" || LIMITS.contains(&name))),
+        "chunks" | "damaged" => {
+            has_only(|name, _| Ok(name.trim_end_matches(BAD).parse::<Address>().is_ok()))
+        }
+        // A former node's count of the month holds for its successor too.
+        "traffic.json" => {
+            Ok(fs::read_to_string(entry.path()).is_ok_and(|it| it.contains("\"served\"")))
+        }
+        _ if LIMITS.contains(&name) => {
+            let text = sectionstore_os::text::read(&entry.path());
+            Ok(text.is_ok_and(|text| text.trim().parse::<u64>().is_ok()))
+        }
+        _ => Ok(name == "node-key" || name.starts_with(".tmp") || HARMLESS.contains(&name)),
+    }
+}
