@@ -255,7 +255,7 @@ second, and can undo a demotion, as the waits between admissions and promotions 
 the other side was still asking its own elders for the entries, so `audit` would have failed for ever. Now the absorbed
 members are asked first, and an elder takes no request to leave while it is filling a gap. It gives up after twelve failures
 in a row. Waiting for the history *before* the absorb was rejected without a trial: one lost entry would then stop a merge for
-good. Some holes [remain](../docs/known-issues.md#writes-that-stop-and-nodes-that-are-stuck). Test:
+good. Some holes [remain](../README.md#known-issues). Test:
 `the_history_of_an_absorbed_side_outlives_all_of_its_members`.
 
 **One adult could keep its new neighbours from ever being promoted.** It offered chunks that do not exist, and was "busy"

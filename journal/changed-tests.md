@@ -873,3 +873,19 @@ This reader wrote none of them, and went over every removed or altered line of a
 | The simulator's `message.rs`, its disk and its check of signatures; the fixtures of calls and replies | They know vouchers, and `StoreVouched` counts as a write with its bytes. | As strict or stricter, by reading. Filters and counts of writes now cover it, and a voucher's signatures are checked. |
 | `a_false_checkpoint_misleads_no_new_party`, `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_no_member_knows_of` | They were expected failures of S20 and L17, and have lost that mark. | As strict: the bodies are the same. The first now needs a thief without the second key, and the one with both has its own expected failure. |
 | `Story::idle`, `answer_with` and `refound`, in the audit's tests | They are shared, and a second `refound` has gone. | No change in what they do. |
+
+## The fixes after 0.4.0
+
+Each verdict is that of an independent test of the fixes, by reading. [restored-tests.md](restored-tests.md) has the tests that were made strict again.
+
+| test | verdict |
+|---|---|
+| `a_crowd_of_unread_zips…` | As strict. It has ten times the crowd, and its old 503 was the bug. |
+| `while_the_collection_is_searched_it_is_served…`, and the helper `search` | Both had become laxer, and were then changed as the reader asked. Nobody has read that change. |
+| `a_listing_that_is_cut_short…`, `what_is_no_folder_of_one_network…`, `without_a_quorum…`, S3's `restart` and `refusals` | Stricter. |
+| The suites' patience for listing | Stricter: the default of 10 s, in place of 30 s. |
+| `a_withdrawn_file_stays_if…` | Stricter on the exit code. It no longer checks the list `withdrawn`. |
+| `a_removal_that_is_run_twice…` | An expected failure became a passing test of the commands. The library's `Edit::set` is no longer covered. |
+| S3's `beside_put` | Stricter for a part, and slightly laxer for a whole `restore`. |
+| `a_purge_waits_for_the_note_of_a_small_upload` | Laxer in effect: the bookmark now spares the upload, so only a printed line shows the wait. Not mended. |
+| The scripts of ten S3 bugs, and the two of killed takedowns | Laxer: unit tests follow runs on real processes. Three of the S3 cases have since got a system test. |
