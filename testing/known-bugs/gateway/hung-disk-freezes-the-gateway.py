@@ -1,10 +1,10 @@
 """E53: "a failing cache disk costs only time", D40: "nothing hangs", and E50. The disk of `--map-dir`, where the cache lies by
-default, hangs under a gateway that takes uploads. Nobody uploads. For 35 s the gateway must go on answering readers.
-CONTROL=1: the same hang under a gateway without `--token`. With the argument `upload`, an upload must get some answer within
+default, hangs under a gateway that takes uploads. With the argument `readers`, nobody uploads. For 35 s the gateway must go on answering readers.
+CONTROL=1: the same hang under a gateway without `--token`. Without it, an upload must get some answer within
 70 s, and the control has no hang. It needs ntfs-3g, whose process is stopped to make the disk hang."""
 from common import *
 
-UPLOADS = sys.argv[1:] == ["upload"]
+UPLOADS = sys.argv[1:] != ["readers"]
 
 
 def case():
