@@ -8,4 +8,4 @@
 
 **Test.** `many_paths_at_once_give_the_link_that_put_would`.
 
-**Cost.** None.
+**Cost.** None. In one run on a busy machine, adding 400,000 empty files to 1,000 took 279 MiB and 45 s. In another, Ctrl-C ended it in 0.1 s.

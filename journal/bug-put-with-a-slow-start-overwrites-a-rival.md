@@ -8,4 +8,4 @@
 
 **Test.** `a_version_that_may_have_come_since_the_start_is_not_the_base`.
 
-**Cost.** After a slow start, an older change to the same path can cause one refusal. A version from a wrong clock still passes if it comes within a start of under five seconds, or if this machine has never seen the name.
+**Cost.** After a slow start, an older change to the same path can cause one refusal. A version from a wrong clock still passes if it comes within a start of under five seconds, or if that clock is behind and this machine has never seen the name.

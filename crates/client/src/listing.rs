@@ -9,6 +9,7 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 use sectionstore_os::names;
+use sectionstore_protocol::Network;
 
 use crate::error::blocking;
 use crate::file::Shape;
@@ -21,6 +22,8 @@ pub struct Listing {
     pub(crate) path: PathBuf,
     pub(crate) tree: Arc<Tree>,
     exclusions: Vec<Exclusion>,
+    /// The folder of the client's own map, and how the names of its files begin.
+    own_map: Option<(PathBuf, String)>,
     excluded: usize,
 }
 
@@ -47,7 +50,7 @@ impl Listing {
             walk.report_unused();
             let Walk { excluded, obstacles, .. } = walk;
             let tree = tree.filter(|_| obstacles.is_empty()).ok_or(Error::Unsavable(obstacles))?;
-            Ok(Self { path, tree: tree.into(), exclusions, excluded })
+            Ok(Self { path, tree: tree.into(), exclusions, own_map: None, excluded })
         })
         .await
     }
@@ -57,12 +60,31 @@ impl Listing {
         self.excluded
     }
 
+    /// Lets the client of `network` save its map in `dir` meanwhile, which may lie within, as in a home folder.
+    #[must_use]
+    pub fn beside_map(self, dir: Option<&Path>, network: &Network) -> Self {
+        let dir = dir.and_then(|dir| dir.canonicalize().ok());
+        Self { own_map: dir.map(|dir| (dir, format!("{}.", network.id()))), ..self }
+    }
+
+    /// Whether `path` is that map, or a draft of it.
+    fn is_own(&self, path: &Path) -> bool {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        self.own_map.as_ref().is_some_and(|(dir, start)| {
+            (name.starts_with(start) || name.starts_with(".tmp"))
+                && sectionstore_os::folder_of(path).canonicalize().is_ok_and(|it| it == *dir)
+        })
+    }
+
     /// Fails unless all of it, which has been cut, is still as it was listed. So the link is of a state that it has had.
     pub(crate) fn ensure_unchanged(&self, shape: Shape) -> Result<(), Error> {
         self.compare(&self.path, &self.tree, shape)
     }
 
     fn compare(&self, path: &Path, tree: &Tree, shape: Shape) -> Result<(), Error> {
+        if self.is_own(path) {
+            return Ok(());
+        }
         let now = if path == self.path { fs::metadata(path) } else { fs::symlink_metadata(path) };
         let entries = match (tree, now) {
             (Tree::File(file), Ok(now)) if now.is_file() => {
@@ -81,7 +103,9 @@ impl Listing {
                 let (new, is_folder) =
                     (entry.path(), entry.file_type().is_ok_and(|it| it.is_dir()));
                 let inner = slashed(new.strip_prefix(&self.path).unwrap_or(&new));
-                if !self.exclusions.iter().any(|it| it.matches(&inner, is_folder)) {
+                if !self.is_own(&new)
+                    && !self.exclusions.iter().any(|it| it.matches(&inner, is_folder))
+                {
                     return Err(Error::Changed(new));
                 }
             }

@@ -135,7 +135,11 @@ impl MapFile {
 
 /// A file to lock, which another user may have made.
 pub(crate) fn open_lock(path: &Path) -> io::Result<File> {
-    File::create(path).or_else(|cause| File::open(path).or(Err(cause)))
+    File::options()
+        .append(true)
+        .create(true)
+        .open(path)
+        .or_else(|cause| File::open(path).or(Err(cause)))
 }
 
 fn write(mut file: &File, content: &impl Serialize) -> io::Result<()> {

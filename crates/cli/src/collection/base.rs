@@ -42,10 +42,11 @@ impl Start {
     pub async fn base(&self, reader: &Reader, head: Option<Head>) -> Result<Option<Head>, Error> {
         let is_unknown = |head: &Head| self.known.is_none_or(|known| known.number < head.number);
         let Some(head) = head.filter(is_unknown) else { return Ok(head) };
-        if self.known.is_some() && self.at.elapsed() > SLOW_START {
+        let is_slow = self.at.elapsed() > SLOW_START;
+        if self.known.is_some() && is_slow {
             return Ok(self.known);
         }
-        let since = self.time_ms..=now_ms();
+        let since = self.time_ms..=if is_slow { u64::MAX } else { now_ms() };
         let mut version = Some(reader.version(head.record).await?);
         while let Some(late) =
             version.take_if(|it| is_unknown(&it.head()) && since.contains(&it.time_ms()))
@@ -71,16 +72,21 @@ impl KeptBase {
         if let Some(earlier) = fs::read(path).ok().and_then(|bytes| codec::decode(&bytes).ok()) {
             return earlier;
         }
+        self.set(own);
+        own
+    }
+
+    pub fn set(&self, base: Option<Head>) {
+        let Some(path) = &self.0 else { return };
         let keep = || -> io::Result<()> {
             durable::create_plain_dir(sectionstore_os::folder_of(path))?;
-            durable::replace(path, &codec::encode(&own))
+            durable::replace(path, &codec::encode(&base))
         };
         if let Err(cause) = keep() {
             note(format_args!(
                 "warning: if this is interrupted, a second run will not notice others' changes, as {path:?} cannot be written: {cause}"
             ));
         }
-        own
     }
 
     /// The next run is a new command.
@@ -119,6 +125,7 @@ mod tests {
             (quick, first, future, future),
             (quick, since, since, since),
             (slow, None, since, before),
+            (slow, None, future, before),
             (slow, first, before, first),
             (slow, before, before, before),
         ] {

@@ -105,19 +105,20 @@ impl Publishing {
             let change = prepare(client, &publisher).await?;
             let done =
                 self.publish(client, (&grant, &publisher), (name, base, &kept), &change).await?;
-            kept.forget();
+            kept.set(Some(done.0.head()));
             if !self.no_wait {
                 outwait_gateways().await;
             }
-            Ok((done, client.stats().await?.written_bytes))
+            Ok((done, client.stats().await?.written_bytes, kept))
         };
-        let ((version, summary), sent) = self.access.run(publish).await?;
+        let ((version, summary), sent, kept) = self.access.run(publish).await?;
         let link = version.link();
         let json = json!({
             "link": link.to_string(), "bytes": link.bytes(), "sent_bytes": sent, "name": name,
             "version": version.number(), "record": version.address().to_string(), "changes": summary,
         });
         console.report(&json, link)?;
+        kept.forget();
         note(match summary {
             Some(_) => format!(
                 "Published {}, which has {} in all.",

@@ -324,6 +324,16 @@ fn a_put_undoes_nothing_that_was_published_since_its_first_run_began() -> Result
 }
 
 #[test]
+fn a_put_that_could_not_report_its_version_undoes_no_later_one() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, put) = (Shell::of(&network), "put page --into sample/page --no-wait");
+    shell.script(&format!("echo blurred > page; ! sectionstore {put} > /dev/full"))?;
+    shell.script("echo sharp | sectionstore put - --into sample/page --no-wait")?;
+    shell.refuses(put, "changed the same part");
+    Ok(())
+}
+
+#[test]
 fn a_removal_that_is_run_twice_leaves_the_other_twin() -> Result<()> {
     let network = start("--nodes 5 --elders 1 --gateways 0");
     let shell = Shell::of(&network);

@@ -256,7 +256,7 @@ fn what_get_and_the_map_call_done_is_synced() -> Result<()> {
     let shell = Shell::of(&network);
     let link = shell.script("mkdir -p box/in; echo scan > box/in/page; sectionstore put box")?;
     let get = |fault: &str| {
-        let strace = format!("strace -fy -o calls -e trace=/sync,/^rename,/fadvise {fault}");
+        let strace = format!("strace -fy -o calls -e trace=/sync,fchmod,/^rename,/fadvise {fault}");
         shell.script(&format!("{strace} sectionstore get {link} -o new/copy --map-dir maps"))
     };
     let calls = || std::fs::read_to_string(shell.path("calls")).unwrap();
@@ -275,7 +275,10 @@ fn what_get_and_the_map_call_done_is_synced() -> Result<()> {
         assert!(folders.iter().all(|folder| after.contains(folder)), "{calls}");
     }
     get("")?;
-    shell.script("grep 'sync(.*/page>' calls; grep 'fadvise.*/page>' calls").map(drop)
+    shell.script("grep 'sync(.*/page>' calls; grep 'fadvise.*/page>' calls")?;
+    shell.write("new/copy/in/page", "an older scan");
+    get("")?;
+    shell.script("grep 'fchmod(.*/page>' calls").map(drop)
 }
 
 #[test]

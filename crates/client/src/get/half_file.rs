@@ -83,12 +83,12 @@ impl Partial {
         self.io(|file| {
             ensure_named(file, &self.hidden)?;
             file.set_len(bytes)?;
-            // What others could not read stays so. Not every disk has modes.
-            if let Some(old) = fs::symlink_metadata(&self.path).ok().filter(|it| it.is_file()) {
-                sectionstore_os::copy_access(&old, file).ok();
-            }
+            let old = fs::symlink_metadata(&self.path).ok().filter(|it| it.is_file());
             file.sync_all().inspect_err(|_| drop(fs::remove_file(&self.hidden)))?;
-            fs::rename(&self.hidden, &self.path)
+            fs::rename(&self.hidden, &self.path)?;
+            // Only now, as no later run could go on with a read-only half file. Not every disk has modes.
+            old.inspect(|old| drop(sectionstore_os::copy_access(old, file)));
+            Ok(())
         })
     }
 

@@ -9,9 +9,10 @@ use sectionstore_os::names;
 
 use super::hash_file;
 use crate::folder::Run;
+use crate::get::half_file::half_files;
 use crate::{Error, Link, Reader};
 
-/// Moves each file at or below `from` to the same path below `to`, if `link` has it there.
+/// Moves each file at or below `from` to the same path below `to`, if `link` has it there and it is not withdrawn.
 pub(super) async fn move_over(
     reader: &Reader,
     link: &Link,
@@ -24,7 +25,12 @@ pub(super) async fn move_over(
         match link {
             _ if there.as_ref().is_some_and(|it| it.file_type() != found.file_type()) => {}
             Link::File(file) if found.is_file() && found.len() == file.bytes => {
-                let is_it = async |path| hash_file(reader, path).await.is_ok_and(|it| it.0 == file);
+                let is_it = async |path| {
+                    hash_file(reader, path).await.is_ok_and(|(its, chunks)| {
+                        its == file
+                            && chunks.into_iter().all(|it| reader.source.may_keep(it).is_ok())
+                    })
+                };
                 if is_it(&from).await && (there.is_none() || is_it(&to).await) {
                     fs::create_dir_all(sectionstore_os::folder_of(&to))
                         .and_then(|()| fs::rename(&from, &to))
@@ -47,6 +53,30 @@ pub(super) async fn move_over(
         }
     }
     Ok(())
+}
+
+/// Whether `link` has all that is at and below `top`, but for half files.
+pub(super) async fn is_part_of(reader: &Reader, link: &Link, top: &Path) -> Result<bool, Error> {
+    let (reader, mut todo) =
+        (reader.clone().with_decoded_pages(64), vec![(link.clone(), top.to_owned())]);
+    while let Some((link, path)) = todo.pop() {
+        let found = fs::symlink_metadata(&path).map_err(Error::at(&path))?;
+        match &link {
+            Link::File(file) if found.is_file() && hash_file(&reader, &path).await?.0 == *file => {}
+            Link::Folder(_) if found.is_dir() => {
+                let halves = half_files(&path).map_err(Error::at(&path))?;
+                for entry in fs::read_dir(&path).map_err(Error::at(&path))? {
+                    let entry = entry.map_err(Error::at(&path))?;
+                    let name = names::from_disk(entry.file_name().to_string_lossy().into());
+                    if !halves.contains(&entry.path()) {
+                        todo.push((reader.resolve(&link, &name).await?, entry.path()));
+                    }
+                }
+            }
+            _ => return Ok(false),
+        }
+    }
+    Ok(true)
 }
 
 /// Removes the folders at and below `top` that hold no file. Says whether `top` is gone.

@@ -227,10 +227,22 @@ impl Writer<'_> {
             (self.report)(Event::LeftOut(out.join(name.as_str()), Cause::Failed(error)));
             Ok(Vec::new())
         };
+        // The log may be lost. Any version may have been the newest.
+        for (at, (folder, _)) in versions.iter().enumerate() {
+            for (_, version) in if at == 0 { &versions[..] } else { &versions[at..=at] } {
+                if output.is_foreign(folder)
+                    && aside::is_part_of(self.reader, &version.1, &out.join(folder))
+                        .await
+                        .unwrap_or(false)
+                {
+                    output.adopt(folder, version);
+                }
+            }
+        }
         if let Some((folder, _)) = versions.iter().find(|(folder, _)| output.is_foreign(folder)) {
             return refuse(
                 folder,
-                "no rescue has noted what this holds: move it, or choose another output".into(),
+                "this holds files of no one version, and is not searched for withdrawn ones: move it, or choose another output".into(),
             );
         }
         // Where these chunks have that version too, the caller has seen it, and knows better.

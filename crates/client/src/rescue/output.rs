@@ -98,6 +98,11 @@ impl<'a> Output<'a> {
         !self.log.contains_key(folder) && !is_vacant(&self.dir.join(folder))
     }
 
+    /// Logs a folder that has been found to hold only parts of that `version`.
+    pub fn adopt(&mut self, folder: &str, version: &(Logged, Link)) {
+        self.log.insert(folder.to_owned(), version.clone());
+    }
+
     /// Frees these `folders` of a collection for their versions. Nothing may go into them before [`Self::save`].
     pub fn claim(&mut self, name: &Name, folders: Folders) -> Result<(), Error> {
         let asides = self.asides.entry(name.to_string()).or_default();

@@ -211,3 +211,16 @@ async fn a_change_after_a_file_has_been_sent_fails_the_put_unless_it_is_excluded
 fn a_name_that_the_system_lists_twice_is_saved_once() {
     assert_eq!(crate::listing::in_order(["b", "a", "b"].map(Into::into).into()), ["a", "b"]);
 }
+
+#[tokio::test]
+async fn the_clients_own_map_is_no_change_and_a_file_beside_it_is() {
+    let network = sectionstore_protocol::testing::Cast::new(Default::default()).network;
+    let (map, shape) = (format!("{}.map", network.id()), Memory::new(KIB).reader().shape());
+    let dir = folder_of([&*map, "scan"]);
+    let listing =
+        Listing::of(dir.path(), &[]).await.unwrap().beside_map(Some(dir.path()), &network);
+    for (name, passes) in [(&*map, true), ("scan", false)] {
+        fs::write(dir.path().join(name), "later").unwrap();
+        assert_eq!(listing.ensure_unchanged(shape).is_ok(), passes);
+    }
+}

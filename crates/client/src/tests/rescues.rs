@@ -170,6 +170,25 @@ async fn a_file_is_written_although_the_next_version_has_it_only_in_a_withdrawn_
 }
 
 #[tokio::test]
+async fn an_output_without_its_log_is_taken_up_and_a_withdrawn_last_copy_stays_where_it_is_named() {
+    let (memory, out) = (Memory::new(KIB), tempdir().unwrap());
+    let first = memory.save_version("maps", None, &save_files(&memory, &named(&["letter"])).await);
+    rescue((&memory, &[]), Some(&first), &[], out.path()).await;
+    fs::remove_dir_all(out.path().join(NOTES)).unwrap();
+    let link = save_files(&memory, &named(&["letter", "deed"])).await;
+    let (second, letter) =
+        (memory.save_version("maps", Some(&first), &link), Address::of_chunk(&[0; 10]));
+    memory.state().chunks.remove(&letter);
+    let events = rescue((&memory, &[]), Some(&second), &[letter], out.path()).await;
+    assert!(
+        events
+            .iter()
+            .any(|it| matches!(it, Event::LeftOut(path, Cause::StillThere) if path.exists()))
+    );
+    assert_eq!(Vec::from_iter(files(&out.path().join("maps")).into_keys()), [Path::new("deed")]);
+}
+
+#[tokio::test]
 async fn a_folder_that_no_rescue_has_written_is_left_alone_and_named() {
     let (memory, out) = (Memory::new(KIB), tempdir().unwrap());
     let version = memory.save_version("maps", None, &save_files(&memory, &named(&["a"])).await);
