@@ -159,11 +159,14 @@ fn the_folders_of_two_sections_give_listed_files_whole_and_no_forged_version() -
          head -c 5000 /dev/urandom > short; sectionstore put short > link",
     )?;
     let nodes = network.dir().join("nodes");
-    // The same record under another name, which its signatures do not cover.
-    shell.script(&format!(
-        "record=$(grep -lP '^\\x06sample\\x02' {nodes:?}/*/chunks/* | sed -n 1p)
-         head -c -272 $record | sed 's/sample/forged/' | sectionstore put -"
-    ))?;
+    // The same record under another name, which its signatures do not cover. Nodes may delete copies meanwhile.
+    sectionstore_lab::wait_for("the record", || {
+        shell.script(&format!(
+            "record=$(grep -lP '^\\x06sample\\x02' {nodes:?}/*/chunks/* | sed -n 1p)
+         head -c -272 $record > record"
+        ))
+    })?;
+    shell.script("sed 's/sample/forged/' record | sectionstore put -")?;
     network.run(&["dev", "down", "--dir", &network.dir().to_string_lossy()])?;
     let report = shell.script(&format!("sectionstore rescue {nodes:?}/* -o out --json"))?;
     assert_eq!(serde_json::from_str::<Value>(&report)?["collections"], json!(["out/sample"]));
