@@ -258,10 +258,10 @@ impl Allowance {
     }
 
     /// How much of that a publisher is told of. It asks about many chunks at once, so some is kept back for
-    /// those that have been invited already.
+    /// those that have been invited already. That is no more than it has sent, or readers could leave it nothing.
     pub fn room_to_offer(&self, source: Source) -> u64 {
-        let share =
-            self.share_for_work(source).saturating_sub(TRUSTED_BYTES.min(self.budget() / 4));
+        let kept = TRUSTED_BYTES.min(self.budget() / 4).min(self.hour.account(source).moved);
+        let share = self.share_for_work(source).saturating_sub(kept);
         self.limit
             .map_or(u64::MAX, |_| share.max(self.slack(source).saturating_sub(self.budget()) / 2))
     }
@@ -769,6 +769,15 @@ mod tests {
         }
         assert!((budget / 4..budget / 2).contains(&sent), "{sent} of {budget}");
         assert_eq!(allowance.hour.rubbish, 0);
+    }
+
+    #[test]
+    fn one_reader_leaves_a_publisher_room() {
+        let mut allowance = Allowance::new(Some(40 * GB), 0, HOURS);
+        while allowance.give(source(1), CHUNK) {
+            allowance.count(Some(source(1)), CHUNK);
+        }
+        assert!(allowance.room_to_offer(source(2)) >= CHUNK);
     }
 
     #[test]
