@@ -114,11 +114,10 @@ impl TrafficLedger {
     async fn follow(&mut self, now: Timestamp, limit: Option<u64>) {
         let (name, hours_left) = calendar(now);
         let Self { meter, months, month, write_at, .. } = self;
-        let is_credible = months.keys().any(|known| (FIRST_MONTH..=&*name).contains(&&**known));
         let name = months
             .keys()
             .next_back()
-            .filter(|last| !is_credible && **last > name)
+            .filter(|last| name.as_str() < FIRST_MONTH && **last > name)
             .cloned()
             .unwrap_or(name);
         meter.update(|books| {
@@ -240,6 +239,16 @@ mod tests {
         assert_eq!(used_at("2200-01-01T00:00", 9).await, 9);
         assert_eq!(used_at("2101-01-31T23:59", 0).await, 730);
         assert_eq!(used_at("2101-02-01T00:00", 5).await, 5);
+    }
+
+    #[tokio::test]
+    async fn a_first_date_in_the_future_does_not_hold_the_allowance_until_then() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut ledger = TrafficLedger::open(dir.path().into(), LIMIT).await.unwrap();
+        ledger.months = [("2200-01".to_owned(), Month { used: 700, served: 0 })].into();
+        ledger.month = None;
+        ledger.follow(at("2101-01-09T12:00"), LIMIT).await;
+        assert_eq!(ledger.meter.look(Month::of).used, 0);
     }
 
     #[cfg(target_os = "linux")]
