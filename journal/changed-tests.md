@@ -889,3 +889,8 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | S3's `beside_put` | Stricter for a part, and slightly laxer for a whole `restore`. |
 | `a_purge_waits_for_the_note_of_a_small_upload` | Laxer in effect: the bookmark now spares the upload, so only a printed line shows the wait. Not mended. |
 | The scripts of ten S3 bugs, and the two of killed takedowns | Laxer: unit tests follow runs on real processes. Three of the S3 cases have since got a system test. |
+| The simulator's judge of deletions | **Laxer:** it takes another section's stamp for a proof, without checking that the chunk is withdrawn. Not mended. |
+| Seed 1041000528 of old proofs | **Laxer:** it was deleted when it stopped failing, and only a unit test follows it. Not mended. |
+| `a_start_clears_what_a_crash_left` | Laxer on purpose: a draft of 0.4.0 cannot be told from an owner's file, and stays. |
+| The lost joiner, `old_disk.rs`, the ledger's dates, the judge's census | As strict. |
+| `a_volunteer_uses_the_page…` | It enters 2 GB in place of 100 MB, which the page now refuses. Nobody else has read that. |

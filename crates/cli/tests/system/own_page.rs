@@ -30,7 +30,7 @@ fn a_volunteer_uses_the_page_and_another_site_cannot_even_with_its_address() -> 
     click(&browser, "Change limits")?;
     browser.shows("is now unlimited")?;
     browser.look("node-limits")?;
-    browser.eval("document.querySelector('[name=capacity]').value = '100 MB'")?;
+    browser.eval("document.querySelector('[name=capacity]').value = '2 GB'")?;
     browser.eval("document.querySelector('[name=monthly-traffic]').value = '500 GB'")?;
     click(&browser, "Save")?;
     browser.shows("of 500.0 GB")?;
@@ -67,7 +67,7 @@ fn a_volunteer_uses_the_page_and_another_site_cannot_even_with_its_address() -> 
     )?;
     browser.until("location.pathname.endsWith('pause')")?;
     browser.shows("To open this node's page")?;
-    assert!(!is_paused(&dir) && Limit::Capacity.get(&dir)? == Some(100_000_000));
+    assert!(!is_paused(&dir) && Limit::Capacity.get(&dir)? == Some(2_000_000_000));
     Ok(())
 }
 
