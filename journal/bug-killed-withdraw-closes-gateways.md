@@ -9,3 +9,5 @@
 **Test.** `a_steward_that_is_killed_leaves_no_notice_without_its_list`. `nor_does_it_if_the_list_is_long` is expected to fail.
 
 **Cost.** Up to 256 KiB more for each of the few nodes that a command tells.
+
+At first every client sent such a list, and `a_client_pushes_a_list_only_when_it_is_told_to` failed. Now only one that has announced does, also in its background swaps, which come first.

@@ -430,7 +430,7 @@ impl Client {
     /// Hands `notices` to a few adults all over the network, who pass them on. Gives how many have
     /// taken them, or have later ones, and fails if none has.
     pub async fn announce(&self, notices: Notices) -> Result<usize, Error> {
-        self.look(move |driver| driver.endpoints.any().learn(&notices)).await?;
+        self.look(move |driver| driver.endpoints.any().announce(&notices)).await?;
         let (peers, cause) = self.some_adults().await?;
         let swaps = self.look(|driver| {
             Vec::from_iter(peers.into_iter().map(|peer| driver.endpoints.any().swap_notices(peer)))

@@ -147,6 +147,12 @@ impl Transport {
         self.shared.relays.learn(notices);
     }
 
+    /// The same for a client that may be the only one with their lists. From now on it gives no node a notice
+    /// without its short list of takedowns.
+    pub fn announce(&self, notices: &Notices) {
+        self.shared.relays.announce(notices);
+    }
+
     /// Fetches, keeps and serves the revocations of `adopted` too, as the node's section judges by them.
     pub fn set_adopted(&self, adopted: &Notices) {
         self.shared.relays.set_adopted(adopted);

@@ -8,6 +8,8 @@ pub mod pin;
 pub mod sources;
 
 use std::net::{IpAddr, SocketAddrV4};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use iroh::{Endpoint, RelayConfig, RelayUrl, Watcher};
 use iroh_relay::RelayQuicConfig;
@@ -30,14 +32,22 @@ pub struct KnownRelays {
     adopted: watch::Sender<Notices>,
     /// Shared too, or a client's endpoints would each find out in turn.
     check_requests: watch::Sender<()>,
+    has_announced: Arc<AtomicBool>,
 }
 
 impl KnownRelays {
     pub fn new(config: &Config) -> Self {
         let (network, local) = (config.network.clone(), config.listen.ip().is_loopback());
-        let (latest, adopted, check_requests) = Default::default();
-        let known =
-            Self { network, key: config.key.public(), local, latest, adopted, check_requests };
+        let (latest, adopted, check_requests, has_announced) = Default::default();
+        let known = Self {
+            network,
+            key: config.key.public(),
+            local,
+            latest,
+            adopted,
+            check_requests,
+            has_announced,
+        };
         known.learn(&config.notices);
         known
     }
@@ -54,6 +64,16 @@ impl KnownRelays {
     pub fn learn(&self, notices: &Notices) -> bool {
         let adopted = self.adopted();
         self.latest.send_if_modified(|latest| latest.merge_under(&self.network, notices, &adopted))
+    }
+
+    /// The same for notices whose lists nobody else may have.
+    pub fn announce(&self, notices: &Notices) {
+        self.has_announced.store(true, Ordering::SeqCst);
+        self.learn(notices);
+    }
+
+    pub fn has_announced(&self) -> bool {
+        self.has_announced.load(Ordering::SeqCst)
     }
 
     pub fn adopted(&self) -> Notices {

@@ -86,9 +86,13 @@ pub async fn swap(shared: Arc<Shared>, peer: Peer, pushes_lists: bool) -> Option
     }
     // Each call gives the notices or a piece, so an honest peer needs no more calls than this.
     for _ in 0..=ours().since(Default::default()).missing().count() {
+        let latest = ours();
         let offer = match shared.config.role {
-            PartyRole::Client => ours().push(&theirs),
-            PartyRole::Node => ours().swap(Some(&theirs)),
+            // An announcer's swaps in the background reach its open connections first.
+            PartyRole::Client if pushes_lists || shared.relays.has_announced() => {
+                latest.push(&theirs)
+            }
+            _ => latest.swap(Some(&theirs)),
         };
         let pushes = pushes_lists || offer.has.is_ahead_of(theirs.has);
         if !pushes || !shared.config.spreads_notices || offer.gives == Notices::default() {
