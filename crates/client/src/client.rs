@@ -429,14 +429,27 @@ impl Client {
 
     /// Hands `notices` to a few adults all over the network, who pass them on. Gives how many have
     /// taken them, or have later ones, and fails if none has.
+    ///
+    /// If they have a new purge, this client saves no map until an announcement has succeeded.
     pub async fn announce(&self, notices: Notices) -> Result<usize, Error> {
-        self.look(move |driver| driver.endpoints.any().announce(&notices)).await?;
+        self.look(move |driver| {
+            let known = driver.notices();
+            let purges = notices.versions().root > known.versions().root
+                && notices.root().purged != known.root().purged;
+            driver.has_undelivered_purge |= purges;
+            driver.endpoints.any().announce(&notices);
+        })
+        .await?;
         let (peers, cause) = self.some_adults().await?;
         let swaps = self.look(|driver| {
             Vec::from_iter(peers.into_iter().map(|peer| driver.endpoints.any().swap_notices(peer)))
         });
         let taken = join_all(swaps.await?).await.into_iter().filter(|taken| *taken).count();
-        if taken > 0 { Ok(taken) } else { Err(cause) }
+        if taken == 0 {
+            return Err(cause);
+        }
+        self.look(|driver| driver.has_undelivered_purge = false).await?;
+        Ok(taken)
     }
 
     /// A few adults from all over the network, and what to blame if none of them answers.

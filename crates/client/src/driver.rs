@@ -59,6 +59,8 @@ pub(crate) struct Driver {
     /// Counts down from the top, as the machine's own calls count up.
     last_call: u64,
     map_file: Option<MapFile>,
+    /// Whether its notices have a purge that no node has taken. Any client of a saved map would deliver that.
+    pub has_undelivered_purge: bool,
     saved_proof_bytes: u64,
     saved_alarms: usize,
     /// Notices or an alarm, which come without proofs.
@@ -90,6 +92,7 @@ impl Driver {
             reports: mpsc::channel(REPORTS),
             last_call: u64::MAX,
             map_file,
+            has_undelivered_purge: false,
             saved_proof_bytes: 0,
             saved_alarms: 0,
             has_unsaved_news: false,
@@ -304,6 +307,7 @@ impl Driver {
     fn save(&mut self) {
         let proof_bytes = self.machine.stats().proof_bytes;
         if let Some(file) = self.map_file.clone()
+            && !self.has_undelivered_purge
             && (proof_bytes != self.saved_proof_bytes || self.has_unsaved_news)
             && self.saving.is_empty()
         {
@@ -321,4 +325,27 @@ impl Driver {
 /// Hands over a result. If its future has been dropped meanwhile, nobody wants it.
 pub(crate) fn answer<T>(done: oneshot::Sender<T>, result: T) {
     done.send(result).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::notice::List;
+    use sectionstore_protocol::testing::Cast;
+    use sectionstore_protocol::{Notices, Params};
+
+    use crate::Client;
+
+    #[tokio::test]
+    async fn a_purge_that_no_node_has_taken_is_not_saved_with_the_map() {
+        let cast = Cast::new(Params::default());
+        for (purged, is_saved) in [(List::default(), true), (List::new([[1; 32]]).0, false)] {
+            let (dir, mut notices) = (tempfile::tempdir().unwrap(), Notices::default());
+            notices.amend_root(&cast.network, cast.root(), |it| it.purged = purged).unwrap();
+            let client = Client::connect(&cast.ticket(), Some(dir.path())).await.unwrap();
+            client.announce(notices.clone()).await.unwrap_err();
+            client.close().await;
+            let next = Client::connect(&cast.ticket(), Some(dir.path())).await.unwrap();
+            assert_eq!(next.notices().await.unwrap().versions() == notices.versions(), is_saved);
+        }
+    }
 }
