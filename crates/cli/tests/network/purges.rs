@@ -1,6 +1,7 @@
 //! What a withdrawal and a purge must leave alone, whatever publishers do to steer them.
 
 mod doubts;
+mod lasting;
 mod nameless;
 
 use std::collections::BTreeSet;
