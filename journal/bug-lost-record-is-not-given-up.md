@@ -9,3 +9,5 @@
 **Test.** `a_lost_versions_record_stays_given_up`
 
 **Cost.** A purge still needs `--give-up` for that version.
+
+**Still open.** A lost version's record can be withdrawn and stays so, which is all that the test checks. But `audit` goes on failing: `steward/lost-record-is-not-given-up.py` shows that.
