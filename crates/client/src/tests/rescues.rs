@@ -172,7 +172,8 @@ async fn a_file_is_written_although_the_next_version_has_it_only_in_a_withdrawn_
 #[tokio::test]
 async fn an_output_without_its_log_is_taken_up_and_a_withdrawn_last_copy_stays_where_it_is_named() {
     let (memory, out) = (Memory::new(KIB), tempdir().unwrap());
-    let first = memory.save_version("maps", None, &save_files(&memory, &named(&["letter"])).await);
+    let first =
+        memory.save_version("maps", None, &save_files(&memory, &named(&["letter", "draft"])).await);
     rescue((&memory, &[]), Some(&first), &[], out.path()).await;
     fs::remove_dir_all(out.path().join(NOTES)).unwrap();
     let link = save_files(&memory, &named(&["letter", "deed"])).await;
