@@ -4,8 +4,6 @@
 
 **Cause.** [Reading an older `withdrawals.json`](bug-purge-forgets-spare.md) took over every spared link, whatever came after it.
 
-**Fix.** The withdrawals are read in order, and one by that very link ends its sparing.
+**Open.** One fix read the withdrawals in order, and let one by that very link end its sparing. It [destroyed a record](bug-upgrade-forgets-a-later-spare.md), and was undone. This bug loses nothing.
 
-**Test.** `a_link_that_an_earlier_release_spared_and_then_withdrew_is_not_spared`
-
-**Cost.** The old file does not say when a withdrawal was asked for again. A `--spare` that was added so counts as of the first time.
+**Test.** `testing/known-bugs/steward/old-spare-outlasts-its-withdrawal.py`.

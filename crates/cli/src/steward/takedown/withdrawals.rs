@@ -112,11 +112,6 @@ impl Withdrawal {
         }
     }
 
-    /// Whether it was asked for by that very link.
-    fn ends_sparing_of(&self, link: &Link) -> bool {
-        self.place.as_ref().is_some_and(|(root, ..)| root == link) && self.line(true).is_own_link()
-    }
-
     /// The version by which its [place](Self::place) was given, if not by a link.
     pub fn named(&self) -> Option<Root> {
         self.what.split('/').next()?.parse().ok().filter(|start| matches!(start, Root::Name(..)))
@@ -131,11 +126,7 @@ impl Withdrawals {
             Err(error) if error.kind() == ErrorKind::NotFound => Self::default(),
             read => serde_json::from_str(&read.with_context(cannot)?).with_context(cannot)?,
         };
-        let mut spared: Vec<Link> = Vec::new();
-        for withdrawal in &mut loaded.all {
-            spared.retain(|link| !withdrawal.ends_sparing_of(link));
-            spared.append(&mut withdrawal.spare);
-        }
+        let spared = Vec::from_iter(loaded.all.iter_mut().flat_map(|it| it.spare.drain(..)));
         loaded.keep_sparing(&spared);
         Ok(loaded)
     }
@@ -209,8 +200,9 @@ impl Withdrawals {
     /// Notes that these have just been asked for. One that names a spared link ends the sparing of that.
     pub fn ask_for(&mut self, new: &[usize]) {
         for at in new {
+            let line = self.all[*at].line(true);
             self.all[*at].asked_after = self.numbered;
-            self.spare.retain(|link| !self.all[*at].ends_sparing_of(link));
+            self.spare.retain(|link| !line.is_own_link() || *link != line.root);
         }
     }
 
@@ -272,30 +264,5 @@ impl Withdrawals {
             }
         }
         said
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use sectionstore_client::testing::Memory;
-    use serde_json::{Value, json};
-
-    use super::*;
-
-    #[test]
-    fn a_link_that_an_earlier_release_spared_and_then_withdrew_is_not_spared() {
-        let (dir, link) =
-            (tempfile::tempdir().unwrap(), Memory::new(4096).save_repetitive(&[1, 3]));
-        let old = |place: Value, spare: Value| json!({ "number": 1, "what": link.to_string(), "place": place, "spare": spare, "withdrawn": [], "purged": [] });
-        let is_spared = |all: [&Value; 2]| {
-            let file = json!({ "last_number": 2, "all": all });
-            std::fs::write(dir.path().join(FILE), file.to_string()).unwrap();
-            Withdrawals::load(dir.path()).unwrap().spare.contains(&link)
-        };
-        let spares = old(Value::Null, json!([link]));
-        let [whole, part] = ["", "box"].map(|path| old(json!([link, path, link]), json!([])));
-        assert!(!is_spared([&spares, &whole]));
-        assert!(is_spared([&whole, &spares]));
-        assert!(is_spared([&spares, &part]));
     }
 }
