@@ -217,3 +217,11 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A write misread a list of ETags](bug-write-misreads-a-list-of-etags.md)
 - [An XML file that ends in zeros took 1,400 MiB to index](bug-zero-filled-xml-takes-gigabytes.md)
 - [A ZIP's names could lead out of its folder on Windows](bug-zip-names-leave-the-folder.md)
+- [Two gateways date a key in the future](bug-two-gateways-date-a-key-in-the-future.md)
+- [Upload turns time back after all](bug-upload-turns-time-back-after-all.md)
+- [Killed get leaves a private file open](bug-killed-get-leaves-a-private-file-open.md)
+- [Reader delivers a notice without its list](bug-reader-delivers-a-notice-without-its-list.md)
+- [Reader stops writes after a few megabytes](bug-reader-stops-writes-after-a-few-megabytes.md)
+- [Rescue refuses an old output after a purge](bug-rescue-refuses-an-old-output-after-a-purge.md)
+- [Put still trips over its own map](bug-put-still-trips-over-its-own-map.md)
+- [An upgrade forgot a later `--spare`](bug-upgrade-forgets-a-later-spare.md)
