@@ -6,6 +6,8 @@ Found by an independent test of the mends to the fixes.
 
 **Cause,** by reading. The mode is set after the rename.
 
-**Open.** No fix has been tried yet.
+**Fix.** The half file gets the old file's mode before its first byte, and its owner's right to write. So the new bytes are private while they arrive, too.
 
-**Test.** `testing/known-bugs/commands/killed-get-leaves-a-private-file-open.py`.
+**Test.** `a_get_of_a_later_version_goes_on_with_the_half_file_and_keeps_the_old_files_mode`.
+
+**Limit.** A kill just after the renaming leaves a read-only file writable by its owner.

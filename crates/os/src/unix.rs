@@ -38,9 +38,11 @@ pub fn let_others_read(file: &File) -> io::Result<()> {
     file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))
 }
 
-/// Lets those use `file` who could use the `old` one, but not with its owner's rights.
-pub fn copy_access(old: &Metadata, file: &File) -> io::Result<()> {
-    file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(old.mode() & 0o777))
+/// Lets those use `file` who could use the `old` one, but not with its owner's rights. Its owner can
+/// go on with it while it `is_draft`.
+pub fn copy_access(old: &Metadata, file: &File, is_draft: bool) -> io::Result<()> {
+    let mode = old.mode() & 0o777 | if is_draft { 0o600 } else { 0 };
+    file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(mode))
 }
 
 /// Standard input. [`io::stdin`] takes one that cannot be read for an empty one.

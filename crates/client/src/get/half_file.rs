@@ -64,6 +64,8 @@ impl Partial {
             }
             let file = Locked::half_file(&hidden, is_new)?;
             ensure_named(&file.0, &hidden)?;
+            // Not every disk has modes.
+            replaced(&path).inspect(|old| drop(sectionstore_os::copy_access(old, &file.0, true)));
             if !is_new && !reads_as_on_disk(&file.0) {
                 file.0.set_len(0)?;
             }
@@ -83,11 +85,11 @@ impl Partial {
         self.io(|file| {
             ensure_named(file, &self.hidden)?;
             file.set_len(bytes)?;
-            let old = fs::symlink_metadata(&self.path).ok().filter(|it| it.is_file());
+            let old = replaced(&self.path);
             file.sync_all().inspect_err(|_| drop(fs::remove_file(&self.hidden)))?;
             fs::rename(&self.hidden, &self.path)?;
-            // Only now, as no later run could go on with a read-only half file. Not every disk has modes.
-            old.inspect(|old| drop(sectionstore_os::copy_access(old, file)));
+            // Only now, as no later run could go on with a read-only half file.
+            old.inspect(|old| drop(sectionstore_os::copy_access(old, file, false)));
             Ok(())
         })
     }
@@ -102,6 +104,11 @@ impl Partial {
     pub fn io(&self, work: impl FnOnce(&File) -> io::Result<()>) -> Result<(), Error> {
         work(&self.file.0).map_err(Error::at(&self.path))
     }
+}
+
+/// The file at `path`, if there is one.
+fn replaced(path: &Path) -> Option<fs::Metadata> {
+    fs::symlink_metadata(path).ok().filter(|it| it.is_file())
 }
 
 /// A lock keeps out no other program, and not every disk has locks.

@@ -365,6 +365,8 @@ async fn a_get_of_a_later_version_goes_on_with_the_half_file_and_keeps_the_old_f
     sectionstore_os::create_private_file(&path).unwrap();
     memory.state().unavailable.insert(link.top()[3]);
     reader.get(&memory.save_folder([entry("film", &link)]), to.path(), |_| {}).await.unwrap_err();
+    let halves = crate::get::half_file::half_files(to.path()).unwrap();
+    assert!(sectionstore_os::is_private(&halves[0]).unwrap(), "a kill could leave it open");
     memory.state().unavailable = link.top()[..3].iter().copied().collect();
     let later = memory.save_folder([entry("film", &link), entry("new", &memory.save_folder([]))]);
     reader.get(&later, to.path(), |_| {}).await.unwrap();

@@ -100,7 +100,7 @@ pub fn let_others_read(_: &File) -> io::Result<()> {
 }
 
 /// A file has the access of its folder here.
-pub fn copy_access(_: &Metadata, _: &File) -> io::Result<()> {
+pub fn copy_access(_: &Metadata, _: &File, _: bool) -> io::Result<()> {
     Ok(())
 }
 
