@@ -8,4 +8,4 @@
 
 **Test.** `the_clients_own_map_is_no_change_and_a_file_beside_it_is`.
 
-**Cost.** As in 0.4.0, it fails if the map is saved before it has been sent. `--exclude` avoids that.
+It [still failed](bug-put-still-trips-over-its-own-map.md) if the map was saved before it had been sent.

@@ -60,11 +60,29 @@ impl Listing {
         self.excluded
     }
 
-    /// Lets the client of `network` save its map in `dir` meanwhile, which may lie within, as in a home folder.
+    /// Lets the client of `network` save its map in `dir` meanwhile, which may lie within, as in a home folder. Its
+    /// own files there are left out, with a warning.
     #[must_use]
-    pub fn beside_map(self, dir: Option<&Path>, network: &Network) -> Self {
-        let dir = dir.and_then(|dir| dir.canonicalize().ok());
-        Self { own_map: dir.map(|dir| (dir, format!("{}.", network.id()))), ..self }
+    pub fn beside_map(mut self, dir: Option<&Path>, network: &Network) -> Self {
+        let Some(dir) = dir.and_then(|dir| dir.canonicalize().ok()) else { return self };
+        let start = format!("{}.", network.id());
+        if let Some(entries) = self.entries_of(&dir)
+            && entries.extract_if(.., |(name, _)| name.starts_with(&start)).count() > 0
+        {
+            tracing::warn!("this program's own map in {dir:?} is left out, as saving changes it");
+        }
+        Self { own_map: Some((dir, start)), ..self }
+    }
+
+    /// What is listed of the folder whose real path is `dir`.
+    fn entries_of(&mut self, dir: &Path) -> Option<&mut Vec<(String, Tree)>> {
+        let mut names = dir.strip_prefix(self.path.canonicalize().ok()?).ok()?.iter();
+        let mut tree = Arc::get_mut(&mut self.tree)?;
+        while let Tree::Folder(entries) = tree {
+            let Some(next) = names.next() else { return Some(entries) };
+            tree = &mut entries.iter_mut().find(|(name, _)| next == name.as_str())?.1;
+        }
+        None
     }
 
     /// Whether `path` is that map, or a draft of it.

@@ -224,3 +224,16 @@ async fn the_clients_own_map_is_no_change_and_a_file_beside_it_is() {
         assert_eq!(listing.ensure_unchanged(shape).is_ok(), passes);
     }
 }
+
+#[tokio::test]
+async fn a_map_that_is_saved_between_the_listing_and_the_reading_fails_no_put() {
+    let network = sectionstore_protocol::testing::Cast::new(Default::default()).network;
+    let (map, publisher) = (format!("{}.map", network.id()), Memory::new(KIB).publisher());
+    let dir = folder_of([&*map, "scan", ".tmp-of-the-users"]);
+    let listing =
+        Listing::of(dir.path(), &[]).await.unwrap().beside_map(Some(dir.path()), &network);
+    fs::write(dir.path().join(&map), "a later one").unwrap();
+    let link = publisher.put_listing(listing, |_| {}).await.unwrap();
+    fs::remove_file(dir.path().join(&map)).unwrap();
+    assert_eq!(link, publisher.put(dir.path(), |_| {}).await.unwrap());
+}
