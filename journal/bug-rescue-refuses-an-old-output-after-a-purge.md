@@ -6,6 +6,6 @@ Found by an independent test of the mends to the fixes.
 
 **Cause,** by reading. Any failed lookup makes the folder count as foreign.
 
-**Open.** No fix has been tried yet.
+**Fix.** The comparison passes over what a purged page has listed, which is then named as still there, and over the files that desktops leave. Any other stray file may be another version's, so that output is still refused.
 
-**Test.** `testing/known-bugs/upgrade/rescue-refuses-an-old-output-after-a-purge.py`.
+**Test.** `an_output_without_its_log_is_taken_up_despite_a_purged_folder_and_a_desktops_litter`.

@@ -19,6 +19,12 @@ pub fn from_disk(name: String) -> String {
     if cfg!(windows) { from_windows(&name) } else { name }
 }
 
+/// Whether a desktop or a file server makes a file or folder of this `name` unasked, in any folder.
+pub fn is_litter(name: &str) -> bool {
+    [".DS_Store", ".directory", "@eaDir", "Thumbs.db", "desktop.ini"].contains(&name)
+        || name.starts_with("._")
+}
+
 fn to_windows(name: &str) -> Option<String> {
     Some(escape(name)).filter(|escaped| from_windows(escaped) == name)
 }

@@ -13,12 +13,14 @@ use crate::chunks::BAD;
 use crate::{StoreError, journal, mark};
 
 /// What systems put on an empty disk, and the settings that the guide keeps in the folder.
-const HARMLESS: [&str; 6] = [
+const HARMLESS: [&str; 8] = [
     "lost+found",
     "System Volume Information",
     "$RECYCLE.BIN",
-    ".DS_Store",
-    "@eaDir",
+    ".Spotlight-V100",
+    ".TemporaryItems",
+    ".Trashes",
+    ".fseventsd",
     "settings.toml",
 ];
 /// Set before the node is.
@@ -68,6 +70,7 @@ fn is_of_a_set_up(name: &str, entry: &DirEntry) -> io::Result<bool> {
             let text = sectionstore_os::text::read(&entry.path());
             Ok(text.is_ok_and(|text| text.trim().parse::<u64>().is_ok()))
         }
+        _ if name.starts_with(".Trash-") || sectionstore_os::names::is_litter(name) => Ok(true),
         _ => Ok(name == "node-key" || name.starts_with(".tmp") || HARMLESS.contains(&name)),
     }
 }

@@ -35,6 +35,9 @@ fn a_new_disk_is_taken_and_stays_the_nodes_whatever_is_added_or_lost() {
     let scratch = tempdir().unwrap();
     let (dir, names) = (scratch.path(), ["tmp/thesis.odt", "tmp/0", "tmp/@eaDir/thumbnail"]);
     fs::create_dir(dir.join("lost+found")).unwrap();
+    ["desktop.ini", ".Trash-1000/info", ".Spotlight-V100/store"]
+        .iter()
+        .for_each(|it| write(dir, it));
     open(dir).unwrap();
     names.iter().for_each(|name| write(dir, name));
     open(dir).unwrap();

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use futures_util::StreamExt;
 use sectionstore_os::names;
 
-use super::hash_file;
+use super::{IsWithdrawn, hash_file};
 use crate::folder::Run;
 use crate::get::half_file::half_files;
 use crate::{Error, Link, Reader};
@@ -55,8 +55,14 @@ pub(super) async fn move_over(
     Ok(())
 }
 
-/// Whether `link` has all that is at and below `top`, but for half files.
-pub(super) async fn is_part_of(reader: &Reader, link: &Link, top: &Path) -> Result<bool, Error> {
+/// Whether `link` has all that is at and below `top`, but for half files and litter. What a purged page has listed
+/// cannot be compared, and is named as withdrawn later.
+pub(super) async fn is_part_of(
+    reader: &Reader,
+    is_withdrawn: &IsWithdrawn,
+    link: &Link,
+    top: &Path,
+) -> Result<bool, Error> {
     let (reader, mut todo) =
         (reader.clone().with_decoded_pages(64), vec![(link.clone(), top.to_owned())]);
     while let Some((link, path)) = todo.pop() {
@@ -68,8 +74,11 @@ pub(super) async fn is_part_of(reader: &Reader, link: &Link, top: &Path) -> Resu
                 for entry in fs::read_dir(&path).map_err(Error::at(&path))? {
                     let entry = entry.map_err(Error::at(&path))?;
                     let name = names::from_disk(entry.file_name().to_string_lossy().into());
-                    if !halves.contains(&entry.path()) {
-                        todo.push((reader.resolve(&link, &name).await?, entry.path()));
+                    match reader.resolve(&link, &name).await {
+                        Ok(link) => todo.push((link, entry.path())),
+                        Err(_) if halves.contains(&entry.path()) || names::is_litter(&name) => {}
+                        Err(Error::Unavailable(page)) if is_withdrawn(&page) => {}
+                        Err(error) => return Err(error),
                     }
                 }
             }

@@ -231,9 +231,14 @@ impl Writer<'_> {
         for (at, (folder, _)) in versions.iter().enumerate() {
             for (_, version) in if at == 0 { &versions[..] } else { &versions[at..=at] } {
                 if output.is_foreign(folder)
-                    && aside::is_part_of(self.reader, &version.1, &out.join(folder))
-                        .await
-                        .unwrap_or(false)
+                    && aside::is_part_of(
+                        self.reader,
+                        &self.rescue.is_withdrawn,
+                        &version.1,
+                        &out.join(folder),
+                    )
+                    .await
+                    .unwrap_or(false)
                 {
                     output.adopt(folder, version);
                 }

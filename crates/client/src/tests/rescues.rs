@@ -232,3 +232,18 @@ async fn a_register_with_pieces_or_without_its_list_is_named() {
     memory.state().chunks.remove(&page.link().top()[0]);
     assert!(has_failed(&rescue((&memory, &[]), Some(&page), &[], out.path()).await));
 }
+
+#[tokio::test]
+async fn an_output_without_its_log_is_taken_up_despite_a_purged_folder_and_a_desktops_litter() {
+    let (memory, out) = (Memory::new(KIB), tempdir().unwrap());
+    let link = save_files(&memory, &named(&["deed", "box/letter"])).await;
+    let version = memory.save_version("maps", None, &link);
+    rescue((&memory, &[]), Some(&version), &[], out.path()).await;
+    fs::remove_dir_all(out.path().join(NOTES)).unwrap();
+    fs::rename(out.path().join("maps/deed"), out.path().join("maps/.DS_Store")).unwrap();
+    let purged = memory.reader().resolve(&link, "box").await.unwrap();
+    memory.state().chunks.remove(&purged.top()[0]);
+    let events = rescue((&memory, &[]), Some(&version), purged.top(), out.path()).await;
+    let is_named = |it: &_| matches!(it, Event::LeftOut(path, Cause::StillThere) if path.ends_with("box/letter"));
+    assert!(events.iter().any(is_named) && out.path().join("maps/deed").exists(), "{events:?}");
+}
