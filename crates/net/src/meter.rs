@@ -138,6 +138,16 @@ impl Meter {
         is_given
     }
 
+    /// The room that a stranger is [offered](Allowance::offer) for a chunk.
+    pub(crate) fn offer(&self, source: Source, chunk_bytes: u64) -> u64 {
+        let mut room = 0;
+        self.0.send_if_modified(|books| {
+            room = books.allowance.offer(source, chunk_bytes);
+            false
+        });
+        room
+    }
+
     /// A stranger has announced an upload of so many `bytes`.
     pub(crate) fn trust_upload(
         &self,

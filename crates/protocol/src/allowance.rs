@@ -138,6 +138,8 @@ struct Account {
     rubbish: u64,
     /// The uploads that are on their way, which may yet turn out to be no rubbish.
     arriving: u64,
+    /// How many chunks it has been offered room for, and has not yet brought.
+    invited: u64,
     /// What is [held against it](Self::proved_rubbish), up to the [`LARGEST_BURST`].
     blamed: u64,
 }
@@ -236,6 +238,7 @@ impl Allowance {
     pub fn accept(&mut self, source: Source, bytes: u64) {
         let Some(account) = self.hour.accounts.get_mut(&self.hour.name(source)) else { return };
         let counted = account.rubbish.min(bytes + bytes / OVERHEAD);
+        account.invited = account.invited.saturating_sub(1);
         account.moved -= counted;
         account.rubbish -= counted;
         self.hour.rubbish -= counted;
@@ -257,13 +260,20 @@ impl Allowance {
         self.limit.map_or(u64::MAX, |_| self.share_for_work(source) + self.slack(source))
     }
 
-    /// How much of that a publisher is told of. It asks about many chunks at once, so some is kept back for
-    /// those that have been invited already. That is no more than it has sent, or readers could leave it nothing.
-    pub fn room_to_offer(&self, source: Source) -> u64 {
-        let kept = TRUSTED_BYTES.min(self.budget() / 4).min(self.hour.account(source).moved);
+    /// How much of that a publisher is offered for one more chunk. It asks about many at once, so up to `chunk_bytes`
+    /// are kept back for each that has been invited already. It may never send those, so that has a bound.
+    pub fn offer(&mut self, source: Source, chunk_bytes: u64) -> u64 {
+        if self.limit.is_none() {
+            return u64::MAX;
+        }
+        let Account { moved, invited, .. } = self.hour.account(source);
+        let most_kept = TRUSTED_BYTES.min(self.budget() / 4).min(moved);
+        let kept = most_kept.min(invited * (chunk_bytes + chunk_bytes / OVERHEAD));
         let share = self.share_for_work(source).saturating_sub(kept);
-        self.limit
-            .map_or(u64::MAX, |_| share.max(self.slack(source).saturating_sub(self.budget()) / 2))
+        let room = share.max(self.slack(source).saturating_sub(self.budget()) / 2);
+        self.hour.accounts.entry(self.hour.name(source)).or_default().invited +=
+            u64::from(room >= chunk_bytes);
+        room
     }
 
     fn share_for_work(&self, source: Source) -> u64 {
@@ -759,8 +769,10 @@ mod tests {
         let mut allowance = Allowance::new(Some(100 * GB), 0, HOURS);
         let (budget, mut sent) = (allowance.budget(), 0);
         allowance.count(None, GB);
-        while allowance.room_to_offer(source(1)) >= CHUNK {
-            for _ in 0..8 {
+        while let invited @ 1.. =
+            (0..8).filter(|_| allowance.offer(source(1), CHUNK) >= CHUNK).count()
+        {
+            for _ in 0..invited {
                 assert!(allowance.room_for_work(source(1)) >= CHUNK, "an invited chunk is refused");
                 allowance.count(Some(source(1)), CHUNK + CHUNK / 10);
                 allowance.accept(source(1), CHUNK);
@@ -777,7 +789,13 @@ mod tests {
         while allowance.give(source(1), CHUNK) {
             allowance.count(Some(source(1)), CHUNK);
         }
-        assert!(allowance.room_to_offer(source(2)) >= CHUNK);
+        let mut sent = 0;
+        while allowance.offer(source(2), CHUNK) >= CHUNK {
+            allowance.count(Some(source(2)), CHUNK);
+            allowance.accept(source(2), CHUNK);
+            sent += CHUNK;
+        }
+        assert!(sent > allowance.budget() / 6, "{sent}");
     }
 
     #[test]

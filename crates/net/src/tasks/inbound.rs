@@ -205,9 +205,13 @@ impl Caller {
             return Err(Fault::Busy);
         }
         let mut reply = self.request(call, room).await?;
-        if let Response::Lacks { room, makes_room, .. } = &mut reply.response {
+        if let Response::Lacks { room, makes_room, .. } = &mut reply.response
+            && !self.shared.peers.is_member(&self.session.key)
+        {
+            let config = &self.shared.config;
+            let chunk_bytes = config.network.params().chunk_bytes() as u64;
+            let offered = config.meter.offer(self.conn.origin.source(), chunk_bytes);
             // The next hour makes room, so the publisher must not take the disk for full.
-            let offered = self.allowed(Allowance::room_to_offer);
             (*room, *makes_room) = (offered.min(*room), *makes_room || offered < *room);
         }
         trusted.iter_mut().for_each(|upload| upload.is_stored = is_stored(&reply.response));
