@@ -6,6 +6,6 @@ Found by an independent test of the node's fixes. 0.4.0 does not have it.
 
 **Cause.** Since [a pause holds for leavers](bug-paused-leaver-goes-on-sending.md), only the new command ends an earlier pause.
 
-**Open.** No fix has been tried yet. The earlier fix stays, as a leaver that ignored a pause spent its owner's traffic, and `node resume` ends this.
+**Fix.** The node itself ends a pause when a wish to leave turns up, as a file or as a signal. A later pause still holds.
 
-**Test.** `testing/known-bugs/custody/paused-node-does-not-leave.py`.
+**Test.** `a_control_that_cannot_be_read_stays_as_it_was_and_hides_no_other`.

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
+use sectionstore_protocol::node::Standing;
 use sectionstore_store::{Condition, Store};
 use tokio::sync::watch;
 use tracing::warn;
@@ -103,6 +104,12 @@ pub fn ask_to_leave(dir: &Path) -> io::Result<()> {
     set_paused(dir, false)
 }
 
+/// Lets the node in `dir`, which has left, join again at its next start.
+pub fn take_back_leave(dir: &Path) -> io::Result<()> {
+    remove(dir, LEAVE)?;
+    Status { standing: Standing::Starting, leaving: false, ..Status::read(dir)? }.write(dir)
+}
+
 /// Says whether the node in `dir` may update itself.
 pub fn allow_updates(dir: &Path, is_allowed: bool) -> io::Result<()> {
     put(dir, UPDATES, if is_allowed { "on\n" } else { "off\n" })
@@ -176,6 +183,9 @@ impl Controls {
         let rates = [limit(Limit::Upload, self.rates[0]), limit(Limit::Download, self.rates[1])];
         let mut flag = |name| dir.join(name).try_exists().map_err(|error| errors.push(error));
         let (paused, leave) = (flag(PAUSED).unwrap_or(self.paused), flag(LEAVE).unwrap_or(false));
+        // A node that updates itself is asked by the installed program, which may leave the pause to it.
+        let ends_pause = self.paused && paused && leave && !self.leave;
+        let paused = paused && !(ends_pause && set_paused(dir, false).is_ok());
         (Self { space, monthly_traffic, rates, paused, leave, ..self }, errors.into_iter().next())
     }
 }
@@ -228,6 +238,8 @@ mod tests {
         fs::remove_file(dir.join(PAUSED)).unwrap();
         std::os::unix::fs::symlink(PAUSED, dir.join(PAUSED)).unwrap();
         assert!(next.read(dir).0.paused);
+        fs::write(dir.join(LEAVE), "").unwrap();
+        assert!(!next.read(dir).0.paused, "a later wish to leave does not end the pause");
     }
 
     #[test]
@@ -240,6 +252,17 @@ mod tests {
             Controls::at_start(&config).unwrap().leave
         };
         assert_eq!([true, true, false, true].map(leaves), [true, true, false, false]);
+    }
+
+    #[test]
+    fn a_leave_that_is_taken_back_keeps_the_status_and_no_wish() {
+        let scratch = tempfile::tempdir().unwrap();
+        let dir = scratch.path();
+        fs::create_dir(dir.join("tmp")).unwrap();
+        ask_to_leave(dir).unwrap();
+        Status { standing: Standing::Left, leaving: true, ..Status::default() }.write(dir).unwrap();
+        take_back_leave(dir).unwrap();
+        assert!(!Status::read(dir).unwrap().has_left_for_good() && !dir.join(LEAVE).exists());
     }
 
     #[test]

@@ -24,7 +24,7 @@ mod tap;
 pub use config::Config;
 pub use controls::{
     Limit, UNLIMITED, allow_updates, ask_to_leave, is_paused, set_capacity, set_paused,
-    updates_allowed,
+    take_back_leave, updates_allowed,
 };
 pub use errands::{Errands, Excuse, Surroundings};
 pub use ledger::Month;

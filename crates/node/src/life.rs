@@ -89,6 +89,13 @@ pub async fn run_tapped<T: Tap>(
     let tally = store.journal.tally();
     let life = Life { config: &config, controls: controls.subscribe(), meter, is_vouched, tally };
     let bookkeeper = tokio::spawn(ledger.keep(controls.subscribe(), done));
+    let leave = async {
+        leave.await;
+        let dir = config.dir.clone();
+        if let Err(error) = blocking(move || controls::set_paused(&dir, false)).await {
+            warn!("cannot end a pause in order to leave: {error}");
+        }
+    };
     let outcome = tokio::select! {
         outcome = life.live(store, tap) => outcome,
         never = controls::follow(config.dir.clone(), &controls) => never,

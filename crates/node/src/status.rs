@@ -137,11 +137,6 @@ impl Status {
         Ok(serde_json::from_slice(&fs::read(dir.join(FILE))?)?)
     }
 
-    /// Deletes it, as if the node in `dir` had never run.
-    pub fn forget(dir: &Path) -> io::Result<()> {
-        fs::remove_file(dir.join(FILE))
-    }
-
     /// Whether it has left as its owner asked, and has not just stepped aside until next month.
     pub fn has_left_for_good(&self) -> bool {
         self.standing == Standing::Left && self.leaving
@@ -161,7 +156,7 @@ impl Status {
     ///
     /// Commands find the process through this file, so on a full disk it is written in place. Without
     /// its indentation it fits.
-    fn write(&self, dir: &Path) -> io::Result<()> {
+    pub(crate) fn write(&self, dir: &Path) -> io::Result<()> {
         let temporary = dir.join("tmp").join(FILE);
         let text = serde_json::to_vec_pretty(self)?;
         if self.has_left_for_good()

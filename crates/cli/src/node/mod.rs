@@ -188,7 +188,7 @@ impl Args {
             Some(Command::Resume(NodeDir { dir })) => {
                 set_paused(dir, false)?;
                 if has_left(dir) {
-                    Status::forget(dir)?;
+                    sectionstore_node::take_back_leave(dir)?;
                     note("The node had left, and joins again at its next start.");
                 } else {
                     note("The node resumes.");

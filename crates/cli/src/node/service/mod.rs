@@ -57,7 +57,7 @@ pub fn install(dir: &Path) -> Result<()> {
     let is_run_by_hand = runs();
     if Status::read(&dir).is_ok_and(|last| last.has_left_for_good()) {
         // To install is to ask to join again.
-        Status::forget(&dir)?;
+        sectionstore_node::take_back_leave(&dir)?;
     }
     if let Err(error) = system::add(&copy, &dir) {
         // The first error is the one to tell of.
