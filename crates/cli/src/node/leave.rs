@@ -90,19 +90,20 @@ pub fn unreadable(dir: &Path, status: &Status) -> Option<NodeProblem> {
     );
     let advice = format!(
         "Keep all of {}, even if you stop the node, and tell the steward, as such a file may be the \
-         last copy of a record.",
+         last copy of a record. If you have moved files out of `chunks`, put them back and restart the node.",
         quoted(dir)
     );
     Some(NodeProblem { what, advice })
 }
 
-/// The file of an unreadable copy. A failing disk may have refused to move it.
+/// The file of an unreadable copy. A failing disk may have refused to move it, or it may have vanished.
 fn file_of(dir: &Path, chunk: &str) -> PathBuf {
     let unmoved = dir.join("chunks").join(chunk);
-    if unmoved.try_exists().unwrap_or(true) {
+    let aside = dir.join(DAMAGED).join(chunk).with_extension("bad");
+    if unmoved.try_exists().unwrap_or(true) || !aside.try_exists().unwrap_or(true) {
         unmoved
     } else {
-        dir.join(DAMAGED).join(chunk).with_extension("bad")
+        aside
     }
 }
 

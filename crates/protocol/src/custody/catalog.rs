@@ -77,6 +77,11 @@ impl Catalog {
         self.lost.contains_key(address)
     }
 
+    /// The copies that have gone bad or vanished, with their lengths.
+    pub fn lost(&self) -> &BTreeMap<Address, u32> {
+        &self.lost
+    }
+
     /// Changes whenever the chunks do, or their lengths, or who has them.
     pub fn revision(&self) -> u64 {
         self.revision

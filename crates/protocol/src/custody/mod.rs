@@ -495,7 +495,7 @@ impl Custody {
     /// Whether a leaving node's chunks are safe with others, and its section can spare it.
     pub fn may_leave(&self) -> bool {
         self.release.leave.as_ref().is_some_and(|leave| leave.is_done())
-            || self.repair.is_none() && self.files() == 0
+            || self.repair.is_none() && self.storage.entrusted().next().is_none()
     }
 
     /// How many chunks a leaving node is waiting for others to prove.
@@ -523,7 +523,8 @@ impl Custody {
     }
 
     fn files(&self) -> u64 {
-        self.storage.catalog.usage().0 + self.storage.set_aside().len() as u64
+        let Storage { catalog, .. } = &self.storage;
+        catalog.usage().0 + self.storage.set_aside().len().max(catalog.lost().len()) as u64
     }
 
     /// Whether the node is about to leave, and takes no more chunks.

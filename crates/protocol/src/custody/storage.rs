@@ -235,9 +235,11 @@ impl Storage {
         self.aside.legible.contains(address)
     }
 
-    /// Whether a copy is set aside for a fault in its own file, and not only because the disk fails every read.
+    /// Whether a copy has vanished, or is set aside for a fault in its own file, and not only because the disk
+    /// fails every read.
     pub fn is_bad(&self, address: &Address) -> bool {
         self.aside.bad.contains(address)
+            || self.catalog.has_lost(address) && !self.has_file(address)
     }
 
     /// Whether the node has had the chunk, or has heard of a copy.
@@ -261,6 +263,13 @@ impl Storage {
     /// The chunks of which the node has a file, sound or not.
     pub fn files(&self) -> impl Iterator<Item = &Address> {
         self.catalog.held(None).map(|(chunk, _)| chunk).chain(self.aside.lens.keys())
+    }
+
+    /// Those, and the ones whose file has vanished. Its owner may only have moved it, and it may be the last.
+    pub fn entrusted(&self) -> impl Iterator<Item = &Address> {
+        let has_vanished =
+            |it: &&Address| !self.has_file(it) && !self.catalog.takedowns.is_purged(it);
+        self.files().chain(self.catalog.lost().keys().filter(has_vanished))
     }
 
     /// The bytes that all files take up.

@@ -477,6 +477,28 @@ fn unreadable(world: &World, leaver: HostId) -> Vec<Address> {
     world.node(leaver).unwrap().unreadable().copied().collect()
 }
 
+/// As when `chunks` has been moved to another disk.
+#[test]
+fn a_leaver_owes_proofs_for_the_files_that_have_vanished() {
+    for is_last in [false, true] {
+        let mut world = one_section(66, 4, 12);
+        let chunk = world.stock(1, 1024)[0];
+        let leaver = world.holders(&chunk)[0];
+        for node in world.keepers(&chunk).into_iter().filter(|it| is_last || *it == leaver) {
+            world.delete_file(node, chunk);
+        }
+        world.kill(leaver);
+        world.restart(leaver);
+        world.leave(leaver);
+        if is_last {
+            assert_waits(&mut world, leaver, 90);
+            assert_eq!(unreadable(&world, leaver), [chunk]);
+        } else {
+            await_leaves(&mut world, vec![leaver], &[chunk]);
+        }
+    }
+}
+
 #[test]
 fn a_leaver_names_a_file_with_a_bad_sector_but_none_while_its_disk_fails_every_read() {
     for is_whole_disk in [false, true] {

@@ -1,7 +1,8 @@
 //! What a leaver owes: proofs for each chunk of which it has a file, from adults that stay.
 //!
 //! That goes for its share, for its extra copies in whichever section, and for the copies that it has
-//! set aside. Five adults must also remain in its section. There is no time limit: the node's owner can
+//! set aside or whose files have vanished.
+//! Five adults must also remain in its section. There is no time limit: the node's owner can
 //! always just stop it. It announces that it is leaving, so that its neighbours fetch its share.
 //!
 //! The node goes on taking writes until the chunks that it began with are safe. Then it closes: it
@@ -313,7 +314,7 @@ impl Leave {
     }
 
     fn unsafe_chunks(&self, storage: &Storage) -> BTreeSet<Address> {
-        storage.files().filter(|chunk| !self.is_proved(chunk)).copied().collect()
+        storage.entrusted().filter(|chunk| !self.is_proved(chunk)).copied().collect()
     }
 
     fn meet(&mut self, reason: HeldUp) {
@@ -329,7 +330,8 @@ impl Leave {
         peers: &mut Peers,
         chunk: Address,
     ) -> Option<Poll> {
-        let (len, is_stray) = (storage.len_of(&chunk)?, !cx.section.prefix().covers(&chunk));
+        let len = storage.len_of(&chunk).or_else(|| storage.catalog.lost().get(&chunk).copied())?;
+        let is_stray = !cx.section.prefix().covers(&chunk);
         if !storage.catalog.holds(&chunk) {
             self.meet(HeldUp::Unreadable);
         } else if is_stray {
