@@ -58,6 +58,19 @@ impl Block {
         item
     }
 
+    /// The block that has this `item`.
+    pub fn of_item(item: &Item) -> Self {
+        let ip = |&[family, bits @ ..]: &RoutedAddress, host: u64| {
+            let bits = u64::from_be_bytes(bits);
+            match family {
+                4 => IpAddr::V4((bits as u32).into()),
+                _ => IpAddr::V6((u128::from(bits) << 64 | u128::from(host)).into()),
+            }
+        };
+        let (places, provider) = (item.as_chunks().0, Self::provider_in(item));
+        Self { first: ip(&places[0], 0), last: ip(&places[1], u64::MAX), provider }
+    }
+
     /// The provider of the block that has this `item`.
     pub fn provider_in(item: &Item) -> u32 {
         u32::from_be_bytes(item.as_chunks().0[7])

@@ -21,6 +21,8 @@ use crate::console::{Console, count};
 /// Registries leave room between IPv6 allocations, and a range for each would be a megabyte for every reader.
 /// So up to this many unrouted /32s between two that are abroad count as abroad.
 const GAP_V6: u32 = 64;
+/// What tables have for an unknown country, and for all of Europe or of Asia and the Pacific.
+const NO_COUNTRIES: [&str; 4] = ["ZZ", "XX", "EU", "AP"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,8 +63,9 @@ impl Args {
             );
             let mut providers =
                 zones::large_providers(rows.iter().map(|it| &it.block), zones::LARGE);
-            providers.extend(notices.items(&notices.steward().zones).map(Block::provider_in));
-            let blocks = zones_abroad(&rows, &self.countries, &providers);
+            let table = Vec::from_iter(notices.items(&notices.steward().zones).map(Block::of_item));
+            providers.extend(table.iter().map(|block| block.provider));
+            let blocks = zones_abroad(&rows, &self.countries, &providers, &table);
             ranges = blocks.len();
             ensure!(
                 ranges > 0 || self.table.is_empty(),
@@ -109,21 +112,28 @@ fn outermost(mut labels: Vec<RangeInclusive<Zone>>) -> Vec<RangeInclusive<Zone>>
     labels
 }
 
-/// The /16s, the /32s and those of the `providers` that are outside the `home` countries.
+/// The /16s, the /32s and those of the `providers` that are outside the `home` countries. A provider also
+/// has the rows that the network's `table`, which is in order, counts as its own.
 fn zones_abroad(
     rows: &[Row],
     home: &[String],
     providers: &BTreeSet<u32>,
+    table: &[Block],
 ) -> Vec<RangeInclusive<Zone>> {
     let (mut v4, mut v6, mut numbers) = (Vec::new(), Vec::new(), Vec::new());
     for Row { block, country } in rows {
-        let is_abroad = country.as_ref().is_some_and(|it| !home.contains(it));
+        let is_abroad = country
+            .as_ref()
+            .is_some_and(|it| !home.contains(it) && !NO_COUNTRIES.contains(&it.as_str()));
         let [first, last] = [block.first, block.last].map(|ip| match ip {
             IpAddr::V4(ip) => ip.to_bits() >> 16,
             IpAddr::V6(ip) => (ip.to_bits() >> 96) as u32,
         });
         if block.first.is_ipv4() { &mut v4 } else { &mut v6 }.push((first, last, is_abroad));
         numbers.extend(providers.get(&block.provider).map(|it| (*it, *it, is_abroad)));
+        let over = table[table.partition_point(|it| it.last < block.first)..].iter();
+        let over = over.take_while(|it| !is_abroad && it.first <= block.last);
+        numbers.extend(over.map(|it| (it.provider, it.provider, false)));
     }
     let zones = |spans: Vec<_>, gap, zone: fn(u32) -> Zone| {
         only_abroad(&spans, gap).into_iter().map(move |(first, last)| zone(first)..=zone(last))
@@ -185,7 +195,20 @@ mod tests {
             "AS7 AS7",
             "AS10 AS10",
         ];
-        assert_eq!(shown(zones_abroad(&rows, &["ES".into()], &[7, 8, 9, 10].into())), expected);
+        assert_eq!(
+            shown(zones_abroad(&rows, &["ES".into()], &[7, 8, 9, 10].into(), &[])),
+            expected
+        );
+    }
+
+    #[test]
+    fn a_provider_is_not_abroad_if_its_country_is_unknown_or_its_zone_has_a_network_at_home() {
+        let rows = "1.0.0.0/24,7,FR\n1.0.1.0/24,8,ES\n1.0.2.0/24,7,FR\n1.0.3.0/24,9,ZZ\n\
+                    1.0.4.0/24,10,EU\n1.0.5.0/24,11,DE";
+        let blocks = zones::parse("1.0.0.0,1.0.2.255,7\n1.0.5.0/24,11").unwrap().0;
+        let table = Vec::from_iter(blocks.iter().map(|row| Block::of_item(&row.block.item())));
+        let (rows, large) = (zones::parse(rows).unwrap().0, [7, 9, 10, 11].into());
+        assert_eq!(shown(zones_abroad(&rows, &["ES".into()], &large, &table)), ["AS11 AS11"]);
     }
 
     #[test]

@@ -18,8 +18,8 @@ use sectionstore_protocol::zone::Block;
 use super::announce::Announcement;
 use crate::console::{Console, count, note, quoted};
 
-/// Other networks in a gap of up to a /16 (a /32 in IPv6) between two ranges of one provider count as
-/// that provider's. That costs their few nodes some rank, and saves a third of the rows.
+/// Other networks of its country in a gap of up to a /16 (a /32 in IPv6) between two ranges of one provider
+/// count as that provider's. That costs their few nodes some rank, and saves up to a third of the rows.
 const GAP_V4: u128 = 1 << 16;
 const GAP_V6: u128 = 1 << 96;
 /// Lines above the first row. A file with more is no table.
@@ -207,14 +207,24 @@ fn bare(field: &str) -> &str {
 
 /// The ranges of the providers that have the `least` IPv4 addresses or more, in order and without
 /// overlaps. Where rows overlap, the one that begins first wins.
-fn condense(rows: Vec<Row>, least: u64) -> Vec<Block> {
-    let mut rows = Vec::from_iter(rows.into_iter().map(|row| row.block));
-    let large = large_providers(rows.iter(), least);
-    rows.retain(|row| large.contains(&row.provider));
-    rows.sort_by_key(|row| row.first);
-    let mut blocks: Vec<Block> = Vec::new();
-    for mut row in rows {
-        let gap = if row.first.is_ipv4() { GAP_V4 } else { GAP_V6 };
+fn condense(mut rows: Vec<Row>, least: u64) -> Vec<Block> {
+    let large = large_providers(rows.iter().map(|row| &row.block), least);
+    rows.sort_by_key(|row| row.block.first);
+    let (mut blocks, mut between) = (Vec::<Block>::new(), BTreeSet::new());
+    for Row { block: mut row, country } in rows {
+        if !large.contains(&row.provider) {
+            between.insert(country);
+            continue;
+        }
+        // A network at home must not count as a foreign provider's, and so as abroad.
+        let may_join = std::mem::take(&mut between).iter().all(|it| it.is_some() && *it == country);
+        let gap = if !may_join {
+            1
+        } else if row.first.is_ipv4() {
+            GAP_V4
+        } else {
+            GAP_V6
+        };
         match blocks.last_mut().filter(|before| before.first.is_ipv4() == row.first.is_ipv4()) {
             Some(before) if row.last <= before.last => {}
             Some(before)
@@ -303,10 +313,18 @@ mod tests {
 
     #[test]
     fn small_providers_are_dropped_and_a_large_one_keeps_every_address() {
-        let rows = "1.0.0.0/16,7\n1.1.0.0/24,8\n1.1.1.0/24,7\n1.9.0.0/16,7\n1.9.9.0/24,9\n\
+        let rows = "1.0.0.0/16,7,FR\n1.1.0.0/24,8,FR\n1.1.1.0/24,7,FR\n1.9.0.0/16,7\n1.9.9.0/24,9\n\
                     1.9.255.0,1.11.255.255,9\n2001:db8::/32,8";
         let kept = ["1.0.0.0 1.1.1.255 7", "1.9.0.0 1.9.255.255 7", "1.10.0.0 1.11.255.255 9"];
         assert_eq!(table(rows, 1 << 16), kept);
+    }
+
+    #[test]
+    fn a_provider_swallows_no_network_that_may_be_in_another_country() {
+        for (large, small) in [("FR", "ES"), ("", "")] {
+            let rows = format!("1.0.0.0/16,7,{large}\n1.1.0.0/24,8,{small}\n1.1.1.0/24,7,{large}");
+            assert_eq!(table(&rows, 1 << 16), ["1.0.0.0 1.0.255.255 7", "1.1.1.0 1.1.1.255 7"]);
+        }
     }
 
     #[test]
