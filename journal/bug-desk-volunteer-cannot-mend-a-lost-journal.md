@@ -4,8 +4,10 @@ Found by an independent test of the operator's tools, at 71c9db53.
 
 **How it showed.** The node asked for its invite again, and the desk refused that as used.
 
-**Cause.** The desk has erased its half, and the node gives the advice for other invites.
+**Cause.** Such an invite names one key, which must not outlive its votes. The node gave the advice for other invites.
 
-**Open.** No fix has been tried yet.
+**Fix.** A node that has lost its journal asks the desk for the invite's replacement, as its volunteer could. It keeps that in its folder, so the old word in a unit's settings goes on working.
 
-**Test.** `testing/known-bugs/*/desk-volunteer-cannot-mend-a-lost-journal.py`
+**Test.** `a_lost_journal_is_mended_with_the_same_invite…`.
+
+**Cost.** The node gets a new address. The desk's limits hold: the old node must have been removed, and a second loss within 30 days needs a new invite.

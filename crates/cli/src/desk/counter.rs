@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::applicants::Applicants;
 use super::claim::{Claim, Half, InviteWord};
-use super::news::News;
+use super::news::{News, Standing};
+use super::repeats::Repeats;
 use super::stock::{self, Seat};
 use super::{DAY, Time};
 use crate::secret;
@@ -23,7 +24,7 @@ use crate::secret;
 /// Has a file for each invite that was handed out, named after its address.
 const ISSUED: &str = "issued";
 const VISITS: &str = "visits";
-/// The least time that a volunteer has to start its node.
+/// The time that a volunteer has to start its node, unless the stock expires first.
 const CLAIM_WITHIN: Time = 7 * DAY;
 /// The desk cannot revoke the old invite, so each reissue may be one more seat for the same person.
 const BETWEEN_REISSUES: Time = 30 * DAY;
@@ -66,6 +67,12 @@ pub enum Refusal {
         "That invite has been replaced already, or is a replacement from the last 30 days. Ask for a new one."
     )]
     Reissued,
+    #[error("The archive has revoked that invite. Ask its staff.")]
+    Revoked,
+    #[error(
+        "The network does not say just now whether that invite is in use. Try again in a few minutes."
+    )]
+    Unchecked,
     #[error("Please open the desk's own page, and use the button there.")]
     Misdirected,
 }
@@ -77,11 +84,15 @@ pub struct Visit<'a> {
     /// The desk's, as the visitor has reached it.
     pub url: &'a str,
     pub news: &'a News,
+    /// Of the invite that it wants replaced.
+    pub standing: Standing,
 }
 
 /// What an applicant gets.
+#[derive(Clone)]
 pub enum Outcome {
-    Invite(Box<InviteWord>),
+    /// With the time by which it must be used.
+    Invite(Box<InviteWord>, Time),
     /// The secret with which to ask again.
     Waits(Hash),
 }
@@ -112,6 +123,7 @@ pub struct Counter {
     rules: Rules,
     visits: Visits,
     lock: File,
+    pub repeats: Repeats,
 }
 
 /// Closing the file is not enough, as a child that another thread is starting shares it for a moment.
@@ -127,7 +139,7 @@ impl Counter {
         let lock = File::create(dir.join("lock")).context("cannot lock the desk's folder")?;
         lock.try_lock().map_err(|_| anyhow!("another desk is using {}: stop it", dir.display()))?;
         let visits = load(&dir.join(VISITS))?.unwrap_or_default();
-        Ok(Self { dir: dir.into(), network, rules, visits, lock })
+        Ok(Self { dir: dir.into(), network, rules, visits, lock, repeats: Repeats::default() })
     }
 
     /// A new volunteer, who says `who` it is.
@@ -148,9 +160,16 @@ impl Counter {
     pub fn reissue(&mut self, visit: &Visit, old: &InviteWord) -> Result<Outcome> {
         let address = old.invite.invitation().address(&self.network);
         let issued = self.issued(address, old.claim.as_ref().ok_or(Refusal::Unknown)?.proof())?;
+        // With other terms, a void invite could pass for a live one.
+        ensure!(old.invite.invitation().verify(&self.network), Refusal::Unknown);
         ensure!(issued.machine.is_some() || visit.now >= issued.expires, Refusal::Unused);
         ensure!(issued.reissue_from.is_some_and(|from| from <= visit.now), Refusal::Reissued);
-        ensure!(!visit.news.members.contains(&address), Refusal::Running);
+        match visit.standing {
+            Standing::Member => bail!(Refusal::Running),
+            Standing::Revoked => bail!(Refusal::Revoked),
+            Standing::Unknown => bail!(Refusal::Unchecked),
+            Standing::Absent => {}
+        }
         self.within_share(visit, |desk| {
             let new = desk.issue(visit, visit.now + BETWEEN_REISSUES)?;
             store(&desk.path(address), &Issued { reissue_from: None, half: None, ..issued })?;
@@ -193,13 +212,13 @@ impl Counter {
         let issued = Issued {
             proof: claim.proof(),
             half: Some(ours),
-            expires: expires.max(now + CLAIM_WITHIN),
+            expires: expires.min(now + CLAIM_WITHIN),
             machine: None,
             reissue_from: Some(reissue_from),
         };
         store(&self.path(address(&invite)), &issued)?;
         let invite = Invite { ticket: news.ticket.clone(), ..invite };
-        Ok(Outcome::Invite(InviteWord { invite, claim: Some(claim) }.into()))
+        Ok(Outcome::Invite(InviteWord { invite, claim: Some(claim) }.into(), issued.expires))
     }
 
     fn within_share(

@@ -9,6 +9,7 @@ pub mod claim;
 mod counter;
 mod news;
 mod page;
+mod repeats;
 pub mod stock;
 #[cfg(test)]
 mod tests;

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use sectionstore_client::Client;
+use sectionstore_protocol::admission::Invitation;
 use sectionstore_protocol::{Address, Notices, Ticket};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 use tracing::warn;
 
@@ -19,6 +20,20 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const REST: u32 = 10;
 const LEAST_REST: Duration = Duration::from_secs(1);
 const LONGEST_LOOK: Duration = Duration::from_secs(120);
+/// How long a visitor waits for a [`Standing`]. Dead nodes make that take some seconds.
+const STANDING_PATIENCE: Duration = Duration::from_secs(25);
+/// Each has a client of its own, which asks one section.
+const STANDINGS_AT_ONCE: usize = 4;
+
+/// What the network says of one invite just now. Older news would do for a node that has joined since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Member,
+    Revoked,
+    Absent,
+    /// No quorum has said.
+    Unknown,
+}
 
 pub struct News {
     /// For new invites.
@@ -31,6 +46,8 @@ pub struct Watcher {
     /// With the time until which it will do.
     latest: watch::Receiver<(Arc<News>, Instant)>,
     wanted: Arc<Notify>,
+    access: Access,
+    turn: Semaphore,
 }
 
 impl From<Ticket> for News {
@@ -43,7 +60,12 @@ impl Watcher {
     pub fn start(access: Access, ticket: Ticket) -> Self {
         let (sender, latest) = watch::channel((Arc::new(News::from(ticket)), Instant::now()));
         let wanted = Arc::new(Notify::new());
-        let watcher = Self { latest, wanted: wanted.clone() };
+        let watcher = Self {
+            latest,
+            wanted: wanted.clone(),
+            access: access.clone(),
+            turn: Semaphore::new(STANDINGS_AT_ONCE),
+        };
         tokio::spawn(async move {
             loop {
                 wanted.notified().await;
@@ -68,13 +90,51 @@ impl Watcher {
         }
         latest.borrow().0.clone()
     }
+
+    /// Asks the section of `invite`, which must be genuine.
+    pub async fn standing(&self, invite: &Invitation) -> Standing {
+        let last = self.latest.borrow().0.clone();
+        let ask = async {
+            let _turn = self.turn.acquire().await?;
+            let client = connect(&self.access, &last).await?;
+            let standing = standing(&client, &last, invite).await;
+            client.close().await;
+            standing
+        };
+        let standing =
+            timeout(STANDING_PATIENCE, ask).await.unwrap_or_else(|late| Err(late.into()));
+        standing
+            .inspect_err(|error| warn!("cannot tell whether an invite is in use: {error:#}"))
+            .unwrap_or(Standing::Unknown)
+    }
 }
 
-async fn look(access: &Access, last: &News) -> Result<News> {
+async fn standing(client: &Client, last: &News, invite: &Invitation) -> Result<Standing> {
+    let network = client.network();
+    let address = invite.address(network);
+    client.locate(address).await?;
+    let ((section, is_confirmed), given) =
+        tokio::try_join!(client.confirmed(address), client.notices_of_network())?;
+    let notices = Notices::newest(network, [&section.notices, &last.notices, &given]);
+    if notices.has_revoked(invite.credential(network)) {
+        return Ok(Standing::Revoked);
+    } else if section.members.contains_key(&address) {
+        return Ok(Standing::Member);
+    }
+    ensure!(is_confirmed, "its section has no quorum");
+    ensure!(notices.has_revocations(), "no node gives the lists of what is revoked");
+    Ok(Standing::Absent)
+}
+
+async fn connect(access: &Access, last: &News) -> Result<Client> {
     let mut ticket = access.ticket()?;
     ticket.peers.retain(|peer| !last.ticket.peers.contains(peer));
     ticket.peers.extend(last.ticket.peers.iter().cloned());
-    let client = Client::connect_quietly(&ticket, None).await?;
+    Ok(Client::connect_quietly(&ticket, None).await?)
+}
+
+async fn look(access: &Access, last: &News) -> Result<News> {
+    let client = connect(access, last).await?;
     let ask = async {
         let notices =
             Notices::newest(client.network(), [&last.notices, &client.notices_of_network().await?]);

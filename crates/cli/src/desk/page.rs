@@ -5,6 +5,7 @@ use sectionstore_protocol::Hash;
 
 use super::applicants::{self, MOST_CHARS};
 use super::claim::InviteWord;
+use super::{Time, repeats};
 
 const STYLE: &str = concat!(
     include_str!("../node/page/style.css"),
@@ -25,7 +26,7 @@ pub fn frame(title: &str, body: &Markup) -> String {
     page.into_string()
 }
 
-pub fn front(title: &str, needs_approval: bool) -> Markup {
+pub fn front(title: &str, needs_approval: bool, once: Hash) -> Markup {
     html! {
         p { "Your computer can keep a share of the records of " (title) ", and send them to readers." }
         ul {
@@ -34,6 +35,7 @@ pub fn front(title: &str, needs_approval: bool) -> Markup {
             li { "The records lie on your disk unencrypted. The archive chooses them, not you." }
         }
         form method="post" action="?" {
+            (mark(once))
             @if needs_approval {
                 label { "Who are you, and how can the staff reach you?" input name="who" required maxlength=(MOST_CHARS); }
                 button { "Apply" }
@@ -44,6 +46,7 @@ pub fn front(title: &str, needs_approval: bool) -> Markup {
         details {
             summary { "My node's disk has died" }
             form method="post" action="?" {
+                (mark(once))
                 label { "Paste your old invite" textarea name="old" rows="6" required {} }
                 button { "Replace it" }
             }
@@ -51,13 +54,19 @@ pub fn front(title: &str, needs_approval: bool) -> Markup {
     }
 }
 
-pub fn invite(word: &InviteWord) -> Markup {
+/// Tells a form that is [sent twice](repeats) from a new one.
+fn mark(once: Hash) -> Markup {
+    html! { input type="hidden" name=(repeats::FIELD) value=(once); }
+}
+
+pub fn invite(word: &InviteWord, expires: Time) -> Markup {
+    let expires = jiff::Timestamp::from_second(expires).unwrap_or_default();
     html! {
         p.well role="status" { "Here is your invite. It is shown only this once." }
         label { "Your invite" textarea #invite rows="8" readonly { (word) } }
         p { a.button download="invite.txt" href={ "data:text/plain," (word) } { "Save it as a file" } }
         ol {
-            li { "Within a week, start the program " code { "sectionstore" } " on the computer that is to keep records." }
+            li { "Before " (expires.strftime("%-d %B, %H:%M UTC")) ", start the program " code { "sectionstore" } " on the computer that is to keep records." }
             li { "Paste the invite when it asks, or give it the file." }
         }
         p { "On a server, run " code { "sectionstore node --dir node --invite invite.txt" } "." }
@@ -65,7 +74,7 @@ pub fn invite(word: &InviteWord) -> Markup {
     }
 }
 
-pub fn application(secret: Hash, is_known_to_wait: bool) -> Markup {
+pub fn application(secret: Hash, is_known_to_wait: bool, once: Hash) -> Markup {
     html! {
         @if is_known_to_wait {
             p role="status" { "Your application waits for the staff." }
@@ -74,7 +83,7 @@ pub fn application(secret: Hash, is_known_to_wait: bool) -> Markup {
             "Bookmark " a href={ "?application=" (secret) } { "this link" } ", and keep it to yourself. "
             "The staff know your application as " code { (applicants::id(secret)) } "."
         }
-        form method="post" action="?" { button name="application" value=(secret) { "Fetch my invite" } }
+        form method="post" action="?" { (mark(once)) button name="application" value=(secret) { "Fetch my invite" } }
     }
 }
 

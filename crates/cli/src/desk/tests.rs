@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use super::applicants::{self, Applicants};
 use super::claim::{Half, InviteWord, node_key};
 use super::counter::{Counter, Outcome, Refusal, Rules, Visit};
-use super::news::News;
+use super::news::{News, Standing};
 use super::stock::{self, Seat};
 use super::{DAY, Time};
 
@@ -24,6 +24,7 @@ struct Desk {
     seats: Vec<Seat>,
     needs_approval: bool,
     news: News,
+    standing: Standing,
     now: Time,
 }
 
@@ -38,7 +39,15 @@ impl Desk {
             Seat { invite, halves, expires: 60 * DAY }
         }));
         stock::add(dir.path(), &seats).unwrap();
-        Self { news: cast.ticket().into(), dir, cast, seats, needs_approval, now: 0 }
+        Self {
+            news: cast.ticket().into(),
+            dir,
+            cast,
+            seats,
+            needs_approval,
+            standing: Standing::Absent,
+            now: 0,
+        }
     }
 
     fn ask<T>(
@@ -49,7 +58,8 @@ impl Desk {
         let rules = Rules { per_address: 2, needs_approval: self.needs_approval };
         let mut counter = Counter::open(self.dir.path(), self.cast.network.clone(), rules).unwrap();
         let source = Source::of(from.parse::<IpAddr>().ok());
-        let visit = Visit { source, now: self.now, url: "", news: &self.news };
+        let visit =
+            Visit { source, now: self.now, url: "", news: &self.news, standing: self.standing };
         ask(&mut counter, &visit).map_err(|error| error.downcast().unwrap())
     }
 
@@ -74,7 +84,7 @@ impl Desk {
 }
 
 fn word(outcome: Outcome) -> InviteWord {
-    let Outcome::Invite(word) = outcome else { panic!("it waits") };
+    let Outcome::Invite(word, _) = outcome else { panic!("it waits") };
     word.to_string().parse().unwrap()
 }
 
@@ -88,12 +98,23 @@ fn an_address_gets_its_share_each_day_and_nobody_anything_after_the_expiry() {
     );
     desk.now = 59 * DAY;
     let [soon, late] = [0, 1].map(|_| desk.enrol("2001:db8:1:3::1").unwrap());
+    desk.claim(&soon, 1, false).unwrap();
     desk.now = 60 * DAY;
     assert_eq!(desk.enrol("192.0.2.1").err(), Some(Refusal::Closed));
     assert!(stock::list(&desk.dir.path().join(stock::FOLDER)).unwrap().is_empty());
-    desk.claim(&soon, 1, false).unwrap();
-    desk.now = 66 * DAY;
+    desk.claim(&soon, 1, true).unwrap();
     assert_eq!(desk.claim(&late, 1, false), Err(Refusal::Expired));
+}
+
+#[test]
+fn an_invite_lasts_a_week_although_its_stock_lasts_longer() {
+    let mut desk = Desk::new(false);
+    let [soon, late] = [0, 1].map(|_| desk.enrol("192.0.2.1").unwrap());
+    desk.now = 7 * DAY - 1;
+    desk.claim(&soon, 1, false).unwrap();
+    desk.now = 7 * DAY;
+    assert_eq!(desk.claim(&late, 1, false), Err(Refusal::Expired));
+    desk.reissue(&late).unwrap();
 }
 
 #[test]
@@ -134,9 +155,18 @@ fn a_dead_nodes_invite_is_replaced_once_and_its_replacement_only_after_a_month()
     let first = desk.enrol("192.0.2.1").unwrap();
     assert_eq!(desk.reissue(&first).err(), Some(Refusal::Unused));
     desk.claim(&first, 1, true).unwrap();
-    desk.news.members.insert(desk.address(&first.invite));
-    assert_eq!(desk.reissue(&first).err(), Some(Refusal::Running));
-    (desk.needs_approval, desk.news.members) = (true, BTreeSet::new());
+    for (standing, refusal) in [
+        (Standing::Member, Refusal::Running),
+        (Standing::Revoked, Refusal::Revoked),
+        (Standing::Unknown, Refusal::Unchecked),
+    ] {
+        desk.standing = standing;
+        assert_eq!(desk.reissue(&first).err(), Some(refusal));
+    }
+    (desk.needs_approval, desk.standing) = (true, Standing::Absent);
+    let mut altered = first.clone();
+    altered.invite.node = None;
+    assert_eq!(desk.reissue(&altered).err(), Some(Refusal::Unknown));
     let second = desk.reissue(&first).unwrap();
     desk.claim(&second, 2, true).unwrap();
     assert_eq!([&first, &second].map(|old| desk.reissue(old).err()), [Some(Refusal::Reissued); 2]);
@@ -159,7 +189,7 @@ fn an_applicant_gets_one_invite_and_only_once_approved() {
     assert_eq!(desk.enrol("192.0.2.1").err(), Some(Refusal::TooMany));
     let is_invited = |secret| {
         let outcome = desk.ask("192.0.2.1", |counter, visit| counter.fetch(visit, secret));
-        outcome.map(|it| matches!(it, Outcome::Invite(_)))
+        outcome.map(|it| matches!(it, Outcome::Invite(..)))
     };
     let staff = Applicants::new(desk.dir.path());
     assert!(staff.waiting().unwrap().iter().all(|it| !it.to_string().contains(char::is_control)));

@@ -20,16 +20,18 @@ use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use maud::Markup;
+use sectionstore_protocol::Hash;
 use sectionstore_protocol::io::Source;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tracing::{error, warn};
 
+use super::claim::InviteWord;
 use super::counter::{Counter, Outcome, Refusal, Rules, Visit};
-use super::news::Watcher;
-use super::{now, page};
+use super::news::{Standing, Watcher};
+use super::{now, page, repeats};
 use crate::metrics::{PAGE_HEADERS, serve_by_source};
-use crate::words;
+use crate::{secret, words};
 
 /// Each is held for five seconds at most.
 const CONNECTIONS: usize = 256;
@@ -65,11 +67,9 @@ async fn respond(
         Err(FormRejection::InvalidFormContentType(_)) => Fields::new(),
         Err(other) => return other.into_response(),
     };
-    let answer = match (method, fields.get("application")) {
-        (Method::POST, _) => post(site.clone(), peer, &uri, &headers, fields).await,
-        (_, Some(_)) => field(&fields, "application", Refusal::NoApplication)
-            .map(|secret| (StatusCode::OK, json!({}), page::application(secret, false))),
-        _ => Ok((StatusCode::OK, json!({}), page::front(&site.title, site.rules.needs_approval))),
+    let answer = match method {
+        Method::POST => post(site.clone(), peer, &uri, &headers, fields).await,
+        _ => show(&site, &fields).map(|page| (StatusCode::OK, json!({}), page)),
     };
     let (status, json, body) = answer.unwrap_or_else(|error| refuse(&error));
     if header(&headers, "accept").is_some_and(|it| it.contains("application/json")) {
@@ -78,6 +78,16 @@ async fn respond(
     } else {
         (status, PAGE_HEADERS, Html(page::frame(&site.title, &body))).into_response()
     }
+}
+
+fn show(site: &Site, fields: &Fields) -> Result<Markup> {
+    let once = Hash(secret::entropy()?);
+    Ok(match fields.contains_key("application") {
+        true => {
+            page::application(field(fields, "application", Refusal::NoApplication)?, false, once)
+        }
+        false => page::front(&site.title, site.rules.needs_approval, once),
+    })
 }
 
 async fn post(
@@ -105,37 +115,63 @@ async fn post(
         uri.path()
     );
     let news = site.watcher.news().await;
-    let decide = move || {
-        let visit = Visit { source: Source::of(Some(visitor)), now: now(), url: &url, news: &news };
-        decide(&mut site.counter.lock().expect("nothing panics under it"), &visit, &fields)
+    let decide = |standing| {
+        let (site, news, url, fields) = (site.clone(), news.clone(), url.clone(), fields.clone());
+        tokio::task::spawn_blocking(move || {
+            let source = Source::of(Some(visitor));
+            let visit = Visit { source, now: now(), url: &url, news: &news, standing };
+            decide(&mut site.counter.lock().expect("nothing panics under it"), &visit, &fields)
+        })
     };
-    tokio::task::spawn_blocking(decide).await?
+    // The network is asked only once nothing else is in the way, and so never for a stranger.
+    match decide(Standing::Unknown).await? {
+        Err(error) if error.downcast_ref() == Some(&Refusal::Unchecked) => {
+            let old = old_invite(&fields)?.invite.invitation();
+            decide(site.watcher.standing(&old).await).await?
+        }
+        answer => answer,
+    }
 }
 
 pub(super) fn decide(counter: &mut Counter, visit: &Visit, fields: &Fields) -> Result<Answer> {
-    let outcome = if fields.contains_key("claim") {
+    if fields.contains_key("claim") {
         let hash = |name| field(fields, name, Refusal::Unknown);
         let invite = (field(fields, "claim", Refusal::Unknown)?, hash("proof")?);
         let half =
             counter.claim(invite, hash("machine")?, fields.contains_key("done"), visit.now)?;
+        counter.repeats.forget(invite.1);
         return Ok((StatusCode::OK, json!({ "half": half.to_string() }), Markup::default()));
+    }
+    let once = field::<Hash>(fields, repeats::FIELD, Refusal::Unknown).ok();
+    let form = once.map(|_| Hash::of("form", fields));
+    let outcome = if let Some(again) = form.and_then(|it| counter.repeats.recall(it, visit.now)) {
+        again
     } else if fields.contains_key("application") {
         counter.fetch(visit, field(fields, "application", Refusal::NoApplication)?)?
-    } else if let Some(old) = fields.get("old") {
-        counter.reissue(visit, &words::find("invite", old).map_err(|_| Refusal::Unknown)?)?
+    } else if fields.contains_key("old") {
+        counter.reissue(visit, &old_invite(fields)?)?
     } else {
         counter.enrol(visit, fields.get("who").map_or("", String::as_str))?
     };
+    // An applicant who reloads may have been approved since.
+    let is_final = !fields.contains_key("application") || matches!(outcome, Outcome::Invite(..));
+    if let Some(form) = form.filter(|_| is_final) {
+        counter.repeats.remember(form, visit.now, &outcome);
+    }
     Ok(match outcome {
-        Outcome::Invite(word) => {
-            (StatusCode::OK, json!({ "invite": word.to_string() }), page::invite(&word))
+        Outcome::Invite(word, expires) => {
+            (StatusCode::OK, json!({ "invite": word.to_string() }), page::invite(&word, expires))
         }
         Outcome::Waits(secret) => (
             StatusCode::ACCEPTED,
             json!({ "application": secret.to_string() }),
-            page::application(secret, true),
+            page::application(secret, true, Hash(secret::entropy()?)),
         ),
     })
+}
+
+fn old_invite(fields: &Fields) -> Result<InviteWord> {
+    Ok(fields.get("old").and_then(|old| words::find("invite", old).ok()).ok_or(Refusal::Unknown)?)
 }
 
 fn refuse(error: &anyhow::Error) -> Answer {

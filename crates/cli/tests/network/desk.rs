@@ -1,11 +1,11 @@
 //! Volunteers who enrol themselves at a desk.
 
 use anyhow::{Context, Result};
-use sectionstore_lab::{wait_for, wait_until};
+use sectionstore_lab::{Network, wait_for, wait_until};
 use serde_json::{Value, json};
 
 use crate::by_hand::{await_adults, join};
-use crate::shell::Shell;
+use crate::shell::{Job, Shell};
 use crate::start;
 
 /// The status and the JSON with which the desk at `url` answers a `POST` by curl with these `options`.
@@ -86,5 +86,72 @@ fn a_desk_keeps_to_its_quota_its_limits_and_the_staffs_approval() -> Result<()> 
     shell.run(&format!("{stock} --quota 2"))?;
     assert_eq!(fetch(1), 200);
     assert_eq!(shell.json("desk status")?, json!({ "left": 1, "applicants": [] }));
+    Ok(())
+}
+
+/// A desk with these `options` and a stock of ten, and its URL. The steward's folder is `steward`.
+fn open_desk(shell: &Shell, network: &Network, options: &str) -> Result<(Job, String)> {
+    shell.script(&format!("ln -s {}/steward .", network.dir().display()))?;
+    shell.run("steward desk --quota 10")?;
+    let desk = shell.spawn(&format!("desk --listen 127.0.0.1:0 {options}"), "desk.log");
+    desk.says("http://").map(|url| (desk, url))
+}
+
+#[test]
+fn a_lost_journal_is_mended_with_the_same_invite_but_a_revoked_or_running_nodes_is_not_replaced()
+-> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, ticket) = (Shell::of(&network), network.dev()?.ticket);
+    let (desk, url) = open_desk(&shell, &network, "--per-address 9")?;
+    let [ada, _ben, _eve] =
+        ["ada", "ben", "eve"].map(|name| join(&shell, name, &invite(&shell, &url, "").unwrap()));
+    await_adults(&shell, &ticket, 8)?;
+    shell.run("steward revoke eve.invite --yes")?;
+    await_adults(&shell, &ticket, 7)?;
+    let (status, answer) = post(&shell, &url, "--data-urlencode old@eve.invite")?;
+    assert!(status == 409 && answer.to_string().contains("revoked"), "{answer:.80}");
+
+    drop(ada);
+    await_adults(&shell, &ticket, 6)?;
+    shell.script("rm ada/journal.redb")?;
+    let ada = shell.spawn("node --dir ada --invite ada.invite", "mended.log");
+    await_adults(&shell, &ticket, 7)?;
+    drop(ada);
+    await_adults(&shell, &ticket, 6)?;
+    let _ada = shell.spawn("node --dir ada --invite ada.invite", "again.log");
+    await_adults(&shell, &ticket, 7)?;
+
+    drop(desk);
+    network.nodes()?.iter().try_for_each(|node| network.kill(node))?;
+    let desk = shell.spawn("desk --listen 127.0.0.1:0 --per-address 9", "restarted.log");
+    assert_eq!(post(&shell, &desk.says("http://")?, "--data-urlencode old@ben.invite")?.0, 409);
+    Ok(())
+}
+
+#[test]
+fn a_form_that_a_double_click_sends_twice_shows_one_invite_both_times() -> Result<()> {
+    let network = start("--nodes 1 --gateways 0");
+    let shell = Shell::of(&network);
+    let (_desk, url) = open_desk(&shell, &network, "--approval")?;
+    // The hidden fields of the page's first form, as a browser would send them.
+    let hidden = |query: &str| {
+        let page = shell.script(&format!("curl -s --noproxy '*' {url}?{query}")).unwrap();
+        let input = page.split("type=\"hidden\"").nth(1).map(|it| Vec::from_iter(it.split('"')));
+        input.map(|parts| format!("-d {}={}", parts[1], parts[3])).unwrap_or_default()
+    };
+    let twice = |form: &str| {
+        let [first, second] = [0, 1].map(|_| post(&shell, &url, form).unwrap());
+        assert_eq!(first, second);
+        second
+    };
+    let application = twice(&format!("{} -d who=Ada", hidden(""))).1["application"].take();
+    let query = format!("application={application}");
+    let fetch = format!("{} -d {query}", hidden(&query));
+    assert_eq!(twice(&fetch).0, 202);
+    assert_eq!(shell.run("desk approve --all")?, "approved 1 applicant");
+    let _node = join(&shell, "ada", twice(&fetch).1["invite"].as_str().unwrap());
+    assert_eq!(shell.json("desk status")?["left"], 9);
+    await_adults(&shell, &network.dev()?.ticket, 2)?;
+    assert_eq!(post(&shell, &url, &fetch)?.0, 404);
     Ok(())
 }
