@@ -4,8 +4,10 @@ Found by an independent test of the operator's tools, at 71c9db53.
 
 **How it showed.** In an outage, a rebuild lifted a withdrawal, and `revoke --unused` revoked a running member.
 
-**Cause.** Neither demands a quorum before it signs.
+**Cause.** Neither demanded a quorum before it signed.
 
-**Open.** No fix has been tried yet.
+**Fix.** Each section's elders must confirm its state, and the notices that it has adopted count as the network's. `replace-key steward --overrule` in a backup had the same mistake, and asks in the same way.
 
-**Test.** `testing/known-bugs/*/census-believes-a-stale-minority.py`
+**Test.** `nobody_is_counted_as_unused_on_the_word_of_a_minority`.
+
+**Cost.** While any section lacks a quorum these commands need `--partial`. They connect to every elder.

@@ -4,8 +4,10 @@ Found by an independent test of the operator's tools, at 71c9db53.
 
 **How it showed.** Both commands exited with 0, and the invites were void.
 
-**Cause.** Issuing takes no lock, and checks the key only before it draws.
+**Cause.** Issuing took no lock, and checked the key only before it drew.
 
-**Open.** No fix has been tried yet.
+**Fix.** Invites, grants and a desk's stock enter the ledger under a lock that `replace-key steward` holds throughout, and the key is checked again there.
 
-**Test.** `testing/known-bugs/*/invites-race-a-change-of-key.py`
+**Test.** `no_invite_is_printed_whose_key_has_been_replaced_meanwhile`.
+
+**Cost.** Issuing is refused while `replace-key steward` runs.

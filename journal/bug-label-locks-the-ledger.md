@@ -4,8 +4,10 @@ Found by an independent test of the operator's tools, at 71c9db53.
 
 **How it showed.** After a label with U+FFFD, `revoke`, `invite` and `replace-key` failed.
 
-**Cause.** `append` writes what `load` refuses.
+**Cause.** The reader took each U+FFFD for a byte that it could not decode.
 
-**Open.** No fix has been tried yet.
+**Fix.** It does so only if the decoder has reported such a byte. Ledgers that were locked open again.
 
-**Test.** `testing/known-bugs/*/label-locks-the-ledger.py`
+**Test.** `a_label_that_was_once_misread_stops_no_command`.
+
+**Cost.** None.

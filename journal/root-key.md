@@ -52,9 +52,9 @@ A note beside the root key of what it has signed was not built, as the stick may
 | Invites carry a proof that they are in a batch | Invites keep their bytes, and entries their encoding. |
 | Keep only today's members | A third of the volunteers sleep at night. |
 | Members and the state's departures | A wrong guess: a departure is remembered for 32 entries, which is hours. |
-| **Grants, members, all who joined in the last 1,024 entries of each section, and then the newest** | Chosen. No new rule. |
+| **Grants, members, all who came or went in the last 1,024 entries of each section, and then the newest** | Chosen. No new rule. |
 
-The price: once the ledger has over 262,000, an older invite whose node has been away for over about ten days is void. So is that of a node which had run for longer than that, and has been off for over 32 entries.
+The price: once the ledger has over 262,000, an older invite whose node has been away for over about ten days is void.
 Without a ticket the command cannot know who is in use, so delivering a full list that leaves members out is refused.
 
 One run with 4.4 million real invites and five nodes, in the default build on a crowded machine:

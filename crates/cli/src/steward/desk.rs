@@ -100,7 +100,7 @@ impl Steward {
         let seats = (0..quota).map(draw).collect::<Result<Vec<_>>>()?;
         let lines =
             seats.iter().map(|seat| Issued::of_invite(network, &seat.invite, Some(label.into())));
-        ledger::append(&self.dir, &Vec::from_iter(lines))?;
+        self.record(&Vec::from_iter(lines))?;
         stock::add(dir, &seats)
     }
 }

@@ -256,6 +256,20 @@ impl Steward {
         self.ensure_current()
     }
 
+    /// Writes what has just been drawn into the ledger, unless the key has been replaced meanwhile.
+    pub(super) fn record(&self, entries: &[Issued]) -> Result<()> {
+        let lock = key_lock(&self.dir)?;
+        lock.try_lock_shared()
+            .map_err(|_| anyhow!("this key is being replaced: run this again afterwards"))?;
+        let now = Self::open(&self.dir)?;
+        ensure!(
+            now.key.issuer.key == self.key.issuer.key,
+            "the steward's key has just been replaced: run this again"
+        );
+        now.ensure_may_issue()?;
+        ledger::append(&self.dir, entries)
+    }
+
     pub fn ensure_own(&self, ticket: &Ticket) -> Result<()> {
         ensure!(
             ticket.genesis == self.ticket.genesis,
@@ -337,7 +351,7 @@ impl Steward {
             (0..count).map(|_| self.draw(terms.section).map(issue)).collect::<Result<Vec<_>>>()?;
         let entries =
             invites.iter().map(|invite| Issued::of_invite(network, invite, terms.label.clone()));
-        ledger::append(&self.dir, &Vec::from_iter(entries))?;
+        self.record(&Vec::from_iter(entries))?;
         Ok(invites)
     }
 
@@ -361,7 +375,7 @@ impl Steward {
         let grant = name
             .into_iter()
             .fold(grant, |grant, name| grant.for_name(&self.network, &self.key, name));
-        ledger::append(&self.dir, &[Issued::of_grant(&grant, label)])?;
+        self.record(&[Issued::of_grant(&grant, label)])?;
         Ok(grant)
     }
 }
@@ -373,6 +387,19 @@ pub fn lock(dir: &Path) -> Result<File> {
     file.try_lock().map_err(|_| anyhow!("another command is signing a notice: wait for it"))?;
     Withdrawals::close_to_old_releases(dir)?;
     Ok(file)
+}
+
+/// Keeps invites and grants out of the ledger, and so from being printed, until it is dropped.
+pub fn stop_issuing(dir: &Path) -> Result<File> {
+    let file = key_lock(dir)?;
+    file.lock().context("cannot lock the steward's key")?;
+    Ok(file)
+}
+
+fn key_lock(dir: &Path) -> Result<File> {
+    let path = dir.join(KEY_FILE).with_extension("lock");
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
+    file.with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn no_folder(dir: &Path) -> String {

@@ -30,16 +30,22 @@ pub struct Kept {
 type Rank = Reverse<(bool, bool, usize)>;
 
 impl Kept {
-    /// Chooses at most `room` items from the ledger in `dir`. Its memory does not grow with the ledger.
-    pub fn choose(dir: &Path, in_use: &Census, room: usize) -> Result<Self> {
+    /// Chooses at most `room` items from the ledger in `dir`, which may not know all that is `revoked`. Its
+    /// memory does not grow with the ledger.
+    pub fn choose(
+        dir: &Path,
+        in_use: &Census,
+        revoked: &BTreeSet<Item>,
+        room: usize,
+    ) -> Result<Self> {
         let (mut all, mut line, mut left_out) = (HashMap::new(), 0, 0);
         ledger::scan(dir, |entry| {
             let item = entry.item();
             line += 1;
-            if entry.revoked.is_some() {
+            if entry.revoked.is_some() || revoked.contains(&item) {
                 all.remove(&item);
             } else {
-                let rank = Reverse((entry.kind == "grant", in_use.contains_key(&item), line));
+                let rank = Reverse((entry.kind == "grant", in_use.found.contains_key(&item), line));
                 all.insert(item, (rank, entry.kept_by()?));
             }
             if all.len() > room + room / 2 {
@@ -104,9 +110,10 @@ mod tests {
         let mut lines = Vec::from_iter((2..=100).map(|number| line("invite", [number; 32])));
         lines.push(Issued { revoked: Some(ledger::today()), ..line("invite", [100; 32]) });
         ledger::append(dir.path(), &lines).unwrap();
-        let in_use = Census::from([3, 200].map(|it| ([it; 32], line("invite", [it; 32]))));
+        let found = [3, 200].map(|it| ([it; 32], line("invite", [it; 32]))).into();
+        let in_use = Census { found, ..Census::default() };
 
-        let kept = Kept::choose(dir.path(), &in_use, 9).unwrap();
+        let kept = Kept::choose(dir.path(), &in_use, &BTreeSet::new(), 9).unwrap();
         let numbers = Vec::from_iter((1..=200).filter(|it| kept.items.contains(&[*it; 32])));
         assert_eq!(numbers, [1, 3, 97, 98, 99]);
         assert_eq!((kept.items.len(), kept.entries, kept.left_out), (9, 5, 94));

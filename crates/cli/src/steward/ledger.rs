@@ -20,6 +20,7 @@ use sectionstore_protocol::notice::{Credential, Item};
 use sectionstore_protocol::{Address, Grant, Invite, Network, Zone};
 use serde::{Deserialize, Serialize};
 
+use super::steps::read_count;
 use crate::console::note;
 use crate::desk::claim::InviteWord;
 use crate::{secret, words};
@@ -27,6 +28,8 @@ use crate::{secret, words};
 pub const FILE: &str = "ledger";
 /// Held while the ledger is replaced.
 const LOCK_FILE: &str = "ledger.lock";
+/// How many files have been set aside, so that the loss of the last one shows.
+const COUNT_FILE: &str = "ledger-files";
 /// A file with so many lines is set aside. That is 9 MB, which an editor still opens.
 const FILE_LINES: usize = 50_000;
 /// A higher number is taken for the date of somebody's copy, as in `ledger.2026`.
@@ -83,6 +86,11 @@ impl Issued {
     /// What a notice lists it by.
     pub fn item(&self) -> Item {
         self.id.parse::<Address>().expect("ids are checked as they are read").0
+    }
+
+    /// Whether `id` is its own, or the key of its node.
+    fn is_known_as(&self, id: &str) -> bool {
+        self.id == id || [&self.node, &self.used_by].iter().any(|key| key.as_deref() == Some(id))
     }
 
     /// All that the root's list must have to keep it.
@@ -146,19 +154,31 @@ pub fn append(dir: &Path, entries: &[Issued]) -> Result<()> {
         text = text + "\n" + &serde_json::to_string(entry)?;
         lines += 1;
     }
+    let (files, count) = (present(dir), dir.join(COUNT_FILE));
+    if files > read_count(&count)? {
+        secret::replace(&count, &files.to_string())?;
+    }
     secret::replace(&path, text.trim_start())
+}
+
+/// How many of the files that were set aside are there, up to the first that is not.
+fn present(dir: &Path) -> u32 {
+    let is_last = |number: &u32| !dir.join(format!("{FILE}.{}", number + 1)).exists();
+    (0..u32::MAX).find(is_last).expect("no folder has so many files")
 }
 
 /// The files that should be there before `ledger` itself, the oldest first.
 fn set_aside(dir: &Path) -> Result<Vec<PathBuf>> {
     let path = |number: u32| dir.join(format!("{FILE}.{number}"));
-    let next = (1..).find(|number| !path(*number).exists()).expect("no folder has so many files");
     let number = |name: &str| name.strip_prefix(FILE)?.strip_prefix('.')?.parse::<u16>().ok();
     let names = std::fs::read_dir(dir)?.flatten().map(|file| file.file_name());
     let last = names.filter_map(|name| number(name.to_str()?)).filter(|it| *it < MOST_FILES).max();
+    let last = read_count(&dir.join(COUNT_FILE))?.max(last.unwrap_or(0).into());
+    let next = present(dir) + 1;
     ensure!(
-        last.is_none_or(|last| u32::from(last) < next),
-        "{} is missing: restore it from a backup",
+        last < next,
+        "{} is missing: restore it from a backup. If there is none, put an empty file there, and add \
+         --keep-members when you replace the key",
         path(next).display()
     );
     Ok((1..next).map(path).collect())
@@ -207,7 +227,7 @@ pub fn look_up(dir: &Path, network: &Network, given: &[String]) -> Result<Vec<Is
     let whole = Vec::from_iter(given.iter().flat_map(|it| find(&[], network, it)).flatten());
     let near = read(dir, |entry| {
         let has_label = |given| entry.label.as_ref().is_some_and(|it| spelling::same(it, given));
-        whole.iter().any(|it| it.id == entry.id)
+        whole.iter().any(|it| entry.is_known_as(&it.id))
             || given.iter().any(|it| entry.id.starts_with(it) || has_label(it))
     })?;
     let found = given.iter().map(|given| find(&near, network, given));
@@ -217,7 +237,7 @@ pub fn look_up(dir: &Path, network: &Network, given: &[String]) -> Result<Vec<Is
 /// The text of all whole entries, and those entries.
 fn load(path: &Path) -> Result<(String, Vec<Issued>)> {
     let name = path.display();
-    let text = text::read(path)
+    let (text, has_errors) = text::decode(path)
         .with_context(|| format!("cannot read {name}: restore it from a backup"))?;
     // A loss of power can leave zeros, and joining two files a byte order mark.
     let mut text = text.trim_end_matches('\0').replace('\u{feff}', "");
@@ -241,7 +261,8 @@ fn load(path: &Path) -> Result<(String, Vec<Issued>)> {
         entry.id = id.context("its id is not 64 hex digits").with_context(damaged)?.to_string();
         let kind = ["invite", "grant", "unknown"].into_iter().find(|kind| *kind == entry.kind);
         kind.context("its kind is not \"invite\" or \"grant\"").with_context(damaged)?;
-        ensure!(!text[end..stream.byte_offset()].contains(UNDECODED), "{} {NOT_UTF8}", line());
+        let is_garbled = has_errors && text[end..stream.byte_offset()].contains(UNDECODED);
+        ensure!(!is_garbled, "{} {NOT_UTF8}", line());
         entries.push(entry);
         end = stream.byte_offset();
     }
@@ -254,7 +275,7 @@ fn load(path: &Path) -> Result<(String, Vec<Issued>)> {
     Ok((text, entries))
 }
 
-/// What `given` names: a label, the start of an id, or an invite or a grant, itself or in a file.
+/// What `given` names: a label, the start of an id, a node's key, or an invite or a grant, itself or in a file.
 /// A whole id or word need not be in the ledger, as a thief's are not.
 fn find(ledger: &[Issued], network: &Network, given: &str) -> Result<Vec<Issued>> {
     let those = |wanted: &dyn Fn(&Issued) -> bool| {
@@ -287,7 +308,13 @@ fn find(ledger: &[Issued], network: &Network, given: &str) -> Result<Vec<Issued>
             "{given:.20} is no whole invite or grant, and no label or address in the ledger: see `steward ledger`"
         );
     };
-    Ok(vec![those(&|known| known.id == entry.id).pop().unwrap_or(Issued { issued: None, ..entry })])
+    let known = those(&|known| known.is_known_as(&entry.id));
+    // A node chooses its own key, so an id comes first.
+    Ok(match known.iter().find(|it| it.id == entry.id) {
+        Some(own) if own.kind != "unknown" => vec![own.clone()],
+        _ if known.is_empty() => vec![Issued { issued: None, ..entry }],
+        _ => known,
+    })
 }
 
 #[cfg(test)]
@@ -310,7 +337,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the loss goes unseen")]
     fn a_ledger_that_has_lost_the_newest_file_that_was_set_aside_is_not_read_without_it() {
         let (dir, line) =
             (tempfile::tempdir().unwrap(), || super::super::census::line("invite", [1; 32]));

@@ -36,6 +36,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
+use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::{Name, Notices, Prefix, PublicKey, Ticket, Zone};
 use serde_json::json;
 
@@ -325,10 +326,20 @@ impl Invites {
 impl NameRelays {
     async fn run(self, console: Console) -> Result<()> {
         let list = self.relays.iter().map(|given| words::parse("relay", given));
-        let list = list.collect::<Result<_>>()?;
+        let list: Vec<Relay> = list.collect::<Result<_>>()?;
         let sign = |Steward { key, network, notices, .. }: &mut Steward| {
-            Ok(notices
-                .amend_steward_slightly(network, &key.secret, |notice| notice.name_relays(list))?)
+            Ok(notices.amend_steward_slightly(network, &key.secret, |notice| {
+                for old in notice.relays.iter().filter(|old| !list.contains(old)) {
+                    note(format_args!(
+                        "The relay at {} is dropped, as it is not named.",
+                        old.socket
+                    ));
+                }
+                // A second try must not forget the former relays, at which nodes may still wait.
+                if list.is_empty() || list != notice.relays {
+                    notice.name_relays(list);
+                }
+            })?)
         };
         let steward = self.announcement.sign(sign).await?.steward;
         console.word("ticket", &steward.ticket)?;

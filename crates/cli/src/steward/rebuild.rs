@@ -1,9 +1,11 @@
 //! Making a lost steward's folder again from what the network shows. `replace-key steward` then gives it a key.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
+use sectionstore_protocol::notice::Item;
 use sectionstore_protocol::{Network, Ticket, codec};
 
 use super::announce::Announcement;
@@ -34,13 +36,14 @@ pub async fn folder(
     let opened = root.open(dir, &Network::new(given.genesis.clone())?)?;
     ensure!(opened.gathered().is_none(), "name the folder that has gathered that file, with --dir");
     let look = async |client: &Client| {
-        let census = census::take(client, may_be_partial, *lift).await?;
-        Ok((census, client.notices_of_network().await?, client.ticket().await?.peers))
+        Ok((census::take(client, may_be_partial, *lift).await?, client.ticket().await?.peers))
     };
-    let (census, theirs, peers) = access.run(look).await?;
-    let notices = if *lift { theirs.root_alone() } else { theirs };
+    let ((census, notices), peers) = access.run(look).await?;
 
-    describe(&census);
+    // The root's last list has the terms of what is on it.
+    let is_new = |item: &&Item| notices.contains(&notices.root().kept, item) != Some(true);
+    allow_unsure(census.unsure.iter().filter(is_new).count(), may_be_partial)?;
+    describe(&census.found);
     notices.steward().relays.iter().for_each(|it| note(format_args!("relay   {}", it.socket)));
     note(
         "Invites that have not been used lately cannot be found, nor grants that have published to no name or \
@@ -56,8 +59,9 @@ pub async fn folder(
     let listed = |list| notices.items(list).map(|item| census::line("unknown", *item));
     let revoked = listed(&notices.steward().revoked)
         .map(|it| Issued { revoked: Some(ledger::today()), ..it });
-    let lines =
-        Vec::from_iter(listed(&notices.root().kept).chain(census.into_values()).chain(revoked));
+    let lines = Vec::from_iter(
+        listed(&notices.root().kept).chain(census.found.into_values()).chain(revoked),
+    );
     let (first, rest) = lines.split_first().context("every member is revoked: add --lift")?;
     let dir = std::path::absolute(dir)?;
     let parent = dir.parent().context("name a new folder with --dir")?;
@@ -75,18 +79,36 @@ pub async fn folder(
 }
 
 /// Adds to the ledger in `dir` what it lacks of `census`, if the steward `agrees`.
-pub fn complete_ledger(dir: &Path, census: &Census, agrees: bool) -> Result<()> {
-    let mut lacking = census.clone();
+pub fn complete_ledger(
+    dir: &Path,
+    census: &Census,
+    may_be_partial: bool,
+    agrees: bool,
+) -> Result<()> {
+    let mut lacking = census.found.clone();
     ledger::scan(dir, |entry| {
         lacking.remove(&entry.item());
         Ok(())
     })?;
+    allow_unsure(
+        census.unsure.iter().filter(|it| lacking.contains_key(*it)).count(),
+        may_be_partial,
+    )?;
     describe(&lacking);
     ensure!(agrees, "nothing is replaced yet: add --yes");
     ledger::append(dir, &Vec::from_iter(lacking.into_values()))
 }
 
-fn describe(found: &Census) {
+/// So many `invites` stay good only if they name no zone and no node's key.
+fn allow_unsure(invites: usize, may_be_partial: bool) -> Result<()> {
+    let gap = format!(
+        "the terms of {} whose nodes joined long ago and are off now",
+        count(invites, "invite")
+    );
+    census::allow((invites > 0).then_some(gap).as_slice(), may_be_partial)
+}
+
+fn describe(found: &BTreeMap<Item, Issued>) {
     let grants = Vec::from_iter(found.values().filter(|entry| entry.kind == "grant"));
     note(format_args!(
         "The ledger gets {} and {} from the network. If the old key was stolen, some may be its thief's: \
@@ -94,5 +116,11 @@ fn describe(found: &Census) {
         count(found.len() - grants.len(), "invite"),
         count(grants.len(), "grant")
     ));
-    grants.into_iter().for_each(note);
+    grants.iter().for_each(note);
+    if grants.iter().any(|grant| grant.name.is_none()) {
+        note(
+            "The network shows a grant's name only once it has published there. Grants that are listed with none \
+             lose their name, if they had one: give those publishers a new grant.",
+        );
+    }
 }

@@ -1,5 +1,6 @@
 //! `steward replace-key`: the root names a new key for the steward, or new ones for the service.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
@@ -14,7 +15,7 @@ use super::announce::Announcement;
 use super::census::{self, Census};
 use super::folder::{
     KEY_FILE, KEY_WORD, NEXT_KEY_FILE, SECOND_KEY_FILE, SECOND_KEY_WORD, SERVICE_KEY_FILE,
-    SERVICE_KEY_WORD, Steward, lock,
+    SERVICE_KEY_WORD, Steward, lock, stop_issuing,
 };
 use super::kept::Kept;
 use super::ledger::{self, Issued};
@@ -68,7 +69,7 @@ impl ReplaceKey {
         if is_stewards && secret::is_vacant(dir) {
             rebuild::folder(&self.announcement, &self.root, self.partial, self.agrees()).await?;
         }
-        let _lock = lock(dir)?;
+        let _locks = (lock(dir)?, is_stewards.then(|| stop_issuing(dir)).transpose()?);
         // The old key is not needed, and may be lost.
         let mut steward = Steward::open_without_key(dir, fresh_key()?)?;
         let root = self.root.open(dir, &steward.network)?;
@@ -87,14 +88,19 @@ impl ReplaceKey {
         let look = async |client: &Client, _: &Notices| {
             let sections = client.scan_network().await?.sections;
             let members = sections.iter().flat_map(|section| section.members.keys());
-            let census = if needs_census {
+            let found = if needs_census {
                 census::take(client, self.partial, self.announcement.lift).await?
+            } else if is_stewards && self.announcement.overrule {
+                // The new key ends all that is not taken over, so nodes that are behind must not be believed.
+                (Census::default(), census::confirmed(client, self.partial).await?.1)
             } else {
-                Census::new()
+                Default::default()
             };
-            Ok((Vec::from_iter(members.map(|address| address.0)), census))
+            Ok((Vec::from_iter(members.map(|address| address.0)), found))
         };
-        let (theirs, (members, census)) = self.announcement.look(&mut steward, look).await?;
+        let (mut theirs, (members, (census, adopted))) =
+            self.announcement.look(&mut steward, look).await?;
+        theirs.merge(&steward.network, &adopted);
         // The folder may be an old copy, or have named a key offline in a notice that a purge has outranked.
         let role = if is_stewards { Notices::steward_key } else { Notices::service_key };
         let above = [&steward.notices, &theirs].map(|it| role(it, &steward.network).epoch + 1);
@@ -103,7 +109,11 @@ impl ReplaceKey {
             KeyRole::Steward => {
                 let kept = match root.gathered() {
                     Some(draft) => (draft.next.kept.clone(), draft.pieces.clone()),
-                    None => self.choose_kept(&members, &census)?,
+                    None => self.choose_kept(
+                        &members,
+                        &census,
+                        &self.revoked(&steward.notices, &theirs),
+                    )?,
                 };
                 self.replace_stewards(&mut steward, &root, &theirs, next.clone(), kept)
             }
@@ -131,18 +141,30 @@ impl ReplaceKey {
         self.yes || self.root.are_apart()
     }
 
+    /// What stays revoked, whatever the ledger says. That may be older than the folder's `own` notice.
+    fn revoked(&self, own: &Notices, theirs: &Notices) -> BTreeSet<Item> {
+        let all = [own].into_iter().chain(self.announcement.overrule.then_some(theirs));
+        all.flat_map(|it| it.items(&it.steward().revoked)).copied().collect()
+    }
+
     /// The root's list of what stays good. It says what that means for the `members`.
-    fn choose_kept(&self, members: &[Item], census: &Census) -> Result<(List, Vec<Piece>)> {
+    fn choose_kept(
+        &self,
+        members: &[Item],
+        census: &Census,
+        revoked: &BTreeSet<Item>,
+    ) -> Result<(List, Vec<Piece>)> {
         let dir = &self.announcement.dir;
         if self.keep_members {
-            rebuild::complete_ledger(dir, census, self.agrees())?;
+            rebuild::complete_ledger(dir, census, self.partial, self.agrees())?;
         }
-        let Kept { items, entries, left_out } = Kept::choose(dir, census, List::MAX_ITEMS)?;
+        let Kept { items, entries, left_out } =
+            Kept::choose(dir, census, revoked, List::MAX_ITEMS)?;
         note(format_args!(
             "All that the old key has signed becomes void, but for the {entries} invites and grants in the ledger."
         ));
         if left_out > 0 {
-            let which = match census.is_empty() {
+            let which = match census.found.is_empty() {
                 true => {
                     "They are the oldest, in use or not: with --ticket, those in use come first"
                 }
@@ -174,11 +196,9 @@ impl ReplaceKey {
         kept: (List, Vec<Piece>),
     ) -> Result<()> {
         // Only the steward can tell whether what this folder lacks is a thief's, or the folder is old.
-        // The ledger may be older than the folder's own notice, too.
         let own = steward.notices.clone();
-        let (mut revoked, mut withdrawn) = (vec![], Vec::from_iter(own.items(own.withdrawn())));
+        let mut withdrawn = Vec::from_iter(own.items(own.withdrawn()));
         if self.announcement.overrule {
-            revoked.extend([&own, theirs].iter().flat_map(|it| it.items(&it.steward().revoked)));
             withdrawn.extend(theirs.items(theirs.withdrawn()));
         }
         steward.take_roots(theirs);
@@ -190,7 +210,7 @@ impl ReplaceKey {
             kept,
             List::new(withdrawn.into_iter().copied()),
         )?;
-        sign_revocations(steward, revoked)?;
+        sign_revocations(steward, Vec::from_iter(self.revoked(&own, theirs)))?;
         let undone = [theirs, &own].map(|old| Undone::by(&steward.notices, old, &steward.network));
         if let Some(lifted) = undone.iter().find_map(Undone::lifted) {
             let is_lifted =

@@ -1,5 +1,7 @@
 //! A root key that stays offline, a steward's folder that is lost, and a ledger that has outgrown the root's list.
 
+mod slips;
+
 use std::fs;
 
 use anyhow::Result;

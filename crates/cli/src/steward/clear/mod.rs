@@ -5,6 +5,7 @@ mod founding;
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::{Client, NetworkScan};
 use sectionstore_protocol::Notices;
+use sectionstore_protocol::history::Section;
 use sectionstore_protocol::notice::RootNotice;
 use serde_json::json;
 
@@ -34,6 +35,7 @@ impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         let _lock = lock(&self.folder.dir)?;
         let mut steward = Steward::open(&self.folder.dir)?;
+        steward.ensure_own(&self.access.ticket()?)?;
         let root = self.root.open(&self.folder.dir, &steward.network)?;
         let clear = async |client: &Client| {
             let NetworkScan { sections, unreached, unconfirmed } =
@@ -62,7 +64,10 @@ impl Args {
             }
             steward.take_roots(&client.notices().await?);
             let RootNotice { founding: said, cleared, .. } = steward.notices.root();
-            let terms = map.founding(client.network()).filter(|_| said.retired.is_empty());
+            // With a wrong ticket, 0.4.0 has retired another network's terms.
+            let first = Section::genesis(client.network()).authority.id();
+            let is_retired = said.retired.contains(&first);
+            let terms = map.founding(client.network()).filter(|_| !is_retired);
             // The founder's key can copy true volunteers' joins into a false past, but they confirm none.
             ensure!(
                 terms.is_none() || unreached.is_empty() && unconfirmed.is_empty(),
@@ -70,7 +75,7 @@ impl Args {
                  while they run, the founder's key may have misled it: use another ticket and --map-dir"
             );
             let (terms, ends): (Vec<_>, Vec<_>) = terms.into_iter().flatten().unzip();
-            if said.blocks_writes() {
+            if said.blocks_writes() || said.is_required && !terms.is_empty() {
                 let last = ends.last().context(
                     "one key still decides alone: wait for four adults, and run this again",
                 )?;
@@ -101,7 +106,9 @@ impl Args {
 
             root.amend(&mut steward.notices, |notice| {
                 notice.cleared.extend(&entries);
-                notice.founding.retired.extend(&terms);
+                if !terms.is_empty() {
+                    notice.founding.retired.clone_from(&terms);
+                }
             })?;
             store_and_deliver(client, steward, Notices::root_alone, || Ok(()))
                 .await?

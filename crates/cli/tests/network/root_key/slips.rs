@@ -1,0 +1,126 @@
+//! The steward's commands with a wrong ticket or key, at a bad moment, or twice.
+
+use anyhow::Result;
+use sectionstore_protocol::relays::Relay;
+use sectionstore_protocol::{Hash, Network, Notices, SecretKey, Ticket, codec};
+
+use super::{Staff, founded};
+use crate::by_hand::join;
+use crate::shell::Shell;
+
+fn notices_in(shell: &Shell, dir: &str) -> Result<Notices> {
+    Ok(codec::from_word("notice", &shell.script(&format!("cat {dir}/notice"))?)?)
+}
+
+#[test]
+fn no_other_networks_founder_is_retired_and_one_that_was_does_not_spare_ours() -> Result<()> {
+    let (staff, stranger) = (Staff::new()?, founded()?);
+    let ticket = staff.network.dev()?.ticket;
+    let error = stranger.run(&format!("steward clear-alarm --ticket {ticket} --yes")).unwrap_err();
+    assert!(error.to_string().contains("another network's"), "{error}");
+
+    let network = Network::new(ticket.parse::<Ticket>()?.genesis)?;
+    let key = codec::from_word("rootkey", &staff.safe.script("cat root-key")?)?;
+    let (mut notices, foreign) = (staff.notices()?, Hash([7; 32]));
+    notices.amend_root(&network, &key, |notice| notice.founding.retired.push(foreign))?;
+    staff.office.write("steward/notice", codec::to_word("notice", &notices));
+    staff.office.run("steward announce steward/notice")?;
+    staff.in_three_steps("clear-alarm", "The founder's key is retired")?;
+    let retired = staff.notices()?.root().founding.retired.clone();
+    assert!(!retired.is_empty() && !retired.contains(&foreign));
+    Ok(())
+}
+
+#[test]
+fn nobody_is_counted_as_unused_on_the_word_of_a_minority() -> Result<()> {
+    let staff = Staff::new()?;
+    staff.network.settle()?;
+    let before = staff.office.script("cat steward/notice")?;
+    staff.network.nodes()?[2..].iter().try_for_each(|node| staff.network.kill(node))?;
+    staff.office.script("cp -a steward backup")?;
+    std::thread::scope(|scope| {
+        for action in [
+            "revoke desk --unused --yes --patience 1",
+            "replace-key steward --overrule --dir rebuilt --gather one",
+            "replace-key steward --overrule --dir backup --gather other",
+        ] {
+            let office = &staff.office;
+            scope.spawn(move || {
+                let error = office.run(&format!("steward {action}")).unwrap_err().to_string();
+                assert!(error.contains("that a quorum confirms"), "{error}");
+            });
+        }
+    });
+    assert_eq!(staff.office.script("test ! -e rebuilt; cat steward/notice")?, before);
+    Ok(())
+}
+
+#[test]
+fn revoking_a_nodes_key_removes_it_and_no_lift_in_a_backup_that_has_taken_that_over_ends_it()
+-> Result<()> {
+    let staff = Staff::new()?;
+    let office = &staff.office;
+    let key = office.run("node key --dir eve")?;
+    let _eve = join(office, "eve", &office.run("steward invite --label Eve")?);
+    staff.await_adults(6)?;
+    office.script("cp -a steward backup")?;
+    office.run(&format!("steward revoke {key} --yes"))?;
+    assert!(office.run("steward ledger Eve")?.contains("REVOKED"));
+    staff.await_adults(5)?;
+
+    let revoked = staff.notices()?.steward().revoked.clone();
+    office.script("rm -r steward; mv backup steward")?;
+    office.run("steward relays --none --overrule")?;
+    staff.in_three_steps("replace-key steward --lift", "BECOMES number 2")?;
+    assert_eq!(staff.notices()?.steward().revoked, revoked);
+    assert!(office.run("steward ledger Eve")?.contains("REVOKED"));
+    Ok(())
+}
+
+#[test]
+fn a_new_key_keeps_what_the_folders_notice_revokes_whatever_the_ledger_says() -> Result<()> {
+    let shell = founded()?;
+    shell.script(
+        "sectionstore steward grant --label Eve; cp steward/ledger .
+         sectionstore steward revoke Eve --yes; cp ledger steward
+         sectionstore steward replace-key steward --lift --yes",
+    )?;
+    let notices = notices_in(&shell, "steward")?;
+    let grant = notices.items(&notices.steward().revoked).next().expect("it is lifted");
+    assert_eq!(notices.contains(&notices.root().kept, grant), Some(false));
+    Ok(())
+}
+
+/// It has opened the folder, and waits for its ticket.
+#[test]
+fn no_invite_is_printed_whose_key_has_been_replaced_meanwhile() -> Result<()> {
+    let shell = founded()?;
+    let said = shell.script(
+        "mkfifo pipe; sectionstore steward invite --ticket pipe 2>&1 &
+         { sectionstore steward replace-key steward --yes >&2; cat steward/ticket; } > pipe; wait",
+    )?;
+    assert!(said.starts_with("error: the steward's key has just been replaced"), "{said:.80}");
+    Ok(())
+}
+
+#[test]
+fn a_label_that_was_once_misread_stops_no_command() -> Result<()> {
+    let shell = founded()?;
+    shell.run("steward invite --label M\u{fffd}ller")?;
+    assert_eq!(shell.run("steward revoke M\u{fffd}ller --yes")?, "revoked 1 key");
+    Ok(())
+}
+
+#[test]
+fn naming_the_same_relay_twice_does_not_forget_the_former_one() -> Result<()> {
+    let shell = founded()?;
+    let [old, new] = [1, 2].map(|number| Relay {
+        key: SecretKey::from([number; 32]).public(),
+        socket: std::net::SocketAddrV4::new([127, 0, 0, number].into(), 9),
+    });
+    shell.script(&format!(
+        "for it in {old} {new} {new}; do sectionstore steward relays $it; done"
+    ))?;
+    assert_eq!(notices_in(&shell, "steward")?.steward().former_relays, [old]);
+    Ok(())
+}
