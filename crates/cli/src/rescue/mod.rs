@@ -173,8 +173,8 @@ impl Outcome {
             let paths = self.written.iter().filter(move |(its, _)| *its == kind);
             Vec::from_iter(paths.map(|(_, path)| path.to_string_lossy()))
         };
-        let [newest, earlier, nameless, loose] =
-            [Kind::Newest, Kind::Earlier, Kind::Nameless, Kind::Loose].map(written);
+        let [newest, earlier, nameless, loose, drafts] =
+            [Kind::Newest, Kind::Earlier, Kind::Nameless, Kind::Loose, Kind::Draft].map(written);
         let mut text = String::new();
         let (mut withdrawn, mut missing) = (Vec::new(), Vec::new());
         let mut still_there = Vec::new();
@@ -230,6 +230,13 @@ impl Outcome {
         if !loose.is_empty() {
             text += "\nEach of those is a small file, or a piece of a file that --links can put together.";
         }
+        if !drafts.is_empty() {
+            let versions = count(drafts.len(), "version");
+            write!(
+                text,
+                "\nOf {versions} that no name leads to, only the files that differ from that name's are written."
+            )?;
+        }
         if !pieces.is_empty() {
             let (records, advice) = (count(pieces.len(), "record"), "--links can put together");
             write!(
@@ -241,7 +248,7 @@ impl Outcome {
             "collections": newest, "earlier_versions": earlier, "records": nameless, "loose": loose,
             "unconfirmed": self.unconfirmed, "later_versions": BTreeMap::from_iter(later),
             "withdrawn": withdrawn, "missing": missing, "still_there": still_there,
-            "set_aside": set_aside, "may_be_pieces": pieces,
+            "set_aside": set_aside, "may_be_pieces": pieces, "drafts": drafts,
         });
         console.report(&json, text)?;
         ensure!(

@@ -26,7 +26,7 @@ use self::output::{Logged, Output};
 pub use self::output::{NOTES, read_note, write_note};
 use self::withdrawn::take_back;
 use crate::adopt::stock::{Mark, Stock, Stored};
-use crate::adopt::strays::Search;
+use crate::adopt::strays::{Search, Stray};
 use crate::error::blocking;
 use crate::get::half_file::{half_files, remove_leftover};
 use crate::get::{Purpose, ignores_case, is_disk_full};
@@ -34,7 +34,8 @@ use crate::history::History;
 use crate::link::Size;
 use crate::sync::lock;
 use crate::{
-    ChunkSource, Difference, Error, FileLink, FolderEntry, Link, Reader, folder, manifest, scan,
+    ChunkSource, Difference, Error, FileLink, FolderEntry, Link, Reader, Root, folder, manifest,
+    scan,
 };
 
 /// So many records share one pass over their folder. Their entries take a few MiB.
@@ -85,6 +86,8 @@ pub enum Kind {
     Nameless,
     /// A chunk that nothing names: a small file, or a piece of a file of up to four chunks.
     Loose,
+    /// What a version that its name does not lead to has, and the decided one has not.
+    Draft,
 }
 
 /// Why something is left out.
@@ -128,10 +131,15 @@ impl Rescue {
             left.into_iter().for_each(|(path, cause)| report(Event::LeftOut(path, cause)));
         }
 
-        for (name, versions) in claimed {
+        let mut decided = BTreeMap::new();
+        for (name, versions) in &claimed {
             let mut later = None;
-            for (folder, link) in &versions {
-                writer.version(folder, link, later.replace(link), output.asides(name)).await?;
+            for (folder, number, link) in versions {
+                let kind = if later.is_some() { Kind::Earlier } else { Kind::Newest };
+                writer
+                    .version((folder, kind), link, later.replace(link), output.asides(name))
+                    .await?;
+                decided.insert((*name, *number), link);
             }
         }
         let left = output.all_asides().filter(|aside| !aside::prune(aside));
@@ -148,6 +156,7 @@ impl Rescue {
         };
         let (strays, _) = search.run(&names, stream::iter(&links)).await?;
         strays.iter().for_each(|stray| stock.mark(&stray.manifest, Mark::Opened));
+        let (guessed, strays): (Vec<_>, Vec<_>) = strays.into_iter().partition(Stray::is_guessed);
         links.extend(strays.into_iter().map(|stray| stray.link));
         for batch in links.chunks(BATCH) {
             writer.all(out, batch.iter().map(by_link), Kind::Nameless).await?;
@@ -167,6 +176,18 @@ impl Rescue {
             }
         }
         writer.all(out, loose, Kind::Loose).await?;
+        // A busy name loses many races, and each draft is as large as the collection.
+        for Stray { link, draft_of, .. } in &guessed {
+            let rival = match draft_of {
+                Some(Root::Name(name, Some(number))) => {
+                    decided.range((name, 0)..=(name, *number)).next_back()
+                }
+                _ => None,
+            };
+            let kind = if rival.is_some() { Kind::Draft } else { Kind::Nameless };
+            let top = out.join(link.to_string());
+            writer.version((&top, kind), link, rival.map(|(_, link)| *link), &[]).await?;
+        }
         writer.parts_of_the_too_large().await
     }
 
@@ -209,7 +230,7 @@ impl Writer<'_> {
         output: &mut Output<'_>,
         name: &Name,
         head: &Head,
-    ) -> Result<Vec<(PathBuf, Link)>, Error> {
+    ) -> Result<Vec<(PathBuf, u64, Link)>, Error> {
         let (out, mut versions) = (output.dir, Vec::new());
         let History { links, records, .. } = History::read(self.reader, head, None).await?;
         for (number, link) in links.into_iter().rev() {
@@ -263,20 +284,23 @@ impl Writer<'_> {
         }
 
         output.claim(name, versions.iter().cloned().collect())?;
-        Ok(versions.into_iter().map(|(folder, (_, link))| (out.join(folder), link)).collect())
+        Ok(versions
+            .into_iter()
+            .map(|(folder, (it, link))| (out.join(folder), it.number, link))
+            .collect())
     }
 
     /// Writes into `top` what `link` has and the `later` version has not.
     async fn version(
         &self,
-        top: &Path,
+        (top, kind): (&Path, Kind),
         link: &Link,
         later: Option<&Link>,
         asides: &[PathBuf],
     ) -> Result<(), Error> {
-        let (kind, gone) = match later {
-            Some(later) => (Kind::Earlier, self.gone(link, later).await),
-            None => (Kind::Newest, None),
+        let gone = match later {
+            Some(later) => self.gone(link, later).await,
+            None => None,
         };
         let (record, public) = ((top.to_owned(), kind), self.rescue.public(HashMap::new()));
         let move_over = async |link: &Link, path: &Path| {

@@ -247,3 +247,16 @@ async fn an_output_without_its_log_is_taken_up_despite_a_purged_folder_and_a_des
     let is_named = |it: &_| matches!(it, Event::LeftOut(path, Cause::StillThere) if path.ends_with("box/letter"));
     assert!(events.iter().any(is_named) && out.path().join("maps/deed").exists(), "{events:?}");
 }
+
+#[tokio::test]
+async fn of_a_version_that_has_lost_a_race_only_its_own_files_are_written() {
+    let (memory, out) = (Memory::new(KIB), tempdir().unwrap());
+    let first = memory.save_version("maps", None, &save_files(&memory, &named(&["scan"])).await);
+    let lost = save_files(&memory, &named(&["scan", "lost"])).await;
+    memory.save_version("maps", Some(&first), &lost);
+    let won = save_files(&memory, &named(&["scan", "won"])).await;
+    let second = memory.save_version("maps", Some(&first), &won);
+    assert!(!has_failed(&rescue((&memory, &[]), Some(&second), &[], out.path()).await));
+    let expected = [&format!("{lost}/lost"), "maps/scan", "maps/won"].map(PathBuf::from);
+    assert_eq!(Vec::from_iter(files(out.path()).into_keys()), expected);
+}
