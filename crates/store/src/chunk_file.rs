@@ -38,6 +38,12 @@ pub fn parse_tail(address: Address, tail: &[u8]) -> Result<(&[u8], Stamp), DiskE
     parse().ok_or(DiskError::Corrupt)
 }
 
+/// Whether `file` is a whole chunk's.
+pub fn is_whole(file: &[u8]) -> bool {
+    let parts = chunk_len(file.len() as u64).map(|len| file.split_at(len as usize));
+    parts.is_some_and(|(bytes, tail)| parse_tail(Address::of_chunk(bytes), tail).is_ok())
+}
+
 /// The stamp in a tail that may be damaged elsewhere. Only its signatures can show that it is whole.
 pub fn unchecked_stamp(tail: &[u8]) -> Result<Stamp, DiskError> {
     let trailer = tail.last_chunk::<TRAILER_BYTES>().ok_or(DiskError::Corrupt)?;

@@ -11,7 +11,7 @@ use sectionstore_protocol::{Invite, Network, Notices, PublicKey, SecretKey, Tick
 use crate::chunks::DRAFT;
 use crate::format::{self, Format};
 use crate::journal::FILE as JOURNAL;
-use crate::{Chunks, JournalFile, StoreError, files, vacancy, word};
+use crate::{Chunks, JournalFile, StoreError, chunk_file, files, vacancy, word};
 
 /// Holds a node's key from when it is asked for until the invite comes.
 const RESERVED_KEY: &str = "node-key";
@@ -203,6 +203,15 @@ pub(crate) fn sync_copy(dir: &Path) -> Result<(), StoreError> {
     files::sync_name_if_possible(dir).map_err(StoreError::at(dir))
 }
 
+/// Releases up to 0.4.0 called their drafts by a bare number. No purge would reach one.
+fn is_old_draft(path: &Path, network: &Network) -> bool {
+    let is_number = path.file_name().is_some_and(|it| it.to_string_lossy().parse::<u64>().is_ok());
+    let most = 2 * network.params().chunk_bytes() as u64;
+    is_number
+        && path.symlink_metadata().is_ok_and(|file| file.is_file() && file.len() <= most)
+        && fs::read(path).is_ok_and(|file| chunk_file::is_whole(&file))
+}
+
 fn fresh_key() -> SecretKey {
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).expect("the system has entropy");
@@ -279,7 +288,7 @@ impl Folder {
             // An earlier release may have moved in among its owner's files.
             for entry in fs::read_dir(&tmp)? {
                 let path = entry?.path();
-                if path.extension().is_some_and(|it| it == DRAFT) {
+                if path.extension().is_some_and(|it| it == DRAFT) || is_old_draft(&path, network) {
                     files::remove(&path)?;
                 }
             }

@@ -56,6 +56,7 @@ fn find_other(
 fn is_of_a_set_up(name: &str, entry: &DirEntry) -> io::Result<bool> {
     let has_only =
         |is_ours| Ok(entry.path().is_dir() && find_other(&entry.path(), is_ours)?.is_none());
+    let has_field = |field| Ok(fs::read_to_string(entry.path()).is_ok_and(|it| it.contains(field)));
     match name {
         "lock" => Ok(entry.metadata()?.len() == 0),
         "tmp" => has_only(|name, _| Ok(name == "format" || LIMITS.contains(&name))),
@@ -63,9 +64,8 @@ fn is_of_a_set_up(name: &str, entry: &DirEntry) -> io::Result<bool> {
             has_only(|name, _| Ok(name.trim_end_matches(BAD).parse::<Address>().is_ok()))
         }
         // A former node's count of the month holds for its successor too.
-        "traffic.json" => {
-            Ok(fs::read_to_string(entry.path()).is_ok_and(|it| it.contains("\"served\"")))
-        }
+        "traffic.json" => has_field("\"served\""),
+        "status.json" => has_field("\"standing\""),
         _ if LIMITS.contains(&name) => {
             let text = sectionstore_os::text::read(&entry.path());
             Ok(text.is_ok_and(|text| text.trim().parse::<u64>().is_ok()))

@@ -462,6 +462,16 @@ fn a_failure_of_the_disk_is_not_taken_for_a_missing_chunk_or_for_success() {
 }
 
 #[test]
+fn a_start_clears_an_earlier_releases_draft() {
+    let ((dir, store), (address, chunk)) = (fresh(), chunk(40_000));
+    store.chunks.put(address, &chunk).unwrap();
+    drop(store);
+    fs::copy(file_of(dir.path(), address), dir.path().join("tmp/7")).unwrap();
+    Store::open(dir.path(), None).unwrap();
+    assert!(!dir.path().join("tmp/7").exists());
+}
+
+#[test]
 fn a_start_clears_what_a_crash_left() {
     let ((dir, store), (address, _)) = (fresh(), chunk(10));
     drop(store);
