@@ -118,6 +118,26 @@ fn nodes_whose_owners_agree_update_in_turn_and_no_read_or_write_fails() -> Resul
     Ok(())
 }
 
+/// They may have gone for an earlier signing of the same program.
+#[test]
+fn adults_that_have_gone_just_before_a_release_count_as_away() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --chunk-kib 64");
+    let (shell, nodes) = (Shell::of(&network), network.nodes()?);
+    make(&shell, ("9.0.0", "9.0.0"), "exit 3")?;
+    publish(&network, &shell, "9.0.0")?;
+    await_news(&shell, &nodes[1], "9.0.0 waits: install it by hand")?;
+    // Two of the node's counts of its section.
+    sleep(Duration::from_secs(4));
+    order(&shell, &nodes[6], "leave")?;
+    make(&shell, ("9.0.1", "9.0.1"), "exit 3")?;
+    publish(&network, &shell, "9.0.1")?;
+    await_news(&shell, &nodes[1], "9.0.1 waits: install it by hand")?;
+    order(&shell, &nodes[1], "updates on")?;
+    await_news(&shell, &nodes[1], "9.0.1 waits: its section cannot spare it yet")?;
+    assert_eq!(starts(&shell, "9.0.1"), 0);
+    Ok(())
+}
+
 #[test]
 fn a_bad_release_is_refused_or_undone_and_a_node_that_is_needed_waits() -> Result<()> {
     let network = start("--nodes 6 --elders 4 --chunk-kib 64");
@@ -125,7 +145,9 @@ fn a_bad_release_is_refused_or_undone_and_a_node_that_is_needed_waits() -> Resul
     let node = &nodes[1];
     network.kill(node)?;
     wait_until("its end", || Ok(network.dev()?.nodes[1].state == "killed"))?;
-    let line = format!("node --dir {} --updates on --capacity 2GB", node.dir.display());
+    shell.write("settings.toml", "");
+    let flags = "--updates on --capacity 2GB --config settings.toml";
+    let line = format!("node --dir {} {flags}", node.dir.display());
     let job = shell.spawn(&line, "log");
     job.says("driver: starting")?;
     await_news(&shell, node, "automatic")?;
@@ -161,6 +183,12 @@ fn a_bad_release_is_refused_or_undone_and_a_node_that_is_needed_waits() -> Resul
     shell.run(&steward(&network, "release --halt"))?;
     await_news(&shell, node, "halted release 9.0.1")?;
     assert_eq!(starts(&shell, "9.0.1"), 1);
+
+    fs::remove_file(shell.path("settings.toml"))?;
+    make(&shell, ("9.0.2", "9.0.2"), &format!("exec {BINARY} \"$@\""))?;
+    publish(&network, &shell, "9.0.2")?;
+    await_news(&shell, node, "9.0.2 waits: mend the node's settings")?;
+    assert_eq!(starts(&shell, "9.0.2"), 0);
     Ok(())
 }
 

@@ -2,7 +2,7 @@
 //!
 //! So nothing outside the node's folder is written, a service or a terminal sees one process throughout, and
 //! the way back does not depend on the program that has failed. A program is on trial until it has been at
-//! work for [`TRIAL`]. If it fails or freezes before that, ends before it has been at work, or is not at work within
+//! work for [`TRIAL`] in one run. If it fails or freezes before that, ends before it has been at work, or is not at work within
 //! as long, the one before it runs. A program that dies because its disk is unplugged is started again once that is back.
 //!
 //! Every later release must keep to this, as the launcher is never updated:
@@ -205,9 +205,15 @@ async fn watch(child: &mut Child, mut on_trial: Option<&Program>, trial: Duratio
         let silence = report.1.elapsed();
         let started = on_trial.and_then(Program::started);
         let age = started.map(|at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()));
-        on_trial.take_if(|it| {
-            age.is_some_and(|age| age >= trial && silence < QUIET) || it.has_converted()
-        });
+        // The machine may have been off for most of that age.
+        let has_worked =
+            age.is_some_and(|age| age.min(began.elapsed()) >= trial && silence < QUIET);
+        if let Some(program) = on_trial.take_if(|_| has_worked)
+            && let Err(error) = program.note_passed()
+        {
+            warn!("cannot note that release {} has passed its trial: {error}", program.number);
+        }
+        on_trial.take_if(|it| it.has_passed() || it.has_converted());
         if let Some(exit) = exit {
             let is_meant = |it: &Program| {
                 (exit.success() || exit.code() == Some(RELAUNCH.into()))

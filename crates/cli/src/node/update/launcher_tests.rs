@@ -86,8 +86,19 @@ async fn a_program_that_hangs_or_crashes_is_given_up_only_on_trial_and_while_the
     assert_eq!(end_of("exit 3", &program, TRIAL).await, crashed);
     assert_eq!(end_of("exit 0", &program, TRIAL).await, End::Exited(Some(0)));
     assert_eq!(end_of("exit 3", &program, Duration::ZERO).await, End::Exited(Some(3)));
+    assert_eq!(end_of("exit 3", &program, TRIAL).await, End::Exited(Some(3)));
+    program.choose().and_then(|()| program.note_start()).unwrap();
     fs::write(dir.path().join("format"), "sectionstore 5").unwrap();
     assert_eq!(end_of("exit 3", &program, TRIAL).await, End::Exited(Some(3)));
+}
+
+#[tokio::test]
+async fn a_night_with_the_machine_off_is_no_part_of_a_trial() {
+    let dir = folder();
+    let program = chosen(&dir, NEWER);
+    let started = fs::File::create(program.path().with_file_name("started")).unwrap();
+    started.set_modified(SystemTime::now() - Duration::from_secs(8 * 3600)).unwrap();
+    assert!(matches!(end_of("exit 3", &program, TRIAL).await, End::FailedTrial(_)));
 }
 
 /// A service that ends with success is not started again, and one that asks for a relaunch would go round for ever.

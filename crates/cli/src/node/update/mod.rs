@@ -67,9 +67,11 @@ pub struct Updater {
 impl Updater {
     /// Ends when the node is to stop for a newer program. Keep the result until it has.
     pub async fn run(&self) -> Excuse {
+        let peak = Peak::default();
         tokio::select! {
             never = self.note_start() => never,
-            excuse = self.follow() => excuse,
+            never = peak.follow(&self.errands) => never,
+            excuse = self.follow(&peak) => excuse,
         }
     }
 
@@ -98,7 +100,7 @@ impl Updater {
         false
     }
 
-    async fn follow(&self) -> Excuse {
+    async fn follow(&self, peak: &Peak) -> Excuse {
         let mut releases = self.errands.release();
         loop {
             let release = releases.borrow_and_update().clone();
@@ -110,7 +112,7 @@ impl Updater {
                     Some(it) if it.is_halted => {
                         self.tell(format!("the archive has halted release {}", it.number)).await;
                     }
-                    Some(it) => return (self.pursue(&it).await, it.number),
+                    Some(it) => return (self.keep_trying(&it, peak).await, it.number),
                     None => {}
                 }
                 std::future::pending().await
@@ -132,14 +134,6 @@ impl Updater {
             }
             drop(excuse);
             sleep(LONGEST_PAUSE).await;
-        }
-    }
-
-    async fn pursue(&self, release: &Published) -> Excuse {
-        let peak = Peak::default();
-        tokio::select! {
-            never = peak.follow(&self.errands) => never,
-            excuse = self.keep_trying(release, &peak) => excuse,
         }
     }
 
@@ -205,6 +199,8 @@ impl Updater {
             self.on_disk(&program, move |it, _| it.fail(&why)).await?;
             return Err(error);
         }
+        let settings = blocking(crate::ensure_could_start_again).await;
+        settings.context("mend the node's settings, with which it could not start again")?;
         let excuse =
             turn::take(&self.errands, peak).await.context("its section cannot spare it yet")?;
         ensure!(

@@ -7,10 +7,11 @@
 //! | `sha256` | the program is durable | its checksum |
 //! | `chosen` | the node's turn has come | the node's file `format`, as it was then |
 //! | `started` | the program is at work | nothing |
+//! | `passed` | its trial is over | nothing |
 //! | `failed` | it has failed, and `chosen` is removed | why |
 //!
 //! Each appears whole, and only after those above it. So after a power cut the node starts with the old program or
-//! the new. **This layout never changes,** as the launcher is whichever release its owner installed.
+//! the new. **No file here ever changes its meaning,** as the launcher is whichever release its owner installed.
 
 use std::env::consts::EXE_SUFFIX;
 use std::fs::{self, File};
@@ -148,7 +149,7 @@ impl Program {
 
     /// Has every start from now on use this program, on trial at first.
     pub fn choose(&self) -> io::Result<()> {
-        ["started", "failed"].into_iter().try_for_each(|name| self.remove(name))?;
+        ["passed", "started", "failed"].into_iter().try_for_each(|name| self.remove(name))?;
         self.write("chosen", &fs::read_to_string(self.node.join("format"))?)
     }
 
@@ -175,6 +176,14 @@ impl Program {
 
     pub fn note_start(&self) -> io::Result<()> {
         self.write("started", "")
+    }
+
+    pub fn note_passed(&self) -> io::Result<()> {
+        self.write("passed", "")
+    }
+
+    pub fn has_passed(&self) -> bool {
+        self.written("passed").is_some()
     }
 
     /// When it was first at work.
@@ -209,7 +218,8 @@ impl Program {
     fn clear(&self) -> io::Result<()> {
         if self.written("heard").is_some() {
             let program = format!("sectionstore{EXE_SUFFIX}");
-            let names = ["chosen", "failed", "started", "sha256", &program, "draft", "heard"];
+            let names =
+                ["chosen", "failed", "passed", "started", "sha256", &program, "draft", "heard"];
             names.into_iter().try_for_each(|name| self.remove(name))?;
             fs::remove_dir(&self.place).ok();
         }
