@@ -40,7 +40,7 @@ fn a_lost_versions_record_stays_given_up() -> Result<()> {
     archive.steward(&format!("withdraw --chunks {record} --force"))?;
     archive.steward(&format!("withdraw {other}"))?;
     assert_eq!(archive.chunks(1, "withdrawn")?, [record].into());
-    Ok(())
+    network.await_repair("an audit that passes", || shell.run("audit")).map(drop)
 }
 
 #[test]
