@@ -292,7 +292,8 @@ impl Steward {
     pub fn catch_up(&mut self, theirs: &Notices, overrule: bool) -> Result<()> {
         self.outbid(theirs, overrule)?;
         let undone = Undone::by(&self.notices, theirs, &self.network);
-        if !overrule || undone.revoked.is_empty() && undone.withdrawn.is_empty() {
+        if !overrule || undone.revoked.is_empty() && undone.withdrawn.is_empty() && !undone.revision
+        {
             return Ok(());
         }
         undone.lifted().inspect(|it| note(format_args!("Taken over from the network: {it}.")));
@@ -301,7 +302,8 @@ impl Steward {
         let revoked = with(&notices.steward().revoked, undone.revoked);
         let withdrawn = with(notices.withdrawn(), undone.withdrawn);
         notices.amend_steward(network, &key.secret, |notice| {
-            (notice.revoked, notice.withdrawn) = (revoked.0, withdrawn.0)
+            (notice.revoked, notice.withdrawn) = (revoked.0, withdrawn.0);
+            notice.revision = notice.revision.max(theirs.steward().revision);
         })?;
         notices.add_pieces(&[revoked.1, withdrawn.1].concat());
         Ok(())

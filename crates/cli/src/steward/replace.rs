@@ -210,6 +210,11 @@ impl ReplaceKey {
             kept,
             List::new(withdrawn.into_iter().copied()),
         )?;
+        let (Steward { notices, network, key, .. }, revision) =
+            (&mut *steward, theirs.steward().revision);
+        if self.announcement.overrule && revision > own.steward().revision {
+            notices.amend_steward(network, &key.secret, |notice| notice.revision = revision)?;
+        }
         sign_revocations(steward, Vec::from_iter(self.revoked(&own, theirs)))?;
         let undone = [theirs, &own].map(|old| Undone::by(&steward.notices, old, &steward.network));
         if let Some(lifted) = undone.iter().find_map(Undone::lifted) {

@@ -24,6 +24,8 @@ pub struct Undone {
     pub withdrawn: BTreeSet<Item>,
     /// For each of those two, whether there may be more, as the list that would be replaced has not come.
     is_partial: [bool; 2],
+    /// Whether an old record of withdrawals would pass for the newest.
+    pub revision: bool,
 }
 
 impl Undone {
@@ -49,6 +51,8 @@ impl Undone {
                 || goes_back(theirs.service_key(network), after.service_key(network)),
             purge: !purge.0.is_empty() || purge.1,
             is_partial: [revoked.1, withdrawn.1],
+            revision: after.versions().steward != Default::default()
+                && after.steward().revision < theirs.steward().revision,
             revoked: revoked.0,
             withdrawn: withdrawn.0,
         }
@@ -56,7 +60,8 @@ impl Undone {
 
     /// The same without what concerns withdrawals.
     pub fn but_for_withdrawals(self) -> Self {
-        Self { withdrawn: BTreeSet::new(), is_partial: [self.is_partial[0], false], ..self }
+        let is_partial = [self.is_partial[0], false];
+        Self { withdrawn: BTreeSet::new(), is_partial, revision: false, ..self }
     }
 
     /// What would be lifted, in words, if anything would.
@@ -68,6 +73,10 @@ impl Undone {
                 format!("{} withdrawn", count(self.withdrawn.len(), "chunk")),
             ),
             (self.is_partial.contains(&true), "a list that no node has given".into()),
+            (
+                self.revision && self.withdrawn.is_empty(),
+                "a later withdrawal, undo or --spare".into(),
+            ),
         ];
         let parts = Vec::from_iter(parts.into_iter().filter(|it| it.0).map(|it| it.1));
         (!parts.is_empty()).then(|| parts.join(", and "))

@@ -3,6 +3,8 @@
 mod doubts;
 mod lasting;
 mod nameless;
+mod old_copies;
+mod stolen;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -161,13 +163,13 @@ fn purge_takes_earlier_versions() -> Result<()> {
     archive.steward("revoke letters.grant")?;
     archive.shell.run("restore letters@2 --grant new --yes")?;
     archive.steward("withdraw --written-by letters.grant")?;
-    let said = archive.steward("purge 2")?;
+    let said = archive.steward("purge 2 --stolen-since always")?;
     assert!(said.contains("as at \"letters@"), "{said}");
     let loot = archive.address("loot/scan")?;
     assert!(!archive.chunks(2, "purged")?.contains(&loot));
     // What the thief's version has goes once that is named.
     archive.steward("withdraw letters@3")?;
-    archive.steward("purge 2 3")?;
+    archive.steward("purge 2 3 --stolen-since always")?;
     assert!(archive.chunks(2, "purged")?.contains(&loot));
     archive.steward("withdraw --undo 2")?;
     archive.has("letters@1/box-1/scan", "box-1/scan")
@@ -562,7 +564,7 @@ fn empty_folder_taken_down() -> Result<()> {
     shell.run("put junk --grant letters.grant")?;
     archive.steward("withdraw --written-by letters.grant")?;
     assert!(!archive.chunks(1, "withdrawn")?.contains(&empty));
-    archive.steward("purge 1")?;
+    archive.steward("purge 1 --stolen-since always")?;
     archive.add("maps", "new")?;
     shell.run("rm letters/box-1/a --grant letters.grant --yes").map(drop)
 }

@@ -23,6 +23,7 @@ impl Archive {
         let (shell, mut guide) = (Shell::of(&network), Guide::open("docs/takedowns.md"));
         std::os::unix::fs::symlink(network.dir().join("steward"), shell.path("steward"))?;
         shell.write("grant", shell.run("steward grant --name letters")?);
+        guide.fill("2026-03-31", "2001-01-01");
         guide.fill("sectionstore rm", "sectionstore rm --grant grant");
         for bag in ["box-17", "box-18"] {
             shell.script(&format!("mkdir {bag}; head -c 100000 /dev/urandom > {bag}/scan"))?;

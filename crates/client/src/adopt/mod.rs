@@ -30,7 +30,8 @@ use tokio::time::timeout;
 pub(crate) use self::stock::Stock;
 use self::stock::{Mark, Stored};
 use self::strays::{Search, Stray, stored_only};
-use crate::cover::{Collection, GivenUp, TakedownLine, Target};
+use crate::cover::{self, Collection, GivenUp, TakedownLine, Target};
+use crate::register::Page;
 use crate::{Client, Error, FileLink, Link, Reader, Root, Sparing};
 
 /// So many records share a walk, and with it the manifests that they have in common.
@@ -49,6 +50,8 @@ pub struct Seeking {
     pub adopters: Vec<PublicKey>,
     /// The grants whose registers spare nothing, as all that they have written is being taken down.
     pub disowned: Vec<PublicKey>,
+    /// Unless this is zero, the records of those grants do spare, but for those listed since this second.
+    pub honest_before: u64,
     /// Whether every small file is read, as its bytes may also be the manifest of an unlisted record.
     pub is_thorough: bool,
     /// How long the members' lists may take, and then the search among them.
@@ -82,10 +85,12 @@ pub(crate) struct Nameless {
     listed: BTreeMap<Name, Vec<Link>>,
     /// The registers whose newest version is withdrawn. What they list may be made up, and spares if it is stored.
     given_up: BTreeSet<Name>,
+    /// The links that have been listed by a grant's thief.
+    stolen: HashSet<Link>,
     pub strays: Vec<Stray>,
     /// How many chunks are loose, or have been adopted as files by themselves. Only a thorough search counts them.
     pub pieces: usize,
-    /// The registers' own chunks.
+    /// The registers' own chunks, and those that may be all that shows an honest record of a stolen grant.
     pub needed: BTreeSet<Address>,
     /// Why some records may not have been found.
     pub doubt: Option<Error>,
@@ -130,7 +135,9 @@ impl Nameless {
         let (registers, names): (BTreeMap<_, _>, _) =
             heads.clone().into_iter().partition(|it| it.0.is_register());
         let given_up = registers.iter().filter(|(_, head)| takedowns.of(&head.record).is_some());
-        let given_up = given_up.map(|(register, _)| register.clone()).collect();
+        let disowned = BTreeSet::from_iter(seeking.disowned.iter().map(Name::register));
+        let mut given_up = BTreeSet::from_iter(given_up.map(|(register, _)| register.clone()));
+        given_up.retain(|register| seeking.honest_before == 0 || !disowned.contains(register));
         let mut found = Self {
             reader,
             takedowns,
@@ -138,14 +145,16 @@ impl Nameless {
             is_stock_whole,
             listed,
             given_up,
+            stolen: HashSet::new(),
             strays,
             pieces,
             needed,
             doubt,
             unread_in,
         };
-        let disowned = BTreeSet::from_iter(seeking.disowned.iter().map(Name::register));
-        let mut unread = found.read_registers(&registers, &disowned).await?;
+        let is_stolen =
+            |page: &Page| disowned.contains(&page.register) && page.time >= seeking.honest_before;
+        let mut unread = found.read_registers(&registers, is_stolen).await?;
 
         let Self { reader, stock, listed, .. } = &found;
         let known = lines.iter().filter_map(target).chain(&sparing.links);
@@ -185,6 +194,11 @@ impl Nameless {
         })
     }
 
+    /// Whether no member has `chunk`, and nobody has given it up.
+    pub fn is_away(&self, chunk: &Address) -> bool {
+        self.is_stock_whole && !self.stock.has(chunk) && self.takedowns.of(chunk).is_none()
+    }
+
     /// Whether nothing names `chunk`, and it is not taken down.
     fn is_loose(&self, chunk: &Address) -> bool {
         [Mark::Opened, Mark::Data].iter().all(|mark| !self.stock.is(chunk, *mark))
@@ -195,7 +209,7 @@ impl Nameless {
     async fn read_registers(
         &mut self,
         heads: &BTreeMap<Name, Head>,
-        disowned: &BTreeSet<Name>,
+        is_stolen: impl Fn(&Page) -> bool,
     ) -> Result<Vec<Address>, Error> {
         let mut unread = Vec::new();
         let pages =
@@ -205,9 +219,10 @@ impl Nameless {
             // A thief's register must not keep what is no list from being taken down.
             self.needed.extend(page.list.filter(|_| page.links.is_ok()));
             self.needed.insert(page.record);
+            let is_stolen = is_stolen(&page);
             match page.links {
                 Err(Error::Closed) => return Err(Error::Closed),
-                _ if disowned.contains(&page.register) => {}
+                links if is_stolen => self.stolen.extend(links.unwrap_or_default()),
                 Ok(links) => self.listed.entry(page.register).or_default().extend(links),
                 Err(Error::Unavailable(chunk)) if !self.given_up.contains(&page.register) => {
                     unread.push(chunk)
@@ -222,11 +237,20 @@ impl Nameless {
     /// Leaves out what passes for a record only because nothing ties it to the rest of one of the `lines`.
     async fn leave_out_parts(&mut self, lines: &[TakedownLine], seeking: &Seeking, is_purge: bool) {
         // Its parent has been purged, or its line is only a set of chunks.
-        let withdrawn = HashSet::<&Address>::from_iter(lines.iter().flat_map(|line| &line.known));
-        let stock = &self.stock;
-        self.strays.retain(|Stray { manifest, .. }| {
-            !withdrawn.contains(manifest) || stock.is(manifest, Mark::Data)
+        let known = |has_target: bool| {
+            let lines = lines.iter().filter(|line| target(line).is_some() == has_target);
+            HashSet::<Address>::from_iter(lines.flat_map(|line| &line.known).copied())
+        };
+        let (named, mut pieces, Self { stock, stolen, strays, .. }) =
+            (known(true), known(false), &mut *self);
+        strays.retain(|Stray { manifest, link, .. }| {
+            let is_stolen = seeking.honest_before == 0 || stolen.contains(link);
+            let is_meant = named.contains(manifest) || pieces.contains(manifest) && is_stolen;
+            !is_meant || stock.is(manifest, Mark::Data)
         });
+        if seeking.honest_before > 0 {
+            self.keep_undated(&std::mem::take(&mut pieces) - &named).await;
+        }
 
         // A bookmark says again what a register or a manifest may have said.
         let mut met = HashSet::<Link>::from_iter(self.strays.iter().map(|it| it.link.clone()));
@@ -235,8 +259,6 @@ impl Nameless {
         self.strays.retain(|stray| met.remove(&stray.link));
 
         // It has been adopted, and has turned out to be a piece of a file or a thief's work.
-        let sets = lines.iter().filter(|line| target(line).is_none());
-        let mut pieces = HashSet::<Address>::from_iter(sets.flat_map(|line| line.known.clone()));
         // Those pieces show that the file was also saved by itself. Only its own link lets a purge take them.
         let meant = lines.iter().filter(|line| !is_purge || line.is_own_link());
         let mut cut = HashSet::<&Link>::from_iter(meant.filter_map(target));
@@ -253,6 +275,18 @@ impl Nameless {
                 adopted.retain(|link| !link.top().iter().any(|top| pieces.contains(top)));
             }
         }
+    }
+
+    /// Of what a stolen grant has `written`, keeps all that lies under none of the thief's links. A stamp has no time,
+    /// so the rest may be an unlisted small file, or its bookmark.
+    async fn keep_undated(&mut self, mut written: HashSet<Address>) {
+        let stolen = Vec::from_iter(
+            self.stolen.iter().map(|it| TakedownLine::new(it.clone(), String::new())),
+        );
+        let reader = stored_only(&self.reader, &self.stock);
+        let found = cover::compute(&reader, &stolen, &[], &|_, _| {}).await.unwrap_or_default();
+        found.lines.iter().flat_map(|line| &line.covered).for_each(|it| _ = written.remove(it));
+        self.needed.extend(written);
     }
 
     /// Those that spare, in groups that share a walk. No publisher can use up the budget of another's.

@@ -1,5 +1,7 @@
 //! Which records are found among chunks in memory, and what they spare.
 
+mod purges;
+
 use sectionstore_protocol::testing::key;
 
 use super::*;

@@ -4,6 +4,8 @@
 //! chunk with the link in it. So no elder decides it and no throttle holds it up, and a takedown's search for
 //! unlisted records comes across it. See `journal/bug-purge-destroys-an-acknowledged-upload.md`.
 
+use std::hash::{BuildHasher, RandomState};
+
 use bytes::Bytes;
 use sectionstore_protocol::{Address, Prefix, codec};
 
@@ -21,11 +23,11 @@ pub fn bookmarked(chunk: &[u8]) -> Option<Link> {
     Some(link)
 }
 
-/// The bookmarks that `link` can have, always in the same order. An empty file needs none.
-fn bookmarks(link: &Link) -> impl Iterator<Item = Bytes> {
+/// The bookmarks that `link` can have, from the `first` nonce on. An empty file needs none.
+fn bookmarks(link: &Link, first: u64) -> impl Iterator<Item = Bytes> {
     link.top().first().into_iter().flat_map(move |top| {
         let near = Prefix::of(top, SHARED_BITS);
-        let all = (0u64..).map(move |nonce| [&MARK[..], &codec::encode(&(nonce, link))].concat());
+        let all = (first..).map(move |nonce| [&MARK[..], &codec::encode(&(nonce, link))].concat());
         all.filter(move |chunk| near.covers(&Address::of_chunk(chunk))).map(Bytes::from)
     })
 }
@@ -33,13 +35,8 @@ fn bookmarks(link: &Link) -> impl Iterator<Item = Bytes> {
 impl Publisher {
     /// Has takedowns spare the record of `link`, which must be saved, although no register lists it.
     pub async fn bookmark(&self, link: &Link) -> Result<(), Error> {
-        for chunk in bookmarks(link) {
-            match self.put_chunks([chunk]).await {
-                // Anyone can foresee these bytes, save them as a file and have that taken down.
-                Err(Error::TakenDown(_)) => {}
-                saved => return saved,
-            }
-        }
-        Ok(())
+        // A chunk keeps its first stamp. One that another grant had saved too would go with all that grant's work.
+        let first = RandomState::new().hash_one(link) >> 1;
+        self.put_chunks(bookmarks(link, first).take(1)).await
     }
 }

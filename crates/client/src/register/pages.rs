@@ -23,6 +23,8 @@ pub struct Page {
     pub number: u64,
     /// The version's own chunk.
     pub record: Address,
+    /// Seconds since 1970 by its publisher's clock, or zero if the record cannot be read.
+    pub time: u64,
     /// The chunk of its list, unless the record cannot be read or names none.
     pub list: Option<Address>,
     /// Nodes never look into a list, so a grant's holder can write one that is [`Error::Flawed`], or name
@@ -80,8 +82,10 @@ impl Reader {
     /// The last page of `run`, and the rest of it as shorter runs, the shortest last.
     async fn last_of(self, register: Name, run: Run) -> (Page, Vec<Run>) {
         let Run { after, last: number, record } = run;
-        let page = |list, links| Page { register, number, record, list, links };
-        let version = match self.version(record).await {
+        let version = self.version(record).await;
+        let time = version.as_ref().map_or(0, CollectionVersion::time);
+        let page = |list, links| Page { register, number, record, time, list, links };
+        let version = match version {
             Ok(version) => version,
             Err(cause) => return (page(None, Err(cause)), Vec::new()),
         };

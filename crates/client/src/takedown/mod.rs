@@ -307,13 +307,19 @@ pub(crate) async fn cover_names(
         walks.extend(versions.chunk_by(|a, b| a.given_up == b.given_up).map(<[_]>::to_vec));
     }
     let mut in_versions = Paths::exact(lines, |line| line.holds_in_versions);
-    for line in lines.iter().filter(|it| it.holds_in_versions && sparing.but_for_earlier_states) {
-        in_versions.cover_earlier_states(line);
+    for line in lines
+        .iter()
+        .enumerate()
+        .filter(|(_, it)| it.holds_in_versions && sparing.but_for_earlier_states)
+    {
+        in_versions.cover_earlier_states(reader, line).await;
     }
     let paths = (Paths::exact(lines, |_| true), in_versions);
     let walks =
         walks.into_iter().chain(nameless.into_iter().flat_map(|it| it.collections(sparing)));
-    let mut cover = cover::search(reader, lines, paths, walks, &|_, _| {}).await?;
+    // Nodes that have taken a known chunk away with them may also have all that shows an unlisted record.
+    let is_away = |chunk| sparing.earlier_versions && nameless.is_some_and(|it| it.is_away(&chunk));
+    let mut cover = cover::search(reader, lines, paths, walks, &is_away, &|_, _| {}).await?;
     cover.lines.iter_mut().for_each(|line| line.covered.retain(|chunk| !needed.contains(chunk)));
     cover.unread = cover.unread.or(unread);
     cover.unread_in.extend(unread_in);

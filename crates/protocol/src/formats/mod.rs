@@ -131,6 +131,7 @@ fn notices(cast: &Cast, section: &Section) -> Notices {
         zones: list(block),
         abroad: List::default(),
         put_via: String::new(),
+        revision: 0,
     };
     notices.amend_steward_slightly(network, &steward, |notice| *notice = stewards).unwrap();
     let point = Point { authority: section.authority.id(), generation: 9, head: section.head() };

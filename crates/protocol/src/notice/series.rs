@@ -148,6 +148,9 @@ pub struct StewardNotice {
     pub abroad: List,
     /// The URL of the gateway that `put` sends its chunks to, or nothing. No publisher trusts it.
     pub put_via: String,
+    /// How often the steward's own record of withdrawals and spared links has changed. The lists do not show every
+    /// such change, so only this tells an old copy of that record from the newest.
+    pub revision: u64,
 }
 
 impl StewardNotice {

@@ -6,8 +6,10 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
 use sectionstore_client::adopt::Seeking;
 use sectionstore_client::cover::{LineOutcome, TakedownLine};
 use sectionstore_client::{Client, Link, NetworkCover, Reference, Root, Sparing};
@@ -53,13 +55,28 @@ pub struct Purge {
     /// Delete even the chunks that another grant had saved first. A record without a name may lose them
     #[arg(long)]
     whoever_saved: bool,
-    /// Delete even what earlier versions of the name have at the same path, as of a folder that has filled over time. Not for a folder to which a thief has added
+    /// With a withdrawal by --written-by, delete the records that the grant has listed since this date or time (UTC). With `always`, delete all of its records, honest ones too
+    #[arg(long, value_name = "WHEN", value_parser = seconds_since_1970)]
+    stolen_since: Option<u64>,
+    /// Delete even the files that earlier versions of the name have at the same paths, as in a folder that has filled over time. Not for a folder to which a thief has added
     #[arg(long)]
     with_earlier_states: bool,
     #[command(flatten)]
     root: RootSteps,
     #[command(flatten)]
     common: SharedFlags,
+}
+
+fn seconds_since_1970(text: &str) -> Result<u64> {
+    if text == "always" {
+        return Ok(0);
+    }
+    let in_utc = |_| TimeZone::UTC.to_timestamp(text.parse()?);
+    let time = text.parse::<Timestamp>().or_else(in_utc).ok();
+    let seconds = time.and_then(|time| u64::try_from(time.as_second()).ok());
+    Ok(seconds
+        .context("give a date such as 2026-03-31, a time such as 2026-03-31T14:00, or `always`")?
+        .max(1))
 }
 
 impl Purge {
@@ -80,25 +97,15 @@ impl Purge {
     ) -> Result<()> {
         let dir = &self.common.folder.dir;
         let root = self.root.open(dir, &steward.network)?;
-        let chosen = self.numbers.iter().map(|number| withdrawals.index(*number));
-        let chosen = chosen.collect::<Result<BTreeSet<_>>>()?;
-        ensure!(
-            chosen.iter().all(|at| withdrawals.all[*at].what != UNRECORDED),
-            "that withdrawal was not made in this folder, and may be a thief's: withdraw the records \
-             that you mean by name, undo it, and purge those"
-        );
-        ensure!(
-            chosen.iter().all(|at| !withdrawals.all[*at].is_lost()),
-            "those chunks were withdrawn as lost, so a purge could delete only what has come back: \
-             undo that withdrawal if they have, and withdraw what should go by its link or path"
-        );
-        ensure_in_step(&steward, &client.notices_of_network().await?)?;
+        let chosen = self.chosen(&withdrawals)?;
+        ensure_in_step(&steward, &withdrawals, &client.notices_of_network().await?)?;
         // Publishers keep away only from what is withdrawn, and may publish after the last look.
         let takedowns = client.takedowns().await?;
         if await_notes(&mut withdrawals, &chosen, &takedowns).await {
             withdrawals.save(dir)?;
         }
         withdrawals.keep_sparing(&self.spare);
+        withdrawals.end_old_spares(&chosen);
         let mut lines = Vec::from_iter(chosen.iter().map(|at| withdrawals.all[*at].line(true)));
         lines.iter_mut().for_each(|line| line.holds_in_versions = line.outlasts_edits(&takedowns));
         let mut sparing = self.sparing(&steward, &withdrawals, &chosen);
@@ -144,6 +151,7 @@ impl Purge {
             } else if !self.with_earlier_states {
                 warnings.extend(kept_by_earlier_states(withdrawal, line, outcome));
             }
+            warnings.extend(kept_as_honest(withdrawal, self.stolen_since));
             warnings.extend(kept_by_records(&withdrawal.what, outcome));
         }
         warnings.extend(kept_by_withdrawals(&withdrawals, &chosen, &found.cover.lines));
@@ -168,8 +176,15 @@ impl Purge {
         let (list, pieces) = List::new(purged.iter().map(|chunk| chunk.0));
         let draft = root.draft(notices, |notice| notice.purged = list)?;
         root.sign(Draft { pieces, ..draft }, notices)?;
+        let mut given: fn(&Notices) -> Notices = Notices::root_alone;
+        if !self.spare.is_empty() {
+            // From now on, a copy of the folder that lacks these links is known to be old.
+            let withdrawn = notices.withdrawn().clone();
+            withdrawals.sign(&mut steward, withdrawn)?;
+            given = Notices::clone;
+        }
         // First, so that the same command can finish what a failure has left.
-        store_and_deliver(client, steward, Notices::root_alone, || withdrawals.save(dir))
+        store_and_deliver(client, steward, given, || withdrawals.save(dir))
             .await?
             .run(client, self.common.patience)
             .await?;
@@ -179,6 +194,23 @@ impl Purge {
         Ok(())
     }
 
+    /// The indices of the withdrawals to purge.
+    fn chosen(&self, withdrawals: &Withdrawals) -> Result<BTreeSet<usize>> {
+        let chosen = self.numbers.iter().map(|number| withdrawals.index(*number));
+        let chosen = chosen.collect::<Result<BTreeSet<_>>>()?;
+        ensure!(
+            chosen.iter().all(|at| withdrawals.all[*at].what != UNRECORDED),
+            "that withdrawal was not made in this folder, and may be a thief's: withdraw the records \
+             that you mean by name, undo it, and purge those"
+        );
+        ensure!(
+            chosen.iter().all(|at| !withdrawals.all[*at].is_lost()),
+            "those chunks were withdrawn as lost, so a purge could delete only what has come back: \
+             undo that withdrawal if they have, and withdraw what should go by its link or path"
+        );
+        Ok(chosen)
+    }
+
     /// Only the `chosen` withdrawals cover paths. Any other may be undone, and so spares what it has.
     fn sparing(
         &self,
@@ -186,9 +218,16 @@ impl Purge {
         withdrawals: &Withdrawals,
         chosen: &BTreeSet<usize>,
     ) -> Sparing {
+        let disowned =
+            Vec::from_iter(chosen.iter().filter_map(|at| withdrawals.all[*at].written_by));
         let seeking = Seeking {
             adopters: adopt::adopters(steward),
-            disowned: chosen.iter().filter_map(|at| withdrawals.all[*at].written_by).collect(),
+            honest_before: if disowned.is_empty() {
+                0
+            } else {
+                self.stolen_since.unwrap_or(u64::MAX)
+            },
+            disowned,
             is_thorough: true,
             patience: None,
         };
@@ -284,11 +323,16 @@ impl Purge {
 }
 
 /// Only the newest folder knows what is to be spared, and which other withdrawals share a chunk.
-fn ensure_in_step(steward: &Steward, theirs: &Notices) -> Result<()> {
+fn ensure_in_step(steward: &Steward, withdrawals: &Withdrawals, theirs: &Notices) -> Result<()> {
     ensure!(
         theirs.versions().steward <= steward.notices.versions().steward,
         "nothing is purged, as the network has a steward's notice that was not signed in this folder: use the \
              newest copy. If that is lost, run `steward withdraw --again --overrule`, and give each --spare again"
+    );
+    ensure!(
+        !withdrawals.is_behind(theirs),
+        "nothing is purged, as this folder's withdrawals.json lacks a later withdrawal, undo or --spare: use the \
+             newest copy. If that is lost, run `steward withdraw --again`, and give each --spare again"
     );
     ensure!(
         theirs.versions().steward == steward.notices.versions().steward,
@@ -333,6 +377,17 @@ fn kept_by_withdrawals(
     let numbers = Vec::from_iter(others.map(|(_, it)| it.number.to_string())).join(", ");
     (!numbers.is_empty()).then(|| {
         format!("this does not delete what other withdrawals ({numbers}) have too. Purge them together, or undo those first.")
+    })
+}
+
+/// The advice for what a grant has written, of which only the part that was `stolen_since` some time goes.
+fn kept_as_honest(withdrawal: &Withdrawal, stolen_since: Option<u64>) -> Option<String> {
+    let Withdrawal { number, written_by, withdrawn, .. } = withdrawal;
+    (written_by.is_some() && !withdrawn.is_empty() && stolen_since != Some(0)).then(|| {
+        format!(
+            "withdrawal {number} purges no record that the grant may have saved before it was stolen. \
+             --stolen-since DATE deletes those that it has listed since, and --stolen-since always deletes all."
+        )
     })
 }
 
@@ -388,8 +443,8 @@ fn kept_by_earlier_states(
     (outcome.spared > 0 && (outcome.has_namesake || line.path.is_empty())).then(|| {
         format!(
             "withdrawal {number} ({what}) purges nothing that an earlier version of {name} has in another state of \
-             that path. If all of it should go, and no thief has added to an honest folder, run this again with \
-             --with-earlier-states."
+             that path. If all of its files should go, from those versions too, and no thief has added to an honest \
+             folder, run this again with --with-earlier-states."
         )
     })
 }

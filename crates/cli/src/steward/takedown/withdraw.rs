@@ -21,6 +21,7 @@ use super::withdrawals::{LOST, UNRECORDED, Withdrawal, Withdrawals};
 use crate::console::{self, Console, count, note, program};
 use crate::steward::announce::store_and_deliver;
 use crate::steward::folder::Steward;
+use crate::steward::rivals::Check;
 use crate::steward::session::SharedFlags;
 use crate::steward::{adopt, ledger};
 
@@ -86,7 +87,8 @@ impl Withdraw {
         console: Console,
     ) -> Result<()> {
         let theirs = client.notices().await?;
-        let is_behind = theirs.versions().steward > steward.notices.versions().steward;
+        let is_behind = theirs.versions().steward > steward.notices.versions().steward
+            || withdrawals.is_behind(&theirs);
         let takedowns = in_force(client, theirs.clone(), &steward.notices).await?;
         steward.catch_up(&theirs, self.overrule)?;
         let recorded = withdrawals.withdrawn();
@@ -167,18 +169,13 @@ impl Withdraw {
         console::confirm(self.common.yes, "readers will notice this at once").await?;
 
         let (list, pieces) = List::new(after.iter().map(|chunk| chunk.0));
-        let Steward { key, network, notices, .. } = &mut steward;
-        notices.amend_steward(network, &key.secret, |notice| notice.withdrawn = list)?;
-        notices.add_pieces(&pieces);
+        withdrawals.revision = withdrawals.revision.max(theirs.steward().revision);
+        withdrawals.sign(&mut steward, list)?;
+        steward.notices.add_pieces(&pieces);
         for at in (0..withdrawals.all.len()).filter(|at| self.action.again || new.contains(at)) {
             withdrawals.all[at].signed_at = Some(SystemTime::now());
         }
-        // However this ends, the folder has a record of all that may be withdrawn, and the same command finishes it.
-        let save =
-            |is_due: bool| if is_due { withdrawals.save(&self.common.folder.dir) } else { Ok(()) };
-        let check =
-            store_and_deliver(client, steward, Notices::clone, || save(undone.is_none())).await?;
-        save(undone.is_some())?;
+        let check = self.deliver(client, steward, &withdrawals, is_behind).await?;
         kept.inspect(|kept| kept.forget(after.iter().copied()));
         check.run(client, self.common.patience).await?;
         if new.iter().any(|at| !withdrawals.all[*at].withdrawn.is_empty()) {
@@ -190,6 +187,32 @@ impl Withdraw {
             ));
         }
         Ok(())
+    }
+
+    /// However this ends, the folder has a record of all that may be withdrawn, and the same command finishes it.
+    async fn deliver(
+        &self,
+        client: &Client,
+        steward: Steward,
+        withdrawals: &Withdrawals,
+        was_behind: bool,
+    ) -> Result<Check> {
+        let dir = &self.common.folder.dir;
+        let record = || match self.action.undo {
+            None => withdrawals.save(dir),
+            Some(_) if was_behind => Ok(()),
+            Some(_) => {
+                let mut not_yet_undone = Withdrawals::load(dir)?;
+                not_yet_undone.revision = withdrawals.revision;
+                not_yet_undone.keep_sparing(&self.spare);
+                not_yet_undone.save(dir)
+            }
+        };
+        let check = store_and_deliver(client, steward, Notices::clone, record).await?;
+        if self.action.undo.is_some() {
+            withdrawals.save(dir)?;
+        }
+        Ok(check)
     }
 
     /// The warnings for links that are to be spared, and are withdrawn already.
@@ -245,8 +268,7 @@ impl Withdraw {
     }
 
     async fn asked_for(&self, client: &Client) -> Result<Vec<Withdrawal>> {
-        let (mut all, blank) =
-            (Vec::new(), Withdrawal { spare: self.spare.clone(), ..<_>::default() });
+        let (mut all, blank) = (Vec::new(), Withdrawal::default());
         for what in &self.action.what {
             let found = client.resolve(&Reference::new(what.root.clone(), "")).await?;
             let (root, link) = match (&what.root, found.version) {

@@ -12,11 +12,13 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use sectionstore_client::cover::{Cover, TakedownLine, Target};
 use sectionstore_client::{Link, NetworkCover, Root};
+use sectionstore_protocol::notice::List;
 use sectionstore_protocol::{Address, Notices, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::console::count;
 use crate::secret;
+use crate::steward::folder::Steward;
 
 const FILE: &str = "withdrawals.json";
 /// How this release's file begins.
@@ -34,6 +36,9 @@ pub struct Withdrawals {
     /// all versions, and neither knows of `spare`, so their purges would delete what others need.
     #[serde(alias = "last_number")]
     numbered: u64,
+    /// The [revision](sectionstore_protocol::notice::StewardNotice::revision) that this record is.
+    #[serde(default)]
+    pub revision: u64,
     /// Every link that a command has been asked to spare, and that has not been withdrawn by itself since.
     #[serde(default)]
     pub spare: Vec<Link>,
@@ -50,6 +55,10 @@ pub struct Withdrawal {
     /// Where releases up to 0.4.0 have kept [`Withdrawals::spare`].
     #[serde(default, skip_serializing)]
     pub spare: Vec<Link>,
+    /// Whether such a release seems to have withdrawn this link after it had spared it. Its file cannot prove that
+    /// order, so the link stays spared until this very withdrawal is purged.
+    #[serde(default)]
+    pub follows_old_spare: bool,
     pub withdrawn: BTreeSet<Address>,
     pub purged: BTreeSet<Address>,
     /// The grant, if this is all that one has written.
@@ -112,6 +121,12 @@ impl Withdrawal {
         }
     }
 
+    /// Its link, if it was asked for by that alone.
+    fn own_link(&self) -> Option<&Link> {
+        let (root, path, _) = self.place.as_ref()?;
+        (self.named().is_none() && path.split('/').all(str::is_empty)).then_some(root)
+    }
+
     /// The version by which its [place](Self::place) was given, if not by a link.
     pub fn named(&self) -> Option<Root> {
         self.what.split('/').next()?.parse().ok().filter(|start| matches!(start, Root::Name(..)))
@@ -126,9 +141,36 @@ impl Withdrawals {
             Err(error) if error.kind() == ErrorKind::NotFound => Self::default(),
             read => serde_json::from_str(&read.with_context(cannot)?).with_context(cannot)?,
         };
-        let spared = Vec::from_iter(loaded.all.iter_mut().flat_map(|it| it.spare.drain(..)));
-        loaded.keep_sparing(&spared);
+        loaded.take_over_old_spares();
         Ok(loaded)
+    }
+
+    fn take_over_old_spares(&mut self) {
+        let mut spared = Vec::new();
+        for Withdrawal { spare, number, signed_at, .. } in &mut self.all {
+            spared.extend(spare.drain(..).map(|link| (link, *number, *signed_at)));
+        }
+        self.keep_sparing(&Vec::from_iter(spared.iter().map(|(link, ..)| link.clone())));
+        for it in &mut self.all {
+            let own =
+                Vec::from_iter(spared.iter().filter(|(link, ..)| it.own_link() == Some(link)));
+            it.follows_old_spare |= !own.is_empty()
+                && own.iter().all(|(_, number, time)| *number < it.number && *time <= it.signed_at);
+        }
+    }
+
+    /// Whether the network, whose notices are `theirs`, knows of a change that this record lacks.
+    pub fn is_behind(&self, theirs: &Notices) -> bool {
+        self.revision < theirs.steward().revision
+    }
+
+    /// Signs the steward's notice that makes this record the newest, with the chunks that are `withdrawn`.
+    pub fn sign(&mut self, steward: &mut Steward, withdrawn: List) -> Result<()> {
+        let Steward { key, network, notices, .. } = steward;
+        self.revision = self.revision.max(notices.steward().revision).saturating_add(1);
+        Ok(notices.amend_steward(network, &key.secret, |notice| {
+            (notice.withdrawn, notice.revision) = (withdrawn, self.revision)
+        })?)
     }
 
     /// Whether an earlier release could still take records down from `dir`.
@@ -194,15 +236,22 @@ impl Withdrawals {
             if !self.spare.contains(link) {
                 self.spare.push(link.clone());
             }
+            self.all.iter_mut().for_each(|it| it.follows_old_spare &= it.own_link() != Some(link));
+        }
+    }
+
+    /// Ends the sparing of what an earlier release has spared, and has then withdrawn as one of the `purged`.
+    pub fn end_old_spares(&mut self, purged: &BTreeSet<usize>) {
+        for it in purged.iter().map(|at| &self.all[*at]).filter(|it| it.follows_old_spare) {
+            self.spare.retain(|link| it.own_link() != Some(link));
         }
     }
 
     /// Notes that these have just been asked for. One that names a spared link ends the sparing of that.
     pub fn ask_for(&mut self, new: &[usize]) {
         for at in new {
-            let line = self.all[*at].line(true);
             self.all[*at].asked_after = self.numbered;
-            self.spare.retain(|link| !line.is_own_link() || *link != line.root);
+            self.spare.retain(|link| self.all[*at].own_link() != Some(link));
         }
     }
 
@@ -264,5 +313,50 @@ impl Withdrawals {
             }
         }
         said
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_client::testing::Memory;
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn an_old_spare_ends_only_with_the_purge_of_a_later_withdrawal_of_that_link() {
+        let (dir, link) =
+            (tempfile::tempdir().unwrap(), Memory::new(4096).save_repetitive(&[1, 3]));
+        // Each withdrawal has the second at which it was last signed, and its path in the link unless it spares that.
+        let upgraded = |all: [(u64, Option<&str>); 2]| {
+            let old = (1..).zip(all).map(|(number, (time, path))| {
+                json!({
+                    "number": number, "what": link.to_string(), "withdrawn": [], "purged": [],
+                    "place": path.map(|path| (&link, path, &link)),
+                    "spare": Vec::from_iter(path.is_none().then_some(&link)),
+                    "signed_at": { "secs_since_epoch": time, "nanos_since_epoch": 0 },
+                })
+            });
+            let file = json!({ "last_number": 2, "all": Vec::from_iter(old) });
+            std::fs::write(dir.path().join(FILE), file.to_string()).unwrap();
+            Withdrawals::close_to_old_releases(dir.path()).unwrap();
+            Withdrawals::load(dir.path()).unwrap()
+        };
+        let is_spared = |mut withdrawals: Withdrawals, purged: usize| {
+            withdrawals.end_old_spares(&[purged].into());
+            withdrawals.spare.contains(&link)
+        };
+        let in_order = [(1, None), (2, Some(""))];
+        assert!(!is_spared(upgraded(in_order), 1));
+        assert!(is_spared(upgraded(in_order), 0), "the purge is of another withdrawal");
+        assert!(is_spared(upgraded([(1, Some("")), (2, None)]), 0), "it was spared afterwards");
+        assert!(is_spared(upgraded([(1, None), (2, Some("box"))]), 1), "only a part is withdrawn");
+        for purged in [0, 1] {
+            let asked_again = upgraded([(3, None), (2, Some(""))]);
+            assert!(is_spared(asked_again, purged), "the first was repeated with --spare");
+        }
+        let mut spared_anew = upgraded(in_order);
+        spared_anew.keep_sparing(std::slice::from_ref(&link));
+        assert!(is_spared(spared_anew, 1));
     }
 }

@@ -28,11 +28,11 @@ fn a_link_stays_spared_whichever_command_took_it_until_it_is_withdrawn_itself() 
     let is_purged = |name| -> Result<bool> {
         Ok(archive.chunks(1, "purged")?.contains(&archive.address(&format!("{name}/scan"))?))
     };
-    archive.steward(&format!("purge 1 --spare {b}"))?;
-    archive.steward("purge 1")?;
+    archive.steward(&format!("purge 1 --stolen-since always --spare {b}"))?;
+    archive.steward("purge 1 --stolen-since always")?;
     assert_eq!([is_purged("a")?, is_purged("b")?, is_purged("junk")?], [false, false, true]);
     archive.steward(&format!("withdraw {b}"))?;
-    archive.steward("purge 1 2")?;
+    archive.steward("purge 1 2 --stolen-since always")?;
     assert_eq!([is_purged("a")?, is_purged("b")?], [false, true]);
     Ok(())
 }

@@ -51,6 +51,10 @@ const SHOWN_PATH_BYTES: usize = 512;
 const MOST_COVERED: usize = 4 << 20;
 /// The spared chunks of a line that are given by their addresses. A stranger's folder may list a whole collection.
 const MOST_SPARED: usize = 200_000;
+/// The chunks that seem to be on no node, and are asked for. One that is missing is enough.
+const MOST_SOUGHT: usize = 16_384;
+/// Each reads a byte.
+const SOUGHT_AT_ONCE: usize = 64;
 
 /// A file or folder that is to be taken down.
 #[derive(Clone, Debug)]
@@ -222,28 +226,37 @@ pub async fn compute(
 ) -> Result<Cover, Error> {
     let paths = Paths::new(lines, collections);
     let walks = Vec::from_iter(collections.iter().map(|link| vec![Collection::nameless(link)]));
-    search(reader, lines, (paths, Paths::default()), walks.into_iter(), found).await
+    search(reader, lines, (paths, Paths::default()), walks.into_iter(), &|_| false, found).await
 }
 
 /// The same with any `paths`: those that are covered in collections without a name, and in versions.
 /// The collections of each of the `walks` share a budget, and what one has met the others do not open again.
+/// A file's own chunk counts as unread too, if it `is_away` and no node gives it.
 pub(crate) async fn search(
     reader: &Reader,
     lines: &[TakedownLine],
     (paths, paths_in_versions): (Paths, Paths),
     walks: impl Iterator<Item = Vec<Collection>>,
+    is_away: &(dyn Fn(Address) -> bool + Sync),
     found: &(dyn Fn(usize, Address) + Sync),
 ) -> Result<Cover, Error> {
     let cover = Cover { lines: vec![LineOutcome::default(); lines.len()], ..Cover::default() };
     if lines.is_empty() {
         return Ok(cover);
     }
-    let state = Mutex::new(SearchState { join: HashJoin::new(), examples: HashMap::new(), cover });
-    let search = Search { reader, paths, paths_in_versions, state, found };
+    let state = Mutex::new(SearchState {
+        join: HashJoin::new(),
+        examples: HashMap::new(),
+        away: HashMap::new(),
+        cover,
+    });
+    let search = Search { reader, paths, paths_in_versions, state, is_away, found };
     let indices = stream::iter(0..lines.len()).map(Ok);
     indices.try_for_each_concurrent(WALKS_AT_ONCE, |at| search.under(at, &lines[at])).await?;
     let walks = stream::iter(walks).map(Ok);
     walks.try_for_each_concurrent(WALKS_AT_ONCE, |walk| search.reached(walk)).await?;
+    let away = stream::iter(std::mem::take(&mut search.state().away)).map(Ok);
+    away.try_for_each_concurrent(SOUGHT_AT_ONCE, |(chunk, of)| search.seek(chunk, of)).await?;
 
     let state = search.state.into_inner().expect("nothing panics under this lock");
     let most = Vec::from_iter(lines.iter().map(|line| line.known.len() + MOST_COVERED));
@@ -255,12 +268,15 @@ struct Search<'a> {
     paths: Paths,
     paths_in_versions: Paths,
     state: Mutex<SearchState>,
+    is_away: &'a (dyn Fn(Address) -> bool + Sync),
     found: &'a (dyn Fn(usize, Address) + Sync),
 }
 
 struct SearchState {
     join: HashJoin,
     examples: HashMap<Address, (Root, String)>,
+    /// Chunks of files that seem to be on no node. Most have only been saved since that was found.
+    away: HashMap<Address, Collection>,
     cover: Cover,
 }
 
@@ -445,11 +461,35 @@ impl Search<'_> {
                 let example = || (way.collection.shown_as(), way.path.clone());
                 state.examples.entry(branch.address()).or_insert_with(example);
             }
+            if branch.is_data()
+                && way.collection.given_up == GivenUp::No
+                && state.away.len() < MOST_SOUGHT
+                && (self.is_away)(branch.address())
+            {
+                state.away.entry(branch.address()).or_insert_with(|| way.collection.clone());
+            }
             if lock(budget).meet(&branch, (&way.position, way.depth), way.bytes()) {
                 visits.push((branch, way.clone()));
             }
         }
         Ok(visits)
+    }
+
+    async fn seek(&self, chunk: Address, collection: Collection) -> Result<(), Error> {
+        if self.state().cover.unread_in.contains(&collection.root) {
+            return Ok(());
+        }
+        match collection
+            .reader
+            .as_ref()
+            .unwrap_or(self.reader)
+            .source
+            .read(chunk, Some(0..1), 1)
+            .await
+        {
+            Ok(_) | Err(Error::TakenDown(_)) => Ok(()),
+            Err(cause) => self.miss(&collection, cause),
+        }
     }
 
     /// Notes that a part of `collection` spares nothing, and lets the walk go on without it.
@@ -477,7 +517,7 @@ impl Search<'_> {
 impl SearchState {
     /// Each line covers at `most` so many chunks.
     fn finish(self, most: &[usize]) -> std::io::Result<Cover> {
-        let Self { join, examples, mut cover } = self;
+        let Self { join, examples, mut cover, .. } = self;
         join.finish(|line, chunk, is_spared| {
             let outcome = &mut cover.lines[line];
             if is_spared && let Some((Root::Link(record), _)) = examples.get(&chunk) {

@@ -1,0 +1,41 @@
+//! A purge of all that a grant has written deletes only what the steward has called the thief's.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use super::Archive;
+
+#[test]
+fn a_stolen_grants_records_are_purged_only_from_the_time_that_the_steward_gives() -> Result<()> {
+    let archive = Archive::new(&["stolen"])?;
+    let files = ["honest/scan", "unlisted", "junk/scan"];
+    files.iter().try_for_each(|file| archive.scan(file, 3000))?;
+    let put = |line: &str| archive.shell.run(&format!("put {line} --grant stolen.grant"));
+    put("honest --listing-patience 360")?;
+    // A listing's time is in whole seconds.
+    sleep(Duration::from_secs(1));
+    let theft = jiff::Timestamp::now();
+    put("junk --listing-patience 360")?;
+    put("unlisted --listing-patience 0")?;
+    archive.network.await_repair("every copy", || archive.shell.run("audit"))?;
+    archive.steward("revoke stolen.grant")?;
+    archive.steward("withdraw --written-by stolen.grant")?;
+    for (flags, expected) in [
+        (String::new(), [false; 3]),
+        ("--stolen-since 2999-01-01".into(), [false; 3]),
+        (format!("--stolen-since {theft}"), [false, false, true]),
+        ("--stolen-since always".into(), [true; 3]),
+    ] {
+        let said = archive.steward(&format!("purge 1 {flags}"))?;
+        assert_eq!(said.contains("before it was stolen"), expected != [true; 3], "{said}");
+        let purged = archive.chunks(1, "purged")?;
+        assert_eq!(
+            files.map(|it| purged.contains(&archive.address(it).unwrap())),
+            expected,
+            "{flags}"
+        );
+    }
+    Ok(())
+}
