@@ -10,4 +10,6 @@
 
 **Cost.** A purge still needs `--give-up` for that version.
 
-**Still open.** A lost version's record can be withdrawn and stays so, which is all that the test checks. But `audit` goes on failing: `steward/lost-record-is-not-given-up.py` shows that.
+## An earlier version's record
+
+`audit` went on failing after such a record had been given up. It held every version's record to be due until purged, and counted the name as not walked. Now only the newest is, and a withdrawn record that no node gives ends no walk. `a_lost_versions_record_stays_given_up` ends with an audit. It costs nothing.

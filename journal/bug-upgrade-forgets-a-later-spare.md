@@ -8,4 +8,4 @@ Found by an independent test of the mends to the fixes. No release has it.
 
 **Fix.** It is undone, so every link that 0.4.0 has spared stays spared.
 
-**Test.** None of its own yet. The other bug's script fails CI if that fix comes back.
+**Test.** `an_old_spare_ends_only_with_the_purge_of_a_later_withdrawal_of_that_link`

@@ -1,0 +1,27 @@
+# Wide purges took honest records
+
+**Found** by an independent reading of the guide and the journal. Both cases were documented, with a warning.
+
+## All that a grant has written
+
+The guide's answer to a theft, `withdraw --written-by` and a purge, deleted every record without a name that the grant had saved in its honest years.
+
+**Cause.** A stamp has no time, and the whole register was given up.
+
+**Fix.** The purge deletes only what the steward calls the thief's: records that were listed since `--stolen-since`, and what another chosen withdrawal names. Unlisted records have no date, and stay. A thief who backdates his listings only keeps them withdrawn and undeleted, until the steward gives `always`.
+
+**Test.** `a_stolen_grants_records_are_purged_only_from_the_time_that_the_steward_gives`
+
+**Cost.** A script that purges such a withdrawal deletes nothing until it gives a time. The withdrawal itself still hides honest work, which `--undo` gives back.
+
+## Earlier states of a folder
+
+`--with-earlier-states` covered the folder's path in all earlier versions, whatever lay there. So it deleted chunks that those versions had under other names, also for the other withdrawals of the same purge. With a whole version, no earlier version spared anything.
+
+**Fix.** The option now stands for withdrawing each of the folder's files as `NAME/path`. An earlier version loses a file only if it has the same bytes at the same path.
+
+**Test.** `a_purge_with_earlier_states_spares_what_those_have_at_other_paths_in_the_folder`
+
+**Cost.** A file that was renamed within the folder stays withdrawn until its old path is withdrawn too. So do those pages of a long listing that an earlier state shares.
+
+**What is left.** Citations of the purged files break in every version, as that is what deleting them means. Without the option, a purge still deletes little of a folder that has filled over many versions, and says so. We did not make it the default: an honest folder to which a thief has added has the same history, under the same grant.
