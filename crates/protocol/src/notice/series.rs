@@ -38,6 +38,11 @@ pub trait Series: Clone + Default + Serialize + DeserializeOwned {
         None
     }
 
+    /// What a major step's number is drawn from. It leaves out later fields, which then change no number.
+    fn for_number(&self) -> impl Serialize {
+        self
+    }
+
     /// The lists that it names, which every node then fetches.
     fn lists(&self) -> Vec<&List> {
         Vec::new()
@@ -168,6 +173,11 @@ impl Series for StewardNotice {
         let sockets = BTreeSet::from_iter(self.relays.iter().map(|relay| relay.socket));
         let fits = self.relays.len().max(self.former_relays.len()) <= Relay::MOST;
         (fits && sockets.len() == self.relays.len()).then_some(()).ok_or(BadNotice::Relays)
+    }
+
+    fn for_number(&self) -> impl Serialize {
+        let Self { relays, former_relays, revoked, withdrawn, zones, abroad, put_via, .. } = self;
+        (relays, former_relays, revoked, withdrawn, zones, abroad, put_via)
     }
 
     fn lists(&self) -> Vec<&List> {
