@@ -138,6 +138,7 @@ impl Counter {
         secret::create_dir(&dir.join(ISSUED))?;
         let lock = File::create(dir.join("lock")).context("cannot lock the desk's folder")?;
         lock.try_lock().map_err(|_| anyhow!("another desk is using {}: stop it", dir.display()))?;
+        stock::set_aside_if_copied(dir, &dir.join(ISSUED))?;
         let visits = load(&dir.join(VISITS))?.unwrap_or_default();
         Ok(Self { dir: dir.into(), network, rules, visits, lock, repeats: Repeats::default() })
     }

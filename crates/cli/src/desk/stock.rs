@@ -11,11 +11,15 @@ use sectionstore_protocol::{Hash, Invite, codec};
 use serde::{Deserialize, Serialize};
 
 use super::claim::Half;
+use super::counter::{load, store};
 use super::{Time, now};
 use crate::console::note;
 use crate::{secret, words};
 
 pub const FOLDER: &str = "stock";
+const DOUBTFUL_FOLDER: &str = "doubtful-stock";
+/// Has what tells the desk's folder from its copies.
+const PLACE_FILE: &str = "place";
 const WORD: &str = "stock";
 /// A file is written again for each invite that leaves it.
 const SEATS_IN_A_FILE: usize = 250;
@@ -36,6 +40,31 @@ pub fn add(dir: &Path, seats: &[Seat]) -> Result<()> {
         let name = format!("{}-{:.16}", some[0].expires, Hash(secret::entropy()?).to_string());
         secret::create(&dir.join(FOLDER).join(name), &codec::to_word(WORD, &some))
     })
+}
+
+/// Moves the stock out of the way if `dir` is a copy of a desk's folder that has been in use. The original may
+/// have handed those seats out since, and two nodes with one key get each other banned. `issued` is a folder in it.
+pub fn set_aside_if_copied(dir: &Path, issued: &Path) -> Result<()> {
+    let (path, here) = (dir.join(PLACE_FILE), sectionstore_os::file_id(issued)?);
+    match load::<sectionstore_os::FileId>(&path)? {
+        Some(there) if there == here => return Ok(()),
+        Some(_) => {
+            let aside = dir.join(DOUBTFUL_FOLDER);
+            secret::create_dir(&aside)?;
+            for file in list(&dir.join(FOLDER))? {
+                sectionstore_os::rename(&file, &aside.join(file.file_name().unwrap_or_default()))
+                    .and_then(|()| sectionstore_os::sync_parent(&file))
+                    .with_context(|| format!("cannot move {}", file.display()))?;
+            }
+            note(format_args!(
+                "warning: this folder is a copy, so its stock may have been handed out, and is now in {}. \
+                 Restock the desk. Only if the original has not run since it was copied, move those files back",
+                aside.display()
+            ));
+        }
+        None => {}
+    }
+    store(&path, &here)
 }
 
 /// Erases seats until one `is_good`, and gives that. Those that expire first go first.

@@ -224,3 +224,12 @@ fn mutants_of_forms_get_an_answer_or_a_refusal() {
         answer.err() != Some(Refusal::Unknown)
     });
 }
+
+#[test]
+#[should_panic(expected = "the stock has the key")]
+fn a_thief_of_the_stock_cannot_vote_as_a_volunteer_who_enrols_later() {
+    let desk = Desk::new(false);
+    let node = desk.enrol("192.0.2.1").unwrap().invite.node;
+    let is_known = desk.seats.iter().any(|seat| Some(node_key(&seat.halves).public()) == node);
+    assert!(!is_known, "the stock has the key");
+}

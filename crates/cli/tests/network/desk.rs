@@ -155,3 +155,17 @@ fn a_form_that_a_double_click_sends_twice_shows_one_invite_both_times() -> Resul
     assert_eq!(post(&shell, &url, &fetch)?.0, 404);
     Ok(())
 }
+
+#[test]
+fn a_desk_that_is_restored_from_a_backup_gives_no_invite_twice() -> Result<()> {
+    let network = start("--nodes 1 --gateways 0");
+    let shell = Shell::of(&network);
+    let (_desk, url) = open_desk(&shell, &network, "")?;
+    shell.script("cp -a desk backup")?;
+    invite(&shell, &url, "")?;
+    let restored = shell.spawn("desk --dir backup --listen 127.0.0.1:0", "restored.log");
+    let url = restored.says("http://")?;
+    assert_eq!(post(&shell, &url, "")?.0, 503);
+    shell.run("steward desk backup --quota 1")?;
+    invite(&shell, &url, "").map(drop)
+}
