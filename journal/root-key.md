@@ -24,7 +24,7 @@ in between, as that would be void on delivery. `refound` signs entries and no no
 
 **Attacks on it.** The gathering machine is online, so the signer shows what it works out from the notice, and no description. A file may follow a notice that is long past, so the keys are always shown.
 Purges outrank changes of key, which was sound only while a purge could not be signed offline: one that was signed and dropped would later bring a stolen key back. So the folder notes each gathered
-purge, and the next change of key takes that rank too. A lost folder loses the note. The signer sees how many chunks a purge deletes, and cannot tell which records those are.
+file, and its next notice [outranks that](bug-signed-file-outlasts-a-later-notice.md). A lost folder loses the note. The signer sees how many chunks a purge deletes, and cannot tell which records those are.
 
 **A second attack, on the built commands,** found that showing only differences was the wrong idea: the thief chooses the notice that they are taken from.
 
@@ -39,10 +39,7 @@ purge, and the next change of key takes that rank too. A lost folder loses the n
 
 Any other signed purge or change of key outranks later notices of a lower rank. `--deliver` with a ticket refused such a file. But delivered offline into an old folder, `announce` or that folder's next command handed it over without a word.
 The root's numbers run on through all ranks, so a notice with a higher rank and no higher number than the network's was made without knowing the network's. Every command now refuses that, unless `--lift` says that a stolen key cannot wait.
-An old folder that signs again offline gets past the check, [as with any setting](bug-old-copy-of-the-stewards-folder.md).
-
-Nodes still take such a file from a holder who means harm, which has an expected failure. Raising `purges` for every later notice would stop that, but then an old folder's offline notice could outrank a real purge.
-A note beside the root key of what it has signed was not built, as the stick may be read-only, and cannot tell a delivered file from a dropped one.
+That matters only for a notice of another copy of the folder, as the one that has gathered a file outranks it. The signer keeps [a note](bug-signer-follows-an-old-notice.md) of how far the notices have come.
 
 ## A list for 4.4 million invites
 

@@ -16,6 +16,7 @@ use sectionstore_protocol::{
     Ticket, Zone, codec,
 };
 
+use super::descent;
 use super::ledger::{self, Issued};
 use super::takedown::Withdrawals;
 use super::undone::Undone;
@@ -69,10 +70,15 @@ impl RootKey {
         Ok(path)
     }
 
+    /// Its file, if the steward's folder is `dir`.
+    pub fn path(&self, dir: &Path) -> Result<PathBuf> {
+        let path = self.root_key.clone().or(Some(dir.join(ROOT_KEY_FILE)).filter(|it| it.exists()));
+        path.map_or_else(|| beside(dir), Ok)
+    }
+
     /// Reads the root key of `network`, whose steward's folder is `dir`.
     pub fn read(&self, dir: &Path, network: &Network) -> Result<SecretKey> {
-        let path = self.root_key.clone().or(Some(dir.join(ROOT_KEY_FILE)).filter(|it| it.exists()));
-        let path = path.map_or_else(|| beside(dir), Ok)?;
+        let path = self.path(dir)?;
         let name = path.display();
         let word = words::read(&path).with_context(|| {
             format!(
@@ -313,6 +319,7 @@ impl Steward {
     pub fn outbid(&mut self, theirs: &Notices, overrule: bool) -> Result<()> {
         self.take_roots(theirs);
         self.ensure_current()?;
+        self.ensure_follows(theirs, overrule)?;
         let theirs = theirs.versions().steward;
         ensure!(
             theirs <= self.notices.versions().steward || overrule,
@@ -323,15 +330,35 @@ impl Steward {
         Ok(self.notices.outbid_steward(&self.network, &self.key.secret, theirs)?)
     }
 
+    /// See [`descent::ensure_follows`].
+    pub fn ensure_follows(&self, theirs: &Notices, overrule: bool) -> Result<()> {
+        descent::ensure_follows(&self.dir.join(NOTICE_FILE), &self.notices, theirs, overrule)
+    }
+
     /// Stores the notices and the ticket. The network is known to have those that are `delivered`.
     ///
     /// Nodes take a ticket's notices unchecked, and this folder may be an old copy. So the ticket gets the
     /// folder's only if they [differ slightly](Notices::differs_slightly) from some that the network has had.
     /// That is how new relays reach nodes that cannot be told otherwise.
     pub fn save(&mut self, delivered: &Notices) -> Result<()> {
-        let Self { dir, notices, network, ticket, .. } = self;
+        let Self { dir, notices, network, ticket, seen, stored, .. } = self;
+        // A command that signs in a series has compared that with the network's.
+        let (now, mut compared) = (notices.versions(), *stored);
+        if now.root != stored.root {
+            compared.root = seen.root;
+        }
+        if now.steward != stored.steward {
+            (compared.root, compared.steward) = (seen.root, seen.steward);
+        }
+        descent::record(&dir.join(NOTICE_FILE), [*stored, compared, now])?;
         ticket.notices.merge(network, &delivered.root_alone().brief());
-        if notices.differs_slightly(&ticket.notices) || notices.differs_slightly(delivered) {
+        // A notice that outranks a dropped file has a purge's rank, and not its list.
+        let is_near = |known: &Notices| {
+            let (own, theirs) = (notices.root(), known.root());
+            notices.differs_slightly(known)
+                && (&own.purged, &own.founding) == (&theirs.purged, &theirs.founding)
+        };
+        if is_near(&ticket.notices) || is_near(delivered) {
             ticket.notices = notices.brief();
         }
         secret::replace(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, notices))?;

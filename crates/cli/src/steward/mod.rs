@@ -5,6 +5,7 @@ mod adopt;
 mod announce;
 mod census;
 mod clear;
+mod descent;
 mod desk;
 mod folder;
 #[cfg(test)]
@@ -23,6 +24,7 @@ mod rivals;
 mod root;
 mod session;
 mod sign;
+mod signer;
 mod steps;
 mod suspects;
 mod takedown;

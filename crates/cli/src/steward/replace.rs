@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
 use sectionstore_client::checkpoint::Service;
 use sectionstore_protocol::notice::{
-    Epoch, Item, List, Piece, RoleKey, SecondKey, StewardKey, StewardNotice,
+    Epoch, Item, List, Piece, RoleKey, SecondKey, StewardKey, StewardNotice, Versions,
 };
 use sectionstore_protocol::{Notices, SecretKey, codec};
 
@@ -101,6 +101,14 @@ impl ReplaceKey {
         let (mut theirs, (members, (census, adopted))) =
             self.announcement.look(&mut steward, look).await?;
         theirs.merge(&steward.network, &adopted);
+        let overrules = self.announcement.overrule || self.announcement.lift;
+        steward.ensure_follows(&theirs.root_alone(), overrules)?;
+        if is_stewards {
+            // Those may be a thief's, so they are only named.
+            let stewards =
+                theirs.since(Versions { root: theirs.versions().root, ..<_>::default() });
+            steward.ensure_follows(&stewards, true)?;
+        }
         // The folder may be an old copy, or have named a key offline in a notice that a purge has outranked.
         let role = if is_stewards { Notices::steward_key } else { Notices::service_key };
         let above = [&steward.notices, &theirs].map(|it| role(it, &steward.network).epoch + 1);

@@ -16,6 +16,7 @@ use serde_json::json;
 
 use super::folder::{RootKey, StewardDir};
 use super::release;
+use super::signer::{Fate, Signer};
 use super::steps::{self, Draft, GATHERED, SIGNED};
 use crate::console::{self, Console, count, note, quoted};
 use crate::secret;
@@ -46,7 +47,8 @@ impl Sign {
         }
         let draft: Draft = steps::read(GATHERED, &self.file)?;
         let network = Network::new(draft.genesis.clone())?;
-        let key = self.root.read(&self.folder.dir, &network)?;
+        let signer = Signer::open(&self.root, &self.folder.dir, &network)?;
+        signer.ensure_newest(&draft)?;
         // Only a halt needs no programs. Old ones under a new number are a new release.
         let (old, new) = (&draft.last.root().release, &draft.next.release);
         let halted = old.clone().map(|it| Published { is_halted: true, ..it });
@@ -71,8 +73,13 @@ impl Sign {
             rest.join("\n  "),
             changes.join("\n  ")
         ));
+        if signer.skips_last_file(&draft) {
+            note(
+                "It does NOT follow the last file that this key has signed. If that was delivered, this UNDOES it.",
+            );
+        }
         console::confirm(self.yes, "whoever has the signed file can put this in force").await?;
-        let signatures = draft.sign(&network, &key)?;
+        let signatures = signer.sign(&draft, Fate::Carried)?;
         secret::replace(&self.file, &codec::to_word(SIGNED, &(draft, signatures)))?;
         let json = json!({
             "done": "signed", "fingerprint": fingerprint, "changes": changes, "unchanged": rest,
@@ -201,4 +208,19 @@ fn mutants_of_a_draft_are_refused_or_have_another_fingerprint() {
     sectionstore_fixtures::mutate(&[signed], 2000, |bytes| {
         codec::decode::<(Draft, steps::Signatures)>(bytes).is_ok()
     });
+}
+
+#[test]
+#[should_panic(expected = "the dropped re-founding is obeyed")]
+fn a_signed_refounding_that_was_never_delivered_is_void_once_the_root_signs_anything_else() {
+    use sectionstore_protocol::history::{Batch, Change, Section};
+
+    let (mut cast, mut later) =
+        (sectionstore_protocol::testing::Cast::new(<_>::default()), Notices::default());
+    let (_, section) = cast.grow(&Section::genesis(&cast.network), 1..5);
+    let dropped = cast.proposal(&section, 1..5).approve(&cast.network, cast.root(), 1).unwrap();
+    later.amend_root(&cast.network, cast.root(), |notice| notice.purges = 1).unwrap();
+    let adoption = Change::Batch(Batch { notices: Some(later.brief().into()), ..Batch::default() });
+    let obeyed = cast.decide(&section, adoption).1[0].advance(&cast.network, &dropped);
+    assert!(obeyed.is_err(), "the dropped re-founding is obeyed");
 }

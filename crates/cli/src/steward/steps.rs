@@ -4,6 +4,9 @@
 //! signs. With `--gather` it writes a [`Draft`], and ends the command before anything is stored. `steward sign`
 //! needs only that file and the key. With `--deliver` the command runs again, with all of its checks, and
 //! goes on only if it asks for the very notice that was signed.
+//!
+//! A signed file may never be delivered, and nodes would take it from anyone. So the folder notes how far its
+//! drafts have come, and its next notice outranks them all.
 
 use std::path::{Path, PathBuf};
 
@@ -17,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::folder::RootKey;
+use super::signer::{Fate, Signer};
 use crate::console::{Console, note, program, quoted};
 use crate::{secret, words};
 
@@ -25,6 +29,8 @@ pub const GATHERED: &str = "draft";
 pub const SIGNED: &str = "signed";
 /// In the steward's folder: the highest count of purges that a draft would have, once signed.
 const PURGES_FILE: &str = "drafted-purges";
+/// The same for the number of one that was gathered.
+const NUMBER_FILE: &str = "drafted-number";
 
 /// For every command that changes the root's notice.
 #[derive(clap::Args)]
@@ -55,7 +61,7 @@ pub struct Draft {
 /// What the root key has made of a [`Draft`].
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Signatures {
-    notices: Notices,
+    pub notices: Notices,
     /// For a new steward's key.
     pub issuer: Option<Issuer>,
     /// For a new second key.
@@ -70,7 +76,7 @@ pub struct Root {
 }
 
 enum Step {
-    All(SecretKey),
+    All(Box<Signer>),
     Gather(PathBuf),
     Deliver(Box<(Draft, Signatures)>),
 }
@@ -91,7 +97,7 @@ impl RootSteps {
                 Step::Gather(file.clone())
             }
             (_, Some(file)) => Step::Deliver(read(SIGNED, file)?),
-            _ => Step::All(self.key.read(dir, network)?),
+            _ => Step::All(Signer::open(&self.key, dir, network)?.into()),
         };
         Ok(Root { network: network.clone(), dir: dir.into(), step })
     }
@@ -103,18 +109,21 @@ impl RootSteps {
 }
 
 impl Root {
-    /// Puts the root's next notice into `notices`: the last one, with `change`.
+    /// Puts the root's next notice into `notices`: the last one, with `change`. The caller stores it.
     pub fn amend(&self, notices: &mut Notices, change: impl FnOnce(&mut RootNotice)) -> Result<()> {
-        self.sign(self.draft(notices, change)?, notices).map(drop)
+        self.finish(self.draft(notices, change)?, notices, Fate::Stored).map(drop)
     }
 
-    /// The first half of [`Self::amend`], for a caller that adds lists or keys.
+    /// The first half of [`Self::amend`], for a caller that adds lists or keys, or may yet refuse.
     pub fn draft(&self, notices: &Notices, change: impl FnOnce(&mut RootNotice)) -> Result<Draft> {
         let (last, mut next) = (notices.root_alone(), notices.root().clone());
         change(&mut next);
-        // A purge that was signed and never delivered names the keys of its day, and would outrank new ones.
-        if (next.steward, next.service) != (last.root().steward, last.root().service) {
-            next.purges = next.purges.max(read_count(&self.dir.join(PURGES_FILE))?);
+        let purges = read_count(&self.dir.join(PURGES_FILE))?;
+        let number = read_count(&self.dir.join(NUMBER_FILE))?;
+        if let Some(gathered) = self.gathered() {
+            next.purges = gathered.next.purges.min(purges.max(next.purges));
+        } else if purges > next.purges || u64::from(number) > last.versions().root.number {
+            next.purges = next.purges.max(purges).saturating_add(1);
         }
         let genesis = self.network.genesis().clone();
         Ok(Draft { genesis, last, next, pieces: Vec::new(), second: None })
@@ -122,14 +131,20 @@ impl Root {
 
     /// The second half.
     pub fn sign(&self, draft: Draft, notices: &mut Notices) -> Result<Signatures> {
+        self.finish(draft, notices, Fate::Checked)
+    }
+
+    fn finish(&self, draft: Draft, notices: &mut Notices, fate: Fate) -> Result<Signatures> {
         let (path, purges) =
             (self.dir.join(PURGES_FILE), draft.next.purges_after(draft.last.root()));
         if purges > read_count(&path)? {
             secret::replace(&path, &purges.to_string())?;
         }
         let signatures = match &self.step {
-            Step::All(key) => draft.sign(&self.network, key)?,
+            Step::All(signer) => signer.sign(&draft, fate)?,
             Step::Gather(file) => {
+                let number = draft.last.versions().root.number.saturating_add(1);
+                secret::replace(&self.dir.join(NUMBER_FILE), &number.to_string())?;
                 secret::replace(file, &codec::to_word(GATHERED, &draft))?;
                 bail!(Gathered { file: file.clone(), fingerprint: draft.fingerprint() })
             }

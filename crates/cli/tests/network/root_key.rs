@@ -126,9 +126,9 @@ fn a_purge_is_checked_again_when_it_is_delivered_and_one_that_never_is_brings_no
     office.script("mv draft dropped; sectionstore steward withdraw --undo 2 --yes")?;
     staff.fails("steward purge 2 --deliver dropped", "there is no withdrawal 2");
     assert_eq!(wait_for("the record", || office.run(&innocent))?, "innocent");
-    staff.in_three_steps("replace-key steward", "outranks notices with under 2 purges")?;
+    staff.in_three_steps("replace-key steward", "outranks notices with under 3 purges")?;
     let notices = staff.notices()?;
-    assert_eq!((notices.root().purges, notices.items(&notices.root().purged).count()), (2, 1));
+    assert_eq!((notices.root().purges, notices.items(&notices.root().purged).count()), (3, 1));
     Ok(())
 }
 
@@ -255,6 +255,8 @@ fn a_halted_release_comes_back_neither_under_a_new_number_nor_unseen() -> Result
     shell.refuses("steward sign draft --programs mended --yes", "names other programs");
     shell.refuses("steward sign draft --yes", "give its folder with --programs");
     shell.run("steward replace-key service --dir old --gather draft")?;
+    shell.refuses("steward sign draft --yes", "would undo its later notice 3");
+    shell.script("rm steward.root-key.newest")?;
     assert_shown(&shell, "Nodes RUN release 9.0.0");
     assert_shown(&shell, "The second key BECOMES");
     shell.run("steward release --halt --dir old --gather draft")?;
@@ -293,8 +295,10 @@ fn a_change_of_key_outranks_one_that_was_signed_before_and_never_delivered() -> 
 #[test]
 fn no_command_hands_over_a_signed_file_that_a_later_notice_has_overtaken() -> Result<()> {
     let staff = Staff::new()?;
+    // The later notice comes from a copy that knows of no such file, and so does not outrank it.
+    staff.office.script("cp -a steward other")?;
     staff.sign("replace-key service")?;
-    staff.office.script("cp -a steward old; mv draft late")?;
+    staff.office.script("mv steward old; mv other steward; mv draft late")?;
     staff.in_three_steps("require-protocol 4", "requires protocol 4")?;
     let before = staff.notices()?;
 
@@ -309,31 +313,74 @@ fn no_command_hands_over_a_signed_file_that_a_later_notice_has_overtaken() -> Re
     staff.office.run("steward announce old/notice --lift").map(drop)
 }
 
-/// Nodes would take it from a program that makes no such check.
+/// Nodes would otherwise take it from a program that makes no such check.
 #[test]
-#[should_panic(expected = "the undelivered file outranks the later notice")]
-fn a_signed_file_that_was_never_delivered_is_void_once_the_root_signs_anything_else() {
-    let shell = founded().unwrap();
-    let script = "sectionstore steward replace-key service --gather draft; cp -a steward dropped
-                  sectionstore steward sign draft --yes
-                  sectionstore steward contacts --none
-                  sectionstore steward replace-key service --deliver draft --dir dropped";
-    shell.script(script).unwrap();
-    let [later, dropped] = ["steward", "dropped"].map(|dir| rank(&shell, dir).unwrap());
-    assert!(later >= dropped, "the undelivered file outranks the later notice");
+fn a_signed_file_that_was_never_delivered_is_void_once_the_root_signs_anything_else() -> Result<()>
+{
+    for action in ["replace-key service", "require-protocol 4"] {
+        let shell = founded()?;
+        shell.script(&format!(
+            "sectionstore steward {action} --gather draft; cp -a steward dropped
+             sectionstore steward sign draft --yes
+             sectionstore steward contacts --none
+             sectionstore steward {action} --deliver draft --dir dropped
+             cp -p steward.root-key dropped.root-key
+             for _ in 1 2; do sectionstore steward contacts --none --dir dropped; done"
+        ))?;
+        let [later, dropped] = [rank(&shell, "steward")?, rank(&shell, "dropped")?];
+        assert!(later > dropped, "the undelivered file outranks the later notice");
+        shell.run("steward contacts --none")?;
+        assert_eq!(rank(&shell, "steward")?, later);
+    }
+    Ok(())
 }
 
 #[test]
+fn the_signer_refuses_a_file_that_follows_an_old_notice() -> Result<()> {
+    let shell = founded()?;
+    shell.script(
+        "cp -a steward old; sectionstore steward require-protocol 4
+         sectionstore steward contacts --none --dir old --gather draft",
+    )?;
+    for action in ["sign draft --yes", "contacts --none --dir old --root-key steward.root-key"] {
+        shell.refuses(&format!("steward {action}"), "would undo its later notice 2");
+    }
+    Ok(())
+}
+
+/// It only warns, as that file may have been dropped.
+#[test]
 #[should_panic(expected = "the signer takes the old notice for the newest")]
-fn the_signer_refuses_a_file_that_follows_an_old_notice() {
+fn the_signer_refuses_a_file_that_skips_the_last_one_which_was_delivered() {
     let shell = founded().unwrap();
-    let script = "cp -a steward old; sectionstore steward require-protocol 4
+    let script = "cp -a steward old; sectionstore steward require-protocol 4 --gather draft
+                  sectionstore steward sign draft --yes
+                  sectionstore steward require-protocol 4 --deliver draft
                   sectionstore steward contacts --none --dir old --gather draft";
     shell.script(script).unwrap();
+    assert_shown(&shell, "If that was delivered, this UNDOES it");
     let signed = shell.run("steward sign draft --yes");
     assert!(signed.is_err(), "the signer takes the old notice for the newest");
 }
 
+#[test]
+#[should_panic(expected = "the thief's key is signed")]
+fn a_thief_of_the_gathering_machine_cannot_have_its_own_key_signed() {
+    let shell = founded().unwrap();
+    shell.run("steward replace-key steward --gather draft").unwrap();
+    let thiefs = sectionstore_protocol::SecretKey::from([9; 32]).public();
+    tamper(&shell, |notice| notice.steward.as_mut().unwrap().key = thiefs).unwrap();
+    assert!(shell.run("steward sign draft --yes").is_err(), "the thief's key is signed");
+}
+
+#[test]
+#[should_panic(expected = "one theft gives both keys")]
+fn a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints() {
+    let keys = founded().unwrap().script("grep -rlE '^(service|second)key1' steward").unwrap();
+    assert!(keys.lines().count() < 2, "one theft gives both keys");
+}
+
+/// No command delivers these, but nodes take them from that folder's ticket.
 #[test]
 #[should_panic(expected = "the old setting is back")]
 fn an_old_stewards_folder_brings_back_no_setting_however_often_it_signs() {

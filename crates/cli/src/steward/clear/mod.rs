@@ -62,7 +62,9 @@ impl Args {
                     entries.push(entry);
                 }
             }
-            steward.take_roots(&client.notices().await?);
+            let theirs = client.notices().await?;
+            steward.take_roots(&theirs);
+            steward.ensure_follows(&theirs.root_alone(), false)?;
             let RootNotice { founding: said, cleared, .. } = steward.notices.root();
             // With a wrong ticket, 0.4.0 has retired another network's terms.
             let first = Section::genesis(client.network()).authority.id();
@@ -104,12 +106,13 @@ impl Args {
                 "nothing is signed: if this map is on the true branch, add --yes"
             );
 
-            root.amend(&mut steward.notices, |notice| {
+            let draft = root.draft(&steward.notices, |notice| {
                 notice.cleared.extend(&entries);
                 if !terms.is_empty() {
                     notice.founding.retired.clone_from(&terms);
                 }
             })?;
+            root.sign(draft, &mut steward.notices)?;
             store_and_deliver(client, steward, Notices::root_alone, || Ok(()))
                 .await?
                 .run(client, self.patience)

@@ -124,3 +124,32 @@ fn naming_the_same_relay_twice_does_not_forget_the_former_one() -> Result<()> {
     assert_eq!(notices_in(&shell, "steward")?.steward().former_relays, [old]);
     Ok(())
 }
+
+#[test]
+fn no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_network() -> Result<()>
+{
+    let staff = Staff::new()?;
+    let office = &staff.office;
+    std::fs::copy(staff.safe.path("root-key"), office.path("steward/root-key"))?;
+    let offline = |action: &str| {
+        office.script(&format!("env -u SECTIONSTORE_TICKET sectionstore steward {action}"))
+    };
+    for (set, other, setting) in [
+        ("put-via http://127.0.0.1:9", "relays --none", "(the gateway for `put`)"),
+        ("require-protocol 4", "contacts --none", "the least protocol)"),
+    ] {
+        office.script("cp -a steward old")?;
+        // The newest folder may be several notices ahead.
+        [other, set].into_iter().try_for_each(|action| offline(action).map(drop))?;
+        office.run("steward announce steward/notice")?;
+        (0..3).try_for_each(|_| offline(&format!("{other} --dir old")).map(drop))?;
+        staff.fails("steward announce old/notice", setting);
+        staff.fails(&format!("steward {other} --dir old"), setting);
+        staff.notices()?;
+        let said =
+            office.script(&format!("sectionstore steward {other} --dir old --overrule 2>&1"))?;
+        assert!(said.contains("this folder's settings replace"), "{said}");
+        office.script("rm -r steward; mv old steward")?;
+    }
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! The root key, and a note beside it of how far its notices have come.
+//!
+//! Each notice takes all over from the one that it follows. So one that follows an old notice brings back old
+//! settings, and with no network only this note can tell. It cannot tell whether the last file that was signed
+//! has been delivered, or dropped.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use sectionstore_protocol::{Network, Notices, SecretKey, codec};
+
+use super::folder::RootKey;
+use super::steps::{Draft, Signatures};
+use crate::console::{note, quoted};
+use crate::{secret, words};
+
+/// The kind of word in the note, and the extension of its name.
+const NEWEST: &str = "newest";
+
+pub struct Signer {
+    network: Network,
+    key: SecretKey,
+    /// None if the key comes through a pipe.
+    file: Option<PathBuf>,
+    /// The newest notice that some folder is known to have had.
+    used: Notices,
+    /// The last that was signed into a file.
+    signed: Notices,
+}
+
+/// What becomes of a notice once it is signed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fate {
+    /// The folder stores it at once.
+    Stored,
+    /// The command may yet refuse.
+    Checked,
+    /// It is carried away in a file.
+    Carried,
+}
+
+impl Signer {
+    /// For `network`, whose steward's folder is `dir`.
+    pub fn open(root: &RootKey, dir: &Path, network: &Network) -> Result<Self> {
+        let key = root.read(dir, network)?;
+        let file = root.path(dir)?.canonicalize().ok().filter(|path| path.is_file());
+        let file = file.map(|path| path.with_added_extension(NEWEST));
+        let read = |file: &PathBuf| {
+            let noted = words::read(file).ok().and_then(|it| codec::from_word(NEWEST, &it).ok());
+            noted.with_context(|| format!("cannot read {}: mend or delete it", quoted(file)))
+        };
+        let noted: Option<[Notices; 2]> =
+            file.as_ref().filter(|it| it.exists()).map(read).transpose()?;
+        // An earlier network's note counts as none.
+        let [used, signed] = noted.unwrap_or_default().map(|it| Notices::newest(network, [&it]));
+        Ok(Self { network: network.clone(), key, file, used, signed })
+    }
+
+    /// Fails if `draft` follows an older notice than one that was used.
+    pub fn ensure_newest(&self, draft: &Draft) -> Result<()> {
+        let (last, used) = (draft.last.versions().root, self.used.versions().root);
+        let Some(file) = &self.file else { return Ok(()) };
+        ensure!(
+            last >= used,
+            "this follows the root's notice {}, and would undo its later notice {}: use the steward's newest \
+             folder, or --ticket. If that notice is lost and has reached no node, delete {}",
+            last.number,
+            used.number,
+            quoted(file)
+        );
+        Ok(())
+    }
+
+    /// Whether `draft` would undo the last file that was signed, had that been delivered.
+    pub fn skips_last_file(&self, draft: &Draft) -> bool {
+        draft.last.versions().root < self.signed.versions().root
+    }
+
+    pub fn sign(&self, draft: &Draft, fate: Fate) -> Result<Signatures> {
+        self.ensure_newest(draft)?;
+        let signatures = draft.sign(&self.network, &self.key)?;
+        let used = if fate == Fate::Stored { &signatures.notices } else { &draft.last };
+        let signed = if fate == Fate::Carried { &signatures.notices } else { &self.signed };
+        let word = codec::to_word(NEWEST, &[used.brief(), signed.brief()]);
+        // The key may be on a stick that is locked against writing.
+        if let Some(Err(error)) = self.file.as_ref().map(|file| secret::replace(file, &word)) {
+            note(format_args!("warning: the root key cannot remember what it signs: {error:#}"));
+        }
+        Ok(signatures)
+    }
+}

@@ -1,0 +1,16 @@
+# The signer took an old notice for the newest
+
+Found by a reading of the journal and the manual, at 71c9db53.
+
+**How it showed.** A file that followed an old notice was signed, and so brought back all of that notice's settings. So did a command with the key at hand in an old folder.
+
+**Cause.** The root key remembered nothing.
+
+**Fix.** A note beside the key, `KEY.newest`, has the newest notice that is known to have been used: one that a folder has stored at once, or that a later file has followed. Nothing is signed that follows an older one.
+
+**Still open.** The signer cannot tell whether its *last* file was delivered, and to gather again after a dropped one is honest work. So a file that skips only that one gets a warning. A key on a locked stick, or without its note, remembers nothing.
+A thief of the gathering machine can still put its own new key, or other chunks, into a file. To make the key at the signer would not help, as it is then carried to that machine. To list the chunks would not either, as only the network says whose they are. Neither was built.
+
+**Test.** `the_signer_refuses_a_file_that_follows_an_old_notice`. `the_signer_refuses_a_file_that_skips_the_last_one_which_was_delivered` and `a_thief_of_the_gathering_machine_cannot_have_its_own_key_signed` are expected to fail.
+
+**Cost.** If a notice was stored and then lost before any node had it, the note must be deleted, as the error says.
