@@ -8,8 +8,10 @@
 //! links in it, and so the tree tells neither its names nor its attributes.
 //!
 //! The tree is a folder, which every walk can follow. Its files are *shards* of rows, each named by its least id.
+//! A shard that is taken down while one of its rows changes is *set aside* after those, until it can be read again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
@@ -21,6 +23,7 @@ use rustls::crypto::cipher::NONCE_LEN;
 use rustls::crypto::ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256;
 use rustls::quic::PacketKey;
 use sectionstore_protocol::{Address, Hash, codec};
+use tokio::sync::OnceCell;
 
 use crate::client::entropy;
 use crate::folder::{Page, Run};
@@ -31,6 +34,8 @@ use crate::{
 
 /// The first shard's name. It comes before every id, and tells the tree from a record.
 const FIRST: &str = "\u{1}attributes";
+/// The name of a shard that is set aside begins so, which is after every id.
+const ASIDE: &str = "~";
 /// A larger shard is halved. Each change saves a whole shard again, and a listing reads one for about 60 files.
 const SHARD_BYTES: usize = 8 * 1024;
 /// No shard that was made here is larger, as a row comes from one request's headers.
@@ -99,16 +104,17 @@ pub struct Attributes {
     tree: Option<Link>,
     /// Each new row's key and plain value.
     changes: BTreeMap<Id, Option<(Hash, Bytes)>>,
+    returned: OnceCell<Vec<(String, Shard)>>,
 }
 
 impl Attributes {
-    /// The link for a row that belongs to a path alone. No file has it.
+    /// The link for a row that belongs to no file. No file has it.
     pub const NO_FILE: Link = Link::File(FileLink { bytes: 1, top: Vec::new() });
 
     /// Those of `version`, or none.
     pub fn of(reader: &Reader, version: Option<&CollectionVersion>) -> Self {
         let tree = version.and_then(CollectionVersion::attributes).cloned();
-        Self { reader: reader.clone(), tree, changes: BTreeMap::new() }
+        Self { reader: reader.clone(), tree, changes: BTreeMap::new(), returned: OnceCell::new() }
     }
 
     /// For a `reader` without a cache. Each row reads its shard anew, and each try at a version all its rows.
@@ -126,8 +132,34 @@ impl Attributes {
         let id = id(path, link);
         Ok(match self.changes.get(&id) {
             Some(change) => change.clone().map(|(_, value)| value),
-            None => self.shard(&id).await?.1.remove(&id).and_then(|row| open(key(path, link), row)),
+            None => self.row(&id).await?.and_then(|row| open(key(path, link), row)),
         })
+    }
+
+    async fn row(&self, id: &Id) -> Result<Option<Row>, Error> {
+        Ok(match self.shard(id).await?.1.ok().and_then(|mut shard| shard.remove(id)) {
+            None => self.returned().await?.iter().find_map(|(_, shard)| shard.get(id)).cloned(),
+            row => row,
+        })
+    }
+
+    /// The shards that are set aside and can be read again, the newest first.
+    async fn returned(&self) -> Result<&Vec<(String, Shard)>, Error> {
+        let read = async || {
+            let mut shards = Vec::new();
+            for FolderEntry { name, link } in self.aside().await?.into_iter().rev() {
+                let Link::File(file) = link else { continue };
+                shards.extend(self.read(&file).await?.map(|shard| (name, shard)));
+            }
+            Ok(shards)
+        };
+        self.returned.get_or_try_init(read).await
+    }
+
+    async fn aside(&self) -> Result<Vec<FolderEntry>, Error> {
+        let Some(Link::Folder(tree)) = &self.tree else { return Ok(Vec::new()) };
+        let entries = self.reader.list_after(tree, ASIDE).take(KEPT_SHARDS);
+        entries.filter(|it| ready(!matches!(it, Err(Error::TakenDown(_))))).try_collect().await
     }
 
     /// Sets or removes that.
@@ -216,18 +248,41 @@ impl Attributes {
 
     /// One `nonce` does for all changes, as no two have the same key.
     async fn attach_with(self, edit: &mut Edit, nonce: [u8; NONCE_LEN]) -> Result<(), Error> {
-        let mut shards = BTreeMap::new();
+        let (mut tree, mut rows) = (edit.beside(self.tree.as_ref()), BTreeMap::new());
+        if self.changes.is_empty() {
+            return Ok(());
+        }
+        for (name, shard) in self.returned().await? {
+            for id in shard.keys() {
+                rows.insert(*id, self.row(id).await?);
+            }
+            tree.set(name, None).await?;
+            edit.set_attributes(Some(tree.link().clone()));
+        }
         for (id, change) in &self.changes {
-            let (name, shard) = self.shard(id).await?;
-            match change.as_ref().map(|(key, value)| seal(*key, nonce, value)) {
-                Some(row) => drop(shards.entry(name).or_insert(shard).insert(*id, row)),
-                None if shard.contains_key(id) => {
-                    drop(shards.entry(name).or_insert(shard).remove(id))
-                }
-                None => {}
+            rows.insert(*id, change.as_ref().map(|(key, value)| seal(*key, nonce, value)));
+        }
+        let (mut shards, mut taken_down) = (BTreeMap::new(), BTreeMap::new());
+        for (id, row) in rows {
+            let (name, shard) = self.shard(&id).await?;
+            if row.is_some() || shard.as_ref().is_ok_and(|shard| shard.contains_key(&id)) {
+                let shard = shard.map_err(|file| taken_down.insert(name.clone(), file));
+                let shard = shards.entry(name).or_insert(shard.unwrap_or_default());
+                shard.remove(&id);
+                shard.extend(row.map(|row| (id, row)));
             }
         }
-        let (mut shards, mut tree) = (Vec::from_iter(shards), edit.beside(self.tree.as_ref()));
+        if !taken_down.is_empty() {
+            let last = self
+                .aside()
+                .await?
+                .pop()
+                .and_then(|it| it.name.strip_prefix(ASIDE)?.parse::<u32>().ok());
+            for (number, file) in (last.map_or(0, u64::from) + 1..).zip(taken_down.into_values()) {
+                tree.set(&format!("{ASIDE}{number:010}"), Some(Link::File(file))).await?;
+            }
+        }
+        let mut shards = Vec::from_iter(shards);
         while let Some((name, mut shard)) = shards.pop() {
             let bytes = codec::encode(&shard);
             if bytes.len() > SHARD_BYTES && shard.len() > 1 {
@@ -243,10 +298,12 @@ impl Attributes {
         Ok(())
     }
 
-    /// The shard that `id` belongs in, and its name. One that is taken down is empty, so that the staff can
-    /// give up a lost one.
-    async fn shard(&self, id: &Id) -> Result<(String, Shard), Error> {
-        let Some(Link::Folder(tree)) = self.tree else { return Ok((FIRST.into(), Shard::new())) };
+    /// The name of the shard that `id` belongs in, and its rows, or its link if it is taken down. That is no
+    /// failure, so that the staff can give up a lost one.
+    async fn shard(&self, id: &Id) -> Result<(String, Result<Shard, FileLink>), Error> {
+        let Some(Link::Folder(tree)) = self.tree else {
+            return Ok((FIRST.into(), Ok(Shard::new())));
+        };
         let (id, mut run) = (hex(id), Run::whole(tree));
         let flawed = || Error::Flawed(tree.page, Flaw::Malformed);
         let entry = loop {
@@ -260,7 +317,7 @@ impl Attributes {
         let Some(FolderEntry { name, link: Link::File(file) }) = entry else {
             return Err(flawed());
         };
-        Ok((name, self.read(&file).await?.unwrap_or_default()))
+        Ok((name, self.read(&file).await?.ok_or(file)))
     }
 
     /// None if it is taken down.
@@ -344,7 +401,7 @@ mod formats {
 
         let saved = Attributes::of(&reader, Some(&memory.publish("maps", None, &edit)));
         assert_eq!(saved.get(path, &file).await.unwrap().unwrap(), "a row");
-        let (_, shard) = saved.shard(&id(path, &file)).await.unwrap();
+        let shard = saved.shard(&id(path, &file)).await.unwrap().1.unwrap();
         assert_eq!(open(key("box/other", &file), shard[&id(path, &file)].clone()), None);
         let mut dated = Edit::new(&reader, None);
         let first = memory.publish("maps", None, &edit);

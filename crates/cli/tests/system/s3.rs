@@ -1,4 +1,4 @@
-//! S3, as aws, rclone and boto3 use it. `s3_calls.py` has boto3's part.
+//! S3, as aws, rclone and boto3 use it. `s3_calls.py` and `s3_faults.py` have boto3's part.
 
 use anyhow::Result;
 use sectionstore_lab::Network;
@@ -6,7 +6,7 @@ use sectionstore_lab::Network;
 use crate::BINARY;
 use crate::shell::Shell;
 
-const CALLS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system/s3_calls.py");
+const HERE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system");
 
 /// Runs `lines` with the programs of `.ci/run` pointed at the network's first gateway, and `$DEV` as its folder.
 fn script(network: &Network, shell: &Shell, lines: &str) -> Result<String> {
@@ -26,8 +26,13 @@ fn script(network: &Network, shell: &Shell, lines: &str) -> Result<String> {
 
 /// Runs these functions of `s3_calls.py`.
 fn boto3(functions: &str) -> Result<()> {
+    python("s3_calls.py", functions)
+}
+
+fn python(file: &str, functions: &str) -> Result<()> {
     let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 2")?;
-    let said = script(&network, &Shell::of(&network), &format!("python3 '{CALLS}' {functions}"))?;
+    let said =
+        script(&network, &Shell::of(&network), &format!("python3 -B '{HERE}/{file}' {functions}"))?;
     assert_eq!(said, format!("passed: {functions}"));
     Ok(())
 }
@@ -88,4 +93,14 @@ fn nothing_damaged_lost_or_revoked_gets_into_an_object() -> Result<()> {
 #[test]
 fn takedowns_hold_through_s3_and_rescue_takes_attributes_for_no_record() -> Result<()> {
     boto3("attributes takedowns purges")
+}
+
+#[test]
+fn a_keys_time_goes_neither_back_nor_ahead_and_a_race_undoes_no_write() -> Result<()> {
+    python("s3_faults.py", "two_gateways times touches empty_folder")
+}
+
+#[test]
+fn rot_loss_and_an_outage_get_errors_that_programs_can_read_in_time() -> Result<()> {
+    python("s3_faults.py", "rotten_note lost_source outage")
 }

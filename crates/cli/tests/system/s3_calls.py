@@ -239,7 +239,8 @@ def presigned() -> None:
 def xml() -> None:
     for key in ["x/a", "x/Icon\r"]:
         ONE.put_object(**at(key))
-    assert b"<Key>x/Icon&#13;</Key>" in ask("GET", "?list-type=2&metadata=true&prefix=x/")[2]
+    for query in ["?prefix=x/", "?list-type=2&metadata=true&prefix=x/"]:
+        assert b"<Key>x/Icon&#13;</Key>" in ask("GET", query)[2]
     body = b"<Delete><Object><Key>x/a</Key></Object></Delete>"
     for wrong in [{"Content-MD5": "A" * 22 + "=="}, {"x-amz-checksum-crc32": "AAAAAA=="}]:
         assert b"BadDigest" in ask("POST", "?delete", body, wrong)[2]
@@ -259,9 +260,11 @@ def browsers() -> None:
 
 
 def checksums_of_put() -> None:
-    shell("mkdir out; printf 1884 > out/a; sectionstore put out --into sample/sums --no-wait")
-    shell("printf 1885 > out/a; rclone move --checksum out :s3:sample/sums")
+    write = "printf $year | tee out/a > out/film; truncate -s 257M out/film"
+    shell(f"mkdir out; year=1884; {write}; sectionstore put out --into sample/sums --no-wait")
+    shell(f"year=1885; {write}; rclone move --checksum out :s3:sample/sums --include a")
     same(read("sums/a"), b"1885")
+    same(shell("rclone move --checksum --dry-run out :s3:sample/sums 2>&1 | grep -o 'film: Skipped [a-z]*'"), "film: Skipped move")
 
 
 def one_part(s3: Any, key: str, body: bytes) -> tuple[dict[str, str], dict[str, Any]]:
@@ -338,8 +341,9 @@ def races() -> None:
 
 
 def beside_put() -> None:
+    kept = {"ContentType": "text/x-deed", "ContentEncoding": "identity", "Metadata": {"by": "s3"}}
     for name in "ab":
-        ONE.put_object(**at(f"p/{name}"), Body=b"1884", Metadata={"by": "s3"})
+        ONE.put_object(**at(f"p/{name}"), Body=b"1884", **kept)
     version = json.loads(shell("printf 1885 > a; sectionstore put a --into sample/p --no-wait --json"))["version"]
     changed = TWO.head_object(**at("p/a"))
     same((read("p/a"), changed["ETag"][-3:], changed["Metadata"]), (b"1885", '-1"', {}))
@@ -350,7 +354,8 @@ def beside_put() -> None:
     ONE.put_object(**at("p/a"), Body=b"1885", Metadata={"by": "mistake"})
     shell(f"sectionstore restore sample@{version}/p --no-wait --yes")
     same([TWO.head_object(**at(f"p/{name}"))["Metadata"] for name in "ab"], [{}, {"by": "s3"}])
-    same(TWO.head_object(**at("p/b"))["ETag"], etag(b"1884"))
+    head = TWO.head_object(**at("p/b"))
+    same((head["ETag"], {name: head[name] for name in kept}), (etag(b"1884"), kept))
     ONE.delete_object(**at("p/b"))
     shell(f"sectionstore restore sample@{version - 1} --no-wait --yes")
     same([TWO.head_object(**at(f"p/{name}"))["Metadata"] for name in "ab"], [{"by": "s3"}] * 2)
@@ -445,6 +450,7 @@ def purges() -> None:
     same(read("after"), b"after")
 
 
-for function in sys.argv[1:]:
-    globals()[function]()
-print("passed:", *sys.argv[1:])
+if __name__ == "__main__":
+    for function in sys.argv[1:]:
+        globals()[function]()
+    print("passed:", *sys.argv[1:])

@@ -50,6 +50,34 @@ async fn attributes_change_no_link_outlast_other_edits_and_never_go_with_other_b
 }
 
 #[tokio::test]
+async fn rows_that_were_withdrawn_during_a_write_come_back_and_can_then_be_removed() {
+    let memory = Memory::new(KIB);
+    let mut last = described(&memory, None, 0..3).await;
+    let (mut withdrawn, mut found) = (Vec::new(), Vec::new());
+    for (number, row) in [(0, Some("new")), (0, Some("newer")), (3, Some("more")), (1, None)] {
+        let Some(Link::Folder(tree)) = last.attributes() else { panic!("it has attributes") };
+        let shard = memory.reader().list(tree).try_next().await.unwrap().unwrap();
+        withdrawn.extend(shard.link.top());
+        let list: Vec<sectionstore_protocol::Address> =
+            if row.is_some() { withdrawn.clone() } else { Vec::new() };
+        let check = move |it| if list.contains(&it) { Err(Error::TakenDown(it)) } else { Ok(()) };
+        let reader = memory.reader().with_filter(check);
+        let (mut edit, mut rows) =
+            (Edit::new(&reader, Some(last.link())), Attributes::of(&reader, Some(&last)));
+        rows.set(&path(number), &file(number), row.map(str::as_bytes));
+        rows.attach_to(&mut edit).await.unwrap();
+        last = memory.publish("maps", Some(&last), &edit);
+        let (rows, mut all) = (Attributes::of(&memory.reader(), Some(&last)), Vec::new());
+        for number in 0..4 {
+            all.push(rows.get(&path(number), &file(number)).await.unwrap().map(Vec::from));
+        }
+        found.push(all);
+    }
+    let expected = |second| vec![Some("newer".into()), second, Some(value(2)), Some("more".into())];
+    assert_eq!(found[2..], [expected(Some(value(1))), expected(None)]);
+}
+
+#[tokio::test]
 async fn a_dated_version_names_the_last_undated_one_and_that_is_no_change() {
     let memory = Memory::new(KIB);
     let undated = described(&memory, None, 0..1).await;

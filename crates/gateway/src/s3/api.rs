@@ -19,7 +19,7 @@ use super::refusal::{Answer, Refusal, refuse};
 use crate::problem::Problem;
 
 /// As for any other reader of the gateway.
-const READ_WITHIN: Duration = Duration::from_secs(20);
+pub(super) const READ_WITHIN: Duration = Duration::from_secs(20);
 
 type Reply<T> = S3Result<S3Response<T>>;
 

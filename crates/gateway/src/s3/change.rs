@@ -8,7 +8,8 @@ use sectionstore_client::{Attributes, CollectionVersion, Edit, Error, Link, Name
 use sectionstore_protocol::codec;
 
 use super::dates::{Dates, next_second};
-use super::object::{Key, Place, Record};
+use super::deletions;
+use super::object::{Key, Place, Record, now};
 use super::refusal::{Answer, refuse};
 use super::spool::{Folder, blocking};
 use crate::place::Location;
@@ -38,6 +39,10 @@ pub(super) struct Draft {
     edit: Edit,
     attributes: Attributes,
     dates: Arc<Dates>,
+    base: Option<CollectionVersion>,
+    /// False if a deletion is left to [`Dates`]: a name must get no attributes by one, and the time of a clock that
+    /// is ahead must stay with its own key.
+    is_dated: bool,
     /// The paths that it changes, each with its object and its time.
     changed: HashMap<String, (Option<(Link, Record)>, u64)>,
 }
@@ -47,9 +52,14 @@ pub(super) type Outcome = Option<Answer<u64>>;
 
 impl Draft {
     pub fn after(reader: &Reader, base: Option<&CollectionVersion>, dates: Arc<Dates>) -> Self {
-        let mut edit = Edit::new(reader, base.map(CollectionVersion::link));
-        edit.set_dating(base);
-        Self { edit, attributes: Attributes::of(reader, base), dates, changed: HashMap::new() }
+        Self {
+            edit: Edit::new(reader, base.map(CollectionVersion::link)),
+            attributes: Attributes::of(reader, base),
+            dates,
+            base: base.cloned(),
+            is_dated: true,
+            changed: HashMap::new(),
+        }
     }
 
     /// A version changes a key only once, or the earlier object would be in none. After a failure, the draft is
@@ -71,6 +81,9 @@ impl Draft {
 
     /// None if nothing changes.
     pub async fn finish(mut self) -> Result<Option<Edit>, Error> {
+        if self.is_dated {
+            self.edit.set_dating(self.base.as_ref());
+        }
         self.attributes.attach_to(&mut self.edit).await?;
         Ok((!self.changed.is_empty()).then_some(self.edit))
     }
@@ -173,25 +186,24 @@ impl Change {
         Ok(Some(old))
     }
 
-    /// Makes the change in place of what is `old`, and gives the object's time. A deletion leaves a row with the
-    /// object's time, as the key's next object may be an upload that began before that.
+    /// Makes the change in place of what is `old`, and gives the object's time.
     async fn apply(&self, draft: &mut Draft, old: Option<Link>) -> Answer<u64> {
         let Key { path, is_folder } = &self.key;
         if old.is_none() {
             draft.prepare_folders_of(path).await?;
         }
-        let (Draft { edit, attributes, dates, .. }, mut row) = (draft, None);
+        let (Draft { edit, attributes, dates, base, is_dated, .. }, mut row) = (draft, None);
         if let Some(old) = &old {
             row = Record::read(attributes, path, old).await?.map(|record| record.time);
             attributes.set(path, old, None);
         }
         let mut seen = dates.seen(&edit.reader(), path, old.as_ref(), row).await;
         if let Some((file, record)) = &self.object {
-            if old.is_none()
-                && let Some(time) = attributes.get(path, &Attributes::NO_FILE).await?
-            {
-                seen = seen.max(codec::decode(&time).unwrap_or(0));
-                attributes.set(path, &Attributes::NO_FILE, None);
+            if old.is_none() {
+                let reader = edit.reader();
+                let before = (&Attributes::of(&reader, base.as_ref()), &**dates);
+                let deleted = deletions::latest_at(&reader, before, path, record.time).await?;
+                seen = seen.max(deleted).max(dates.emptied(path).min(now()));
             }
             let link = match &old {
                 Some(folder) if *is_folder => folder.clone(),
@@ -204,8 +216,9 @@ impl Change {
             edit.set(path, Some(link)).await?;
             return Ok(time);
         }
-        if attributes.exist() {
-            attributes.set(path, &Attributes::NO_FILE, Some(&codec::encode(&seen)));
+        match base.as_ref().filter(|_| attributes.exist() && seen <= next_second(now())) {
+            Some(base) => deletions::note(attributes, base.address(), seen).await?,
+            None => *is_dated = false,
         }
         // A folder goes with its last key, unless it is a key itself.
         let (mut path, mut link) = (&**path, old);

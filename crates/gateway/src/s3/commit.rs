@@ -14,7 +14,7 @@ use sectionstore_client::{Client, Error, Grant, Name, Publisher, Reader};
 use sectionstore_protocol::client::PublishError;
 use sectionstore_protocol::history::Invalid;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, Sleep, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::warn;
 
@@ -56,6 +56,8 @@ struct Job {
     change: Change,
     reply: oneshot::Sender<Answer<u64>>,
     deadline: Instant,
+    /// The time of its object that has been waited for.
+    outwaited: u64,
 }
 
 impl Job {
@@ -114,7 +116,7 @@ impl Writer {
     async fn commit_until(&self, change: Change, deadline: Instant) -> Answer<u64> {
         let (reply, answer) = oneshot::channel();
         let wait = async {
-            self.queue.send(Job { change, reply, deadline }).await.ok()?;
+            self.queue.send(Job { change, reply, deadline, outwaited: 0 }).await.ok()?;
             answer.await.ok()
         };
         timeout_at(deadline, wait).await.ok().flatten().unwrap_or_else(|| {
@@ -161,7 +163,7 @@ impl Committer {
             if jobs.is_empty() {
                 continue;
             }
-            let answers = match self.attempt(&jobs).await {
+            let answers = match self.attempt(&mut jobs).await {
                 Ok(Some(answers)) => answers,
                 Ok(None) => {
                     batches.push(jobs);
@@ -207,7 +209,7 @@ impl Committer {
     }
 
     /// Gives each job's answer, or none if the version is not decided and all must be done again.
-    async fn attempt(&self, jobs: &[Job]) -> Result<Option<Vec<Outcome>>, Refusal> {
+    async fn attempt(&self, jobs: &mut [Job]) -> Result<Option<Vec<Outcome>>, Refusal> {
         let Shared { deny, names, .. } = &self.shared;
         let (base, takedowns) = (names.newest(&self.name).await?, deny.current_takedowns().await?);
         let (base, reader) = (base.as_ref(), unless_withdrawn(&self.reader, takedowns.clone()));
@@ -231,6 +233,7 @@ impl Committer {
             tokio::task::yield_now().await;
         }
         let Some(edit) = draft.finish().await? else { return Ok(Some(answers)) };
+        outwait(jobs.iter_mut().map(|job| &mut job.outwaited).zip(&answers)).await;
         let publisher = self.publisher.clone().refusing(takedowns.clone());
         let saved = self.client.save_version((&self.grant, &publisher), base, &edit).await?;
         // Saving can take long enough for a withdrawal and a purge.
@@ -241,7 +244,6 @@ impl Committer {
             match self.client.decide(saved.clone()).await {
                 Ok(version) => {
                     names.note_decided(version).await;
-                    outwait(&answers).await;
                     return Ok(Some(answers));
                 }
                 Err(
@@ -260,11 +262,17 @@ impl Committer {
     }
 }
 
-/// A key that is written twice in a second is dated in the next one. Its time must not run ahead of the clock, or a
-/// sync would pass over a correction.
-async fn outwait(answers: &[Outcome]) {
-    let now = object::now();
-    let ahead = answers.iter().flatten().flatten().map(|time| time.saturating_sub(now));
-    let ahead = ahead.filter(|ms| *ms <= 1000).max().unwrap_or(0);
-    sleep(Duration::from_millis(ahead)).await;
+/// A key that is written twice in a second is dated in the next one. Nobody may see that time before it has come, or
+/// the next write would go further ahead, and a sync would pass over a correction. A key that a fast clock has dated
+/// waits for one second, so that its lead never grows.
+fn outwait<'a>(times: impl Iterator<Item = (&'a mut u64, &'a Outcome)>) -> Sleep {
+    let (now, mut ahead) = (object::now(), 0);
+    for (outwaited, outcome) in times {
+        if let Some(Ok(time)) = outcome
+            && std::mem::replace(outwaited, *time) != *time
+        {
+            ahead = ahead.max(time.saturating_sub(now));
+        }
+    }
+    sleep(Duration::from_millis(ahead.min(1000)))
 }

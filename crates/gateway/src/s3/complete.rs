@@ -127,12 +127,10 @@ impl Store {
         let etag = etag(&Vec::from_iter(summaries().map(|part| part.md5)));
         let md5 = Some(self.whole_md5(&folder, &parts).await?);
         let record = Record {
-            etag,
             time: upload.time,
-            headers: upload.headers,
-            checksum,
             upload: Some(upload_id),
             md5,
+            ..Record::new(etag, upload.headers, checksum)
         };
 
         let link = self.join(writer, &folder, parts, bytes).await?;

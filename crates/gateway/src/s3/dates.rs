@@ -45,7 +45,7 @@ pub(super) struct Dates {
     marks: HashMap<String, Mark>,
     /// `restore` can give a file an older row and leave its bytes. It keeps the later time, as it may have had
     /// other bytes between the two.
-    dropped: DroppedRows,
+    pub dropped: DroppedRows,
 }
 
 #[derive(Clone, Default)]
@@ -56,6 +56,8 @@ struct Mark {
     latest: u64,
     /// The latest time of anything that has been removed here.
     gone: u64,
+    /// The time of the last version that has taken a folder from here, whose rows' times are not known.
+    emptied: u64,
 }
 
 /// The first time that a header can tell from `time`.
@@ -108,9 +110,28 @@ impl Dates {
             Some(old) => self.of(reader, path, old, row).await,
             None => None,
         };
+        let latest = self.marks.get(&String::from_iter(path.nfc())).map(|mark| mark.latest);
+        self.gone(path).max(own.max(latest).unwrap_or(0))
+    }
+
+    /// The latest time of anything that an undated version has replaced or removed at `path`.
+    fn gone(&self, path: &str) -> u64 {
+        self.most_on_the_way(path, |mark| mark.gone)
+    }
+
+    /// Whether `path` has had other bytes in the second of `time`.
+    pub fn is_shared(&self, path: &str, time: u64) -> bool {
+        self.gone(path) / 1000 == time / 1000
+    }
+
+    /// When an undated version has last removed a folder that `path` was in.
+    pub fn emptied(&self, path: &str) -> u64 {
+        self.most_on_the_way(path, |mark| mark.emptied)
+    }
+
+    fn most_on_the_way(&self, path: &str, time: fn(&Mark) -> u64) -> u64 {
         let path = String::from_iter(path.nfc());
-        let gone = way_to(&path).filter_map(|at| Some(self.marks.get(at)?.gone)).max();
-        gone.max(own).max(self.marks.get(&path).map(|mark| mark.latest)).unwrap_or(0)
+        way_to(&path).filter_map(|at| self.marks.get(at)).map(time).max().unwrap_or(0)
     }
 
     async fn note(
@@ -137,6 +158,9 @@ impl Dates {
             }
             let mark = self.marks.entry(path).or_default();
             (mark.change, mark.gone) = (Some((version.number(), time, new)), seen);
+            if matches!(old, Some(Link::Folder(_))) {
+                mark.emptied = time;
+            }
             tokio::task::consume_budget().await;
         }
     }

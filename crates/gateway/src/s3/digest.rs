@@ -12,22 +12,31 @@ use md5::{Digest, Md5};
 use quick_cache::sync::Cache;
 use sectionstore_client::{Error, Link, Reader};
 use sectionstore_protocol::Hash;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 
 use super::Store;
+use super::api::READ_WITHIN;
 use super::multipart::READ_AT_ONCE;
 use super::object::Record;
 use super::refusal::Answer;
+use crate::problem::Problem;
 
 /// The files whose MD5 is remembered: about 25 MB.
 const FILES: usize = 250_000;
-/// To read a larger file would often take longer than those programs try.
-const MOST_BYTES: u64 = 256 << 20;
+/// A larger file can take longer to read than its asker waits, so only a few such are read at once.
+const LARGE_BYTES: u64 = 64 << 20;
+const LARGE_AT_ONCE: usize = 4;
 
-pub(super) struct Digests(Cache<[u8; 32], [u8; 16]>);
+pub(super) struct Digests {
+    known: Cache<[u8; 32], [u8; 16]>,
+    large: Semaphore,
+}
 
 impl Digests {
     pub fn new() -> Self {
-        Self(Cache::with_weighter(1024, FILES as u64, quick_cache::UnitWeighter))
+        let known = Cache::with_weighter(1024, FILES as u64, quick_cache::UnitWeighter);
+        Self { known, large: Semaphore::new(LARGE_AT_ONCE) }
     }
 }
 
@@ -50,22 +59,26 @@ impl Store {
             Some(_) => return Ok(None),
         };
         let id = Hash::of("s3 md5", link).0;
-        let md5 = match (record.md5.or_else(|| self.digests.0.get(&id)), link) {
+        let md5 = match (record.md5.or_else(|| self.digests.known.get(&id)), link) {
             (Some(md5), _) => md5,
-            (None, Link::File(file)) if may_read && file.bytes() <= MOST_BYTES => {
+            (None, Link::File(file)) if may_read => {
                 let (store, file, window) =
                     (self.clone(), file.clone(), READ_AT_ONCE * self.chunk_bytes());
                 let reader = reader.clone().with_window(window);
+                let deadline = Instant::now() + READ_WITHIN;
                 // It outlasts a request that runs out of time, so that the next one finds the result.
                 let work = tokio::spawn(async move {
                     let read = async {
+                        let turn =
+                            store.digests.large.acquire_many((file.bytes() > LARGE_BYTES).into());
+                        let _turn = timeout_at(deadline, turn).await.map_err(|_| Problem::Busy)?;
                         let _lease = store.lease(file.bytes().min(window as u64)).await?;
                         let add = |md5: Md5, piece| std::future::ready(Ok(md5.chain_update(piece)));
                         let md5 =
                             reader.read(&file, 0..file.bytes()).try_fold(Md5::new(), add).await?;
                         Answer::Ok(md5.finalize().into())
                     };
-                    store.digests.0.get_or_insert_async(&id, read).await
+                    store.digests.known.get_or_insert_async(&id, read).await
                 });
                 work.await.map_err(|_| Error::Closed)??
             }

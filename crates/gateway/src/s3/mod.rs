@@ -14,6 +14,7 @@ mod checksum;
 mod commit;
 mod complete;
 mod dates;
+mod deletions;
 mod digest;
 mod intake;
 mod keys;

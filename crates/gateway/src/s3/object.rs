@@ -99,13 +99,24 @@ pub(super) struct Record {
     pub upload: Option<String>,
     /// Of all the bytes of such an upload, as its ETag is not that.
     pub md5: Option<[u8; 16]>,
+    /// Whether the key has had other bytes in the second of `time`, so that this date tells nothing. Not stored.
+    #[serde(skip)]
+    pub shares_its_second: bool,
 }
 
 pub(super) type Headers = BTreeMap<String, Vec<u8>>;
 
 impl Record {
     pub fn new(etag: String, headers: Headers, checksum: Option<Checksum>) -> Self {
-        Self { etag, time: now(), headers, checksum, upload: None, md5: None }
+        Self {
+            etag,
+            time: now(),
+            headers,
+            checksum,
+            upload: None,
+            md5: None,
+            shares_its_second: false,
+        }
     }
 
     /// For what did not come through S3. Nobody has its MD5, and the dash tells programs that the ETag is none.
@@ -125,6 +136,11 @@ impl Record {
 
     pub fn matches(&self, condition: &ETagCondition) -> bool {
         condition.as_etag().is_none_or(|etag| etag.value() == self.etag)
+    }
+
+    /// Whether whoever has read the key at `date`, or with that date, has these bytes. A header has whole seconds.
+    pub fn is_unchanged_since(&self, date: Duration) -> bool {
+        self.time / 1000 + u64::from(self.shares_its_second) <= date.as_secs()
     }
 
     pub fn e_tag(&self) -> Option<ETag> {

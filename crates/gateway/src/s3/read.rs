@@ -36,11 +36,7 @@ impl Conditions<'_> {
         let matches = |name| text(name).map(|list| list.split(',').any(is_own));
         let is_older = |name| {
             let date = httpdate::parse_http_date(text(name)?).ok()?;
-            // A header has only whole seconds.
-            Some(
-                Duration::from_secs(record.time / 1000)
-                    <= date.duration_since(SystemTime::UNIX_EPOCH).ok()?,
-            )
+            Some(record.is_unchanged_since(date.duration_since(SystemTime::UNIX_EPOCH).ok()?))
         };
         if matches("match").or(is_older("unmodified-since")) == Some(false) {
             return Err(refuse!(
@@ -58,7 +54,7 @@ pub(super) fn has_the_rest(request: &HeaderMap, record: &Record) -> bool {
         let date = httpdate::parse_http_date(text).ok();
         let date = date.and_then(|date| date.duration_since(SystemTime::UNIX_EPOCH).ok());
         text.trim_matches('"') == record.etag
-            || date == Some(Duration::from_secs(record.time / 1000))
+            || date == Some(Duration::from_secs(record.time / 1000)) && !record.shares_its_second
     })
 }
 

@@ -94,6 +94,10 @@ impl Snapshot<'_> {
         let Some(record) = record.or_else(|| Record::plain(link)) else { return Ok(None) };
         let dates = self.dates.get_or_init(|| self.store.calendar.at(&self.reader, version)).await;
         let time = dates.of(&self.reader, path, link, row).await;
-        Ok(time.or(version.map(CollectionVersion::time_ms)).map(|time| Record { time, ..record }))
+        Ok(time.or(version.map(CollectionVersion::time_ms)).map(|time| Record {
+            time,
+            shares_its_second: dates.is_shared(path, time),
+            ..record
+        }))
     }
 }

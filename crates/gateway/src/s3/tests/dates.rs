@@ -235,10 +235,46 @@ async fn a_burst_of_versions_dates_no_file_in_the_future() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a header cannot tell them apart")]
-async fn two_puts_of_a_file_within_a_second_have_different_seconds() {
+async fn a_date_that_two_puts_of_a_file_share_meets_no_condition() {
     let mut bucket = Bucket::new();
     bucket.put("a", "1884", 5_100).await;
-    bucket.put("a", "1885", 5_900).await;
-    assert!(bucket.time("a").await >= 6_000, "a header cannot tell them apart");
+    for (time, first_sure) in [(5_900, 6), (6_100, 6)] {
+        bucket.put("a", &time.to_string(), time).await;
+        let dates = bucket.calendar.at(&bucket.memory.reader(), bucket.versions.last()).await;
+        assert_eq!(bucket.time("a").await, time);
+        let record = Record { time, shares_its_second: dates.is_shared("a", time), ..record() };
+        let sure = (0..9).find(|it| record.is_unchanged_since(Duration::from_secs(*it)));
+        assert_eq!(sure, Some(first_sure));
+    }
+}
+
+#[tokio::test]
+async fn an_upload_is_newer_than_an_object_of_which_a_restore_has_left_no_trace() {
+    for (key, is_deleted) in [("a", true), ("a", false), ("d/a", true), ("d/a", false)] {
+        let mut bucket = Bucket::new();
+        bucket.send("index", "index", 5_000).await;
+        bucket.send(key, "draft", 20_000).await;
+        if is_deleted {
+            bucket.commit(&[delete(key)]).await;
+        }
+        bucket.commit(&[delete("index")]).await;
+        bucket.restore(1, 20_500);
+        bucket.send(key, "final", 10_000).await;
+        assert_eq!((key, is_deleted, bucket.time(key).await), (key, is_deleted, 21_000));
+    }
+}
+
+#[tokio::test]
+async fn deletions_leave_no_row_that_their_keys_open_and_move_no_other_keys_time() {
+    let mut bucket = Bucket::new();
+    for (key, time) in [("secret/a", 20_000), ("fast", object::now() + 600_000), ("lock", 30_000)] {
+        bucket.send(key, "x", time).await;
+        bucket.commit(&[delete(key)]).await;
+    }
+    let rows = Attributes::of(&bucket.memory.reader(), bucket.versions.last());
+    assert_eq!(rows.get("secret/a", &Attributes::NO_FILE).await.unwrap(), None);
+    for (key, time) in [("film", 10_000), ("secret/a", 21_000), ("lock", 31_000)] {
+        bucket.send(key, "y", 10_000).await;
+        assert_eq!(bucket.time(key).await, time);
+    }
 }

@@ -1,0 +1,127 @@
+"""More of boto3's part of s3.rs: races, times and outages. It is run as s3_calls.py is."""
+
+import os
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+from xml.etree import ElementTree
+
+import boto3  # type: ignore[import-untyped]
+from botocore.config import Config  # type: ignore[import-untyped]
+from s3_calls import DEV, MIB, ONE, TWO, URLS, ask, at, gateway, listed, one_part, outcome, read, same, shell, until
+
+
+def once(url: str) -> Any:
+    return boto3.client("s3", endpoint_url=url, config=Config(retries={"total_max_attempts": 1}, read_timeout=300))
+
+
+def newest() -> str:
+    return shell("sectionstore log sample --json | grep -oP '\"version\": *\\K[0-9]+' | sort -n | tail -1")
+
+
+def two_gateways() -> None:
+    def write(who: int) -> None:
+        for number in range(5):
+            [ONE, TWO][who].put_object(**at("page"), Body=f"{who}{number}".encode())
+            assert ONE.head_object(**at("page"))["LastModified"].timestamp() <= time.time()
+
+    list(ThreadPoolExecutor().map(write, [0, 1]))
+
+
+def times() -> None:
+    def put(text: str) -> None:
+        shell(f"printf {text} > a; sectionstore put a --into sample/times --no-wait")
+
+    def is_news_after(key: str, change: Any) -> None:
+        seen = TWO.head_object(**at(key))["LastModified"]
+        change()
+        same(outcome(TWO.get_object, **at(key), IfModifiedSince=seen), "ok")
+        same(outcome(TWO.get_object, **at(key), IfUnmodifiedSince=seen), "412 PreconditionFailed")
+
+    ONE.put_object(**at("times/a"), Body=b"1884")
+    restore = f"sectionstore restore sample@{newest()} --no-wait --yes"
+    for text in ["1885", "1884", "1885"]:
+        is_news_after("times/a", lambda text=text: put(text))
+    is_news_after("times/a", lambda: shell(restore))
+    completion = one_part(ONE, "scan", b"final")[1]
+    ONE.put_object(**at("scan"), Body=b"draft")
+
+    def overtake() -> None:
+        for key in ["scan", "times/a"]:
+            ONE.delete_object(**at(key))
+        shell(restore)
+        ONE.complete_multipart_upload(**completion)
+
+    is_news_after("scan", overtake)
+
+
+def touches() -> None:
+    for number in range(8):
+        key = at(f"touched/{number}")
+        ONE.put_object(**key, Body=b"old")
+        write = ThreadPoolExecutor().submit(ONE.put_object, **key, Body=b"new")
+        time.sleep(0.004 * number)
+        TWO.copy_object(**key, CopySource=key, MetadataDirective="REPLACE")
+        write.result()
+        same(read(key["Key"]), b"new")
+
+
+def empty_folder() -> None:
+    shell("mkdir -p bag/data; sectionstore put bag --into sample/bag --no-wait")
+    ONE.put_object(**at("bag/data/probe"))
+    ONE.delete_object(**at("bag/data/probe"))
+    same(listed("bag/"), ["bag/data/"])
+
+
+def rotten_note() -> None:
+    with gateway("--s3", f"{os.environ['DEV']}/dev.json") as url:
+        upload, completion = one_part(once(url), "film", os.urandom(8 * MIB))
+        [note] = Path("own").rglob(f"{upload['UploadId']}/1")
+        held = bytearray(note.read_bytes())
+        assert len(held) < MIB
+        held[len(held) // 2] ^= 1
+        note.write_bytes(held)
+        same(outcome(once(url).complete_multipart_upload, **completion), "400 InvalidPart")
+
+
+def lost_source() -> None:
+    body = os.urandom(1000)
+    ONE.put_object(**at("lost"), Body=body)
+    ONE.put_object(**at("target"), Body=b"kept")
+
+    def copies() -> list[Path]:
+        return [it for it in Path(os.environ["DEV"]).glob("nodes/*/chunks/**/*") if it.is_file() and body in it.read_bytes()]
+
+    until(lambda: len(copies()) == 5)
+    for copy in copies():
+        copy.unlink()
+    assert outcome(once(URLS[1]).copy_object, **at("target"), CopySource=at("lost")).startswith("5")
+    same(read("target"), b"kept")
+
+
+def outage() -> None:
+    upload, completion = one_part(ONE, "late", b"a short film")
+    tag = completion["MultipartUpload"]["Parts"][0]["ETag"]
+    parts = f"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{tag}</ETag></Part></CompleteMultipartUpload>"
+
+    def waited(target: str) -> tuple[int, bool]:
+        began = time.monotonic()
+        return ask("GET", target)[0], time.monotonic() - began < 25
+
+    for node in DEV["nodes"]:
+        os.kill(node["pid"], signal.SIGSTOP)
+    try:
+        reads = ThreadPoolExecutor().map(waited, ["late", "late?tagging", "?list-type=2"])
+        said = ask("POST", f"late?uploadId={upload['UploadId']}", parts.encode(), {"Content-Type": "text/xml"})[2]
+        same((ElementTree.fromstring(said).tag, list(reads)), ("Error", [(503, True)] * 3))
+    finally:
+        for node in DEV["nodes"]:
+            os.kill(node["pid"], signal.SIGCONT)
+
+
+for function in sys.argv[1:]:
+    globals()[function]()
+print("passed:", *sys.argv[1:])
