@@ -8,7 +8,7 @@ Found by an independent test of S3, at 71c9db53.
 
 **Fix.** That exception now holds only for lines outside any collection, and for names that have no version. While a line within a name cannot be followed to its end, writes get 503.
 
-For a line with a bare link whose pages are lost, nobody can tell which bytes it means. Those can still be written.
+For a line with a bare link whose pages are lost, nobody can tell which bytes it means. Writes wait for that too if [the collection has had the folder](bug-folder-denied-by-link-returns-with-a-new-file.md). Otherwise they can still be written.
 
 **Test.** `nothing_gets_a_new_path_while_a_line_in_the_collection_cannot_be_read`.
 

@@ -16,4 +16,4 @@ Found by an independent test of the gateway, at 71c9db53.
 
 An independent test of the fix found that any line which cannot be followed made the corrected folder undecided, and so the collection's top gave 503. Now only a line for that folder does.
 
-It also showed that the bug stays if the line gives the folder by a link. That is open: `gateway/folder-denied-by-link-returns-with-a-new-file.py`. Left to try: treat a link that is a version of the collection as that version.
+It also showed that the bug stays if the line gives the folder by a link. That was [fixed later](bug-folder-denied-by-link-returns-with-a-new-file.md).

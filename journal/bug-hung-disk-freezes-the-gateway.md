@@ -6,6 +6,8 @@ Found by an independent test of the clients and connectors, at 71c9db53.
 
 **Cause.** `register/notes.rs` opens a file on the task that also accepts connections.
 
-**Open.** The notes have since moved off that task, and readers were served in two runs of two (`readers`), which no test of ours holds. An upload still waits for its note without a limit.
+**Fix.** The notes moved off that task. An upload then still waited for its note without a limit. It now waits for 10 s, and is acknowledged as on a disk that fails: it is saved and has its bookmark. The note is written when the disk is back. At most 64 threads wait for that.
 
-**Test.** `testing/known-bugs/*/hung-disk-freezes-the-gateway.py`
+**Test.** `an_upload_does_not_wait_for_a_disk_that_hangs`.
+
+**Cost.** A crash during the hang leaves those uploads unlisted.

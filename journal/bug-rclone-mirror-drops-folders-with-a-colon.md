@@ -12,4 +12,4 @@ Found by an independent test of the gateway, at 71c9db53.
 
 ## The attack
 
-An independent test of the fix found that the redirect of an unconfirmed name drops the dot. Such a listing now gives 503. It also saw once that nginx drops the dot if it serves the gateway under a folder, where the bug then stays.
+An independent test of the fix found that the redirect of an unconfirmed name drops the dot. Such a listing now gives 503. It also saw once that nginx drops the dot if it serves the gateway under a folder, so rclone's listings now also have a link with the dot before each name with a colon: `rclone_gets_its_dot_back_from_behind_a_proxy_that_drops_it`.

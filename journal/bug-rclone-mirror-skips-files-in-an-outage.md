@@ -8,6 +8,6 @@ Found by an independent test of the clients and connectors, at 71c9db53.
 
 **Fix.** rclone's `HEAD` is answered from the folder alone. Its `GET` then fails, which it does report.
 
-It is only narrowed. A gateway that cannot tell what is taken down, or cannot read the folder again, must still refuse a `HEAD` just after a listing: `rclone_is_told_of_a_file_although_the_gateway_is_cut_off`.
+A gateway that cannot tell what is taken down, or cannot read the folder again, answers rclone's `HEAD` with 200 and no length or date, for any path. That tells nothing, and the `GET` decides: `rclone_is_told_of_a_file_although_the_gateway_is_cut_off`. A `HEAD` that reaches no gateway still loses its file.
 
 **Test.** `rclone_is_told_of_a_file_that_no_node_gives`.

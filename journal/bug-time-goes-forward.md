@@ -8,3 +8,6 @@
 
 **Why it stays.** Nobody can tell any more which files the thief changed. If the version counted as no change, a reader or a mirror with the thief's bytes would be told that they are current, which is [the worse fault](bug-time-goes-back.md).
 A gateway could compare each version as it comes, but one that starts later could not, and the two would disagree.
+
+**No fix is possible for a gateway that starts after the withdrawal.** Take two thieves: one adds a file, and the other also replaces `page.txt` at the same length. Both versions have the same sizes, and no node serves their top pages. `restore` makes the same version after either.
+`aws s3 sync` compares only lengths and times. It needs the old time after the first thief, to send the correction, and the new time after the second, to take the forgery out of a mirror in another bucket. After such a withdrawal, sync once by checksum.

@@ -10,4 +10,4 @@
 
 **Test.** `an_upload_is_newer_than_an_object_that_was_written_and_deleted_since_it_began`.
 
-**Cost.** About 55 bytes for each deleted key, until it is written again. Whoever guesses such a key can confirm it and read its time, even in a withdrawn folder.
+**Cost.** About 55 bytes for each deleted key, until it is written again. Whoever guesses such a key can confirm it and read its time, even in a withdrawn folder. So those rows were [replaced](bug-deleted-keys.md).

@@ -1,11 +1,13 @@
-# Upload turns time back after all
+# An upload turned the time back after a restore
 
-Found by an independent test of the mends to the fixes.
+**Fixed.** An independent test of S3's fixes found it.
 
-**How it showed.** A write, a deletion and a whole `restore` during a multipart upload turn the key's time back, which gives 304 for other bytes.
+**How it showed.** During a multipart upload its key was written, read and deleted, and the name was restored. The reader then got 304 for the upload.
 
-**Cause,** by reading. `s3/dates.rs` ignores rows of deletions that have been dropped.
+**Cause.** The deletion had left its time in a row for its key, and `restore` dropped that row. A folder that `restore` removed whole also lost its rows' times.
 
-**Open.** No fix has been tried yet.
+**Fix.** One row leads back through the versions that have deleted anything, as [told here](bug-deleted-keys.md), and a write also starts from each such row that `restore` has dropped. A new key under a removed folder is dated after the removal.
 
-**Test.** `testing/known-bugs/s3/upload-turns-time-back-after-all.py`.
+**Test.** `an_upload_is_newer_than_an_object_of_which_a_restore_has_left_no_trace`, and `times` in `s3_faults.py`.
+
+**Cost.** An upload into a folder that `rm` removes meanwhile is dated by that, and not by its start.

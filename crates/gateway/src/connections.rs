@@ -32,6 +32,8 @@ use crate::socket::{ReaderSocket, STALL};
 const MAX_CONNECTIONS: usize = if cfg!(test) { 64 } else { 8192 };
 /// Bounds a request's head, and what a connection holds beside its leased buffers.
 const CONNECTION_BYTES: usize = 64 * 1024;
+/// S3's 8 KiB of metadata may be nearly so many.
+const MOST_HEADERS: usize = 700;
 /// Time for a peer that is still sending to notice our answer.
 const LINGER: Duration = Duration::from_secs(2);
 /// Accepting fails when the process has no more files, and a connection must end first.
@@ -168,6 +170,7 @@ async fn converse(
             http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(STALL)
+                .max_headers(MOST_HEADERS)
                 .max_buf_size(CONNECTION_BYTES)
                 .serve_connection(TokioIo::new(&mut socket), service)
         );

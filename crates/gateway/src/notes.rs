@@ -6,7 +6,8 @@ use std::time::Duration;
 use sectionstore_client::register::Notes;
 use sectionstore_client::{Client, Error, Link};
 use sectionstore_protocol::client::PublishError;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until, timeout};
 use tracing::warn;
 
 use crate::config::Uploads;
@@ -14,11 +15,24 @@ use crate::config::Uploads;
 /// The pace at which elders take a register's versions for good. A purge waits a little longer than this.
 const SEND_EVERY: Duration = Duration::from_secs(30);
 
+/// A disk that takes longer to keep a note counts as failing.
+const NOTE_WITHIN: Duration = Duration::from_secs(10);
+/// Each takes a thread for as long as the disk hangs, and readers need the other threads.
+static WRITES: Semaphore = Semaphore::const_new(64);
+
 /// Notes an upload that is about to be acknowledged. It is saved, so a disk that fails is no reason to refuse it.
 pub(crate) async fn add(notes: &Notes, link: &Link) {
-    if let Err(cause) = notes.add(link).await {
-        warn!("cannot note {link} on disk, so a crash now would leave it unlisted: {cause}");
-    }
+    let (notes, own) = (notes.clone(), link.clone());
+    let write = tokio::spawn(async move {
+        let _turn = WRITES.acquire().await;
+        notes.add(&own).await
+    });
+    let cause = match timeout(NOTE_WITHIN, write).await {
+        Ok(Ok(Ok(()))) => return,
+        Ok(Ok(Err(cause))) => cause.to_string(),
+        _ => "the disk does not answer".into(),
+    };
+    warn!("cannot note {link} on disk, so a crash now would leave it unlisted: {cause}");
 }
 
 /// Begins with the notes that the last run has left.
@@ -46,6 +60,25 @@ fn period(is_throttled: bool, rng: &mut fastrand::Rng) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A named pipe that nobody reads hangs as such a disk does.
+    #[tokio::test]
+    #[cfg(unix)]
+    async fn an_upload_does_not_wait_for_a_disk_that_hangs() {
+        use sectionstore_protocol::{Params, testing::Cast};
+        let (dir, ticket) = (tempfile::tempdir().unwrap(), Cast::new(Params::default()).ticket());
+        let client = Client::connect(&ticket, None).await.unwrap();
+        let link = sectionstore_client::testing::Memory::new(1024).save_folder([]);
+        let folder = dir.path().join(format!("{}.notes", client.network().id()));
+        std::fs::create_dir(&folder).unwrap();
+        let pipe = folder.join(link.to_string());
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        let (notes, began) = (Notes::new(Some(dir.path()), client.network()), Instant::now());
+        let answered = timeout(6 * NOTE_WITHIN, add(&notes, &link)).await;
+        assert!(began.elapsed() >= NOTE_WITHIN, "nothing has hung");
+        std::fs::read(pipe).unwrap();
+        answered.expect("the upload gets its answer");
+    }
 
     /// The first comes just after each place opens, which is the worst for the second.
     #[test]

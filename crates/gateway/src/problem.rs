@@ -25,6 +25,10 @@ pub(crate) enum Problem {
     Range(u64),
     #[error("what is here now does not have the tag in If-Match: fetch all of it again")]
     Changed,
+    #[error(
+        "this file has lately been replaced: fetch all of it again, or use its version's number"
+    )]
+    Replaced,
     #[error("an upload in HTTP/1.0 needs the header Content-Length")]
     NoLength,
     #[error(
@@ -91,7 +95,7 @@ impl Problem {
             Self::Denied | Self::Client(Error::TakenDown(_)) => {
                 StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS
             }
-            Self::Changed => StatusCode::PRECONDITION_FAILED,
+            Self::Changed | Self::Replaced => StatusCode::PRECONDITION_FAILED,
             Self::NoLength => StatusCode::LENGTH_REQUIRED,
             Self::Token => StatusCode::UNAUTHORIZED,
             Self::Wrapped(_) => StatusCode::UNSUPPORTED_MEDIA_TYPE,

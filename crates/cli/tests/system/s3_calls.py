@@ -222,6 +222,7 @@ def unknown() -> None:
     assert "RequestTimeTooSkewed" in shell(old)
     same(listed("u", s3=client(URLS[0], "s3"), call="list_objects"), ["u"])
     ONE.create_multipart_upload(**at("page.mht"), ContentType="multipart/related")
+    ONE.put_object(**at("many"), Metadata={f"k{number}": "v" for number in range(400)})
 
 
 def presigned() -> None:

@@ -11,7 +11,23 @@ from xml.etree import ElementTree
 
 import boto3  # type: ignore[import-untyped]
 from botocore.config import Config  # type: ignore[import-untyped]
-from s3_calls import DEV, MIB, ONE, TWO, URLS, ask, at, gateway, listed, one_part, outcome, read, same, shell, until
+from s3_calls import (
+    DEV,
+    MIB,
+    ONE,
+    TWO,
+    URLS,
+    ask,
+    at,
+    gateway,
+    listed,
+    one_part,
+    outcome,
+    read,
+    same,
+    shell,
+    until,
+)
 
 
 def once(url: str) -> Any:

@@ -46,6 +46,9 @@ impl ListingFormat {
     }
 }
 
+/// Each makes every row longer by its path.
+const MOST_DOTTED: usize = 4;
+
 /// A listing under way. All that it needs to go on is the last name that it has sent.
 pub(crate) struct Listing {
     admitted: Arc<Admitted>,
@@ -55,6 +58,8 @@ pub(crate) struct Listing {
     budget: Arc<Budget>,
     /// What links start with.
     base: String,
+    /// The same for further links to each row, which only rclone follows.
+    dotted: Vec<String>,
     /// The URL of the page of copies.
     copies: String,
     /// What comes before the rows, until it has been sent.
@@ -84,11 +89,7 @@ impl Listing {
         };
         // rclone puts `./` before a name with a colon, and follows only links that keep it. Only a plain dot is dropped.
         let base = match path.split_once("/./") {
-            Some((_, rest)) if base.is_empty() => {
-                let names = rest.split_terminator('/');
-                let start = "../".repeat(names.clone().count()) + "%2E/";
-                names.fold(start, |base, name| base + &escape(name) + "/")
-            }
+            Some((_, rest)) if base.is_empty() => dotted(rest),
             _ => base,
         };
         let top = match format {
@@ -104,11 +105,21 @@ impl Listing {
             gzip,
             budget,
             base,
+            dotted: Vec::new(),
             copies,
             top,
             after,
             rest: None,
             waited,
+        }
+    }
+
+    /// A proxy may have dropped rclone's dot, which can have stood before any name of `path` with a colon.
+    pub fn add_dotted_links(&mut self, path: &str) {
+        let rests = path.match_indices('/').map(|(at, _)| &path[at + 1..]);
+        let rests = rests.filter(|rest| rest.split('/').next().is_some_and(|it| it.contains(':')));
+        if self.base.is_empty() {
+            self.dotted = rests.take(MOST_DOTTED).map(dotted).collect();
         }
     }
 
@@ -123,7 +134,7 @@ impl Listing {
         let comma = if is_first { "" } else { "," };
         match (self.format, entry) {
             (ListingFormat::Html, ListedRow::Served(entry)) => {
-                html_row(entry, &self.base, &self.copies)
+                html_row(entry, (&self.base, &self.dotted), &self.copies)
             }
             (ListingFormat::Html, ListedRow::Denied(name)) => html_denied_row(name),
             (ListingFormat::Json, ListedRow::Served(entry)) => {
@@ -174,6 +185,13 @@ impl Pieces for Listing {
     }
 }
 
+/// What links start with in the folder that rclone calls `./rest`.
+fn dotted(rest: &str) -> String {
+    let names = rest.split_terminator('/');
+    let start = "../".repeat(names.clone().count()) + "%2E/";
+    names.fold(start, |base, name| base + &escape(name) + "/")
+}
+
 /// The rows' links stay relative even without a number, as wget and rclone follow no others.
 fn html_top(path: &str, base: &str, numbered: Option<&Reference>) -> String {
     let inner = path.split_once('/').map_or("", |(_, inner)| inner);
@@ -191,12 +209,20 @@ fn html_top(path: &str, base: &str, numbered: Option<&Reference>) -> String {
     start.into_string() + "<table><tr><th>Name</th><th class=n>Size</th><th></th></tr>\n"
 }
 
-fn html_row(FolderEntry { name, link }: &FolderEntry, base: &str, copies: &str) -> String {
+fn html_row(
+    FolderEntry { name, link }: &FolderEntry,
+    (base, dotted): (&str, &[String]),
+    copies: &str,
+) -> String {
     let slash = if matches!(link, Link::Folder(_)) { "/" } else { "" };
     let href = format!("{base}{}{slash}", escape(name));
     let row = html! {
         tr {
-            td .name { a href=(href) { (name) (slash) } } td .n { (size(link.bytes())) }
+            td .name {
+                a href=(href) { (name) (slash) }
+                @for base in dotted { a href={ (base) (escape(name)) (slash) } {} }
+            }
+            td .n { (size(link.bytes())) }
             td .n { small { a href={ (copies) "?link=" (link) } rel="nofollow" { "copies" } } }
         }
     };

@@ -148,6 +148,12 @@ pub(crate) fn encodings(start: &[u8]) -> [&'static Encoding; 2] {
     }
 }
 
+/// Whether the `likely` encoding of `text` may be wrong, as the text is not Unicode and declares no other.
+pub(crate) fn is_guessed(text: &[u8], likely: &'static Encoding) -> bool {
+    let declared = || xmldecl::parse(text).or_else(|| declared_in_html(text));
+    ![UTF_8, UTF_16LE, UTF_16BE].contains(&likely) && declared().is_none_or(|it| it == UTF_8)
+}
+
 fn declared_in_html(start: &[u8]) -> Option<&'static Encoding> {
     Tokenizer::new(&start[..start.len().min(4 * SNIFF_BYTES as usize)]).flatten().find_map(
         |token| {

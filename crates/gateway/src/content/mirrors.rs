@@ -3,7 +3,10 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use axum::body::{Body, Bytes};
 use axum::http::{HeaderMap, HeaderName, header};
+use axum::response::{IntoResponse, Response};
+use futures_util::stream;
 use sectionstore_client::{FileLink, escape};
 use sectionstore_protocol::Hash;
 
@@ -24,6 +27,12 @@ pub(super) fn is_wget(request: &HeaderMap) -> bool {
 /// rclone asks `HEAD` of each file in a listing, and silently leaves out those for which that fails.
 pub(super) fn is_rclone(request: &HeaderMap) -> bool {
     is_from(request, "rclone/")
+}
+
+/// In place of a `HEAD`'s 503. Without a length or a date, rclone goes on to `GET` the file, and reports that failure.
+pub(super) fn unknown_to_rclone() -> Response {
+    let of_no_length = Body::from_stream(stream::empty::<std::io::Result<Bytes>>());
+    ([(header::CACHE_CONTROL, "no-store")], of_no_length).into_response()
 }
 
 /// rclone tells files apart only by length and date, and a link has no date. So it gets one of 2²⁸

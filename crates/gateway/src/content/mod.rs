@@ -16,6 +16,7 @@ mod misses;
 mod plain;
 mod popularity;
 mod range;
+mod resuming;
 mod zip;
 
 use std::ops::Range;
@@ -48,7 +49,8 @@ use self::media::{Labels, SNIFF_BYTES};
 use self::misses::Misses;
 pub(crate) use self::plain::stream;
 use self::popularity::Popularity;
-use crate::deny::Admitted;
+use self::resuming::Told;
+use crate::deny::{Admitted, unless_withdrawn};
 use crate::gzip::{self, Gzip};
 use crate::html;
 use crate::metrics::Metrics;
@@ -81,6 +83,7 @@ struct Content {
     sizes: Sizes,
     misses: Arc<Misses>,
     popularity: Popularity,
+    told: Told,
 }
 
 pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
@@ -102,6 +105,7 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
         sizes: Sizes::new(),
         misses: Arc::new(Misses::new()),
         popularity: Popularity::new(),
+        told: Told::new(),
     }))
 }
 
@@ -125,11 +129,13 @@ async fn respond(
     if answer.as_ref().is_ok_and(|response| response.status().is_success()) {
         content.popularity.note_served(asked);
     }
-    answer.inspect_err(|problem| {
-        if problem.status().is_server_error() {
-            metrics.observe_read(None);
+    if answer.as_ref().is_err_and(|problem| problem.status().is_server_error()) {
+        metrics.observe_read(None);
+        if request.method == Method::HEAD && mirrors::is_rclone(&request.headers) {
+            return Ok(mirrors::unknown_to_rclone());
         }
-    })
+    }
+    answer
 }
 
 impl Content {
@@ -210,6 +216,15 @@ impl Content {
                 "a download that is resumed must stay in one version",
             ));
         }
+        if let (Some(newest), Some(range)) = (newest, text(headers, header::RANGE))
+            && mirrors::is_rclone(headers)
+            && self.told.is_in_doubt(source(request), &link, range)
+        {
+            let reader = unless_withdrawn(&self.reader, deny.takedowns());
+            if Box::pin(resuming::has_replaced(&reader, newest, &place.path, &link)).await? {
+                return Err(Problem::Replaced);
+            }
+        }
         let format = matches!(link, Link::Folder(_))
             .then(|| (ListingFormat::accepted(headers).mime(), Gzip::accepted(headers).is_some()));
         let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format)));
@@ -226,6 +241,7 @@ impl Content {
             }
             _ if has_tag(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
             Link::File(file) if request.method == Method::HEAD && mirrors::is_rclone(headers) => {
+                self.told.note(source(request), &link);
                 let length = [(header::CONTENT_LENGTH, file.bytes())];
                 (length, mirrors::date_for_rclone(file, headers), ()).into_response()
             }
@@ -363,6 +379,9 @@ impl Content {
         let (format, gzip) = (ListingFormat::accepted(request), Gzip::accepted(request));
         let encoding = gzip.is_some().then_some(gzip::ENCODING);
         let mut listing = Listing::new(admitted, *folder, format, gzip, at, budget.clone());
+        if mirrors::is_rclone(request) {
+            listing.add_dotted_links(at.0);
+        }
         let first = listing.next().await?.unwrap_or_default();
         let headers = [
             (header::CONTENT_TYPE, format.mime()),

@@ -220,6 +220,7 @@ impl<'a> DenyFollower<'a> {
                 // The search begins again, as nothing else is served until the new chunks are held back.
                 () = list.until_a_line_grows(&mut named, names, reader) => {}
                 () = list.keep_sparing(names, reader) => {}
+                () = list.sighted_anew.notified() => {}
             }
             for (line, found) in named {
                 self.named.entry(line).and_modify(|(_, known)| *known = found);
@@ -396,8 +397,8 @@ impl<'a> DenyFollower<'a> {
         };
         let collection = list.denied().collection.clone();
         // These cover a path, and no chunk.
-        let unsparing = Vec::from_iter(list.denied().changed_folders().filter_map(|line| {
-            let line = TakedownLine::new(collection.clone()?, line.path.clone());
+        let unsparing = Vec::from_iter(list.denied().changed_folders().filter_map(|path| {
+            let line = TakedownLine::new(collection.clone()?, path.clone());
             Some(TakedownLine { target: Target::Absent, ..line })
         }));
         let lines = [&self.lines[..], &unsparing].concat();
@@ -481,6 +482,20 @@ impl<'a> DenyFollower<'a> {
         }
         denied.walked.retain(|url, _| in_force.contains(url));
         denied.tried.retain(|url| in_force.contains(url));
+        let in_names: HashSet<_> = self.named.values().flat_map(|(_, it)| &it.places).collect();
+        let linked = self.lines.iter().filter(|line| match &line.target {
+            _ if in_names.contains(&place(line)) => false,
+            Target::Found(link) => link.entries() > 0,
+            target => *target == Target::Unknown,
+        });
+        let linked: HashMap<_, _> = linked.map(|line| (place(line).url(), bare(line))).collect();
+        denied.sightings.retain(|url, _| linked.contains_key(url));
+        for (url, line) in &linked {
+            if denied.linked.get(url).is_some_and(|it| it.target != line.target) {
+                denied.sightings.entry(url.clone()).or_default().up_to = None;
+            }
+        }
+        denied.linked = linked;
         denied.find_paths();
     }
 }

@@ -10,6 +10,7 @@
 //! [`list`] has a line that may have been meant for any.
 
 mod follow;
+mod linked;
 mod list;
 mod moves;
 mod named;
@@ -34,6 +35,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::follow::DenyFollower;
+use self::linked::Sightings;
 use self::list::ParsedList;
 use self::moves::Standing;
 use self::named::{LeadsTo, NamedLine};
@@ -60,6 +62,8 @@ pub struct DenyList {
     covered_anew: Notify,
     /// Tells the follower that other chunks are taken down.
     taken_down_anew: Notify,
+    /// Tells it that a further path spares nothing.
+    sighted_anew: Notify,
 }
 
 /// The lines that have been followed to their ends, by their URLs.
@@ -95,6 +99,9 @@ struct Denied {
     named: Vec<(NamedLine, LeadsTo)>,
     /// Those of them that are for a folder within one version.
     numbered_folders: Vec<NamedLine>,
+    /// Those that start with a link and may lead to a folder, by their URLs.
+    linked: HashMap<String, TakedownLine>,
+    sightings: Sightings,
     /// What `lines` cover, given `collection`.
     paths: Paths,
     /// Counts the changes of `named` and `paths`.
@@ -148,7 +155,10 @@ impl Denied {
                 .chain(named.map(|(line, _)| (line.url(), &line.path))),
         );
         self.has_unwalked = !unwalked.is_empty();
-        self.has_untried = unwalked.iter().any(|(url, _)| !self.tried.contains(url));
+        self.has_untried = unwalked.iter().any(|(url, _)| {
+            !self.tried.contains(url)
+                || self.sightings.get(url).is_some_and(|it| !it.paths.is_empty())
+        });
         self.has_unwalked_folder = (self.numbered_folders.iter())
             .any(|folder| unwalked.iter().any(|(_, path)| folder.covers_path(path)));
     }
@@ -177,11 +187,12 @@ impl Denied {
         }
     }
 
-    /// The lines for a folder within one version of the collection. Once the folder has changed, no line covers its
+    /// The paths of the lines for a folder within one version of the collection. Once the folder has changed, no line covers its
     /// path. But that path spares nothing, or adding a file to it would bring all the others back.
-    fn changed_folders(&self) -> impl Iterator<Item = &NamedLine> {
+    fn changed_folders(&self) -> impl Iterator<Item = &String> {
         let name = self.version.as_ref().map(|(name, _)| name);
-        self.numbered_folders.iter().filter(move |line| Some(&line.name) == name)
+        let numbered = self.numbered_folders.iter().filter(move |line| Some(&line.name) == name);
+        numbered.map(|line| &line.path).chain(self.sightings.values().flat_map(|it| &it.paths))
     }
 
     /// Whether a line with this name covers `path` in that version, or in the newest.
@@ -247,6 +258,7 @@ impl DenyList {
     pub fn saved_in(self, file: PathBuf) -> Self {
         let ((earlier, walked, sparing), mut denied) = (saved::load(&file), self.denied_mut());
         (denied.walked, denied.sparing) = (walked, sparing);
+        denied.sightings = saved::load_sightings(&file);
         let places: HashSet<_> = earlier.iter().map(follow::place).collect();
         denied.lines.retain(|line| !places.contains(&follow::place(line)));
         denied.lines.extend(earlier);
@@ -287,7 +299,11 @@ impl DenyList {
         metrics: &Metrics,
     ) -> Infallible {
         let Some(file) = &self.file else { return std::future::pending().await };
-        DenyFollower::new(self, reader, names, metrics).watch(file).await
+        let mut follower = DenyFollower::new(self, reader.clone(), names, metrics);
+        tokio::select! {
+            never = follower.watch(file) => never,
+            never = self.keep_sighting(&reader, names) => never,
+        }
     }
 
     /// Gives each covered chunk to `purge`: after each change, and now and then for what was still on its

@@ -53,6 +53,13 @@ impl Expansion {
     }
 }
 
+/// Whether `path` is that of `folder`, or lies under it.
+pub(super) fn leads_through(path: &str, folder: &str) -> bool {
+    let path = canonical(path);
+    let rest = path.strip_prefix(&*canonical(folder));
+    rest.is_some_and(|rest| folder.is_empty() || rest.is_empty() || rest.starts_with('/'))
+}
+
 impl NamedLine {
     pub fn url(&self) -> String {
         Reference::new(Root::Name(self.name.clone(), self.number), &self.path).url()
@@ -67,9 +74,7 @@ impl NamedLine {
 
     /// Whether `path` is its own, or leads through that.
     pub fn covers_path(&self, path: &str) -> bool {
-        let path = canonical(path);
-        let rest = path.strip_prefix(&*canonical(&self.path));
-        rest.is_some_and(|rest| self.path.is_empty() || rest.is_empty() || rest.starts_with('/'))
+        leads_through(path, &self.path)
     }
 
     /// How far it must have been followed while its name is at `head`.

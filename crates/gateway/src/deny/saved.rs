@@ -12,6 +12,7 @@ use sectionstore_protocol::{Address, codec};
 use tracing::error;
 
 use super::Walked;
+use super::linked::Sightings;
 
 type SavedLine = (Link, String, Vec<Address>, Vec<Address>);
 type Saved = (Vec<SavedLine>, Walked, Option<Link>);
@@ -54,6 +55,16 @@ pub async fn load_unended(file: &Path) -> Vec<String> {
 
 pub async fn save_unended(file: &Path, comments: &[String]) -> io::Result<()> {
     replace(file.with_extension("unended"), codec::encode(&comments)).await
+}
+
+/// They are kept beside `file`, and are found again if they are lost.
+pub fn load_sightings(file: &Path) -> Sightings {
+    let bytes = std::fs::read(file.with_extension("folders")).unwrap_or_default();
+    codec::decode(&bytes).unwrap_or_default()
+}
+
+pub async fn save_sightings(file: &Path, sightings: &Sightings) -> io::Result<()> {
+    replace(file.with_extension("folders"), codec::encode(sightings)).await
 }
 
 async fn replace(file: PathBuf, bytes: Vec<u8>) -> io::Result<()> {

@@ -21,6 +21,7 @@ use sectionstore_client::{
 use sectionstore_protocol::Address;
 use tokio::time::{Instant, sleep};
 
+use super::named::leads_through;
 use super::{DOUBT, Denied, DenyList};
 use crate::place::{Location, join};
 use crate::problem::Problem;
@@ -93,7 +94,7 @@ impl Way {
             }
             self.cleared.store(denied.paths_edition, Relaxed);
         }
-        let may_spare = !denied.changed_folders().any(|line| line.covers_path(&self.place.path));
+        let may_spare = !denied.changed_folders().any(|it| leads_through(&self.place.path, it));
         let is_spared = is_collection && may_spare;
         // A new version leaves lines unfinished, and spared chunks in doubt. That alone holds up no transfer.
         let was_spared = is_spared || self.began_in_collection && may_spare;

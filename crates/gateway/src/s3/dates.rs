@@ -150,7 +150,8 @@ impl Dates {
         for (Difference { path, old, new }, row) in changes {
             let seen = self.seen(reader, &path, old.as_ref(), row).await;
             // Were a time in the same second moved too, a burst of versions would date a file in the future.
-            let time = Some(version.time_ms()).filter(|it| *it > seen).unwrap_or(next_second(seen));
+            let after = if new.is_some() { next_second(seen) } else { seen };
+            let time = Some(version.time_ms()).filter(|it| *it > seen).unwrap_or(after);
             let path = String::from_iter(path.nfc());
             for at in way_to(&path) {
                 let mark = self.marks.entry(at.to_owned()).or_default();

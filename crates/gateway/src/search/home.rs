@@ -5,10 +5,14 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use sectionstore_client::Name;
 use tempfile::TempDir;
 use tracing::warn;
 
 use super::index::Index;
+
+/// In place of a name, for a collection that is given by its link.
+pub(super) const BY_LINK: &str = "by link";
 
 pub(super) struct Home {
     dir: Option<PathBuf>,
@@ -64,6 +68,21 @@ impl Home {
         index.replace(&self.open(is_damaged && self.temporary.is_none())?);
         Ok(true)
     }
+}
+
+/// The names that have an index in `dir`, in a folder whose own name has this `start`. Unless the collection
+/// `is_by_link`, nothing would follow such an index, and it is deleted.
+pub(super) fn left_over(dir: Option<PathBuf>, start: &str, is_by_link: bool) -> Vec<Name> {
+    if let Some(old) = dir
+        .as_ref()
+        .map(|it| it.join([start, BY_LINK].concat()))
+        .filter(|it| !is_by_link && it.exists())
+        && let Ok(Some(_lock)) = try_lock(&old)
+    {
+        fs::remove_dir_all(old.join("index")).ok();
+    }
+    let entries = dir.into_iter().flat_map(fs::read_dir).flatten().flatten();
+    entries.filter_map(|it| it.file_name().to_str()?.strip_prefix(start)?.parse().ok()).collect()
 }
 
 /// None if another has it.

@@ -13,8 +13,8 @@ use sectionstore_protocol::{Address, Hash};
 use tantivy::collector::{Count, DocSetCollector, TopDocs};
 use tantivy::merge_policy::NoMergePolicy;
 use tantivy::query::{
-    BooleanQuery, ConstScoreQuery, DisjunctionMaxQuery, PhraseQuery, Query, RangeQuery, TermQuery,
-    TermSetQuery,
+    BooleanQuery, ConstScoreQuery, DisjunctionMaxQuery, Occur, PhraseQuery, Query, RangeQuery,
+    TermQuery, TermSetQuery,
 };
 use tantivy::schema::{Field, INDEXED, IndexRecordOption, STORED, Schema, TEXT, Value};
 use tantivy::snippet::SnippetGenerator;
@@ -22,7 +22,7 @@ use tantivy::{DocAddress, IndexWriter, ReloadPolicy, Result, Searcher, TantivyDo
 use tracing::warn;
 
 use super::checked::{Checked, Held};
-use super::text::{Format, Words};
+use super::text::{Format, Words, unsure};
 use super::words::{self, Phrases};
 
 // In the order of `schema`.
@@ -33,6 +33,9 @@ const AFTER: Field = Field::from_field_id(3);
 const KEY: Field = Field::from_field_id(4);
 const DUE: Field = Field::from_field_id(5);
 const JOINED: Field = Field::from_field_id(6);
+const UNSURE: Field = Field::from_field_id(7);
+/// Of the texts in guessed encodings that a search misses, it looks at so many, and at so many bytes.
+const MOST_UNSURE: (usize, usize) = (1000, 16 << 20);
 /// When a text is due that cannot be read whole.
 const UNREAD: u64 = NEVER - 1;
 /// When a [`State::TakenDown`] item is due.
@@ -48,6 +51,7 @@ fn schema() -> Schema {
     schema.add_bytes_field("key", INDEXED);
     schema.add_u64_field("due", INDEXED);
     schema.add_text_field("joined", TEXT);
+    schema.add_text_field("unsure", STORED);
     schema.build()
 }
 
@@ -199,12 +203,19 @@ fn document(Item { path, link, after }: &Item, state: State) -> TantivyDocument 
         State::Named => {}
         State::TooLong => unread(&mut document, "it is too long"),
         State::Read { format, bytes, chunks } => {
-            let Words { shown, joined, doubt } = format.words(&bytes);
+            let Words { shown, joined, doubt, unsure } = format.words(&bytes);
             if joined.text != shown.text {
                 document.add_text(JOINED, joined.text);
             }
             document.add_text(WORDS, shown.text);
             doubt.inspect(|why| unread(&mut document, why));
+            if let Some(unsure) = unsure {
+                warn!(
+                    "some searches are not complete, as the encoding of {path:?} is a guess: save it as UTF-8"
+                );
+                document.add_text(UNSURE, unsure);
+                keys.push(key("guessed", ""));
+            }
             keys.extend(chunks.iter().map(|chunk| key("chunk", chunk)));
         }
     }
@@ -233,6 +244,11 @@ fn phrase(field: Field, words: &[String]) -> Box<dyn Query> {
         [word] => Box::new(TermQuery::new(term(word), IndexRecordOption::WithFreqs)),
         words => Box::new(PhraseQuery::new(words.iter().map(term).collect())),
     }
+}
+
+fn anywhere(words: &[String]) -> Box<dyn Query> {
+    let text = DisjunctionMaxQuery::new(vec![phrase(WORDS, words), phrase(JOINED, words)]);
+    Box::new(BooleanQuery::union(vec![Box::new(text), phrase(PATH, words)]))
 }
 
 impl View {
@@ -314,16 +330,42 @@ impl View {
         Phrases(phrases): &Phrases,
         most: usize,
     ) -> Result<(Vec<DocAddress>, SnippetGenerator)> {
-        let anywhere = |words: &Vec<String>| -> Box<dyn Query> {
-            Box::new(BooleanQuery::union(vec![
-                Box::new(DisjunctionMaxQuery::new(vec![
-                    phrase(WORDS, words),
-                    phrase(JOINED, words),
-                ])),
-                phrase(PATH, words),
-            ]))
-        };
-        let query = within(folder, phrases.iter().map(anywhere).collect());
+        let query = within(folder, phrases.iter().map(|it| anywhere(it)).collect());
         Ok((self.best(&query, most)?, SnippetGenerator::create(&self.searcher, &query, WORDS)?))
+    }
+
+    /// Whether a text in `folder` that does not match might do so in another encoding than was guessed.
+    pub fn may_miss(&self, folder: &str, Phrases(phrases): &Phrases) -> Result<bool> {
+        let missed = |mut queries: Vec<Box<dyn Query>>| {
+            let hits = BooleanQuery::intersection(phrases.iter().map(|it| anywhere(it)).collect());
+            queries.push(Box::new(TermQuery::new(key("guessed", ""), IndexRecordOption::Basic)));
+            BooleanQuery::new(vec![
+                (Occur::Must, Box::new(within(folder, queries))),
+                (Occur::MustNot, Box::new(hits)),
+            ])
+        };
+        let (texts, mut bytes) = (self.best(&missed(Vec::new()), MOST_UNSURE.0)?, 0);
+        if texts.len() == MOST_UNSURE.0 || texts.is_empty() {
+            return Ok(!texts.is_empty());
+        }
+        let mut words = Vec::new();
+        for word in phrases.iter().flatten() {
+            let with_it = missed(vec![anywhere(std::slice::from_ref(word))]);
+            words.push((word, self.searcher.search(&with_it, &DocSetCollector)?));
+        }
+        for at in texts {
+            let document: TantivyDocument = self.searcher.doc(at)?;
+            let get =
+                |field| document.get_first(field).and_then(|it| it.as_str()).unwrap_or_default();
+            bytes += get(WORDS).len();
+            if bytes > MOST_UNSURE.1
+                || words
+                    .iter()
+                    .all(|(word, texts)| texts.contains(&at) || unsure::may_have(get(UNSURE), word))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -169,7 +169,10 @@ impl Search {
                 return Err(std::io::Error::other("it is damaged").into());
             }
             let (found, snippets) = view.find(&path, &phrases, MOST_CANDIDATES)?;
-            let is_complete = is_current && view.link.is_some() && view.has_read(&path, edition)?;
+            let is_complete = is_current
+                && view.link.is_some()
+                && view.has_read(&path, edition)?
+                && !view.may_miss(&path, &phrases)?;
             let is_cut = found.len() == MOST_CANDIDATES;
             let (left, depth) = (found.into_iter(), path.split_terminator('/').count());
             drop(turn);
@@ -186,12 +189,20 @@ impl Search {
         .await
     }
 
-    /// Keeps the indexes up with new versions and takedowns. Only if it `reads_ahead` does it begin one.
+    /// Keeps the indexes up with new versions and takedowns. Those of earlier runs too, or they would keep words
+    /// that are taken down. Only if it `reads_ahead` does it begin one.
     pub async fn keep_current(&self, reads_ahead: bool) -> Infallible {
         if let Some(collection) = self.collection.as_ref().filter(|_| reads_ahead)
             && let Err(cause) = self.lasting(collection).await
         {
             warn!("the collection has no index: {cause}");
+        }
+        let (dir, start) = (self.dir.clone(), format!("{:.8}-", self.network));
+        let is_by_link = matches!(self.collection, Some(Root::Link(_)));
+        for name in
+            blocking(move || Ok(home::left_over(dir, &start, is_by_link))).await.unwrap_or_default()
+        {
+            self.lasting(&Root::Name(name, None)).await.ok();
         }
         loop {
             let lasting = self.lasting.lock().expect("nothing panics under this lock").clone();
@@ -227,7 +238,7 @@ impl Search {
             .or_default()
             .clone();
         // No name has a space. A collection that is given by its link keeps its index for the next link.
-        let name = if let Root::Name(name, _) = root { name.as_str() } else { "by link" };
+        let name = if let Root::Name(name, _) = root { name.as_str() } else { home::BY_LINK };
         let dir = self.dir.as_ref().map(|dir| dir.join(format!("{:.8}-{name}", self.network)));
         let most_bytes =
             if self.collection.as_ref() == Some(root) { u64::MAX } else { MOST_NAMED_BYTES };

@@ -21,13 +21,24 @@ async fn rclone_is_told_of_a_file_that_no_node_gives() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "rclone leaves the file out")]
 async fn rclone_is_told_of_a_file_although_the_gateway_is_cut_off() {
     let site = Site::new(0, 64).await;
     let line = format!("HEAD /a/{}/a", site.folder(&[("a", "scan")]).await);
     drop(site.shared.deny.follow_notices(&site.monitor.client));
     let head = site.ask(&line, &[("user-agent", "rclone/v1.60")], b"").await;
     assert_eq!(head.status(), 200, "rclone leaves the file out");
+    assert!(["content-length", "last-modified"].iter().all(|it| !head.headers().contains_key(*it)));
+    assert_eq!(site.ask(&line, &[], b"").await.status(), 503);
+}
+
+#[tokio::test]
+async fn rclone_gets_its_dot_back_from_behind_a_proxy_that_drops_it() {
+    let site = Site::new(0, 64).await;
+    let url = format!("/a/{}/a:b/c/", site.folder(&[("a:b/c/d", "")]).await);
+    let listing = text(site.get(&url, &[("user-agent", "rclone/v1.60")]).await).await;
+    assert!(
+        ["d", "../../%2E/a%3Ab/c/d"].iter().all(|it| listing.contains(&format!("href=\"{it}\"")))
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -49,4 +60,36 @@ async fn wget_cannot_resume_a_listing() {
     let url = format!("/a/{}/", site.folder(&[("a", "scan")]).await);
     let resumed = site.get(&url, &[("user-agent", "Wget/1.21.3"), ("range", "bytes=9-")]).await;
     assert_eq!(resumed.status(), 400);
+}
+
+#[tokio::test]
+async fn rclone_cannot_resume_a_file_that_has_lately_been_replaced() {
+    let (site, mut last) = (Site::new(0, 64).await, None);
+    for (hours_ago, files) in [
+        (50, &[("fixed", "1884"), ("long-ago", "1884")][..]),
+        (30, &[("fixed", "1884"), ("long-ago", "1885")]),
+        (2, &[("fixed", "1886"), ("long-ago", "1885")]),
+        (1, &[("fixed", "1886"), ("long-ago", "1885"), ("new", "1887")]),
+    ] {
+        let edit =
+            sectionstore_client::Edit::new(&site.memory.reader(), Some(&site.folder(files).await));
+        let time = std::time::UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(3600 * hours_ago);
+        last = Some(site.decide(site.memory.publish_at("rolls", last.as_ref(), &edit, time)));
+    }
+    for (request, range, status) in [
+        ("GET /c/rolls/fixed", "bytes=2-", 412),
+        ("GET /c/rolls/fixed", "bytes=2-3", 412),
+        ("GET /c/rolls/fixed", "bytes=0-", 206),
+        ("HEAD /c/rolls/fixed", "bytes=0-", 200),
+        ("GET /c/rolls/fixed", "bytes=2-3", 206),
+        ("GET /c/rolls/fixed", "bytes=2-", 412),
+        ("GET /c/rolls@4/fixed", "bytes=2-", 206),
+        ("GET /c/rolls/long-ago", "bytes=2-", 206),
+        ("GET /c/rolls/new", "bytes=2-", 206),
+    ] {
+        site.decide(last.clone().unwrap());
+        let answer =
+            site.ask(request, &[("user-agent", "rclone/v1.60"), ("range", range)], b"").await;
+        assert_eq!(answer.status(), status, "{request} {range}");
+    }
 }

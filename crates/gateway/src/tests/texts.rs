@@ -88,6 +88,22 @@ async fn a_text_is_read_in_the_encoding_that_it_declares() {
 }
 
 #[tokio::test]
+async fn a_search_that_misses_a_text_in_a_guessed_encoding_is_not_complete() {
+    let site = Site::new(8, 64).await;
+    let files: [(_, &[u8]); 4] = [
+        ("dos/a.txt", b"Herr M\x81ller"),
+        ("sure/a.txt", "Müller".as_bytes()),
+        ("sure/b.txt", b"Meier"),
+        ("sure/c.html", b"<meta charset=latin1>B\xf6hm"),
+    ];
+    let top = site.rolls(&site.folder(&files).await);
+    assert_eq!(site.paths(&format!("{top}sure/"), "muller").await, ["a.txt"]);
+    assert_eq!(site.paths(&format!("{top}dos/"), "herr").await, ["a.txt"]);
+    assert_eq!(site.paths(&top, "meier").await, ["sure/b.txt"]);
+    assert_eq!(site.search(&top, "muller").await["complete"], false);
+}
+
+#[tokio::test]
 async fn a_word_is_found_in_scripts_without_spaces_and_in_other_forms_of_its_letters() {
     for (text, word) in [
         ("ខ្ញុំទៅផ្សារថ្ងៃនេះ", "ផ្សារ"),
@@ -172,6 +188,22 @@ async fn a_gateway_takes_the_folder_of_indexes_over_once_its_forerunner_has_ende
     let second = Site::indexing_in(dir.path(), memory).await;
     assert_eq!(second.paths(&second.rolls(&link), "xqzvkjw").await.len(), 1);
     drop(first);
+    erases_the_word(&second, &dir).await;
+}
+
+#[tokio::test]
+async fn an_index_that_nobody_has_searched_since_the_start_loses_withdrawn_words() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let first = Site::indexing_in(dir.path(), memory.clone()).await;
+    let link = first.folder(&[("a.txt", "Xqzvkjw")]).await;
+    assert_eq!(first.paths(&first.rolls(&link), "xqzvkjw").await.len(), 1);
+    drop(first);
+    let second = Site::indexing_in(dir.path(), memory).await;
+    second.rolls(&link);
+    erases_the_word(&second, &dir).await;
+}
+
+async fn erases_the_word(second: &Site, dir: &tempfile::TempDir) {
     second.withdraw([Address::of_chunk(b"Xqzvkjw")]);
     let has = |file| fs::read(file).is_ok_and(|it| it.windows(6).any(|it| it == b"qzvkjw"));
     let erased = tokio::time::timeout(Duration::from_secs(120), async {

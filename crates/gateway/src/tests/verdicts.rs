@@ -86,6 +86,53 @@ async fn a_folder_that_is_denied_in_one_version_keeps_its_old_files_denied_when_
     assert_eq!(site.get("/c/box@2/", &JSON).await.status(), 200, "beside a line that is lost");
 }
 
+#[tokio::test(start_paused = true)]
+async fn so_does_one_that_is_denied_by_a_link_before_or_after_it_changes() {
+    for (by_top, is_late) in [(true, false), (false, false), (true, true), (false, true)] {
+        let dir = tempfile::tempdir().unwrap();
+        let site = site_of_box(&Memory::new(CHUNK), dir.path(), "").await;
+        site.publish("box", &site.folder(&[("map", "map")]).await);
+        let mut files = vec![("a/b/letter", "secret"), ("a/b/map", "map"), ("map", "map")];
+        let top = site.folder(&files).await;
+        let own = site.folder(&[("letter", "secret"), ("map", "map")]).await;
+        let line = if by_top { format!("{top}/a/b") } else { own.to_string() };
+        site.publish("box", &top);
+        let _following = site.follow_deny_list();
+        if !is_late {
+            deny(&dir, &line).await;
+        }
+        files.push(("a/b/new", "new"));
+        site.publish("box", &site.folder(&files).await);
+        if is_late {
+            deny(&dir, &line).await;
+        }
+        for _ in 0..2 {
+            for (name, status) in [("letter", 451), ("map", 200), ("new", 200)] {
+                let answer = site.get(&format!("/c/box@3/a/b/{name}"), &[]).await;
+                assert_eq!(answer.status(), status, "{name} {by_top} {is_late}");
+            }
+            sleep(Duration::from_secs(60)).await;
+        }
+        deny(&dir, "").await;
+        until(&site, "/c/box@3/a/b/letter", 200).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_gets_a_new_path_while_the_link_of_an_earlier_folder_cannot_be_followed() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let site = site_of_box(&memory, dir.path(), "").await;
+    site.publish("box", &site.folder(&[("a/letter", "secret")]).await);
+    site.publish("box", &site.folder(&[("b", "other")]).await);
+    let lost = site.folder(&[("letter", "secret")]).await.to_string();
+    memory.state().unavailable.extend(lost.parse::<Link>().unwrap().top());
+    let _following = site.follow_deny_list();
+    deny(&dir, &lost).await;
+    let secret = memory.publisher().put_stream(&b"secret"[..]).await.unwrap();
+    let refusal = site.shared.deny.check_new(&secret, &memory.reader()).await.unwrap_err();
+    assert_eq!(refusal.status(), 503);
+}
+
 #[tokio::test]
 async fn a_search_is_not_complete_without_a_text_whose_line_has_just_been_lifted() {
     let (dir, deep) = (tempfile::tempdir().unwrap(), "a/".repeat(50) + "scan.jpg");

@@ -4,6 +4,7 @@
 //! readings, and a search looks in both. The one that is shown ends a word at each, and the joined one at none.
 
 mod markup;
+pub(super) mod unsure;
 
 use crate::content::media;
 
@@ -26,6 +27,8 @@ pub(super) struct Words {
     pub joined: Reading,
     /// Why some may be missing.
     pub doubt: Option<&'static str>,
+    /// If its encoding is a guess, the [`unsure`] ones.
+    pub unsure: Option<String>,
 }
 
 /// A text with one space between words.
@@ -126,6 +129,7 @@ impl Format {
     pub fn words(self, file: &[u8]) -> Words {
         let [likely, other] = media::encodings(file);
         let mut words = self.read(&likely.decode(file).0);
+        words.unsure = media::is_guessed(file, likely).then(|| unsure::words(self, file));
         if other != likely {
             words.joined.end_word();
             words.joined.push(&self.read(&other.decode(file).0).shown.text);
@@ -135,7 +139,7 @@ impl Format {
 
     fn read(self, text: &str) -> Words {
         let joined = Reading { joins_lines: true, ..Reading::default() };
-        let mut words = Words { shown: Reading::default(), joined, doubt: None };
+        let mut words = Words { shown: Reading::default(), joined, doubt: None, unsure: None };
         match self {
             Self::Plain => words.push(text),
             Self::Html | Self::Xml => markup::read(text, matches!(self, Self::Html), &mut words),

@@ -1,0 +1,215 @@
+//! The lines of a deny list that give a folder by a link.
+//!
+//! A folder that changes gets another link, which no line has. So this finds each path at which a version of the
+//! collection has had such a folder. Like that of a line with a version's number, the path then spares nothing.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::convert::Infallible;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use sectionstore_client::cover::{TakedownLine, Target};
+use sectionstore_client::spelling::canonical;
+use sectionstore_client::{CollectionVersion, Error, Link, MAX_NESTING, Reader};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+use tracing::error;
+
+use super::follow::place;
+use super::{DenyList, saved, unless_withdrawn};
+use crate::names::Names;
+use crate::place::join;
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const RETRY_AFTER: Duration = Duration::from_secs(30);
+const VERSIONS_AT_ONCE: usize = 16;
+/// Of one version's differences, and of the folders that wait to be listed.
+const MOST_ITEMS: usize = 250_000;
+/// Of one line. Each request looks at them all.
+const MOST_PATHS: usize = 64;
+
+/// By the lines' URLs.
+pub(super) type Sightings = HashMap<String, Sighting>;
+
+/// Where the collection has had a line's folder.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Sighting {
+    pub paths: BTreeSet<String>,
+    /// The number and link of the version up to which all have been looked at.
+    pub up_to: Option<(u64, Link)>,
+}
+
+struct Look<'a> {
+    list: &'a DenyList,
+    reader: Reader,
+    lines: Vec<TakedownLine>,
+}
+
+impl DenyList {
+    pub(super) async fn keep_sighting(&self, reader: &Reader, names: &Names) -> Infallible {
+        let (mut moved, mut retries) = (names.watch(), HashMap::new());
+        loop {
+            timeout(LOOK_EVERY, moved.changed()).await.ok();
+            let version = names.collection_name().and_then(|name| names.latest(name).version);
+            let newest = version.as_ref().map(|it| (it.number(), it.link().clone()));
+            let Some(newest) = newest.or_else(|| Some((0, self.denied().collection.clone()?)))
+            else {
+                continue;
+            };
+            retries.retain(|_, at| *at > Instant::now());
+            let mut due = HashMap::<_, Vec<_>>::new();
+            {
+                let denied = self.denied();
+                for (url, line) in denied.linked.iter().filter(|it| !retries.contains_key(it.0)) {
+                    let since = denied.sightings.get(url).and_then(|it| it.up_to.clone());
+                    if since.as_ref() != Some(&newest) {
+                        due.entry(since).or_default().push(line.clone());
+                    }
+                }
+            }
+            for (since, lines) in due {
+                let (began, urls) =
+                    (Instant::now(), Vec::from_iter(lines.iter().map(|it| place(it).url())));
+                let look =
+                    Look { list: self, reader: unless_withdrawn(reader, self.takedowns()), lines };
+                if let Err(cause) = look.since(since, &newest.1, version.clone()).await {
+                    error!("cannot tell yet where the collection has had a denied folder: {cause}");
+                    let at = Instant::now() + RETRY_AFTER.max(4 * began.elapsed());
+                    retries.extend(urls.into_iter().map(|url| (url, at)));
+                    continue;
+                }
+                for (url, line) in urls.into_iter().zip(look.lines) {
+                    let mut denied = self.denied_mut();
+                    if denied.linked.get(&url).is_some_and(|it| it.target == line.target) {
+                        denied.sightings.entry(url).or_default().up_to = Some(newest.clone());
+                    }
+                }
+                self.save_sightings().await;
+            }
+        }
+    }
+
+    async fn save_sightings(&self) {
+        let sightings = self.denied().sightings.clone();
+        if let Some(file) = &self.saved_in
+            && let Err(cause) = saved::save_sightings(file, &sightings).await
+        {
+            error!("cannot write beside {file:?}: {cause}");
+        }
+    }
+}
+
+impl Look<'_> {
+    /// Looks at the `newest` link, and then at the versions between that and `since`.
+    async fn since(
+        &self,
+        since: Option<(u64, Link)>,
+        newest: &Link,
+        version: Option<CollectionVersion>,
+    ) -> Result<(), Error> {
+        let (first, known) = since.map_or((1, None), |(number, link)| (number + 1, Some(link)));
+        let result = self.at(newest, known.as_ref()).await;
+        let pairs = stream::try_unfold(version, move |later| async move {
+            let is_due = self
+                .lines
+                .iter()
+                .any(|it| self.list.denied().linked.contains_key(&place(it).url()));
+            let Some(later) = later.filter(|it| is_due && it.number() > first) else {
+                return Ok(None);
+            };
+            let earlier = self.reader.previous(&later).await?;
+            Ok(earlier.map(|it| ([it.link().clone(), later.link().clone()], Some(it))))
+        });
+        let look = move |pair: Result<[Link; 2], Error>| async move {
+            let [earlier, later] = pair?;
+            self.at(&earlier, Some(&later)).await
+        };
+        let looks = pairs.boxed().map(look).buffer_unordered(VERSIONS_AT_ONCE).boxed();
+        looks.fold(result, |all, one| std::future::ready(all.and(one))).await
+    }
+
+    /// Looks at the folders of `top`, but for those that `known` has at the same paths.
+    async fn at(&self, top: &Link, known: Option<&Link>) -> Result<(), Error> {
+        let mut left = vec![(String::new(), top.clone())];
+        if let Some(known) = known {
+            let (found, all) = mpsc::channel();
+            let note = move |it| drop(found.send(it));
+            match self.reader.diff_past_takedowns(known, top, MOST_ITEMS as u64, &note).await {
+                Ok(()) => left.clear(),
+                Err(Error::TooDifferent(_) | Error::Flawed(..)) => {}
+                Err(cause) => return Err(cause),
+            }
+            let mut changed = HashSet::from([String::new()]);
+            for it in all.try_iter() {
+                changed
+                    .extend(it.path.match_indices('/').map(|(end, _)| it.path[..end].to_owned()));
+                left.extend(it.new.map(|link| (it.path, link)));
+            }
+            for path in changed {
+                if let Some(link) = unless_closed(self.reader.resolve(top, &path).await)? {
+                    self.meet(&path, &link).await;
+                }
+            }
+        }
+        let mut result = Ok(());
+        while let Some((path, link)) = left.pop() {
+            let Link::Folder(folder) = &link else { continue };
+            self.meet(&path, &link).await;
+            let may_hold = |line: &TakedownLine| match &line.target {
+                Target::Found(it) => it.entries() < link.entries() && it.bytes() <= link.bytes(),
+                _ => line.root.entries() < link.entries(),
+            };
+            if self.lines.iter().any(may_hold) && path.split('/').count() < MAX_NESTING as usize {
+                let entries = self.reader.list(folder).try_for_each(|entry| {
+                    if matches!(entry.link, Link::Folder(_)) {
+                        left.push((join(&path, &entry.name), entry.link));
+                    }
+                    std::future::ready(
+                        (left.len() < MOST_ITEMS).then_some(()).ok_or(Error::TooVast),
+                    )
+                });
+                result = result.and(unless_closed(entries.await).map(drop));
+            }
+            tokio::task::consume_budget().await;
+        }
+        result
+    }
+
+    async fn meet(&self, path: &str, link: &Link) {
+        for line in &self.lines {
+            let is_target = matches!(&line.target, Target::Found(it) if it == link);
+            let path = match line.root == *link {
+                true => join(path, &line.path).trim_end_matches('/').to_owned(),
+                false if is_target && canonical(path) == canonical(&line.path) => path.to_owned(),
+                false => continue,
+            };
+            if !path.is_empty() && self.list.note_sighted(place(line).url(), path) {
+                self.list.sighted_anew.notify_one();
+                self.list.save_sightings().await;
+            }
+        }
+    }
+}
+
+impl DenyList {
+    /// Says whether that is news.
+    fn note_sighted(&self, url: String, path: String) -> bool {
+        let mut denied = self.denied_mut();
+        if !denied.linked.contains_key(&url) {
+            return false;
+        }
+        let paths = &mut denied.sightings.entry(url).or_default().paths;
+        let is_news = paths.len() < MOST_PATHS && paths.insert(path);
+        denied.find_unwalked();
+        is_news
+    }
+}
+
+/// None for what no reader gets into either.
+fn unless_closed<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(Error::TakenDown(_) | Error::Flawed(..) | Error::NoSuchPath(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}

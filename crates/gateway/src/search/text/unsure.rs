@@ -1,0 +1,44 @@
+//! What a text may say if its encoding has been guessed wrongly.
+//!
+//! Every encoding that is guessed at has ASCII's letters. So only the words with other bytes are in doubt.
+
+use std::collections::BTreeSet;
+
+use super::{Format, Words};
+use crate::natural::fold;
+
+/// The words of `file` that are in doubt, with spaces between them, and a sign beyond ASCII for each such byte.
+pub(super) fn words(format: Format, file: &[u8]) -> String {
+    let mask = |byte: &u8| if byte.is_ascii() { char::from(*byte) } else { '¤' };
+    let Words { shown, joined, .. } = format.read(&String::from_iter(file.iter().map(mask)));
+    let all = shown.text.split(' ').chain(joined.text.split(' '));
+    let unsure = BTreeSet::from_iter(all.filter(|word| word.contains('¤')));
+    fold(&Vec::from_iter(unsure).join(" "))
+}
+
+/// Whether `word` may be among the `unsure` ones. Each byte in doubt may end a word, or stand for up to two
+/// letters, as ß does. It may also begin a sign of two bytes.
+pub(crate) fn may_have(unsure: &str, word: &str) -> bool {
+    let Some(whole) = 1u64.checked_shl(word.chars().count() as u32) else { return true };
+    let mut places = [0; 128];
+    for (place, letter) in word.chars().enumerate().filter(|(_, it)| it.is_ascii()) {
+        places[letter as usize] |= 1 << place;
+    }
+    // A bit for each number of letters that may have been matched.
+    let (mut matched, mut follows_doubt) = (1u64, false);
+    unsure.chars().chain([' ']).any(|sign| {
+        let is_found = match sign {
+            _ if sign.is_ascii_alphanumeric() => {
+                matched = (matched & places[sign as usize]) << 1 | u64::from(follows_doubt);
+                false
+            }
+            _ if sign.is_ascii() => std::mem::replace(&mut matched, 1) & whole != 0,
+            _ => {
+                matched |= matched << 1 | matched << 2 | 0b111;
+                matched & whole != 0
+            }
+        };
+        follows_doubt = !sign.is_ascii();
+        is_found
+    })
+}
