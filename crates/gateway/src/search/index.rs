@@ -4,6 +4,7 @@
 //! So any commit can be searched, copied to another gateway, or continued after a crash.
 //! Everything here blocks.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -348,21 +349,18 @@ impl View {
         if texts.len() == MOST_UNSURE.0 || texts.is_empty() {
             return Ok(!texts.is_empty());
         }
-        let mut words = Vec::new();
+        let mut words = BTreeMap::new();
         for word in phrases.iter().flatten() {
             let with_it = missed(vec![anywhere(std::slice::from_ref(word))]);
-            words.push((word, self.searcher.search(&with_it, &DocSetCollector)?));
+            words.insert(&**word, self.searcher.search(&with_it, &DocSetCollector)?);
         }
         for at in texts {
             let document: TantivyDocument = self.searcher.doc(at)?;
             let get =
                 |field| document.get_first(field).and_then(|it| it.as_str()).unwrap_or_default();
             bytes += get(WORDS).len();
-            if bytes > MOST_UNSURE.1
-                || words
-                    .iter()
-                    .all(|(word, texts)| texts.contains(&at) || unsure::may_have(get(UNSURE), word))
-            {
+            let lacked = words.iter().filter(|(_, texts)| !texts.contains(&at)).map(|it| *it.0);
+            if bytes > MOST_UNSURE.1 || unsure::may_have_all(get(UNSURE), &Vec::from_iter(lacked)) {
                 return Ok(true);
             }
         }

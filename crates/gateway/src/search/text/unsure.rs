@@ -2,8 +2,6 @@
 //!
 //! Every encoding that is guessed at has ASCII's letters. So only the words with other bytes are in doubt.
 
-use std::collections::BTreeSet;
-
 use super::{Format, Words};
 use crate::natural::fold;
 
@@ -11,14 +9,20 @@ use crate::natural::fold;
 pub(super) fn words(format: Format, file: &[u8]) -> String {
     let mask = |byte: &u8| if byte.is_ascii() { char::from(*byte) } else { '¤' };
     let Words { shown, joined, .. } = format.read(&String::from_iter(file.iter().map(mask)));
-    let all = shown.text.split(' ').chain(joined.text.split(' '));
-    let unsure = BTreeSet::from_iter(all.filter(|word| word.contains('¤')));
-    fold(&Vec::from_iter(unsure).join(" "))
+    let joined = Some(&joined.text).filter(|it| **it != shown.text);
+    let all = joined.into_iter().chain([&shown.text]).flat_map(|text| text.split(' '));
+    fold(&Vec::from_iter(all.filter(|word| word.contains('¤'))).join(" "))
 }
 
-/// Whether `word` may be among the `unsure` ones. Each byte in doubt may end a word, or stand for up to two
-/// letters, as ß does. It may also begin a sign of two bytes.
-pub(crate) fn may_have(unsure: &str, word: &str) -> bool {
+/// Whether all these different `words` may be among the `unsure` ones. A sign of East Asia takes two bytes.
+pub(crate) fn may_have_all(unsure: &str, words: &[&str]) -> bool {
+    let pairs = unsure.chars().zip(unsure.chars().skip(1)).filter(|it| it.0 == '¤' && it.1 >= '@');
+    let signs = words.iter().filter(|word| word.starts_with(|sign| sign >= '\u{2e80}')).count();
+    pairs.take(signs).count() == signs && words.iter().all(|word| may_have(unsure, word))
+}
+
+/// Each byte in doubt may end a word, stand for up to two letters as ß does, or begin a sign.
+fn may_have(unsure: &str, word: &str) -> bool {
     let Some(whole) = 1u64.checked_shl(word.chars().count() as u32) else { return true };
     let mut places = [0; 128];
     for (place, letter) in word.chars().enumerate().filter(|(_, it)| it.is_ascii()) {
