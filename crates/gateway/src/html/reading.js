@@ -53,9 +53,7 @@ if (copy) {
 addEventListener("keydown", (event) => {
   if (event.altKey || event.ctrlKey || event.metaKey || event.target.closest("form, audio, video")) return;
   if (stage && ["+", "=", "-", "0"].includes(event.key)) zoom(event.key);
+  // The arrows move an image that is zoomed, while it has the focus.
   const rel = { ArrowLeft: "prev", ArrowRight: "next" }[event.key];
-  if (!rel || event.shiftKey && scale === 1) return;
-  if (scale > 1) event.preventDefault();
-  if (event.shiftKey) stage.scrollBy(stage.clientWidth / (rel === "next" ? 8 : -8), 0);
-  else document.querySelector(`a[rel=${rel}]`)?.click();
+  if (rel && (scale === 1 || event.target !== stage) && !event.shiftKey) document.querySelector(`a[rel=${rel}]`)?.click();
 });

@@ -197,7 +197,7 @@ fn picture(url: &str, name: &str) -> Markup {
                 button data-key="-" aria-keyshortcuts="-" aria-label="Zoom out" { "−" }
                 button data-key="+" aria-keyshortcuts="Plus" aria-label="Zoom in" { "+" }
                 button data-key="0" aria-keyshortcuts="0" { "Fit" }
-                small .wide { "Keys: + and − zoom, ← and → turn the page, or with Shift move it." }
+                small .wide { "Keys: + and − zoom, ← and → turn the page, or move it while zoomed." }
             }
             a href=(url) { "Open the image alone" }
         }
