@@ -55,9 +55,9 @@ impl Client {
         let anywhere = Address(entropy()?);
         let adults = self.locate(anywhere).await?.closest(&anywhere, ASKED.0 + ASKED_NEXT);
         let pull = async |key| {
-            let counts = async { !must_serve || self.serves_readers(key, anywhere).await };
-            let (pulled, counts) = tokio::join!(self.pull_notices(key), counts);
-            pulled.filter(|_| counts).map(|_| key)
+            // In this order, as a node that is back may catch up between the two.
+            let counts = !must_serve || self.serves_readers(key, anywhere).await;
+            self.pull_notices(key).await.filter(|_| counts).map(|_| key)
         };
         let asks = Vec::from_iter(adults.into_iter().map(|(_, key)| pull(key)));
         let sources = first_answers(asks, ASKED).await;

@@ -340,9 +340,9 @@ impl RoutingTable {
         self.due = self.next().map(|(due, _)| due);
     }
 
-    /// The replacements come last, so that a restart takes up the same nodes. They are stored too, as
+    /// All nodes in the table. The replacements come last, so that a restart takes up the same nodes. They are stored too, as
     /// a section that has dwindled has no other members to ask.
-    fn stored(&self) -> Vec<NodeInfo> {
+    pub fn stored(&self) -> Vec<NodeInfo> {
         let replacements = self.routes.iter().flat_map(|route| &route.replacements);
         self.routes.iter().flat_map(|route| &route.node).chain(replacements).cloned().collect()
     }

@@ -2,6 +2,7 @@
 
 use super::Node;
 use super::chain::Chain;
+use super::missed_notices::MissedNotices;
 use crate::disk::{DiskOp, Record};
 use crate::lookup::Directions;
 use crate::{Notices, Peer, Time};
@@ -39,6 +40,9 @@ impl Node {
     /// The machine has been suspended for so long in all, which `now` does not count.
     pub fn set_time_asleep(&mut self, total: std::time::Duration) {
         self.chain.resolver.set_time_asleep(total);
+        if self.touch.has_slept(total) {
+            self.missed_notices = Some(MissedNotices::default());
+        }
     }
 
     /// The next stable contact to ask. Each gets exactly one [`Self::handle_directions`].

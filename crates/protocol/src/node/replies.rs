@@ -101,14 +101,18 @@ impl Node {
             }
             Part::RollCall => return self.roll_call.as_mut()?.handle_reply(id, result),
             Part::Routes => {
-                if result.is_ok() {
-                    self.touch.hear(now, None);
-                }
                 self.routes.handle_reply(cx, id, result);
+                if tip.is_some() {
+                    self.hear(now, None);
+                }
+            }
+            Part::Touch if self.missed_notices.as_ref().is_some_and(|it| it.awaits(id)) => {
+                let notices = self.missed_notices.as_mut()?.handle_reply(cx, id, result)?;
+                self.take_notices(now, &notices);
             }
             Part::Touch => match self.touch.end_call(id).zip(tip)? {
                 (from, tip) if cx.section.knows(&from) => return Some((from, tip)),
-                _ => self.touch.hear(now, None),
+                _ => self.hear(now, None),
             },
             Part::Undone => match self.undone.end_call(id) {
                 Some(elder) => return Some((elder, tip?)),

@@ -32,6 +32,9 @@ impl Node {
         if gives_bytes(&request) && self.is_out_of_touch(now) {
             return Some(Response::Refused(Refusal::Busy));
         }
+        if self.missed_notices.is_some() && self.is_readers(&from, &request) {
+            return Some(Response::Refused(Refusal::Starting));
+        }
         let Self { chain, routes, .. } = self;
         let closest =
             |to| Response::Nodes(routes.closest(&chain.section, chain.resolver.book(), to));
@@ -88,9 +91,10 @@ impl Node {
                 return None;
             }
             // A transport that spreads notices answers this itself.
-            Request::Notices(_) => {
+            Request::Notices(theirs) => {
                 let lacks = chain.notices.lacks(&chain.section.notices);
-                Response::Notices(Swap { lacks, ..Swap::default() }.into())
+                let ours = chain.notices.swap(theirs.pulls.then_some(&theirs));
+                Response::Notices(Swap { lacks, ..ours }.into())
             }
             // Those who consent may be seated.
             Request::Consent if !chain.knows_rules() => Response::Refused(Refusal::NotResponsible),
@@ -138,16 +142,25 @@ impl Node {
             Request::Map { address, .. } => {
                 section.prefix().covers(address) && !section.knows(&from.key)
             }
-            Request::Read { .. } | Request::Write { .. } | Request::Forward { .. } => true,
-            _ => gives_bytes(request) && !section.knows(&from.key),
+            Request::Write { .. } | Request::Forward { .. } => true,
+            _ => self.is_readers(from, request),
         }
+    }
+
+    /// Whether it asks for bytes, and is no member's repair.
+    fn is_readers(&self, from: &Origin, request: &Request) -> bool {
+        matches!(request, Request::Read { .. })
+            || gives_bytes(request) && !self.chain.section.knows(&from.key)
+    }
+
+    pub(super) fn is_only_member(&self) -> bool {
+        self.chain.is_member() && self.chain.section.members.len() == 1
     }
 
     /// A member that asks has been heard by then, so this never refuses it a repair. A node that has
     /// been removed is no exception, as readers' maps may still list it.
     fn is_out_of_touch(&self, now: Time) -> bool {
-        let is_only_member = self.chain.is_member() && self.chain.section.members.len() == 1;
-        self.touch.is_lost(now) && !is_only_member
+        self.touch.is_lost(now) && !self.is_only_member()
     }
 
     /// Takes a one-way message.

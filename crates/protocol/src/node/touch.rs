@@ -34,11 +34,19 @@ pub struct Touch {
     calls: BTreeMap<CallId, PublicKey>,
     asked: usize,
     next_round: Time,
+    asleep: Duration,
 }
 
 impl Touch {
     pub fn new(now: Time) -> Self {
-        Self { heard_at: Some(now), last: None, calls: BTreeMap::new(), asked: 0, next_round: now }
+        Self {
+            heard_at: Some(now),
+            last: None,
+            calls: BTreeMap::new(),
+            asked: 0,
+            next_round: now,
+            asleep: Duration::ZERO,
+        }
     }
 
     /// A `member` has said something, or else a node of another section has answered.
@@ -49,6 +57,12 @@ impl Touch {
     /// The node counts as in touch until it has heard another again.
     pub fn vouch(&mut self) {
         self.heard_at = None;
+    }
+
+    /// Takes the `total` time for which the machine has been suspended, and says whether a silence lies in that.
+    pub fn has_slept(&mut self, total: Duration) -> bool {
+        let slept = total.saturating_sub(std::mem::replace(&mut self.asleep, total));
+        slept >= SEEK_AFTER && self.heard_at.is_some()
     }
 
     pub fn is_lost(&self, now: Time) -> bool {

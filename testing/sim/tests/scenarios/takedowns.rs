@@ -1,5 +1,7 @@
 //! Chunks that the steward withdraws, and that the root purges.
 
+mod returns;
+
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{self, Change, Observation};
