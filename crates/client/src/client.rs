@@ -430,14 +430,13 @@ impl Client {
     /// Hands `notices` to a few adults all over the network, who pass them on. Gives how many have
     /// taken them, or have later ones, and fails if none has.
     ///
-    /// If they have a new purge, this client saves no map until an announcement has succeeded.
+    /// Until an announcement has succeeded, this client passes them on in no other way, also not by its saved map.
     pub async fn announce(&self, notices: Notices) -> Result<usize, Error> {
         self.look(move |driver| {
-            let known = driver.notices();
-            let purges = notices.versions().root > known.versions().root
-                && notices.root().purged != known.root().purged;
-            driver.has_undelivered_purge |= purges;
-            driver.endpoints.any().announce(&notices);
+            let known = driver.notices().brief();
+            driver.endpoints.any().hold_notices_back(true);
+            driver.endpoints.any().learn(&notices);
+            driver.has_undelivered_notice |= driver.notices().brief() != known;
         })
         .await?;
         let (peers, cause) = self.some_adults().await?;
@@ -448,7 +447,11 @@ impl Client {
         if taken == 0 {
             return Err(cause);
         }
-        self.look(|driver| driver.has_undelivered_purge = false).await?;
+        self.look(|driver| {
+            driver.has_undelivered_notice = false;
+            driver.endpoints.any().hold_notices_back(false);
+        })
+        .await?;
         Ok(taken)
     }
 

@@ -59,8 +59,9 @@ pub(crate) struct Driver {
     /// Counts down from the top, as the machine's own calls count up.
     last_call: u64,
     map_file: Option<MapFile>,
-    /// Whether its notices have a purge that no node has taken. Any client of a saved map would deliver that.
-    pub has_undelivered_purge: bool,
+    /// Whether its notices have one of the root's or the steward's that no node has taken. Any client of a
+    /// saved map would deliver that unasked, and without its lists.
+    pub has_undelivered_notice: bool,
     saved_proof_bytes: u64,
     saved_alarms: usize,
     /// Notices or an alarm, which come without proofs.
@@ -92,7 +93,7 @@ impl Driver {
             reports: mpsc::channel(REPORTS),
             last_call: u64::MAX,
             map_file,
-            has_undelivered_purge: false,
+            has_undelivered_notice: false,
             saved_proof_bytes: 0,
             saved_alarms: 0,
             has_unsaved_news: false,
@@ -307,7 +308,7 @@ impl Driver {
     fn save(&mut self) {
         let proof_bytes = self.machine.stats().proof_bytes;
         if let Some(file) = self.map_file.clone()
-            && !self.has_undelivered_purge
+            && !self.has_undelivered_notice
             && (proof_bytes != self.saved_proof_bytes || self.has_unsaved_news)
             && self.saving.is_empty()
         {
@@ -335,17 +336,37 @@ mod tests {
 
     use crate::Client;
 
+    /// Whether the next client of a saved map has `notices`, if the last has `announced` them in vain.
+    async fn is_saved(cast: &Cast, notices: &Notices, announced: bool) -> bool {
+        let (dir, heard) = (tempfile::tempdir().unwrap(), notices.clone());
+        let client = Client::connect(&cast.ticket(), Some(dir.path())).await.unwrap();
+        match announced {
+            true => drop(client.announce(heard).await.unwrap_err()),
+            false => client.look(move |driver| driver.endpoints.any().learn(&heard)).await.unwrap(),
+        }
+        assert_eq!(client.notices().await.unwrap().versions(), notices.versions());
+        client.close().await;
+        let next = Client::connect(&cast.ticket(), Some(dir.path())).await.unwrap();
+        next.notices().await.unwrap().versions() == notices.versions()
+    }
+
     #[tokio::test]
     async fn a_purge_that_no_node_has_taken_is_not_saved_with_the_map() {
-        let cast = Cast::new(Params::default());
-        for (purged, is_saved) in [(List::default(), true), (List::new([[1; 32]]).0, false)] {
-            let (dir, mut notices) = (tempfile::tempdir().unwrap(), Notices::default());
-            notices.amend_root(&cast.network, cast.root(), |it| it.purged = purged).unwrap();
-            let client = Client::connect(&cast.ticket(), Some(dir.path())).await.unwrap();
-            client.announce(notices.clone()).await.unwrap_err();
-            client.close().await;
-            let next = Client::connect(&cast.ticket(), Some(dir.path())).await.unwrap();
-            assert_eq!(next.notices().await.unwrap().versions() == notices.versions(), is_saved);
+        let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+        let list = List::new([[1; 32]]).0;
+        notices.amend_root(&cast.network, cast.root(), |it| it.purged = list).unwrap();
+        assert!(!is_saved(&cast, &notices, true).await && is_saved(&cast, &notices, false).await);
+    }
+
+    #[tokio::test]
+    async fn nor_is_a_withdrawal_or_its_undoing() {
+        let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+        for list in [List::new([[1; 32]]).0, List::default()] {
+            let key = &cast.steward().secret;
+            notices.amend_steward(&cast.network, key, |it| it.withdrawn = list).unwrap();
+            assert!(
+                !is_saved(&cast, &notices, true).await && is_saved(&cast, &notices, false).await
+            );
         }
     }
 }

@@ -147,10 +147,10 @@ impl Transport {
         self.shared.relays.learn(notices);
     }
 
-    /// The same for a client that may be the only one with their lists. From now on it gives no node a notice
-    /// without its short list of takedowns.
-    pub fn announce(&self, notices: &Notices) {
-        self.shared.relays.announce(notices);
+    /// While this is set, only [`Self::swap_notices`] gives notices away. That is for a client that may be the
+    /// only one with their lists.
+    pub fn hold_notices_back(&self, holds_back: bool) {
+        self.shared.relays.hold_back(holds_back);
     }
 
     /// Fetches, keeps and serves the revocations of `adopted` too, as the node's section judges by them.
@@ -174,6 +174,7 @@ impl Transport {
     }
 
     /// Swaps notices with `peer`, and says whether it then has all of ours, with their lists.
+    /// Those go first, so it may be cut short at any point.
     pub fn swap_notices(&self, peer: Peer) -> impl Future<Output = bool> + use<> {
         let swap = gossip::swap(self.shared.clone(), peer, true);
         let swapped = AbortOnDropHandle::new(self.runtime.spawn(swap));

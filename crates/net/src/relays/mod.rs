@@ -8,8 +8,8 @@ pub mod pin;
 pub mod sources;
 
 use std::net::{IpAddr, SocketAddrV4};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use iroh::{Endpoint, RelayConfig, RelayUrl, Watcher};
 use iroh_relay::RelayQuicConfig;
@@ -19,6 +19,7 @@ use sectionstore_protocol::{Hash, Network, Notices, PublicKey};
 use tokio::sync::watch;
 
 use crate::config::Config;
+use crate::sync::lock;
 
 /// The newest notices that this party has seen, and so its relays. Clones share them.
 #[derive(Clone, Debug)]
@@ -32,13 +33,17 @@ pub struct KnownRelays {
     adopted: watch::Sender<Notices>,
     /// Shared too, or a client's endpoints would each find out in turn.
     check_requests: watch::Sender<()>,
-    has_announced: Arc<AtomicBool>,
+    /// The last notices that were offered, with their lists so far. Only the pieces ever leave this.
+    offered: Arc<Mutex<Notices>>,
+    /// The last peer that has shown that it has a piece which is missing here.
+    source: watch::Sender<Option<PublicKey>>,
+    holds_back: Arc<AtomicBool>,
 }
 
 impl KnownRelays {
     pub fn new(config: &Config) -> Self {
         let (network, local) = (config.network.clone(), config.listen.ip().is_loopback());
-        let (latest, adopted, check_requests, has_announced) = Default::default();
+        let (latest, adopted, check_requests, offered, source, holds_back) = Default::default();
         let known = Self {
             network,
             key: config.key.public(),
@@ -46,7 +51,9 @@ impl KnownRelays {
             latest,
             adopted,
             check_requests,
-            has_announced,
+            offered,
+            source,
+            holds_back,
         };
         known.learn(&config.notices);
         known
@@ -62,18 +69,54 @@ impl KnownRelays {
 
     /// Keeps what is later and authentic in `notices`, and says whether there was any.
     pub fn learn(&self, notices: &Notices) -> bool {
-        let adopted = self.adopted();
-        self.latest.send_if_modified(|latest| latest.merge_under(&self.network, notices, &adopted))
+        let (adopted, mut offered) = (self.adopted(), lock(&self.offered));
+        self.latest.send_if_modified(|latest| {
+            let is_news = latest.merge_under(&self.network, notices, &adopted);
+            if is_news {
+                latest.merge_under(&self.network, &offered.pieces_alone(), &adopted);
+                if !offered.versions().is_ahead_of(latest.versions()) {
+                    *offered = Notices::default();
+                }
+            }
+            is_news
+        })
     }
 
-    /// The same for notices whose lists nobody else may have.
-    pub fn announce(&self, notices: &Notices) {
-        self.has_announced.store(true, Ordering::SeqCst);
-        self.learn(notices);
+    /// Keeps the pieces that come with `notices` until those are [learnt](Self::learn), and gives what
+    /// would be missing then.
+    pub fn gather(&self, notices: &Notices) -> Vec<Hash> {
+        let lacks = {
+            let (mut offered, mut next) = (lock(&self.offered), self.latest());
+            let before = next.versions();
+            next.merge(&self.network, notices);
+            if next.versions() != before {
+                next.merge(&self.network, &offered.pieces_alone());
+                offered.clone_from(&next);
+            }
+            next.lacks(&Notices::default())
+        };
+        // Another node may have passed the notices on meanwhile.
+        self.learn(&notices.pieces_alone());
+        lacks
     }
 
-    pub fn has_announced(&self) -> bool {
-        self.has_announced.load(Ordering::SeqCst)
+    /// While this is set, notices go only to those peers to whom they are handed with their lists.
+    pub fn hold_back(&self, holds_back: bool) {
+        self.holds_back.store(holds_back, Ordering::SeqCst);
+    }
+
+    pub fn holds_back(&self) -> bool {
+        self.holds_back.load(Ordering::SeqCst)
+    }
+
+    /// `peer` seems to have a piece that is missing here.
+    pub fn suggest_source(&self, peer: PublicKey) {
+        self.source.send_replace(Some(peer));
+    }
+
+    /// Wakes at each such suggestion.
+    pub fn suggested_sources(&self) -> watch::Receiver<Option<PublicKey>> {
+        self.source.subscribe()
     }
 
     pub fn adopted(&self) -> Notices {

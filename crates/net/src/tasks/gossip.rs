@@ -5,6 +5,9 @@
 //! network. Lists are pulled afterwards, one piece at a time, from members and from other sections' nodes. Only a
 //! client that announces them pushes them, as the steward's is gone before anyone could ask it. If each reader
 //! did, they would all send a node the same piece at once, and on a slow link none would get through.
+//!
+//! That client may be killed at any moment, and gateways close while nodes have a notice without its lists.
+//! So it first [offers](Swap::is_offer) the lists, and gives the notice only to a node that has them whole.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -14,7 +17,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use sectionstore_protocol::lookup::Directions;
-use sectionstore_protocol::notice::Swap;
+use sectionstore_protocol::notice::{Swap, Versions};
 use sectionstore_protocol::wire::{Call, Reply, Request, Response};
 use sectionstore_protocol::{Notices, Peer, PublicKey};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -44,6 +47,11 @@ const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 /// So many are asked at once whether they have a piece. That is about 2 KB.
 const GREETED_AT_ONCE: usize = 8;
 
+/// The least time between two rounds that peers bring forward. Anyone can claim to have a piece.
+const SUGGESTIONS_APART: Duration = Duration::from_secs(1);
+/// By then a list has crossed the network. A node whose peers all still lack it may be cut off with them.
+const ASK_STRANGERS_AFTER: Duration = Duration::from_secs(8);
+
 /// A party without a map waits no longer than this for a checkpoint.
 const FIRST_WAIT: Duration = Duration::from_secs(5);
 /// Nor does it wait longer than this for the other peers once one has answered, or then for the stable
@@ -59,13 +67,29 @@ pub enum Answered {
     Peers(Vec<Peer>),
 }
 
-/// Our side of a swap that a peer has begun.
+/// Our side of a swap that `peer` has begun.
 pub fn answer(shared: &Shared, theirs: &Swap) -> Swap {
+    if theirs.is_offer() {
+        let lacks = shared.relays.gather(&theirs.gives);
+        return Swap { lacks, ..shared.relays.latest().swap(None) };
+    }
     shared.relays.learn(&theirs.gives);
     let ours = shared.relays.latest();
     // A member that waits for a list which its section has adopted must hear if this one lacks it too.
     let lacks = ours.lacks(&shared.relays.adopted());
-    Swap { lacks, ..ours.swap((theirs.pulls && shared.config.spreads_notices).then_some(theirs)) }
+    Swap { lacks, ..ours.swap((theirs.pulls && spreads(shared)).then_some(theirs)) }
+}
+
+fn spreads(shared: &Shared) -> bool {
+    shared.config.spreads_notices && !shared.relays.holds_back()
+}
+
+/// Wakes [`fetch_lists`] if `peer` has a piece of the newest lists that is missing here.
+fn note_source(shared: &Shared, peer: PublicKey, theirs: &Swap) {
+    let ours = shared.relays.latest().swap(None);
+    if ours.has == theirs.has && ours.lacks.iter().any(|hash| !theirs.lacks.contains(hash)) {
+        shared.relays.suggest_source(peer);
+    }
 }
 
 /// Swaps with `key` in the background, on an open connection.
@@ -84,24 +108,40 @@ pub async fn swap(shared: Arc<Shared>, peer: Peer, pushes_lists: bool) -> Option
             theirs = call(&shared, &peer, pull(&shared, &ours())).await?;
         }
     }
+    note_source(&shared, peer.key, &theirs);
     // Each call gives the notices or a piece, so an honest peer needs no more calls than this.
-    for _ in 0..=ours().since(Default::default()).missing().count() {
-        let latest = ours();
-        let offer = match shared.config.role {
-            // An announcer's swaps in the background reach its open connections first.
-            PartyRole::Client if pushes_lists || shared.relays.has_announced() => {
-                latest.push(&theirs)
-            }
-            _ => latest.swap(Some(&theirs)),
-        };
-        let pushes = pushes_lists || offer.has.is_ahead_of(theirs.has);
-        if !pushes || !shared.config.spreads_notices || offer.gives == Notices::default() {
+    let most_calls = 1 + ours().since(Default::default()).missing().count();
+    let pushes_lists = pushes_lists && shared.config.spreads_notices;
+    if pushes_lists {
+        offer_lists(&shared, &peer, theirs.has, most_calls).await?;
+    }
+    for _ in 0..most_calls {
+        let gift = ours().swap(Some(&theirs));
+        let pushes = pushes_lists || spreads(&shared) && gift.has.is_ahead_of(theirs.has);
+        if !pushes || gift.gives == Notices::default() {
             break;
         }
-        theirs = call(&shared, &peer, offer).await?;
+        theirs = call(&shared, &peer, gift).await?;
     }
     // What it lacks beside those may be a thief's list, which nobody has.
     Some(ours().swap(Some(&theirs)).gives == Notices::default())
+}
+
+/// Gives `peer`, which `has` these versions, all that we have of the lists of our later notices.
+async fn offer_lists(
+    shared: &Arc<Shared>,
+    peer: &Peer,
+    has: Versions,
+    most_calls: usize,
+) -> Option<()> {
+    let ours = shared.relays.latest();
+    let Some(mut offer) = ours.first_offer(has) else { return Some(()) };
+    for _ in 0..most_calls {
+        let mut lacks = call(shared, peer, offer).await?.lacks.into_iter();
+        let Some(next) = lacks.find(|hash| ours.piece(hash).is_some()) else { return Some(()) };
+        offer = ours.offer(&[next]);
+    }
+    None
 }
 
 /// Asks the stable contacts and `peers` for the newest checkpoint, and gives the first contact's answer,
@@ -153,13 +193,13 @@ async fn ask_for_checkpoint(shared: &Arc<Shared>, peers: Vec<Peer>) -> Vec<Peer>
     answered
 }
 
-/// Tells all who are connected of each later notice, until the transport ends.
+/// Tells all who are connected of each later notice, and of each list that is now whole, until the transport ends.
 pub async fn spread(shared: Arc<Shared>) {
     let mut changes = shared.relays.changes();
-    let mut told = changes.borrow_and_update().versions();
+    let mut told = changes.borrow_and_update().swap(None);
     while changes.changed().await.is_ok() {
-        let versions = changes.borrow_and_update().versions();
-        if std::mem::replace(&mut told, versions) != versions {
+        let before = std::mem::replace(&mut told, changes.borrow_and_update().swap(None));
+        if told.has != before.has || told.lacks.len() < before.lacks.len() {
             shared.peers.connected().into_iter().for_each(|key| begin(&shared, key));
         }
     }
@@ -172,13 +212,15 @@ pub async fn spread(shared: Arc<Shared>) {
 pub async fn fetch_lists(shared: Arc<Shared>) {
     // All nodes go through their peers in the same order, so each starts at another.
     let (mut changes, mut pause, mut turn) = (shared.relays.changes(), RETRY.0, shared.key);
-    let mut last_giver = None;
+    let (mut last_giver, mut suggestions) = (None, shared.relays.suggested_sources());
+    let mut missing_since = Instant::now();
     loop {
         let ours = changes.borrow_and_update().clone();
         let lacks = pull(&shared, &ours).lacks;
         if lacks.is_empty() {
             last_giver = None;
             _ = changes.changed().await;
+            missing_since = Instant::now();
             continue;
         }
         // A piece may take long, and a revoked grant goes on writing until it is here. So that
@@ -186,21 +228,42 @@ pub async fn fetch_lists(shared: Arc<Shared>) {
         let patience = pause.clamp(SIGN_OF_LIFE, TIMEOUT);
         let greet = async |peer| {
             let theirs = call_within(patience, &shared, &peer, ours.swap(None)).await;
-            (peer, theirs.is_some_and(|it| lacks.iter().any(|hash| !it.lacks.contains(hash))))
+            (peer, theirs.map(|it| lacks.iter().any(|hash| !it.lacks.contains(hash))))
         };
-        let greeted = join_all(sources(&shared, turn).take(GREETED_AT_ONCE).map(greet)).await;
+        let (suggested, mut peers) =
+            (*suggestions.borrow_and_update(), Vec::from_iter(sources(&shared, turn)));
+        let place = peers.iter().position(|peer| Some(peer.key) == suggested);
+        // It comes last and takes no turn, so that a liar gains nothing by suggesting itself.
+        let extra =
+            place.filter(|place| *place >= GREETED_AT_ONCE).map(|place| peers[place].clone());
+        peers.truncate(GREETED_AT_ONCE);
+        let greeted = join_all(peers.into_iter().map(greet)).await;
+        let any_says = |may_have| greeted.iter().any(|(_, it)| *it == Some(may_have));
+        let all_lack_it = any_says(false) && !any_says(true);
+        let stranger = suggested.filter(|_| {
+            place.is_none() && all_lack_it && missing_since.elapsed() >= ASK_STRANGERS_AFTER
+        });
         // On a slow link no greeting may be in time.
-        let fallback = last_giver.take().map(|peer| (peer, true));
+        let fallback = last_giver.take().map(|peer| (peer, Some(true)));
         for (peer, may_have) in greeted.into_iter().chain(fallback) {
             turn = peer.key;
-            if may_have && fetch_piece(&shared, &peer).await {
+            if may_have == Some(true) && fetch_piece(&shared, &peer).await {
                 last_giver = Some(peer);
                 break;
             }
         }
-        pause = match timeout(pause, changes.changed()).await {
-            Ok(_) => RETRY.0,
-            Err(_) => (pause + pause / 4).min(RETRY.1),
+        let stranger = stranger.map(|key| Peer { key, reach: Arc::default() });
+        if let Some(peer) = extra.or(stranger).filter(|_| last_giver.is_none()) {
+            call_within(RIVAL_TIMEOUT, &shared, &peer, pull(&shared, &ours)).await;
+        }
+        let suggestion = async {
+            sleep(SUGGESTIONS_APART).await;
+            suggestions.changed().await
+        };
+        pause = tokio::select! {
+            _ = changes.changed() => RETRY.0,
+            _ = suggestion => pause,
+            () = sleep(pause) => (pause + pause / 4).min(RETRY.1),
         };
     }
 }

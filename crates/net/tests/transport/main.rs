@@ -12,6 +12,7 @@ mod handshakes;
 mod held_handshakes;
 mod hostile;
 mod limits;
+mod lists;
 mod party;
 mod relays;
 mod versions;

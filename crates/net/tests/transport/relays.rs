@@ -49,7 +49,7 @@ fn named(last: Option<&Notices>, list: &[Relay]) -> Notices {
     notices
 }
 
-async fn party(number: u32, notices: &Notices) -> Party {
+pub async fn party(number: u32, notices: &Notices) -> Party {
     Party::new(Config { notices: notices.clone(), ..config(number) }).await
 }
 
@@ -133,7 +133,7 @@ async fn a_peer_that_trickles_a_piece_loses_its_turn() {
 }
 
 /// Notices that name a list of purges, with so many pieces.
-fn purging(pieces: u32) -> Notices {
+pub fn purging(pieces: u32) -> Notices {
     let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
     let (list, pieces) = List::new((0..4000 * pieces).map(|number| Hash::of("item", &number).0));
     notices.amend_root(&cast.network, cast.root(), |notice| notice.purged = list).unwrap();

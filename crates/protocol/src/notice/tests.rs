@@ -173,7 +173,7 @@ fn a_list_spreads_in_pieces_and_proves_what_it_has_and_lacks() {
     }
 }
 
-/// Whether a node has the lists after one message from a steward that withdraws and purges so many chunks.
+/// Whether a node of protocol 5 has the lists after one message from a steward that withdraws and purges so many chunks.
 fn has_lists_after_one_push(count: u32) -> bool {
     let (cast, mut giver) = (Cast::new(Params::default()), Notices::default());
     let [withdrawn, purged] = [0, 1].map(|first| List::new((first..count).map(item)));
@@ -182,7 +182,7 @@ fn has_lists_after_one_push(count: u32) -> bool {
         .unwrap();
     giver.amend_root(&cast.network, cast.root(), |n| n.purged = purged.0).unwrap();
     giver.add_pieces(&[withdrawn.1, purged.1].concat());
-    let sent = giver.push(&Swap::default());
+    let sent = giver.first_offer(Versions::default()).unwrap();
     assert!(codec::encoded_len(&sent) < crate::wire::MAX_CONTROL_BYTES);
     let taker = Notices::newest(&cast.network, [&sent.gives]);
     assert_eq!(taker.versions(), giver.versions());
@@ -192,12 +192,6 @@ fn has_lists_after_one_push(count: u32) -> bool {
 #[test]
 fn a_steward_that_is_killed_leaves_no_notice_without_its_list() {
     assert!(has_lists_after_one_push(2) && has_lists_after_one_push(4095));
-}
-
-#[test]
-#[should_panic(expected = "the list is missing")]
-fn nor_does_it_if_the_list_is_long() {
-    assert!(has_lists_after_one_push(4096), "the list is missing");
 }
 
 #[test]

@@ -1,0 +1,53 @@
+//! Lists whose delivery is cut short, or that come long after their notices.
+
+use std::time::Duration;
+
+use sectionstore_net::Config;
+use sectionstore_protocol::Notices;
+use sectionstore_protocol::testing::key;
+use sectionstore_protocol::wire::Request;
+
+use crate::party::{Party, config, until};
+use crate::relays::{party, purging};
+
+async fn client(notices: &Notices) -> Party {
+    let config = Config::client(config(0).network, key("client", 0), &[]);
+    Party::new(Config { notices: notices.clone(), ..config }).await
+}
+
+/// A node with these `notices`, and a member that it is connected to.
+async fn pair(notices: &Notices) -> (Party, Party) {
+    let (mut node, member) = (party(0, notices).await, party(1, notices).await);
+    node.transport.set_members([member.peer.key].into());
+    node.begin_within(&member.peer, Request::Ping, Duration::from_secs(600));
+    until(|| node.transport.stats().connections > 0).await;
+    (node, member)
+}
+
+/// So the steward may be killed at any moment.
+#[tokio::test]
+async fn a_node_never_has_the_stewards_notice_without_its_long_list() {
+    let (notices, (node, _member)) = (purging(8), pair(&Notices::default()).await);
+    let (mut steward, mut changes) = (client(&notices).await, node.transport.notices());
+    steward.transport.hold_notices_back(true);
+    steward.begin(&node.peer, Request::Ping);
+    let first = async {
+        changes.wait_for(|its| its.versions() == notices.versions()).await.unwrap().clone()
+    };
+    let (first, has_all) = tokio::join!(first, steward.transport.swap_notices(node.peer.clone()));
+    assert!(first.has_takedown_lists() && has_all, "the list is missing");
+}
+
+#[tokio::test]
+async fn a_purge_that_was_only_offered_never_takes_effect_and_holds_up_no_other() {
+    let (killed, node) = (purging(1), Party::node(0).await);
+    let offer = Request::Notices(killed.first_offer(Default::default()).unwrap().into());
+    client(&Notices::default()).await.call(&node.peer, offer).await.unwrap();
+    assert_eq!(*node.transport.notices().borrow(), Notices::default());
+    // Of two notices with one number, this is the one that would lose.
+    let next = (2..).map(purging).find(|it| killed.versions().is_ahead_of(it.versions())).unwrap();
+    let steward = client(&next).await;
+    steward.transport.hold_notices_back(true);
+    assert!(steward.transport.swap_notices(node.peer.clone()).await);
+    assert_eq!(*node.transport.notices().borrow(), next);
+}
