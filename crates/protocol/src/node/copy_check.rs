@@ -36,10 +36,10 @@ use std::time::Duration;
 
 use crate::consensus::Message;
 use crate::elder::Elder;
-use crate::history::{Generation, Section, Tip};
+use crate::history::{Generation, Section, Slot, Tip};
 use crate::io::{CallId, CallResult, Context, Part, back_off};
 use crate::wire::{NoteBody, Refusal, Reply, Request, Response};
-use crate::{PublicKey, Time};
+use crate::{Hash, PublicKey, Time};
 
 /// Enough for a dial, and for an elder that holds the request for 10 s, as it has precommitted.
 const TIMEOUT: Duration = Duration::from_secs(13);
@@ -238,12 +238,22 @@ impl CopyCheck {
 }
 
 /// Whether a node that was `cleared_at` a generation may have forgotten votes in the section to which it has
-/// moved from `before`. It has not if that is an order with its consent from a slot that the original never
-/// saw, as the order was then made after the restore.
-pub fn is_copy_again(cx: &Context, before: &Section, cleared_at: Generation) -> bool {
+/// moved from `before`. It has not if that is an order with a consent that the original cannot have given, as the
+/// order was then made after the restore: one from a slot that the original never saw, or with this run's `nonce`.
+pub fn is_copy_again(cx: &Context, before: &Section, cleared_at: Generation, nonce: Hash) -> bool {
     let consent = cx.section.certified.as_ref().and_then(|last| last.consent_of(&cx.key.public()));
-    let has_consented = consent.is_some_and(|consent| consent.slot == before.slot());
-    is_refounded(cx, before) && !(has_consented && before.generation > cleared_at)
+    let is_own = |slot: Slot| {
+        slot.parent == nonce || slot == before.slot() && before.generation > cleared_at
+    };
+    is_refounded(cx, before) && !consent.is_some_and(|consent| is_own(consent.slot))
+}
+
+/// The slot that a node names in its consent. If its original may have named the same, `nonce` stands for the parent.
+pub fn consent_slot(section: &Section, cleared_at: Option<Generation>, nonce: Hash) -> Slot {
+    match cleared_at >= Some(section.generation) {
+        true => Slot { parent: nonce, ..section.slot() },
+        false => section.slot(),
+    }
 }
 
 /// Whether a re-founding of the node's address lies between `before` and its section.

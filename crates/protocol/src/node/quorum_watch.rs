@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::history::{Candidate, Certified, Join, Section, SignedConsent};
+use crate::history::{Candidate, Certified, Join, Section, SignedConsent, Slot};
 use crate::io::{CallId, CallResult, Context, Part, earliest};
 use crate::map::Map;
 use crate::wire::{ConsentStatus, NoteBody, Reply, Request, Response};
@@ -91,7 +91,13 @@ impl QuorumWatch {
     }
 
     /// Answers [`Request::Consent`].
-    pub fn consent_status(&mut self, cx: &mut Context, invite: &Invite, own: &Contact) -> Response {
+    pub fn consent_status(
+        &mut self,
+        cx: &mut Context,
+        invite: &Invite,
+        own: &Contact,
+        slot: Slot,
+    ) -> Response {
         if !self.patience.is_zero() {
             let quorum_check =
                 self.quorum_check.get_or_insert_with(|| check_quorum(cx, Duration::ZERO));
@@ -105,7 +111,7 @@ impl QuorumWatch {
         // No elder is there to say where its packets come from. A member keeps the zone that it has.
         let zone = invite.zone.unwrap_or(Zone::Unknown);
         let join = Join::new(cx.network, invite, cx.key, zone, cx.section.generation);
-        let consent = SignedConsent::new(cx.network, cx.key, cx.section.slot());
+        let consent = SignedConsent::new(cx.network, cx.key, slot);
         Response::ConsentStatus(ConsentStatus::Consents(Box::new((
             Candidate { join, consent },
             own.clone(),

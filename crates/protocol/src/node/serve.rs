@@ -1,6 +1,7 @@
 //! What others ask of a node or tell it, and which of its parts takes each.
 
 use super::Node;
+use super::copy_check::consent_slot;
 use super::directory::contacts_of;
 use crate::history::{Intent, Invalid, MemberRequest};
 use crate::io::{Origin, RequestId};
@@ -100,7 +101,8 @@ impl Node {
             Request::Consent if !chain.knows_rules() => Response::Refused(Refusal::NotResponsible),
             Request::Consent => {
                 let (invite, own) = (chain.identity.invite.clone(), self.directory.own());
-                self.quorum_watch.consent_status(&mut chain.cx(now), &invite, own)
+                let slot = consent_slot(&chain.section, self.cleared_at, self.consent_nonce);
+                self.quorum_watch.consent_status(&mut chain.cx(now), &invite, own, slot)
             }
             Request::Refound { entry, contacts } => {
                 self.take_refounding(now, &entry, contacts);

@@ -116,8 +116,8 @@ fn copies_that_the_old_elders_of_a_re_founded_section_have_cleared_contradict_no
     world.run_for(secs(600));
 }
 
-/// Re-founds a section while its old elders are cut off. The four new elders have had false alarms.
-/// Gives them, and the nodes that are away.
+/// Re-founds a section while its old elders are cut off. The four new elders have had false alarms, and
+/// restart after their consents. Gives them, and the nodes that are away.
 fn refound_with_former_copies(is_entry_since: bool) -> (World, Vec<HostId>, Vec<HostId>) {
     let mut world = one_section(3, 4, 13);
     let new = adults(&world).split_off(5);
@@ -131,12 +131,13 @@ fn refound_with_former_copies(is_entry_since: bool) -> (World, Vec<HostId>, Vec<
     world.partition(&away, Direction::Both);
     await_removal(&mut world, &new);
     let order = approve(&mut world, &section, &new);
+    new.iter().for_each(|node| world.restart(*node));
     new.iter().for_each(|node| deliver(&mut world, order.clone(), *node));
     world.run_for(secs(1));
     (world, new, away)
 }
 
-/// A consent from the slot in which they were cleared could be their originals'.
+/// An earlier run's consent from the slot in which they were cleared could be their originals'.
 #[test]
 fn former_copies_wait_in_a_re_founded_section_unless_its_order_is_younger_than_their_restore() {
     for is_entry_since in [true, false] {
@@ -163,9 +164,8 @@ fn survivors_that_were_copies(seed: u32) -> (World, Vec<HostId>) {
     (world, new)
 }
 
-/// Nothing shows the three that their consents are their own, and the fourth will never answer.
+/// Each of the three knows its consent from any that its original may have given.
 #[test]
-#[should_panic(expected = "the former copies wait for ever")]
 fn a_re_founded_section_of_former_copies_goes_on_although_one_of_them_dies() {
     let (mut world, new) = survivors_that_were_copies(3);
     let section = root(&world);
@@ -187,6 +187,8 @@ fn former_copies_stay_copies_through_power_cuts_until_the_new_section_clears_the
             new.iter().for_each(|node| world.refound_after(*node, secs(0)));
             let order = approve_as(&mut world, &section, &new, number);
             let consented = root(&world).generation;
+            // They no longer know their consents for their own.
+            new.iter().for_each(|node| world.restart(*node));
             new.iter().for_each(|node| world.slow_disk(*node, Some(millis(40))));
             deliver(&mut world, order.clone(), new[0]);
             for _ in 0..4 {
