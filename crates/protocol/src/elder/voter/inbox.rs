@@ -57,7 +57,8 @@ pub struct Inbox {
     /// Whether we have ignored a proposal for something in it that we know to be revoked.
     pub has_ignored: bool,
     proposals: BTreeMap<u32, Vec<Signature>>,
-    polkas: BTreeSet<u32>,
+    /// Those that the ballots lack, as a liar's other prevote came first.
+    polkas: BTreeMap<u32, Vec<SignedVote>>,
 }
 
 impl Inbox {
@@ -126,6 +127,25 @@ impl Inbox {
         rounds?.into_iter().max()?.checked_add(2)
     }
 
+    /// The last round's prevotes for one value that are a quorum.
+    pub fn latest_polka(&self, section: &Section) -> Option<Vec<SignedVote>> {
+        let rounds = BTreeSet::from_iter(self.ballots.iter().map(|signed| signed.vote.round));
+        rounds.into_iter().rev().find_map(|round| {
+            let votes = Vec::from_iter(self.ballots.of_round(round).copied());
+            polka(&votes, section.authority.quorum()).or_else(|| self.polkas.get(&round).cloned())
+        })
+    }
+
+    /// The precommit that one of `originals` has cast on the latest polka. We may have cast it too, and liars may
+    /// hold the certificate, so it binds us as a lock of our own would. That elder proposes its value in its turn.
+    fn lock_among(&self, originals: &BTreeSet<PublicKey>, section: &Section) -> Option<Vote> {
+        let lock = Vote { kind: VoteKind::Precommit, ..self.latest_polka(section)?.first()?.vote };
+        self.ballots
+            .iter()
+            .any(|it| it.vote == lock && originals.contains(&it.voter))
+            .then_some(lock)
+    }
+
     /// The next input that the engine may see.
     pub fn next(&mut self, section: &Section) -> Option<Input> {
         let is_due = |input: &Input| match input {
@@ -135,7 +155,10 @@ impl Inbox {
                 let backing = votes.filter(|(v, _)| (v.round, v.value) == (proposal.round, value));
                 let backers = BTreeSet::from_iter(backing.flat_map(|(_, voters)| voters).copied());
                 let authority = &section.authority;
-                let is_echo = |of| backers.intersection(of).count() > authority.tolerated();
+                let is_echo = |of| {
+                    backers.intersection(of).count() > authority.tolerated()
+                        && self.lock_among(of, section).is_none_or(|lock| lock.value == value)
+                };
                 let is_unanimous = |of: BTreeSet<_>| of.is_subset(&backers);
                 self.originals.as_ref().is_none_or(is_echo)
                     && (self.rejoin.is_none()
@@ -187,7 +210,10 @@ impl Inbox {
             }
             Input::Value(draft) => self.adopt(draft),
             Input::Vote(vote) | Input::Recalled(vote) => drop(self.count(*vote)),
-            Input::Polka(_) | Input::Skip(_) | Input::Timeout(_) | Input::Floor(_) => {}
+            Input::Polka(votes) => {
+                self.polkas.extend(votes.first().map(|it| (it.vote.round, votes.clone())))
+            }
+            Input::Skip(_) | Input::Timeout(_) | Input::Floor(_) => {}
         }
     }
 
@@ -310,7 +336,7 @@ impl Inbox {
         // whole.
         if votes.iter().any(|vote| !self.ballots.contains(vote))
             && let Some(polka) = polka(&votes, authority.quorum())
-            && self.polkas.insert(round)
+            && self.polkas.insert(round, polka.clone()).is_none()
         {
             self.backlog.push_back(Input::Polka(polka));
         }

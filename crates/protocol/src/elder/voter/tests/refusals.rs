@@ -556,6 +556,44 @@ fn a_copy_backs_no_value_until_two_rounds_after_the_one_that_the_originals_are_n
     }
 }
 
+/// Three originals back another value, and one of them lies: it has precommitted the first with the copy.
+#[test]
+fn a_copy_takes_over_the_lock_that_an_original_shows_it_with_its_polka() {
+    for (prevoters, precommitter, is_locked) in [(5, 3, true), (4, 3, false), (5, 4, false)] {
+        let mut solo = Solo::new();
+        solo.start_as_copy();
+        let (first, other) = (solo.draft(0), solo.draft(1));
+        let originals = (0..4).map(|i| solo.key(i).public()).collect();
+        solo.act(|voter, cx| voter.echo(cx, originals));
+        solo.hear(3, Message::Votes(solo.votes(0..prevoters, 0, Prevote, Some(&first))));
+        solo.hear(3, Message::Votes(solo.votes([precommitter], 0, Precommit, Some(&first))));
+        let mut backs = |round, draft: &Draft| {
+            solo.hear_proposal(round, None, draft);
+            for i in 0..3 {
+                solo.hear(i, Message::Votes(solo.votes([i], round, Prevote, Some(draft))));
+            }
+            solo.voted(round, Prevote) == Some(Some(draft.header.hash()))
+        };
+        assert!(!backs(2, &other), "that is below its floor");
+        assert_eq!(backs(4, &other), !is_locked);
+        assert!(backs(5, &first));
+    }
+}
+
+#[test]
+fn an_elder_shows_its_lock_to_one_that_is_restored_but_not_as_often_as_that_likes() {
+    let mut solo = Solo::new();
+    let draft = solo.draft(0);
+    solo.hear_proposal(0, None, &draft);
+    solo.hear_votes(0..4, 0, Prevote, Some(&draft));
+    for expected in [vec![5, 1], vec![]] {
+        solo.sent.clear();
+        solo.hear(5, Message::Restored(solo.section.slot()));
+        let count = |it: &Message| if let Message::Votes(votes) = it { votes.len() } else { 0 };
+        assert_eq!(Vec::from_iter(solo.sent.iter().map(count)), expected);
+    }
+}
+
 #[test]
 fn a_forgotten_vote_at_the_end_of_the_longest_honest_answer_is_not_overlooked() {
     let mut solo = recovered(5);
