@@ -20,16 +20,24 @@ const INACTIVE_AFTER: u32 = 4;
 /// has been ranked last and replaced by then. It has not if there is no other candidate, or if it
 /// has said "ready" to just enough elders that no quorum reports it.
 const GIVE_UP_AFTER: u32 = 2 * INACTIVE_AFTER;
+/// Ticks after which an elder lets others seat a successor that it cannot reach. One that is dead has been
+/// removed by then, and one that answers only the others must have no veto.
+const ALLOW_AFTER: u32 = 20;
 
-/// For how many ticks each adult has held the section up in this term. Saying "ready" does not
-/// reset the count, or two liars could take turns at being late.
 #[derive(Debug, Default)]
-pub struct Inactivity(BTreeMap<Address, u32>);
+pub struct Inactivity {
+    /// For how many ticks each adult has answered, and held the section up in this term. Saying "ready" does not
+    /// reset the count, or two liars could take turns at being late.
+    ticks: BTreeMap<Address, u32>,
+    /// The same, whether or not it has answered.
+    awaited: BTreeMap<Address, u32>,
+}
 
 impl Inactivity {
     pub fn handle_section(&mut self, section: &Section, before: &Section) {
         let same_term = section.authority == before.authority;
-        self.0.retain(|address, _| same_term && section.is_adult(address));
+        self.ticks.retain(|address, _| same_term && section.is_adult(address));
+        self.awaited.retain(|address, _| same_term && section.is_adult(address));
     }
 
     /// Counts one more tick against each future elder whose "ready" is missing, and each of the
@@ -42,10 +50,12 @@ impl Inactivity {
         liveness: &mut Liveness,
     ) {
         for address in pending_changes.unready(cx.section).into_iter().chain(silent) {
+            let awaited = self.awaited.entry(address).or_default();
+            *awaited = awaited.saturating_add(1);
             liveness.check(cx, address);
             liveness.hasten(cx, address, pending_changes.awaits_split());
             if cx.section.key_of(&address).is_some_and(|key| liveness.answers(cx.now, &key)) {
-                let ticks = self.0.entry(address).or_default();
+                let ticks = self.ticks.entry(address).or_default();
                 *ticks = ticks.saturating_add(1);
             }
         }
@@ -53,7 +63,15 @@ impl Inactivity {
 
     /// Whether a succession should go ahead without this successor's "ready".
     pub fn has_given_up_on(&self, address: &Address) -> bool {
-        self.0.get(address).is_some_and(|ticks| *ticks >= GIVE_UP_AFTER)
+        self.ticks.get(address).is_some_and(|ticks| *ticks >= GIVE_UP_AFTER)
+    }
+
+    /// The successors that another elder may seat without their "ready". They are more than this one has
+    /// given up on, as the elders' ticks differ.
+    pub fn excused(&self) -> impl Iterator<Item = Address> {
+        let alive = self.ticks.iter().filter(|(_, ticks)| **ticks >= INACTIVE_AFTER);
+        let overdue = self.awaited.iter().filter(|(_, ticks)| **ticks >= ALLOW_AFTER);
+        alive.chain(overdue).map(|(address, _)| *address)
     }
 
     /// The adults to report as inactive. That includes a future elder that this node cannot reach,
@@ -65,7 +83,8 @@ impl Inactivity {
         pending_changes: &PendingChanges,
         liveness: &Liveness,
     ) -> impl Iterator<Item = Observation> {
-        let slow = self.0.iter().filter(|(_, ticks)| **ticks >= INACTIVE_AFTER).map(|(a, _)| *a);
+        let slow =
+            self.ticks.iter().filter(|(_, ticks)| **ticks >= INACTIVE_AFTER).map(|(a, _)| *a);
         let unready = pending_changes.unready(section);
         let absent = liveness.unreachable().map(|(a, _)| a).filter(move |a| unready.contains(a));
         slow.chain(absent)

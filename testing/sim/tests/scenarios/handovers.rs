@@ -1,6 +1,6 @@
 //! Seats change hands while members come and go.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sectionstore_protocol::consensus::{Message, Proposal};
@@ -178,6 +178,44 @@ fn s05_a_successor_that_has_just_died_is_never_seated_and_keeps_its_rank() {
     println!("the handover waited for {:?}", world.now() - start);
     assert!(!world.is_elder(successor) && root(&world).ranked_last.is_empty());
     assert_works(&mut world);
+}
+
+/// A quorum's "ready" makes the handover valid. The liar hands it to the others, and proposes it in its turn.
+#[test]
+fn nor_can_a_lying_elder_have_that_successor_seated() {
+    for turn in 0..2 {
+        let mut world = one_section(5, 13, 24);
+        let dead = elders(&world)[0];
+        world.kill(dead);
+        world.step_until("its removal", secs(15), |w| !w.is_member(dead));
+        let section = root(&world);
+        let seats = section.due_handover(&world.setup.params).unwrap();
+        let new = seats.iter().find(|seat| !section.authority.has(&seat.key)).unwrap();
+        let successor = world.node_at(&new.address);
+        world.kill(successor);
+        let said = world.record(|e| e.kind == Kind::Ready);
+        world.run_for(secs(1));
+
+        let mut ready = BTreeMap::from([(new.address, None)]);
+        for envelope in said.take() {
+            let Some(NoteBody::Ready((at, signature))) = body(&envelope) else { continue };
+            ready.insert(*at, Some(*signature));
+        }
+        let draft = section.draft(world.network(), Change::Handover { ready }.into()).unwrap();
+        let sitting = Vec::from_iter(elders(&world).into_iter().filter(|it| *it != dead));
+        let liar = sitting[(section.generation as usize + turn) % sitting.len()];
+        let proposal =
+            Proposal::new(world.network(), world.secret_key(liar), turn as u32, draft.clone());
+        for message in [Message::Work(draft), Message::Proposal(proposal)] {
+            let note = Note { tip: section.tip(), body: NoteBody::Consensus(message) };
+            for to in sitting.iter().filter(|it| **it != liar) {
+                world.inject(liar, *to, sectionstore_sim::Message::Note(note.clone()));
+            }
+        }
+        world.step_until("the seat is filled", secs(15), |w| !w.is_elder(dead));
+        assert!(!world.is_elder(successor), "a dead node is seated");
+        assert_works(&mut world);
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::consensus::{Input, Message, Proposal};
 use crate::elder::revocations::is_unwelcome;
 use crate::history::{Change, Draft, Seat, Section, SignedVote, Vote, VoteKind};
 use crate::io::Context;
-use crate::{PublicKey, Signature};
+use crate::{Address, PublicKey, Signature};
 
 /// A second proposal may be the one that the others decide. Malachite keeps no third.
 const PROPOSALS_PER_ROUND: usize = 2;
@@ -56,6 +56,8 @@ pub struct Inbox {
     floor: u32,
     /// Whether we have ignored a proposal for something in it that we know to be revoked.
     pub has_ignored: bool,
+    /// The successors that are known to be alive, or have been awaited for long enough.
+    pub excused: BTreeSet<Address>,
     proposals: BTreeMap<u32, Vec<Signature>>,
     /// Those that the ballots lack, as a liar's other prevote came first.
     polkas: BTreeMap<u32, Vec<SignedVote>>,
@@ -81,6 +83,7 @@ impl Inbox {
             first_hand,
             reached: BTreeMap::new(),
             floor: u32::MAX,
+            excused: BTreeSet::new(),
             has_ignored,
             forgetful,
             rejoin,
@@ -180,7 +183,7 @@ impl Inbox {
         match message {
             Message::Work(draft) => {
                 self.callers.insert(from);
-                if self.work.is_none() {
+                if self.work.is_none() && !self.is_hasty(cx.section, &draft) {
                     self.judge(cx, &draft);
                 }
             }
@@ -235,6 +238,15 @@ impl Inbox {
         self.originals.is_some() || self.rejoin.is_some()
     }
 
+    /// Whether `draft` gives a new seat to an adult that may have just died. It is valid all the same.
+    fn is_hasty(&self, section: &Section, draft: &Draft) -> bool {
+        let (Change::Handover { ready } | Change::Split { ready }) = &*draft.change else {
+            return false;
+        };
+        let sits = |at: &Address| section.key_of(at).is_some_and(|key| section.authority.has(&key));
+        ready.iter().any(|(at, said)| said.is_none() && !sits(at) && !self.excused.contains(at))
+    }
+
     fn judge(&mut self, cx: &Context, draft: &Draft) -> bool {
         let known = self.work.as_ref() == Some(draft);
         let valid = known || cx.section.check(cx.network, draft).is_ok();
@@ -250,6 +262,7 @@ impl Inbox {
         if is_far(round, current) || valid_round >= Some(round) || *proposer == cx.key.public() {
             return;
         }
+        let is_hasty = self.is_hasty(cx.section, draft);
         let seen = self.proposals.entry(round).or_default();
         // The signature covers only the header. Whoever passes a proposal on could swap the change,
         // and an elder that has once judged a value invalid can never decide it.
@@ -263,6 +276,9 @@ impl Inbox {
             // has seen a quorum back it there, and then others may be locked on it.
             if valid_round.is_none() && is_unwelcome(cx, draft) {
                 self.has_ignored = true;
+                return;
+            }
+            if valid_round.is_none() && is_hasty {
                 return;
             }
             seen.push(signature);

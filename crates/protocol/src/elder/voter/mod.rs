@@ -254,6 +254,11 @@ impl Voter {
         self.absent = absent;
     }
 
+    /// Names the successors that a proposal for this slot may seat without their "ready".
+    pub fn set_excused(&mut self, excused: BTreeSet<Address>) {
+        self.height.set_excused(excused);
+    }
+
     /// Says how much longer than usual the others must be waited for.
     pub fn set_lag(&mut self, lag: Duration) {
         self.height.lag = lag;
