@@ -10,6 +10,8 @@
 //! go into the route's *replacement cache*, which costs no call while its node answers. A silent
 //! node changes places with its replacements, round and round, until some node of the bucket answers.
 //! None is dropped for its silence, or a partition would leave nobody to call afterwards.
+//! Meanwhile those who ask the way are also told of nodes there that are alive, and refuse as they are cut off.
+//! In a blackout those are all that is left of their section.
 //!
 //! Unlike Kademlia's, the table learns only from nodes that it has asked, and each route only from
 //! its own questions. So a stranger cannot plant a node, and a liar can choose the next node only
@@ -29,7 +31,7 @@ use crate::contact::{Book, NodeInfo};
 use crate::disk::{DiskOp, Record};
 use crate::history::{Section, Tip};
 use crate::io::{CallId, CallResult, Context, Part, back_off};
-use crate::wire::{Reply, Request, Response};
+use crate::wire::{Refusal, Reply, Request, Response};
 use crate::{Address, Peer, Prefix, Time};
 
 /// At 4% churn an hour, all three are dead together about once in a million lookups.
@@ -61,6 +63,8 @@ struct Route {
     replacements: Vec<NodeInfo>,
     /// The best of the last answer. It is asked next if it is closer than `node`, or that is silent.
     next: Option<NodeInfo>,
+    /// The last node of the bucket that has refused since the route was live, and has not been silent since.
+    survivor: Option<NodeInfo>,
     /// Refreshes since the route was last live.
     failures: u32,
     due: Time,
@@ -119,9 +123,19 @@ impl RoutingTable {
             let target = Address(std::array::from_fn(|i| first[i] | (last[i] & self.rng.u8(..))));
             // The first answer usually fills the whole bucket.
             let due = cx.now + 2 * RETRY_AFTER * (index % BUCKET_SIZE) as u32;
-            let (node, live, replacements, next, failures, call) = Default::default();
-            let route =
-                Route { bucket, target, node, live, replacements, next, failures, due, call };
+            let (node, live, replacements, next, survivor, failures, call) = Default::default();
+            let route = Route {
+                bucket,
+                target,
+                node,
+                live,
+                replacements,
+                next,
+                survivor,
+                failures,
+                due,
+                call,
+            };
             self.routes.push(route);
         }
         self.fill(cx.now, &mut known);
@@ -143,6 +157,7 @@ impl RoutingTable {
             nodes.extend(
                 bucket.iter().filter(|r| r.live || all_silent).flat_map(|r| r.node.clone()),
             );
+            nodes.extend(bucket.iter().filter(|_| all_silent).flat_map(|r| r.survivor.clone()));
         }
         nodes.sort_by_key(|node| node.address.distance(target));
         nodes.dedup();
@@ -183,6 +198,13 @@ impl RoutingTable {
     pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
         let Some(index) = self.caller(id) else { return };
         let Some((_, asked)) = self.routes[index].call.take() else { return };
+        let route = &mut self.routes[index];
+        route.survivor.take_if(|it| route.live || *it == asked);
+        if let Ok(Reply { response: Response::Refused(Refusal::Starting), .. }) = result
+            && route.bucket.covers(&asked.address)
+        {
+            route.survivor = Some(asked.clone());
+        }
         match result {
             Ok(Reply { tip, response: Response::Nodes(nodes) })
                 if tip.prefix.covers(&asked.address) =>
