@@ -4,9 +4,9 @@
 
 **Cause.** A notice and each piece of its lists went in messages of their own.
 
-**Fix.** A client sends a list of takedowns of one piece in the same message as its notice. Nodes of 0.4.0 take that too. Letting gateways go by the adopted lists was rejected, as they would serve what is withdrawn. **A list of over 4,095 chunks still goes apart:** nodes keep no piece before its notice.
+**Fix.** A client sends a list of takedowns of one piece in the same message as its notice. Nodes of 0.4.0 take that too. Letting gateways go by the adopted lists was rejected, as they would serve what is withdrawn. Lists of over 4,095 chunks [came later](bug-long-lists.md).
 
-**Test.** `a_steward_that_is_killed_leaves_no_notice_without_its_list`. `nor_does_it_if_the_list_is_long` is expected to fail.
+**Test.** `a_steward_that_is_killed_leaves_no_notice_without_its_list`.
 
 **Cost.** Up to 256 KiB more for each of the few nodes that a command tells.
 

@@ -2,7 +2,7 @@
 
 **L10. Partly fixed.** Elders that were restored from backups voted before they had caught up, so two publishers were each acknowledged for one version.
 
-Snapshots, which a node cannot notice, are now met by [a wait after every start](roll-call.md). Still open: more than a third of a section's elders restored in that way can fork it if over two thirds of its adults know of nothing later, as can two thirds of the elders restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding; and a re-founded section waits for a dead elder if the others had been restored, and were cleared to vote only after the last entry before the re-founding. Expected to fail: `snapshots_fork_nothing_although_over_two_thirds_of_the_adults_have_missed_the_entry`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, `a_re_founded_section_of_former_copies_goes_on_although_one_of_them_dies`.
+Snapshots, which a node cannot notice, are now met by [a wait after every start](roll-call.md). Still open: more than a third of a section's elders restored in that way can fork it if over two thirds of its adults know of nothing later, as can two thirds of the elders restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding; and a re-founded section waits for a dead elder if the others had been restored, were cleared to vote only after the last entry before the re-founding, and have restarted since their consents. Expected to fail: `snapshots_fork_nothing_although_over_two_thirds_of_the_adults_have_missed_the_entry`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, `so_it_does_if_they_have_restarted_since_their_consents`.
 
 ## How it showed
 
@@ -65,9 +65,9 @@ The first left three cases that it need not have, and one of them was its own do
 The four cases of the next section, and two more. **A copy that has forgotten a vote beyond the first prevote** abstains for that slot, as it may have lost a lock. If its section needs it, that waits for the dead or for a re-founding.
 It takes a section that loses its quorum in the middle of a decision, and then has an elder restored. To let it vote [was tried, and forks](#a-fix-that-failed-forgotten-rounds). More than f of them [go on if every other elder votes](roll-call.md#the-stall-of-the-forgetful).
 
-**A copy does not take over another elder's lock.** By reading, if liars and copies are more than f, a few honest elders may have precommitted a value for which only liars hold the certificate. Those elders answer and do not confirm,
+**A copy did not take over another elder's lock.** By reading, if liars and copies are more than f, a few honest elders may have precommitted a value for which only liars hold the certificate. Those elders answer and do not confirm,
 and a copy that its section needs then votes unlocked, which can fork that slot. That is the forgotten vote that only liars hold, as before the second fix, but here the copy has a sign of it. It takes a liar among those whom the copy echoes. To wait whenever an elder has precommitted would stall a section after a power cut with false alarms.
-What is left to try is for those elders to show the copy their polka, and for it to lock on that.
+Those elders [now show the copy their polka](#the-polka).
 
 A disk that keeps no numbers for its files, as FAT on Windows, cannot show a restore that keeps every time. Such a folder is bit for bit the old one, as after a snapshot.
 
@@ -211,9 +211,22 @@ A node whose owner has vouched for it is taken at that word in every history.
 **The attack.** A second developer found no contradicted vote. Forty runs cut the power while former copies took each of two orders, and while they were cleared again. No disk had the new head without the mark of a copy that it needed,
 and every section went on (`former_copies_stay_copies_through_power_cuts…`).
 
-**It did find a new stall, which is open.** Four nodes are cleared after their section's last entry, and an order seats them. One dies. The other three are copies again with no original among them, so they wait for it
+**It did find a new stall.** Four nodes are cleared after their section's last entry, and an order seats them. One dies. The other three are copies again with no original among them, so they wait for it
 (`a_re_founded_section_of_former_copies_goes_on_although_one_of_them_dies`, which goes on without the fix). The fix stays, as a contradicted vote is worse. An owner who knows that the folder is no backup can vouch for it.
-Not tried, as it changes what a node signs: a consent could carry a random number that the node draws when it is cleared, so that it can tell its own from its original's.
+
+**A random number in the consent** has since ended that stall. Nobody but its signer reads the slot that a consent names. So a node that was cleared in its present generation puts a number there,
+in the place of the parent's hash, which it draws at each start. An order with that number was made after the restore. No format has changed, and 0.4.0 verifies such a consent. The test above now passes.
+The number is not on disk, so a node that restarts between its consent and the order is a copy again, as before (`so_it_does_if_they_have_restarted_since_their_consents`, expected to fail). Gathering the consents anew avoids that.
+
+## The polka
+
+An elder that has precommitted on the latest polka now sends both to any elder that says that it is restored, at most every 3 s. A copy that echoes backs no other value while it holds such a pair from one of its originals.
+A later polka lifts that, as it would a lock of its own. These are ordinary votes, so no message is new.
+
+- **Why both.** A bare precommit would let one liar stall the section. A bare polka may be known to the copy alone, and then nobody would ever propose its value. An original that has precommitted does so in its turn.
+- **What it closes.** Liars can no longer lead copies to a second value while an honest elder that holds the lock reaches them. If all such elders are silent, that is [the hidden decision](#why-no-fix-is-possible), as before.
+- **The tests.** `a_copy_takes_over_the_lock_that_an_original_shows_it_with_its_polka` and `an_elder_shows_its_lock_to_one_that_is_restored…` each fail without their half. They drive one voter, and show the broken step and no fork.
+- **The cost.** A polka of a later round may show a copy a forgotten vote, and it then abstains. A liar that shows a true polka and never proposes its value stalls a section that needs its copies.
 
 ## A fix that failed: forgotten rounds
 

@@ -44,4 +44,4 @@ By reading, an honest member that passes its ration, as with large drafts under 
 
 - An allowance that is lowered below what has been used stops the node without handing over, as switching it off would ([allowance.md](allowance.md#limits)).
 - A gateway that is short of processor time refuses new reads beside slow downloads ([slow-readers.md](slow-readers.md#limits)). The refusal is explicit.
-- A lying proposer can seat up to f successors that have just died ([ready.md](ready.md)).
+- A lying proposer could seat up to f successors that had just died ([since fixed](bug-liar-seats-a-dead-successor.md)).

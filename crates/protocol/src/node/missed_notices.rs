@@ -16,7 +16,7 @@ use crate::io::{CallId, CallResult, Context, Part, back_off};
 use crate::lookup::RoutingTable;
 use crate::notice::Swap;
 use crate::wire::{Refusal, Request, Response};
-use crate::{Notices, Peer, PublicKey, Time};
+use crate::{Hash, Notices, Peer, PublicKey, Time};
 
 /// It looks for a node that serves readers in so many rounds, which take 8 s. A pause uses none of them up.
 const ROUNDS: u32 = 6;
@@ -28,6 +28,8 @@ const PIECE_PATIENCE: Duration = Duration::from_secs(20);
 const GAPS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
 /// Nodes of other sections, and as many adults, that are added in a round. Each costs a handshake.
 const ADDED: usize = 2;
+/// More than an honest node has unfinished.
+const MOST_LISTS: usize = 32;
 
 /// The asking. It exists for as long as the node may have missed a takedown.
 #[derive(Debug, Default)]
@@ -39,6 +41,8 @@ pub struct MissedNotices {
     has_witness: bool,
     /// Whether any other has had its notices. If not, their lists are none that it has missed.
     is_level: bool,
+    /// What a witness does without.
+    spared: Vec<Hash>,
     /// The fewest pieces that it has lacked, and since when.
     lacking: Option<(usize, Time)>,
     rounds: u32,
@@ -66,8 +70,9 @@ impl MissedNotices {
         self.next_round
     }
 
-    /// Asks some more nodes, and again those who served no reader when they answered.
-    pub fn handle_timeout(&mut self, cx: &mut Context, routes: &RoutingTable) {
+    /// Asks some more nodes, and again those who served no reader when they answered. While the
+    /// network `is_slow`, it dials no further adult until those have answered.
+    pub fn handle_timeout(&mut self, cx: &mut Context, routes: &RoutingTable, is_slow: bool) {
         self.next_round = Some(cx.now + back_off(GAPS, self.rounds));
         let added = if self.rounds == 0 && self.last_heard.is_some() { 0 } else { ADDED };
         self.rounds = self.rounds.saturating_add(1);
@@ -77,11 +82,13 @@ impl MissedNotices {
         let is_new = |peer: &Peer| !self.asked.contains_key(&peer.key);
         let mut new = Vec::from_iter(self.last_heard.map(|key| cx.book.peer(key)));
         new.extend(outsiders(routes).filter(is_new).take(added));
-        new.extend(other_adults(cx).filter(is_new).take(added));
+        if !is_slow || self.calls.is_empty() {
+            new.extend(other_adults(cx).filter(is_new).take(added));
+        }
         self.asked.extend(new.into_iter().map(|peer| (peer.key, peer)));
         let is_idle = |key: &PublicKey| !self.calls.values().any(|(callee, _)| callee == key);
         for key in Vec::from_iter(self.asked.keys().copied().filter(is_idle)) {
-            // No chunk has a node's address, so this costs the disk nothing.
+            // No chunk has a node's address. A member tells this from a challenge by that.
             let request = Request::Read { address: cx.address, range: Some(0..1) };
             self.ask(cx, key, request, Question::ServesReaders);
         }
@@ -113,7 +120,10 @@ impl MissedNotices {
             }
             (Question::Notices { of_witness }, Response::Notices(theirs)) => {
                 self.answered.insert(key);
-                self.has_witness |= of_witness;
+                if of_witness {
+                    (self.has_witness, self.spared) = (true, theirs.lacks);
+                    self.spared.truncate(MOST_LISTS);
+                }
                 self.is_level |= theirs.gives != Notices::default()
                     || !cx.notices.brief().versions().is_ahead_of(theirs.has);
                 Some(theirs.gives)
@@ -124,7 +134,7 @@ impl MissedNotices {
 
     /// Whether the node may serve readers from now on.
     pub fn is_over(&mut self, cx: &Context, routes: &RoutingTable) -> bool {
-        let missing = cx.notices.missing_takedowns();
+        let missing = cx.notices.missing_takedowns(&self.spared);
         let (fewest, since) = self.lacking.unwrap_or((usize::MAX, cx.now));
         let since = if missing < fewest { cx.now } else { since };
         self.lacking = (missing > 0).then_some((fewest.min(missing), since));

@@ -144,15 +144,16 @@ impl Node {
             Request::Map { address, .. } => {
                 section.prefix().covers(address) && !section.knows(&from.key)
             }
-            Request::Write { .. } | Request::Forward { .. } => true,
+            Request::Read { .. } | Request::Write { .. } | Request::Forward { .. } => true,
             _ => self.is_readers(from, request),
         }
     }
 
-    /// Whether it asks for bytes, and is no member's repair.
+    /// Whether a stranger asks for bytes, or a member whether those would be given.
     fn is_readers(&self, from: &Origin, request: &Request) -> bool {
-        matches!(request, Request::Read { .. })
-            || gives_bytes(request) && !self.chain.section.knows(&from.key)
+        let section = &self.chain.section;
+        gives_bytes(request) && !section.knows(&from.key)
+            || matches!(request, Request::Read { address, .. } if section.key_of(address) == Some(from.key))
     }
 
     pub(super) fn is_only_member(&self) -> bool {

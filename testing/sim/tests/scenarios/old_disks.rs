@@ -164,17 +164,30 @@ fn survivors_that_were_copies(seed: u32) -> (World, Vec<HostId>) {
     (world, new)
 }
 
-/// Each of the three knows its consent from any that its original may have given.
-#[test]
-fn a_re_founded_section_of_former_copies_goes_on_although_one_of_them_dies() {
+/// Re-founds their section, and one of the four dies. The others may `restart` before they hear of the order.
+fn refound_without_one_former_copy(restart: bool) {
     let (mut world, new) = survivors_that_were_copies(3);
     let section = root(&world);
     let order = approve(&mut world, &section, &new);
     world.kill(new[3]);
+    new[..3].iter().filter(|_| restart).for_each(|node| world.restart(*node));
     new[..3].iter().for_each(|node| deliver(&mut world, order.clone(), *node));
     let generation = root(&world).generation;
     world.run_for(secs(1800));
     assert!(root(&world).generation > generation, "the former copies wait for ever");
+}
+
+/// Each of the three knows its consent from any that its original may have given.
+#[test]
+fn a_re_founded_section_of_former_copies_goes_on_although_one_of_them_dies() {
+    refound_without_one_former_copy(false);
+}
+
+/// Nothing shows the three that their consents are their own, and the fourth will never answer.
+#[test]
+#[should_panic(expected = "the former copies wait for ever")]
+fn so_it_does_if_they_have_restarted_since_their_consents() {
+    refound_without_one_former_copy(true);
 }
 
 /// The power fails while they take each of two orders, and while they are cleared again.

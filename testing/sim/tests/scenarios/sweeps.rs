@@ -96,9 +96,20 @@ fn a_fifth_receipt_is_no_forgery_when_its_holder_comes_back_with_a_new_key() {
 
 /// A limit: see journal/release-sweep.md.
 #[test]
-#[should_panic(expected = "h8 is still leaving")]
+#[should_panic(expected = "it is still leaving")]
 fn a_leaver_goes_although_every_copy_of_a_failed_write_is_torn() {
-    chaos::run(1041004189, Detail::Nothing);
+    let mut world = one_section(1, 4, 10);
+    let (address, chunk) = world.new_chunk(1024);
+    let (holders, repair) = (world.holders(&address), world.drop_messages(|e| e.is_fetch()));
+    for &holder in &holders[..3] {
+        let nonce = sectionstore_protocol::Hash([0; 32]);
+        world.ask(holder, Request::Write { address, nonce, chunk: Some(chunk.clone()) }).unwrap();
+        world.damage(holder, address);
+    }
+    world.unfilter(repair);
+    world.leave(holders[0]);
+    world.run_for(secs(600));
+    assert!(!world.is_member(holders[0]), "it is still leaving");
 }
 
 #[test]
