@@ -17,7 +17,7 @@ Another developer undid the cause's fix, so that `sources` gave only members, an
 **Cost.** Up to eight small calls before each piece, where there was at most one, and half a second for each piece while one of those peers is silent. While a list is nowhere, that is eight calls in 30 s for good,
 which can keep unused connections to members open. A piece that goes to another section counts there as a stranger's. No format has changed.
 
-**Limits.** A list that comes long after its notice, as when a killed command is run again, meets nodes that ask only every 30 s, and may take that long for each hop.
+**Limits.** A list that comes long after its notice, as when a killed command is run again, meets nodes that ask only every 30 s, and could take that long for each hop. That has [since been fixed](bug-late-lists.md).
 
 ## The attack
 

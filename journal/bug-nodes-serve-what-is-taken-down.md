@@ -102,6 +102,17 @@ its neighbours. The pause is under half of the time after which a holder counts 
 **The brake held,** by reading. It is one path's, so a peer that withholds acknowledgments slows only itself. Probes of the MTU do not count as losses, and the least rate carries a piece within its minute. Two costs were not recorded:
 a path that goes quiet stays slow until it is next used, and then needs its four seconds. And a flood of half a second can slow the busy paths to its victim for those four.
 
+## Narrowed to those whom nothing reaches
+
+Two cases were counted with this bug, and need not have been.
+
+- **Nodes that come back together** now [look for the notices that they have missed](bug-section-serves-a-withdrawn-record-as-it-returns.md).
+- **A client that reaches both sides** gave the cut-off nodes the notice, but they took lists only from nodes, and so went on serving. A node whose peers have lacked a piece for 8 s now asks a client that has shown it,
+  for 2 s at a time. One such reader or gateway is then enough, if it stays connected for that long. Test: `nodes_that_are_cut_off_together_get_a_list_from_a_client`.
+
+`record/known-two-nodes-and-a-gateway-serve-what-is-withdrawn.py` still fails. Its gateway reaches two nodes of ten and nothing else, which is just what it sees with 80% of the nodes dark, where it must serve.
+Three rules that would close it were weighed against that, and not built. Each refuses in a blackout too: demanding a quorum, demanding a third of the adults, and demanding an answer from another section.
+
 ## Why no fix is possible
 
 **Nodes that are cut off together.** Let G be some members of a section, too few for a quorum, with a reader beside them. In run A all other nodes die at time t, and nothing is ever withdrawn. In run B all other nodes

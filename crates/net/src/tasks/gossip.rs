@@ -68,12 +68,13 @@ pub enum Answered {
 }
 
 /// Our side of a swap that `peer` has begun.
-pub fn answer(shared: &Shared, theirs: &Swap) -> Swap {
+pub fn answer(shared: &Shared, peer: PublicKey, theirs: &Swap) -> Swap {
     if theirs.is_offer() {
         let lacks = shared.relays.gather(&theirs.gives);
         return Swap { lacks, ..shared.relays.latest().swap(None) };
     }
     shared.relays.learn(&theirs.gives);
+    note_source(shared, peer, theirs);
     let ours = shared.relays.latest();
     // A member that waits for a list which its section has adopted must hear if this one lacks it too.
     let lacks = ours.lacks(&shared.relays.adopted());

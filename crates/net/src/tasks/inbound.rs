@@ -242,7 +242,8 @@ impl Caller {
         let mut origin = self.conn.origin;
         match (&call.request, self.conn.relay) {
             (Request::Notices(theirs), _) => {
-                let response = Response::Notices(gossip::answer(&self.shared, theirs).into());
+                let response =
+                    Response::Notices(gossip::answer(&self.shared, origin.key, theirs).into());
                 return Ok(Reply { tip: call.known, response });
             }
             // A zone is recorded for good, and the connection may be from before the node was removed.

@@ -6,6 +6,7 @@ use sectionstore_net::Config;
 use sectionstore_protocol::Notices;
 use sectionstore_protocol::testing::key;
 use sectionstore_protocol::wire::Request;
+use tokio::time::{sleep, timeout};
 
 use crate::party::{Party, config, until};
 use crate::relays::{party, purging};
@@ -50,4 +51,25 @@ async fn a_purge_that_was_only_offered_never_takes_effect_and_holds_up_no_other(
     steward.transport.hold_notices_back(true);
     assert!(steward.transport.swap_notices(node.peer.clone()).await);
     assert_eq!(*node.transport.notices().borrow(), next);
+}
+
+/// After 134 s without it, a node has just asked in vain, and would next ask 30 s later.
+#[tokio::test]
+#[ignore = "slow: .ci/run runs it"]
+async fn a_list_that_comes_long_after_its_notice_spreads_at_once() {
+    let notices = purging(1);
+    let (node, member) = pair(&notices.brief()).await;
+    sleep(Duration::from_secs(134)).await;
+    member.transport.learn(&notices);
+    until(|| *node.transport.notices().borrow() == notices).await;
+}
+
+/// A reader or gateway that reaches both sides of a partition is then enough for a takedown.
+#[tokio::test]
+async fn nodes_that_are_cut_off_together_get_a_list_from_a_client() {
+    let (notices, (node, member)) = (purging(1), pair(&Notices::default()).await);
+    let (mut reader, mut changes) = (client(&notices).await, member.transport.notices());
+    reader.begin_within(&node.peer, Request::Ping, Duration::from_secs(600));
+    let whole = changes.wait_for(|its| *its == notices);
+    assert!(timeout(Duration::from_secs(40), whole).await.is_ok(), "the list never comes");
 }

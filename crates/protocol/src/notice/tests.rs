@@ -173,7 +173,7 @@ fn a_list_spreads_in_pieces_and_proves_what_it_has_and_lacks() {
     }
 }
 
-/// Whether a node of protocol 5 has the lists after one message from a steward that withdraws and purges so many chunks.
+/// Whether a node of 0.4.0 has the lists after one message from a steward that withdraws and purges so many chunks.
 fn has_lists_after_one_push(count: u32) -> bool {
     let (cast, mut giver) = (Cast::new(Params::default()), Notices::default());
     let [withdrawn, purged] = [0, 1].map(|first| List::new((first..count).map(item)));
