@@ -2,7 +2,7 @@
 
 **L10. Partly fixed.** Elders that were restored from backups voted before they had caught up, so two publishers were each acknowledged for one version.
 
-Snapshots, which a node cannot notice, are now met by [a wait after every start](roll-call.md). Still open: more than a third of a section's elders restored in that way can fork it if over two thirds of its adults know of nothing later, as can two thirds of the elders restored from any backups while all who know of their decision are silent; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding; and a re-founded section waits for a dead elder if the others had been restored, were cleared to vote only after the last entry before the re-founding, and have restarted since their consents. Expected to fail: `snapshots_fork_nothing_although_over_two_thirds_of_the_adults_have_missed_the_entry`, `a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, `so_it_does_if_they_have_restarted_since_their_consents`.
+Snapshots, which a node cannot notice, are now met by [a wait after every start](roll-call.md). Still open: more than a third of a section's elders restored in that way can fork it if over two thirds of its adults know of nothing later, as can two thirds of the elders restored from any backups if no member knows of their decision; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding; and a re-founded section waits for a dead elder if the others had been restored, were cleared to vote only after the last entry before the re-founding, and have restarted since their consents. Expected to fail: `snapshots_fork_nothing_although_over_two_thirds_of_the_adults_have_missed_the_entry`, `a_quorum_of_copies_forks_nothing_although_no_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, `so_it_does_if_they_have_restarted_since_their_consents`.
 
 ## How it showed
 
@@ -83,6 +83,9 @@ The same goes for a node whose owner vouches for a backup, and for a section of 
 
 **A quorum of copies.** In the first run, five elders have false alarms, and one member without a seat has died. Every elder answers, so they must go on. In the second, the five had decided an entry by themselves, and told only that member, which is now cut off.
 They are restored, and all disks and messages are the same. Nobody lies.
+(An independent check found this argument wrong: no promise demands the first run, as no more than f elders are as they were. **A quorum of copies now waits for every member,** or for its owners' word, and
+`a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided` passes. That costs such a section its writes for as long as one member is away.
+An entry that no member has heard of can still be decided anew. Only waiting for the owners would cover that, and then a section whose disks all give false alarms would not come back from a power cut.)
 
 **A vote that only liars hold, where the section needs the copy.** In the first run, an elder has a false alarm, and two liars answer questions but cast no votes. It is one of only five honest elders, so it must vote. In the second it is a backup, which has forgotten a vote that reached only those two.
 Its disk and its messages are the same. It may then vote otherwise, and be banned. A vote that only silent elders hold is the same case. While copies, liars and silent elders are at most f together, the others decide without it, and this does not arise.

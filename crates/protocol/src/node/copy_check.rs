@@ -21,8 +21,8 @@
 //!   It is clear after that slot only if more than f have confirmed.
 //! - **Every elder answers, but no quorum is such.** If more than f are, each must have confirmed. One that has not
 //!   may have precommitted with the node and hold no sign of that, so the node echoes. If no more than f are, a
-//!   quorum are copies, and nothing shows what those have decided among themselves. Here too, liars can
-//!   hide a decision that the members have not heard of.
+//!   quorum are copies, who may have decided among themselves and told one member. So every member must then be at
+//!   the node's entry. Here too, liars can hide a decision that the members have not heard of.
 //!
 //! For either, the members without a seat must be at the same entry, as they are told of each
 //! decision: most of them with journals that are no copies, or else all. And neither is for a section's
@@ -108,9 +108,13 @@ impl CopyCheck {
             return true;
         }
         let Some(all) = elder.and_then(Elder::all_originals) else { return false };
+        let hides_nothing = match all.len() > authority.tolerated() {
+            true => all.is_subset(&self.witnesses),
+            false => plain_members(cx).iter().all(|key| self.level.contains(key)),
+        };
         authority.seats.len() > 1
             && self.originals(cx).len() < authority.quorum()
-            && (all.len() <= authority.tolerated() || all.is_subset(&self.witnesses))
+            && hides_nothing
             && cx.now - self.since >= STRAGGLING
             && self.members_agree(cx)
     }

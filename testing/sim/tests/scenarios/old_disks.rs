@@ -748,22 +748,38 @@ fn copies_that_every_elder_answers_keep_the_lock_of_those_that_have_precommitted
     assert_works(&mut world);
 }
 
-/// Nobody lies. The five see just what they would after false alarms, if the one member had died.
-#[test]
-#[should_panic(expected = "fork: ")]
-fn a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided() {
+/// Five elders of seven decide an entry by themselves, may tell one member, and are restored while that is cut off.
+fn restore_a_quorum_after_its_decision(is_told: bool) -> World {
     let mut world = one_section(10, 7, 16);
     let (copies, witness) = (&elders(&world)[..5], adults(&world)[0]);
     let (old, generation) = (backups(&world, copies), root(&world).generation);
-    world.partition(&[copies, &[witness]].concat(), Direction::Both);
-    let knows = |w: &World| w.node(witness).unwrap().section().unwrap().generation > generation;
+    let told = if is_told { witness } else { copies[0] };
+    world.partition(&[copies, &[told]].concat(), Direction::Both);
+    let knows = |w: &World| w.node(told).unwrap().section().unwrap().generation > generation;
     world.step_until("the member knows of an entry", secs(60), knows);
     copies.iter().for_each(|node| world.kill(*node));
     world.run_for(secs(1));
     world.heal();
-    world.partition(&[witness], Direction::Both);
+    if is_told {
+        world.partition(&[witness], Direction::Both);
+    }
     old.into_iter().for_each(|(node, disk)| restore_as_faulty(&mut world, node, disk));
     world.run_for(secs(120));
+    world
+}
+
+#[test]
+fn a_quorum_of_copies_forks_nothing_although_only_a_silent_member_knows_what_they_decided() {
+    let mut world = restore_a_quorum_after_its_decision(true);
+    world.heal();
+    assert_works(&mut world);
+}
+
+/// No disk has the entry any more, so the five see just what they would after false alarms.
+#[test]
+#[should_panic(expected = "fork: ")]
+fn a_quorum_of_copies_forks_nothing_although_no_member_knows_what_they_decided() {
+    decide_something(&mut restore_a_quorum_after_its_decision(false));
 }
 
 /// It notices. But it counts as faulty, or the judge would stop at its first nil vote.
