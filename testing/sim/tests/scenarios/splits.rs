@@ -1,9 +1,12 @@
 //! Sections split and merge.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sectionstore_protocol::Prefix;
+use sectionstore_protocol::crypto::{Hash, PublicKey, Scheme, SecretKey, Signature};
 use sectionstore_protocol::history::{Change, Invalid, Observation, Report, Section, VoteKind};
 use sectionstore_protocol::map::Correction;
 use sectionstore_protocol::node::Standing;
@@ -437,4 +440,45 @@ fn a_child_learns_of_such_a_split_over_slow_links_too() {
 #[test]
 fn a_child_learns_of_such_a_split_although_every_node_restarts() {
     a_child_learns_of_its_split(Duration::ZERO, true);
+}
+
+/// Counts the signatures that are verified.
+#[derive(Debug)]
+struct Counting(AtomicUsize);
+
+impl Scheme for Counting {
+    fn sign(&self, key: &SecretKey, digest: &Hash) -> Signature {
+        World::SCHEME.sign(key, digest)
+    }
+
+    fn verify(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
+        self.0.fetch_add(1, Relaxed);
+        World::SCHEME.verify(key, digest, signature)
+    }
+}
+
+/// With 43 elders that took more processor time than modest machines have, and the merge never ended.
+#[test]
+fn elders_do_not_verify_a_merges_commit_again_for_each_report_that_is_repeated() {
+    static SCHEME: Counting = Counting(AtomicUsize::new(0));
+    let mut world = World::new(Setup { scheme: &SCHEME, ..Setup::new(3).sections(7, 12, 9) });
+    ["0", "1"].into_iter().for_each(|bits| fill(&mut world, prefix(bits), 12));
+    world.calm_down();
+    let is_commit = |e: &sectionstore_sim::Envelope| {
+        proposed(e).is_some_and(|it| matches!(**it, Change::CommitMerge { .. }))
+    };
+    let (commits, mut is_held) = (world.record(is_commit), false);
+    let held = world.filter(move |e| {
+        is_held |= is_commit(e);
+        if is_held && e.kind == Kind::Consensus { Fate::Drop } else { Fate::Deliver }
+    });
+    shrink(&mut world, prefix("1"));
+    world.run_until("the commit is proposed", secs(120), |_| commits.count() > 0);
+    world.run_for(secs(2));
+    SCHEME.0.store(0, Relaxed);
+    world.run_for(secs(10));
+    let verified = SCHEME.0.load(Relaxed);
+    assert!(verified < 7 * 7 * 10, "{verified} signatures are more than one for each report");
+    world.unfilter(held);
+    world.run_until("they have merged", secs(60), |w| prefixes(w).len() == 1);
 }
