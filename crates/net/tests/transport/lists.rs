@@ -53,13 +53,13 @@ async fn a_purge_that_was_only_offered_never_takes_effect_and_holds_up_no_other(
     assert_eq!(*node.transport.notices().borrow(), next);
 }
 
-/// After 134 s without it, a node has just asked in vain, and would next ask 30 s later.
+/// After 86 s without it, a node has just asked in vain, and would next ask 19 s later.
 #[tokio::test]
 #[ignore = "slow: .ci/run runs it"]
 async fn a_list_that_comes_long_after_its_notice_spreads_at_once() {
     let notices = purging(1);
     let (node, member) = pair(&notices.brief()).await;
-    sleep(Duration::from_secs(134)).await;
+    sleep(Duration::from_secs(86)).await;
     member.transport.learn(&notices);
     until(|| *node.transport.notices().borrow() == notices).await;
 }

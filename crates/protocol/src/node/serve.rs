@@ -27,14 +27,8 @@ impl Node {
         from: Origin,
         request: Request,
     ) -> Option<Response> {
-        if self.first_contact.is_some() && self.needs_news(&from, &request) {
-            return Some(Response::Refused(Refusal::Starting));
-        }
-        if gives_bytes(&request) && self.is_out_of_touch(now) {
-            return Some(Response::Refused(Refusal::Busy));
-        }
-        if self.missed_notices.is_some() && self.is_readers(&from, &request) {
-            return Some(Response::Refused(Refusal::Starting));
+        if let Some(refusal) = self.doubt(now, &from, &request) {
+            return Some(Response::Refused(refusal));
         }
         let Self { chain, routes, .. } = self;
         let closest =
@@ -134,6 +128,18 @@ impl Node {
                 }
             },
         })
+    }
+
+    /// Why the node may know too little to answer.
+    fn doubt(&self, now: Time, from: &Origin, request: &Request) -> Option<Refusal> {
+        if self.first_contact.is_some() && self.needs_news(from, request) {
+            Some(Refusal::Starting)
+        } else if gives_bytes(request) && self.is_out_of_touch(now) {
+            Some(Refusal::Busy)
+        } else {
+            (self.missed_notices.is_some() && self.is_readers(from, request))
+                .then_some(Refusal::Starting)
+        }
     }
 
     /// Whether an old disk could make the answer wrong. Members get the map all the same, as that is
