@@ -49,8 +49,8 @@ fn assert_never_served(world: &mut World, back: &[HostId], chunk: Address, notic
 
 #[test]
 fn a_section_that_was_off_or_frozen_serves_nothing_that_was_withdrawn_meanwhile() {
-    let ways: [[fn(&mut World, HostId); 2]; 2] =
-        [[World::kill, World::restart], [World::pause, World::resume]];
+    type Act = fn(&mut World, HostId);
+    let ways: [[Act; 2]; 2] = [[World::kill, World::restart], [World::pause, World::resume]];
     for [stop, start] in ways {
         let (mut world, chunk, members) = chunk_and_its_section();
         members.iter().for_each(|node| stop(&mut world, *node));
