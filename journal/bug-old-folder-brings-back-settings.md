@@ -9,8 +9,7 @@ Found by a reading of the journal and the manual, at 71c9db53.
 **Fix.** `notice.past` lists the notices that a folder has had. A command refuses to change a setting of a notice that is not among them. `--overrule` goes on, and names the settings.
 
 **Still open.** Nodes take such a notice from the backup's ticket, as that is how new relays reach them, and `announce` cannot check a `notice` that was carried without that file.
-A notice that 0.3.0 signs lacks the fields which it does not know. The folder could be closed to it only by damaging files that 0.4.0 reads too, which was not built.
 
-**Test.** `no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_network`. `an_old_stewards_folder_brings_back_no_setting_however_often_it_signs` and `testing/known-bugs/upgrade/old-program-drops-the-home-region.py` are expected to fail.
+**Test.** `no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_network`. `an_old_stewards_folder_brings_back_no_setting_however_often_it_signs` is expected to fail.
 
 **Cost.** About 100 bytes for each notice. If an older release has also signed in the folder, a command may ask for `--overrule`.

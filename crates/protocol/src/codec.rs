@@ -91,7 +91,11 @@ pub fn to_word<T: Serialize>(kind: &'static str, value: &T) -> String {
 
 /// Reads a word written by [`to_word`].
 pub fn from_word<T: DeserializeOwned>(kind: &'static str, word: &str) -> Result<T, WordError> {
-    let versioned = word.trim().strip_prefix(kind).ok_or(WordError::Kind(kind))?;
+    let versioned = word
+        .trim_start_matches('\u{feff}')
+        .trim()
+        .strip_prefix(kind)
+        .ok_or(WordError::Kind(kind))?;
     let damaged = WordError::Damaged(kind);
     let Some(digits) = versioned.strip_prefix(WORD_VERSION) else {
         let newer = versioned.starts_with(|c| ('2'..='9').contains(&c));

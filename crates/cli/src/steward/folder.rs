@@ -36,7 +36,7 @@ pub const NOTICE_FILE: &str = "notice";
 pub const TICKET_FILE: &str = "ticket";
 /// The kinds of word in the key files.
 pub const KEY_WORD: &str = "stewardkey";
-pub const NOTICE_WORD: &str = "notice";
+const NOTICE_WORD: &str = "notice";
 const ROOT_KEY_WORD: &str = "rootkey";
 pub const SERVICE_KEY_WORD: &str = "servicekey";
 pub const SECOND_KEY_WORD: &str = "secondkey";
@@ -195,7 +195,7 @@ impl Steward {
         secret::create(&dir.join(SERVICE_KEY_FILE), &codec::to_word(SERVICE_KEY_WORD, &service))?;
         secret::create(&dir.join(SECOND_KEY_FILE), &codec::to_word(SECOND_KEY_WORD, &second))?;
         secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
-        secret::create(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, &notices))?;
+        secret::create(&dir.join(NOTICE_FILE), &notice_text(&notices))?;
         Withdrawals::default().save(dir)?;
         ledger::create(dir, &Issued::of_invite(&network, &invite, Some("founder".into())))?;
         let (seen, witness, stored) = (Versions::default(), None, notices.versions());
@@ -361,7 +361,7 @@ impl Steward {
         if is_near(&ticket.notices) || is_near(delivered) {
             ticket.notices = notices.brief();
         }
-        secret::replace(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, notices))?;
+        secret::replace(&dir.join(NOTICE_FILE), &notice_text(notices))?;
         secret::replace(&dir.join(TICKET_FILE), &ticket.to_string())
     }
 
@@ -437,6 +437,12 @@ fn no_folder(dir: &Path) -> String {
          replace-key steward` makes it again",
         dir.display()
     )
+}
+
+/// What the folder's file has. 0.3.0 would sign the next notice without the fields that it does not know, such as
+/// the home region. It cannot read a file with a byte order mark, and all later releases can.
+pub fn notice_text(notices: &Notices) -> String {
+    format!("\u{feff}{}", codec::to_word(NOTICE_WORD, notices))
 }
 
 /// The notices in `file`, unchecked.

@@ -6,11 +6,11 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
 use sectionstore_protocol::notice::Item;
-use sectionstore_protocol::{Network, Ticket, codec};
+use sectionstore_protocol::{Network, Ticket};
 
 use super::announce::Announcement;
 use super::census::{self, Census};
-use super::folder::{NOTICE_FILE, NOTICE_WORD, TICKET_FILE};
+use super::folder::{NOTICE_FILE, TICKET_FILE, notice_text};
 use super::ledger::{self, Issued};
 use super::steps::RootSteps;
 use crate::access::Access;
@@ -74,7 +74,7 @@ pub async fn folder(
     ledger::append(&draft, rest)?;
     let ticket = Ticket { peers, notices: notices.brief(), ..given };
     secret::create(&draft.join(TICKET_FILE), &ticket.to_string())?;
-    secret::create(&draft.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, &notices))?;
+    secret::create(&draft.join(NOTICE_FILE), &notice_text(&notices))?;
     sectionstore_os::rename(&draft, &dir).with_context(cannot)
 }
 

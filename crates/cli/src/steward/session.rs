@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use sectionstore_client::Client;
+use sectionstore_protocol::Notices;
 
 use super::folder::{Steward, StewardDir, lock};
 use super::rivals::Patience;
@@ -40,18 +41,25 @@ impl SharedFlags {
         }
         let access = self.access.clone().with_key(steward.key.secret.clone());
         let work = async |client: &Client| {
-            client.fetch_notices().await?;
-            let mut theirs = client.notices().await?;
-            if steward.notices.versions().root > theirs.versions().root {
-                // The few that have been asked may only be behind.
-                theirs.merge(client.network(), &client.notices_of_network().await?.root_alone());
-                undelivered::forget(&mut steward, &theirs)?;
-            }
-            ensure_not_late(&steward.notices, &theirs, false)?;
-            steward.take_roots(&theirs);
+            follow_root(client, &mut steward).await?;
             let withdrawals = Withdrawals::load(dir)?.without_unsigned_purges(&steward.notices);
             work(client, steward, withdrawals).await
         };
         access.run(work).await
     }
+}
+
+/// Has the `steward` build on the network's notice of the root, unless its own follows that and may be delivered.
+/// Gives the network's notices.
+pub async fn follow_root(client: &Client, steward: &mut Steward) -> Result<Notices> {
+    client.fetch_notices().await?;
+    let mut theirs = client.notices().await?;
+    if steward.notices.versions().root > theirs.versions().root {
+        // The few that have been asked may only be behind.
+        theirs.merge(client.network(), &client.notices_of_network().await?.root_alone());
+        undelivered::forget(steward, &theirs)?;
+    }
+    ensure_not_late(&steward.notices, &theirs, false)?;
+    steward.take_roots(&theirs);
+    Ok(theirs)
 }

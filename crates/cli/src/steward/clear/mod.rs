@@ -12,6 +12,7 @@ use serde_json::json;
 use super::announce::store_and_deliver;
 use super::folder::{Steward, StewardDir, lock};
 use super::rivals::Patience;
+use super::session::follow_root;
 use super::steps::RootSteps;
 use crate::access::Access;
 use crate::console::{Console, count, note};
@@ -62,8 +63,7 @@ impl Args {
                     entries.push(entry);
                 }
             }
-            let theirs = client.notices().await?;
-            steward.take_roots(&theirs);
+            let theirs = follow_root(client, &mut steward).await?;
             steward.ensure_follows(&theirs.root_alone(), false)?;
             let RootNotice { founding: said, cleared, .. } = steward.notices.root();
             // With a wrong ticket, 0.4.0 has retired another network's terms.

@@ -1,6 +1,7 @@
 //! The steward's commands with a wrong ticket or key, at a bad moment, or twice.
 
 use anyhow::Result;
+use sectionstore_protocol::notice::List;
 use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::{Hash, Network, Notices, SecretKey, Ticket, codec};
 
@@ -151,5 +152,29 @@ fn no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_netw
         assert!(said.contains("this folder's settings replace"), "{said}");
         office.script("rm -r steward; mv old steward")?;
     }
+    Ok(())
+}
+
+#[test]
+fn the_folders_notice_has_the_mark_that_keeps_the_program_of_0_3_0_from_signing() -> Result<()> {
+    let shell = founded()?;
+    for action in ["ledger", "home --abroad far"] {
+        shell.run(&format!("steward {action}"))?;
+        assert!(shell.script("cat steward/notice")?.starts_with("\u{feff}notice1"));
+    }
+    Ok(())
+}
+
+#[test]
+fn clearing_an_alarm_delivers_no_purge_that_was_killed_before_any_node_had_it() -> Result<()> {
+    let staff = Staff::new()?;
+    let network = Network::new(staff.network.dev()?.ticket.parse::<Ticket>()?.genesis)?;
+    let key = codec::from_word("rootkey", &staff.safe.script("cat root-key")?)?;
+    let (mut notices, (purged, pieces)) = (staff.notices()?, List::new([[7; 32]]));
+    notices.amend_root(&network, &key, |notice| notice.purged = purged)?;
+    notices.add_pieces(&pieces);
+    staff.office.write("steward/notice", codec::to_word("notice", &notices));
+    staff.in_three_steps("clear-alarm", "The founder's key is retired")?;
+    assert_eq!(staff.notices()?.root().purged, List::default());
     Ok(())
 }
