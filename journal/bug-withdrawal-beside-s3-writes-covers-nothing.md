@@ -6,6 +6,6 @@
 
 **Fix.** If an unlisted record spares anything, a withdrawal searches again, and counts only records that both searches have found. A version's record is saved before its pages, so the second search has it.
 
-**Test.** None of its own, as it takes a race of real nodes.
+**Test.** `a_version_that_is_saved_while_the_members_list_their_chunks_spares_nothing`
 
 **Cost.** Such a withdrawal takes twice as long.

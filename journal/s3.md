@@ -95,7 +95,7 @@ Guessing which stray pages are a version's would have cost writers nothing, but 
 
 Their tests are in [adopt/tests.rs](../crates/client/src/adopt/tests.rs).
 
-- A `put` that is killed before its version leaves a folder that nothing names. That spares from takedowns until it is withdrawn too.
+- A `put` that is killed before its version leaves a folder that nothing names. That spared from takedowns, until [it was fixed](bug-added-file-cannot-be-withdrawn.md).
 - A purge of a folder that had filled over 30 versions deleted 2 of its 61 chunks. The earlier versions have other links at that path, and so spare. They cannot be told from the honest folder to which a thief has added junk.
   A purge of the thief's folder must leave that one whole, so the default stays, and the purge points to `--with-earlier-states`. With that option the steward names the path in all earlier versions of that one name.
   Other paths, other names and later versions still spare. Comparing the versions' grants would not do, as a thief has the honest grant. A folder of four versions lost 2 of its 5 chunks without the option, and the rest with it.

@@ -122,14 +122,14 @@ impl Tree {
         }
     }
 
-    /// Emits every chunk of the tree, which lies at `path`. It goes on past obstacles, so as to name them all.
-    pub fn cut(&self, path: &Path, shape: Shape, emit: Emit) -> Result<Link, Error> {
+    /// Emits the chunks of the tree's files, and its folders' `pages`. It goes on past obstacles, so as to name them all.
+    pub fn cut(&self, path: &Path, shape: Shape, emit: Emit, pages: Emit) -> Result<Link, Error> {
         let link = match self {
             Self::File(file) => cut_file(path, file, shape, emit).map(Link::File),
             Self::Folder(trees) => {
                 let (mut entries, mut obstacles) = (Vec::new(), Vec::new());
                 for (name, tree) in trees {
-                    match tree.cut(&path.join(name), shape, emit) {
+                    match tree.cut(&path.join(name), shape, emit, pages) {
                         Err(Error::Unsavable(more)) => obstacles.extend(more),
                         link => entries.push(FolderEntry {
                             link: link?,
@@ -140,7 +140,7 @@ impl Tree {
                 if !obstacles.is_empty() {
                     return Err(Error::Unsavable(obstacles));
                 }
-                folder::build(&entries, shape.chunk_bytes, emit).map(Link::Folder)
+                folder::build(&entries, shape.chunk_bytes, pages).map(Link::Folder)
             }
         };
         link.map_err(|cause| match cause {

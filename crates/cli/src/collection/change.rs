@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::{
     Attributes, Client, CollectionVersion, Difference, Edit, Error, Link, Publisher, Reader,
-    escape, spelling,
+    UnsavedPages, escape, spelling,
 };
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::Takedowns;
@@ -22,6 +22,7 @@ pub enum CollectionChange {
     /// A folder takes the place of `to`. So does a file, unless `to` is a folder to put it in.
     Put {
         link: Link,
+        pages: UnsavedPages,
         to: EditTarget,
         own_name: Option<String>,
         /// Whether a folder's files go beside those of `to` instead.
@@ -86,6 +87,9 @@ impl CollectionChange {
         last_try: Option<Applied>,
     ) -> Result<Applied> {
         let mut edit = Edit::new(reader, root);
+        if let Self::Put { pages, .. } = self {
+            edit.take_in(pages);
+        }
         let old = edit.link().clone();
         if let (Self::Put { link: Link::Folder(_), to, adds: true, .. }, Some(last)) =
             (self, last_try)
@@ -257,7 +261,7 @@ impl CollectionChange {
 
     async fn steps(&self, edit: &Edit) -> Result<Steps> {
         Ok(match self {
-            Self::Put { link: link @ Link::File(_), to, own_name, adds } => {
+            Self::Put { link: link @ Link::File(_), to, own_name, adds, .. } => {
                 let path = inside(edit, to, own_name.as_deref()).await?;
                 if *adds {
                     additions(edit, &path, link).await?
@@ -416,6 +420,7 @@ mod tests {
         let (link, reader) = (memory.save_repetitive(&[9000]), memory.reader());
         let change = CollectionChange::Put {
             link: link.clone(),
+            pages: UnsavedPages::default(),
             to: "maps/own".parse()?,
             own_name: None,
             adds: true,

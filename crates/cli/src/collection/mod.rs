@@ -109,7 +109,13 @@ impl Copy {
             let link = client.resolve(&from).await?.link;
             publisher.put_link(&client.reader(), &link, show_progress("checking")).await?;
             let own_name = from.path.rsplit('/').next().filter(|name| !name.is_empty());
-            Ok(CollectionChange::Put { link, to, own_name: own_name.map(str::to_owned), adds })
+            Ok(CollectionChange::Put {
+                pages: <_>::default(),
+                link,
+                to,
+                own_name: own_name.map(str::to_owned),
+                adds,
+            })
         };
         publishing.run(console, &name, copy).await
     }

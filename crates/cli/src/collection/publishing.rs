@@ -158,6 +158,9 @@ impl Publishing {
             let applied = &*last_try.insert(applied);
             let Applied { edit, old, found, .. } = applied;
             if let Some(newest) = newest.as_ref().filter(|newest| !newest.is_changed_by(edit)) {
+                if is_new {
+                    edit.save_pages(&publisher).await?;
+                }
                 return Ok((newest.clone(), None));
             }
             if newest.as_ref().map(CollectionVersion::head) != base {
@@ -186,7 +189,8 @@ impl Publishing {
             if let Some(page) = edit.opened().into_iter().find(|page| now.of(page).is_some()) {
                 return Err(Error::TakenDown(page)).context("not published");
             }
-            change.ensure_safe_from_purges(client, (&publisher, &now), found).await?;
+            let with_pages = client.reading_from(edit.source());
+            change.ensure_safe_from_purges(&with_pages, (&publisher, &now), found).await?;
             // The pages that the edit has made can be withdrawn too, as those of an earlier version.
             publisher = publisher.refusing(now);
             let saved = client.save_version((grant, &publisher), newest.as_ref(), edit).await?;

@@ -1,9 +1,11 @@
 //! What a withdrawal and a purge must leave alone, whatever publishers do to steer them.
 
 mod doubts;
+mod histories;
 mod lasting;
 mod nameless;
 mod old_copies;
+mod refused;
 mod stolen;
 
 use std::collections::BTreeSet;
@@ -60,6 +62,14 @@ impl Archive {
             fs::write(file, noted.replace("signed_at", "was_signed_at"))?;
         }
         self.shell.run(&format!("steward {line} --yes"))
+    }
+
+    /// What a withdrawal prints that is signed, and fails as a path stays readable.
+    fn withdraw_in_vain(&self, what: &str) -> Result<String> {
+        let said =
+            self.shell.script(&format!("! sectionstore steward withdraw {what} --yes 2>&1"))?;
+        assert!(said.contains("is signed, but") && said.contains("stays readable"), "{said}");
+        Ok(said)
     }
 
     /// The chunks that a withdrawal has `which`: withdrawn or purged.
@@ -126,7 +136,7 @@ fn purge_takes_another_name() -> Result<()> {
     let strangers = format!("{}/1911", archive.shell.run("put strangers")?);
     let ways = [("drafts/1912", "1912"), ("oops", "1913"), (&strangers, "1911")];
     for (number, (what, year)) in (1..).zip(ways) {
-        let said = archive.steward(&format!("withdraw {what}"))?;
+        let said = archive.withdraw_in_vain(what)?;
         assert!(said.contains("covers 0 chunks, and spares 7"), "{said}");
         assert_eq!(archive.purge(number, "")?, BTreeSet::new());
         archive.has(&format!("archive/{year}/page"), &format!("{year}/page"))?;
@@ -288,7 +298,7 @@ impl Archive {
         archive.edit("rm letters/box")?;
         // Without this, restoring a part would make the withdrawn top page of the second version again.
         archive.edit("put old/box/other --into letters/more")?;
-        archive.steward("withdraw letters/old/box/scan letters@1 letters@2")?;
+        archive.withdraw_in_vain("letters/old/box/scan letters@1 letters@2")?;
         assert!(archive.chunks(1, "withdrawn")?.contains(&archive.address("old/box/scan")?));
         let is_refused = || archive.shell.run("get letters@1/box/scan -o -").is_err();
         wait_until("the withdrawal", || Ok(is_refused()))?;
@@ -337,7 +347,10 @@ fn a_purge_spares_what_an_edit_beside_it_would_uncover() -> Result<()> {
         archive.scan("all/box/other", 3000)?;
         let link = archive.edit("put all --into letters")?;
         archive.add("maps", "all")?;
-        archive.steward(&format!("withdraw {}", what.replace("LINK", &link)))?;
+        match what.strip_prefix("LINK") {
+            Some(path) => archive.steward(&format!("withdraw {link}{path}"))?,
+            None => archive.withdraw_in_vain(what)?,
+        };
         let last = what.split(' ').count() as u64;
         archive.purge_sparing(last, "all/box/scan")?;
         archive.edit("rm letters/box/other")?;

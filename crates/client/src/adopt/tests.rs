@@ -6,7 +6,7 @@ use sectionstore_protocol::testing::key;
 
 use super::*;
 use crate::cover::Cover;
-use crate::takedown::cover_names;
+use crate::takedown::{View, cover_in, cover_names};
 use crate::testing::Memory;
 use crate::{CollectionVersion, Edit, FolderEntry, Sink};
 
@@ -42,10 +42,14 @@ impl Store {
         version
     }
 
-    async fn find(&self, lines: &[TakedownLine], sparing: &Sparing) -> Nameless {
+    fn stock(&self) -> Stock {
         let (mut stock, all) = (Stock::new().unwrap(), self.memory.state().chunks.clone());
         stock.add(all.iter().map(|(chunk, bytes)| Stored::backed(*chunk, bytes.len()))).unwrap();
-        let network = (self.memory.reader(), Takedowns::default(), (stock.sorted(), None));
+        stock.sorted()
+    }
+
+    async fn find(&self, lines: &[TakedownLine], sparing: &Sparing) -> Nameless {
+        let network = (self.memory.reader(), Takedowns::default(), (self.stock(), None));
         Nameless::find(network, &self.heads, lines, sparing).await.unwrap()
     }
 
@@ -302,13 +306,14 @@ async fn a_version_whose_publisher_was_killed_while_saving_it_spares_nothing() {
     }
 }
 
-/// `put` saves a folder before the version that is to have it. Until then the folder is a record like any other.
 #[tokio::test]
-#[should_panic(expected = "the folder of a killed put spares")]
 async fn a_put_that_was_killed_before_its_version_spares_nothing() {
-    let mut store = Store::new();
-    let ((_, link, line), new) = (filled_box(&mut store).await, store.file(10).await);
-    store.folder(&[("a", &store.memory.reader().resolve(&link, "a").await.unwrap()), ("c", &new)]);
+    let (mut store, dir) = (Store::new(), tempfile::tempdir().unwrap());
+    let ((_, link, line), path) = (filled_box(&mut store).await, dir.path().join("box"));
+    store.memory.reader().get(&link, &path, |_| {}).await.unwrap();
+    std::fs::write(path.join("c"), "new").unwrap();
+    let listing = crate::Listing::of(&path, &[]).await.unwrap();
+    store.memory.publisher().put_files(listing, |_| {}).await.unwrap();
     let withdrawn = store.covered(line, &seeking(&[])).await;
     assert_eq!(withdrawn, store.chunks(&link).await, "the folder of a killed put spares");
 }
@@ -502,4 +507,42 @@ async fn the_link_of_an_earlier_version_spares_its_attributes_too() {
     assert_eq!(store.covered(line.clone(), &seeking(&[])).await, tree);
     let sparing = Sparing { links: vec![good.link().clone()], ..seeking(&[]) };
     assert_eq!(store.covered(line, &sparing).await, BTreeSet::new());
+}
+
+/// The members that hold its record have listed their chunks before it was saved, and the others afterwards.
+#[tokio::test]
+async fn a_version_that_is_saved_while_the_members_list_their_chunks_spares_nothing() {
+    let mut store = Store::new();
+    let (version, link, line) = filled_box(&mut store).await;
+    let mut edit = Edit::new(&store.memory.reader(), Some(version.link()));
+    edit.set("other", Some(store.file(10).await)).await.unwrap();
+    let record = store.memory.publish("maps", Some(&version), &edit).address();
+    let bytes = store.memory.state().chunks.remove(&record).unwrap();
+    let look = || {
+        let (stock, heads) = (Some((store.stock(), None)), store.heads.clone());
+        store.memory.state().chunks.insert(record, bytes.clone());
+        let (reader, takedowns) = (store.memory.reader(), Takedowns::default());
+        std::future::ready(Ok(View {
+            reader,
+            takedowns,
+            stock,
+            heads,
+            is_refounded: false,
+            unheard: None,
+        }))
+    };
+    let mut found = cover_in(look, &[line], &seeking(&[])).await.unwrap();
+    assert_eq!(BTreeSet::from_iter(found.cover.lines.remove(0).covered), store.chunks(&link).await);
+}
+
+#[tokio::test]
+async fn a_file_that_is_added_during_a_withdrawal_by_name_does_not_spare_the_rest_of_its_folder() {
+    let mut store = Store::new();
+    let (version, link, line) = filled_box(&mut store).await;
+    let mut edit = Edit::new(&store.memory.reader(), Some(version.link()));
+    edit.set("box/c", Some(store.file(10).await)).await.unwrap();
+    store.decide(store.memory.publish("maps", Some(&version), &edit));
+    assert_eq!(store.covered(line.clone(), &seeking(&[])).await, [link.top()[0]].into());
+    let by_name = TakedownLine { named: Some(Root::Name(version.name().clone(), None)), ..line };
+    assert_eq!(store.covered(by_name, &seeking(&[])).await, store.chunks(&link).await);
 }

@@ -36,7 +36,13 @@ pub struct Edit {
     pages: Arc<Mutex<HashMap<Address, CachedManifest>>>,
     /// Keeps in `pages` what it reads.
     own: Reader,
+    /// Whether it has been given pages, most of which an earlier `put` may have saved.
+    has_taken_in: bool,
 }
+
+/// The pages of folders whose files have been [saved](Publisher::put_files).
+#[derive(Clone, Default)]
+pub struct UnsavedPages(pub(crate) Vec<Bytes>);
 
 struct CachedManifest {
     bytes: Bytes,
@@ -59,6 +65,7 @@ impl Edit {
             source,
             pages,
             own,
+            has_taken_in: false,
         };
         edit.root = root.cloned().unwrap_or_else(|| Link::Folder(edit.empty_folder()));
         edit
@@ -69,10 +76,21 @@ impl Edit {
         &self.root
     }
 
+    /// Lets it [set](Self::set) the folders that have these `pages`. It saves those that it ends up with.
+    pub fn take_in(&mut self, UnsavedPages(pages): &UnsavedPages) {
+        pages.iter().for_each(|page| _ = self.keep(page.clone()));
+        self.has_taken_in |= !pages.is_empty();
+    }
+
     /// A reader that has the unsaved pages too.
     pub fn reader(&self) -> Reader {
+        Reader::new(self.source())
+    }
+
+    /// Where that reader gets its chunks.
+    pub fn source(&self) -> Arc<dyn ChunkSource> {
         let (source, pages) = (self.source.clone(), self.pages.clone());
-        Reader::new(Arc::new(Overlay { source, pages, remembers: false }))
+        Arc::new(Overlay { source, pages, remembers: false })
     }
 
     /// What is at `path` now.
@@ -228,6 +246,7 @@ impl Edit {
             source: self.source.clone(),
             pages: self.pages.clone(),
             own: self.own.clone(),
+            has_taken_in: self.has_taken_in,
         }
     }
 
@@ -247,8 +266,15 @@ impl Edit {
         record: Bytes,
         publisher: &Publisher,
     ) -> Result<(), Error> {
-        for level in [vec![record]].into_iter().chain(self.unsaved_levels()) {
-            publisher.put_chunks(level).await?;
+        publisher.put_chunks([record]).await?;
+        self.save_pages(publisher).await
+    }
+
+    /// Saves its new chunks from the top down. This alone is for an edit whose link a version has already: its pages
+    /// are then acknowledged afresh.
+    pub async fn save_pages(&self, publisher: &Publisher) -> Result<(), Error> {
+        for level in self.unsaved_levels() {
+            publisher.put_asking(level, self.has_taken_in).await?;
         }
         Ok(())
     }
@@ -268,12 +294,14 @@ impl Edit {
         let (pages, mut met, mut levels) = (lock(&self.pages), HashSet::new(), Vec::new());
         let roots = self.attributes.iter().flatten().chain([&self.root]);
         let mut below = Vec::from_iter(roots.flat_map(Link::top).copied());
-        loop {
+        while !below.is_empty() {
             let mut level = Vec::new();
             for address in std::mem::take(&mut below) {
-                let page = pages.get(&address).filter(|page| !page.is_saved && met.insert(address));
-                let Some(CachedManifest { bytes, .. }) = page else { continue };
-                level.push(bytes.clone());
+                // Pages that it was given may lie under one that has not changed.
+                let leads_on = |page: &&CachedManifest| !page.is_saved || self.has_taken_in;
+                let page = pages.get(&address).filter(|page| leads_on(page) && met.insert(address));
+                let Some(CachedManifest { bytes, is_saved }) = page else { continue };
+                level.extend((!is_saved).then(|| bytes.clone()));
                 match Manifest::decode(bytes) {
                     Ok(Manifest::Entries(all)) => {
                         below.extend(all.iter().flat_map(|it| it.link.top()))
@@ -284,11 +312,9 @@ impl Edit {
                     Err(_) => {}
                 }
             }
-            if level.is_empty() {
-                return levels;
-            }
-            levels.push(level);
+            levels.extend((!level.is_empty()).then_some(level));
         }
+        levels
     }
 
     /// A folder with nothing in it, to [set](Self::set) somewhere.

@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use self::cover::{Collection, Cover, GivenUp, Paths, TakedownLine};
 pub use self::stamps::Stamped;
-use crate::adopt::{Nameless, Seeking};
+use crate::adopt::{Nameless, Seeking, Stock};
 use crate::history::History;
 use crate::manifest::Manifest;
 use crate::{Client, Error, Flaw, Link, Publisher, Reader, Root};
@@ -112,51 +112,22 @@ impl Client {
         lines: &[TakedownLine],
         sparing: &Sparing,
     ) -> Result<NetworkCover, Error> {
-        let (found, strays) = self.cover_once(lines, sparing, None).await?;
-        let mut records = found.cover.lines.iter().flat_map(|line| line.spared_in_records.keys());
-        if sparing.earlier_versions || !records.any(|record| strays.contains(record)) {
-            return Ok(found);
-        }
-        // Members list their chunks at different moments, so a page of a version that was being saved can be seen
-        // without its record. That was saved first, and a second search finds it.
-        Ok(self.cover_once(lines, sparing, Some(&strays)).await?.0)
+        cover_in(|| self.take_view(sparing), lines, sparing).await
     }
 
-    /// Also gives the unlisted records. If some were `seen` before, no others count.
-    async fn cover_once(
-        &self,
-        lines: &[TakedownLine],
-        sparing: &Sparing,
-        seen: Option<&HashSet<Link>>,
-    ) -> Result<(NetworkCover, HashSet<Link>), Error> {
+    async fn take_view(&self, sparing: &Sparing) -> Result<View, Error> {
         let stock = OptionFuture::from(sparing.nameless.as_ref().map(|it| self.stock(it))).await;
         let (reader, scanned) = (self.unpurged_reader().await?, self.scan_and_confirm().await?);
         let names = scanned.sections.iter().flat_map(|section| section.names.clone());
-        let mut heads = BTreeMap::from_iter(names);
-        let is_refounded = scanned.sections.iter().any(|section| !section.refoundings.is_empty());
         let unconfirmed = scanned.unconfirmed.first().copied().map(Error::UnconfirmedSection);
-        let unreached = scanned.complete().err();
-
-        let mut nameless = None;
-        if let Some(stock) = stock.transpose()? {
-            let network = (reader.clone(), self.takedowns().await?, stock);
-            let mut found = Nameless::find(network, &heads, lines, sparing).await?;
-            found.strays.retain(|stray| seen.is_none_or(|seen| seen.contains(&stray.link)));
-            nameless = Some(found);
-        }
-        heads.retain(|name, _| !name.is_register());
-
-        let (mut cover, needed) =
-            cover_names(&reader, lines, sparing, (&heads, nameless.as_ref())).await?;
-        cover.unread = cover.unread.or(unreached).or(unconfirmed);
-        let (doubt, pieces, strays) =
-            nameless.map(|it| (it.doubt, it.pieces, it.strays)).unwrap_or_default();
-        let spares =
-            |link| cover.lines.iter().any(|line| line.spared_in_records.contains_key(link));
-        let guessed = strays.iter().filter(|stray| stray.is_guessed() && spares(&stray.link));
-        let guessed = guessed.map(|stray| stray.link.clone()).collect();
-        let found = NetworkCover { cover, needed, doubt, pieces, guessed, heads, is_refounded };
-        Ok((found, strays.into_iter().map(|stray| stray.link).collect()))
+        Ok(View {
+            reader,
+            takedowns: self.takedowns().await?,
+            stock: stock.transpose()?,
+            heads: names.collect(),
+            is_refounded: scanned.sections.iter().any(|section| !section.refoundings.is_empty()),
+            unheard: scanned.complete().err().or(unconfirmed),
+        })
     }
 
     /// Fails if a chunk under `link` is taken down `now`, and was not when `publisher` was made, which has
@@ -242,6 +213,62 @@ impl Client {
             false => Ok(()),
         }))
     }
+}
+
+/// What one look at a network has shown.
+pub(crate) struct View {
+    pub reader: Reader,
+    pub takedowns: Takedowns,
+    /// If records without a name are sought. With it comes why it may not be whole.
+    pub stock: Option<(Stock, Option<Error>)>,
+    pub heads: BTreeMap<Name, Head>,
+    pub is_refounded: bool,
+    /// Why there may be other names or later versions.
+    pub unheard: Option<Error>,
+}
+
+/// [`Client::cover`] for the network that `look` shows.
+pub(crate) async fn cover_in<F: Future<Output = Result<View, Error>>>(
+    look: impl Fn() -> F,
+    lines: &[TakedownLine],
+    sparing: &Sparing,
+) -> Result<NetworkCover, Error> {
+    let (found, strays) = cover_once(look().await?, lines, sparing, None).await?;
+    let mut records = found.cover.lines.iter().flat_map(|line| line.spared_in_records.keys());
+    if sparing.earlier_versions || !records.any(|record| strays.contains(record)) {
+        return Ok(found);
+    }
+    // Members list their chunks at different moments, so a page of a version that was being saved can be seen
+    // without its record. That was saved first, and a second search finds it.
+    Ok(cover_once(look().await?, lines, sparing, Some(&strays)).await?.0)
+}
+
+/// Also gives the unlisted records. If some were `seen` before, no others count.
+async fn cover_once(
+    View { reader, takedowns, stock, mut heads, is_refounded, unheard }: View,
+    lines: &[TakedownLine],
+    sparing: &Sparing,
+    seen: Option<&HashSet<Link>>,
+) -> Result<(NetworkCover, HashSet<Link>), Error> {
+    let mut nameless = None;
+    if let Some(stock) = stock {
+        let network = (reader.clone(), takedowns, stock);
+        let mut found = Nameless::find(network, &heads, lines, sparing).await?;
+        found.strays.retain(|stray| seen.is_none_or(|seen| seen.contains(&stray.link)));
+        nameless = Some(found);
+    }
+    heads.retain(|name, _| !name.is_register());
+
+    let (mut cover, needed) =
+        cover_names(&reader, lines, sparing, (&heads, nameless.as_ref())).await?;
+    cover.unread = cover.unread.or(unheard);
+    let (doubt, pieces, strays) =
+        nameless.map(|it| (it.doubt, it.pieces, it.strays)).unwrap_or_default();
+    let spares = |link| cover.lines.iter().any(|line| line.spared_in_records.contains_key(link));
+    let guessed = strays.iter().filter(|stray| stray.is_guessed() && spares(&stray.link));
+    let guessed = guessed.map(|stray| stray.link.clone()).collect();
+    let found = NetworkCover { cover, needed, doubt, pieces, guessed, heads, is_refounded };
+    Ok((found, strays.into_iter().map(|stray| stray.link).collect()))
 }
 
 /// What `lines` cover among the names with these `heads` and the `nameless` records, and the chunks that are never taken down.

@@ -188,7 +188,8 @@ async fn a_change_after_a_file_has_been_sent_fails_the_put_unless_it_is_excluded
         let (memory, dir) = (Memory::new(KIB), folder_of(["a/scan"]));
         let listing = Listing::of(dir.path(), &["*.tmp".parse().unwrap()]).await.unwrap();
         let shape = memory.reader().shape();
-        listing.tree.cut(dir.path(), shape, &mut |it| Ok(Address::of_chunk(&it))).unwrap();
+        let hash = |it: bytes::Bytes| Ok(Address::of_chunk(&it));
+        listing.tree.cut(dir.path(), shape, &mut { hash }, &mut { hash }).unwrap();
         listing.ensure_unchanged(shape).unwrap();
         std::thread::sleep(FILE_CLOCK_TICK);
         change(dir.path()).unwrap();

@@ -1,6 +1,7 @@
 //! The steward's commands that take records down, and the folder's record of what they have done.
 
 mod purge;
+mod refusal;
 mod savers;
 pub mod undelivered;
 mod withdraw;

@@ -17,6 +17,7 @@ use sectionstore_protocol::notice::{List, Takedown, Takedowns};
 use sectionstore_protocol::{Address, Name, Notices, PublicKey};
 use serde_json::json;
 
+use super::refusal::ensure_refused;
 use super::withdrawals::{LOST, UNRECORDED, Withdrawal, Withdrawals};
 use crate::console::{self, Console, count, note, program};
 use crate::steward::announce::store_and_deliver;
@@ -178,6 +179,9 @@ impl Withdraw {
         let check = self.deliver(client, steward, &withdrawals, is_behind).await?;
         kept.inspect(|kept| kept.forget(after.iter().copied()));
         check.run(client, self.common.patience).await?;
+        let versions = Vec::from_iter(new.iter().filter_map(|at| withdrawals.all[*at].named()));
+        after.extend(takedowns.all(Takedown::Purged));
+        ensure_refused(client, &self.action.what, &versions, after).await?;
         if new.iter().any(|at| !withdrawals.all[*at].withdrawn.is_empty()) {
             note(format_args!(
                 "Nodes and gateways refuse it within seconds. Clear the cache of any proxy in front of them.\n\
@@ -278,10 +282,11 @@ impl Withdraw {
             };
             let twins = client.reader().resolve_twins(&link, &what.path).await;
             ensure!(!twins.is_empty(), Error::NoSuchPath(what.path.clone()));
+            let is_of_newest = matches!(what.root, Root::Name(_, None));
             for (path, target) in twins {
                 let what = Reference::new(root.clone(), &path).to_string();
                 let place = Some((link.clone(), path, target?));
-                all.push(Withdrawal { what, place, ..blank.clone() });
+                all.push(Withdrawal { what, place, is_of_newest, ..blank.clone() });
             }
         }
         let sparing = Sparing { links: self.spare.clone(), ..Sparing::default() };

@@ -52,6 +52,9 @@ pub struct Withdrawal {
     pub what: String,
     /// The link, the path in it and what that leads to. None if it is only a set of chunks.
     pub place: Option<(Link, String, Link)>,
+    /// Whether this command was given it as `NAME/path`. A version that comes meanwhile then spares nothing there.
+    #[serde(skip)]
+    pub is_of_newest: bool,
     /// Where releases up to 0.4.0 have kept [`Withdrawals::spare`].
     #[serde(default, skip_serializing)]
     pub spare: Vec<Link>,
@@ -111,7 +114,10 @@ impl Withdrawal {
         let Some((root, path, link)) = self.place.clone() else {
             return TakedownLine::of_chunks(known);
         };
-        let named = self.named();
+        let named = match self.named() {
+            Some(Root::Name(name, _)) if self.is_of_newest => Some(Root::Name(name, None)),
+            named => named,
+        };
         TakedownLine {
             named,
             target: Target::Found(link),
@@ -211,6 +217,7 @@ impl Withdrawals {
         self.all[index].withdrawn.extend(new.withdrawn);
         self.all[index].written_by = new.written_by;
         self.all[index].register = new.register;
+        self.all[index].is_of_newest |= new.is_of_newest;
         index
     }
 

@@ -151,7 +151,9 @@ fn a_purge_waits_for_the_note_of_a_small_upload() -> Result<()> {
     let archive = Archive::of(start("--nodes 5 --elders 4 --chunk-kib 4"), &[])?;
     let (shell, dev) = (&archive.shell, archive.network.dev()?);
     archive.bag("a")?;
-    let a = shell.run("put a")?;
+    // As a gateway of 0.4.0 has acknowledged it, with no bookmark.
+    archive.scan("a/letter", 3000)?;
+    let (letter, a) = (archive.save_unlisted("a/letter")?, shell.run("put a")?);
     let (url, token) = (&dev.gateways[0].url, &dev.token);
     let upload = format!("curl -sf -H 'Authorization: Bearer {token}' {url}/upload -T");
     shell.script(&format!("echo first | {upload} - -X POST"))?;
@@ -162,9 +164,20 @@ fn a_purge_waits_for_the_note_of_a_small_upload() -> Result<()> {
     shell.script(
         r#"sed -i 's/"secs_since_epoch":[0-9]*/"secs_since_epoch":1/' steward/withdrawals.json"#,
     )?;
-    let said = shell.script("sectionstore steward purge 1 --yes 2>&1")?;
-    assert!(said.contains("Waiting 35 s") && said.contains("deletes 8 chunks"), "{said}");
+    let purge = "sectionstore steward purge 1 --yes || echo failed; echo ended";
+    let purge = shell.start(shell.bash(purge), "log");
+    purge.says("Waiting 35 s")?;
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let client = Client::connect(&dev.ticket.parse()?, None).await?;
+        // A purge that did not wait would have signed by then.
+        tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+        anyhow::Ok(client.list(&dev.grant.parse()?, &[letter.parse()?]).await?)
+    })?;
+    purge.says("ended")?;
+    let said = shell.script("cat log")?;
+    assert!(said.contains("deletes 8 chunks") && !said.contains("failed"), "{said}");
     archive.steward("withdraw --undo 1")?;
+    archive.has(&letter, "a/letter")?;
     archive.has(uploaded["address"].as_str().unwrap(), "a/bagit.txt")
 }
 

@@ -61,7 +61,8 @@ const SOUGHT_AT_ONCE: usize = 64;
 pub struct TakedownLine {
     /// Where its path starts.
     pub root: Link,
-    /// The version of a name by which a steward has given that, if any.
+    /// The version of a name by which a steward has given that, if any. Without a number, the line covers its path
+    /// in that name whatever it leads to.
     pub named: Option<Root>,
     /// Names with `/` between them, or none.
     pub path: String,

@@ -81,7 +81,9 @@ impl Paths {
                     let is_whole = names(&line.path).next().is_none();
                     let holds_in = Root::Name(name.clone(), number.filter(|_| is_whole));
                     let start = *paths.named.entry(holds_in).or_insert(paths.nodes.len());
-                    paths.below(start, &line.path).namesakes.push((index, link.clone()));
+                    let node = paths.below(start, &line.path);
+                    node.namesakes.push((index, link.clone()));
+                    node.is_covered |= number.is_none();
                 }
                 (Some(_), _) => {}
                 (None, _) => paths.node(&line.root, &line.path).is_covered = true,
