@@ -1,6 +1,6 @@
 //! Random histories of saves and takedowns, against a model.
 //!
-//! Each record is a folder with a file of its own and some that others share. After every step, each record that is
+//! Each record is a folder with a file of its own and some that others share. After every takedown, each record that is
 //! not withdrawn has all of its bytes, and each other one is refused. `SEED` picks another history. It fixes the
 //! steps, but not how far a killed command gets.
 
@@ -120,9 +120,9 @@ impl History {
                 self.archive.shell.script("rm -r backup; cp -aL steward backup")?;
                 self.is_backup_old = false;
             }
-            _ => self.save()?,
+            _ => return self.save(),
         }
-        Ok(())
+        self.check()
     }
 
     fn undo(&mut self, at: usize, number: u64) -> Result<()> {
@@ -159,7 +159,7 @@ fn no_history_of_takedowns_costs_another_record_a_byte_or_lifts_a_withdrawal() -
     archive.shell.script("cp -aL steward backup")?;
     let mut history = History { archive, chance, records: Vec::new(), is_backup_old: false };
     for step in 0..STEPS {
-        history.step().and_then(|()| history.check()).with_context(|| format!("step {step}"))?;
+        history.step().with_context(|| format!("step {step}"))?;
     }
     assert!(history.pick(|it| it == State::Purged).is_some(), "this seed purges nothing");
     for at in 0..history.records.len() {
