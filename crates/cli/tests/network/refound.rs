@@ -104,10 +104,10 @@ fn refound_keeps_every_chunk_and_old_elders_who_return_yield() -> Result<()> {
     Ok(())
 }
 
-/// Half of the elders are left, so the others can have decided nothing. A signed file may be delivered much later.
+/// Half of the elders are left. But one of them may lie, and the others may return as the order is delivered.
 #[test]
 #[ignore = "slow: .ci/run runs it"]
-fn a_re_founding_skips_numbers_only_if_a_version_may_be_unknown() -> Result<()> {
+fn every_re_founding_skips_numbers() -> Result<()> {
     let network = start("--nodes 9 --elders 4 --gateways 0 --refound-after 5");
     let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
     let grant = shell.run(&format!("steward grant --name maps --dir {}", steward.display()))?;
@@ -122,7 +122,7 @@ fn a_re_founding_skips_numbers_only_if_a_version_may_be_unknown() -> Result<()> 
     behead(&network)?;
     wait_for("consent", || shell.run(&with_key(&network, "--yes")))?;
     network.settle()?;
-    assert_eq!(put("two")?, 2);
+    assert_eq!(put("two")?, STRIDE + 1);
 
     behead(&network)?;
     wait_for("consent", || shell.run("steward refound / --gather file"))?;

@@ -5,9 +5,7 @@
 //! ready holds up no other.
 
 mod gather;
-mod standstill;
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -101,9 +99,6 @@ struct Plan<T> {
 /// Each section's plan, or why it has none.
 type Plans<T> = Vec<(Prefix, Result<Plan<T>>)>;
 
-/// The sections whose names need skip no numbers, each with the states that its elders have confirmed.
-type Still = BTreeMap<Prefix, Vec<Section>>;
-
 /// Whether `file` has consents that wait to be signed.
 pub fn has_gathered(file: &Path) -> bool {
     words::read(file).is_ok_and(|word| word.starts_with(GATHERED))
@@ -138,8 +133,7 @@ impl Args {
             self.save(file, GATHERED, &plans, "on the steward's machine", "--yes --sign")?;
             report(console, "gathered", plans)
         } else if let Some(file) = &self.sign {
-            // The absent elders may return, decide a version and go again before this is delivered.
-            let plans = self.approve(self.read(GATHERED, file)?, &mut Still::new())?;
+            let plans = self.approve(self.read(GATHERED, file)?)?;
             self.save(file, SIGNED, &plans, "with the network", "--ticket TICKET --deliver")?;
             report(console, "signed", plans)
         } else {
@@ -179,7 +173,6 @@ impl Args {
     }
 
     async fn refound(&self, client: &Client) -> Result<Plans<Entry>> {
-        let mut still = Still::new();
         let plans = if let Some(file) = &self.deliver {
             // The elders may have come back since the consents were gathered, and may even have merged.
             let (plans, now) = (self.read(SIGNED, file)?, Gatherer::new(client, &[], self.force));
@@ -192,41 +185,17 @@ impl Args {
                 .map(async |(prefix, plan)| (prefix, check(prefix).await.and(plan)));
             checked.buffered(SECTIONS_AT_ONCE).collect().await
         } else {
-            let plans = self.gather(client).await?;
-            still = self.still(client, &plans).await;
-            self.approve(plans, &mut still)?
+            self.approve(self.gather(client).await?)?
         };
-        let deliver = async |prefix, plan: Result<Plan<Entry>>| {
-            let plan = plan?;
-            // Signing, or the sections before this one, may have taken long.
-            if let Some(stopped) = still.get(&prefix) {
-                ensure!(
-                    standstill::is_confirmed(client, prefix, stopped, &plan.contacts).await,
-                    "its elders may have gone on meanwhile, so nothing was delivered: see `status` before you try again"
-                );
-            }
-            deliver(client, plan).await
-        };
+        let deliver = async |plan: Result<Plan<Entry>>| deliver(client, plan?).await;
         let delivered =
-            stream::iter(plans).map(async |(prefix, plan)| (prefix, deliver(prefix, plan).await));
+            stream::iter(plans).map(async |(prefix, plan)| (prefix, deliver(plan).await));
         Ok(delivered.buffered(SECTIONS_AT_ONCE).collect().await)
     }
 
-    /// The word of elders who are replaced for lying counts for nothing.
-    async fn still(&self, client: &Client, plans: &Plans<RefoundingProposal>) -> Still {
-        let ready = plans.iter().filter_map(|(_, plan)| plan.as_ref().ok()).filter(|_| !self.force);
-        let check = async |Plan::<RefoundingProposal> { what, contacts, .. }: &_| {
-            let is_still = standstill::is_confirmed(client, what.prefix, &what.stopped, contacts);
-            is_still.await.then(|| (what.prefix, what.stopped.clone()))
-        };
-        let checked = stream::iter(ready).map(check).buffered(SECTIONS_AT_ONCE);
-        checked.filter_map(std::future::ready).collect().await
-    }
-
     /// Gives each its own number, and writes the last one down before anybody can see it: two
-    /// re-foundings of one address with one number would be a fork. It closes the numbers of all names
-    /// but those of the sections that it leaves in `still`.
-    fn approve(&self, plans: Plans<RefoundingProposal>, still: &mut Still) -> Result<Plans<Entry>> {
+    /// re-foundings of one address with one number would be a fork.
+    fn approve(&self, plans: Plans<RefoundingProposal>) -> Result<Plans<Entry>> {
         let ready = || plans.iter().filter_map(|(_, plan)| plan.as_ref().ok());
         let (steward, path) = (Steward::open(&self.folder.dir)?, self.folder.dir.join(NUMBER_FILE));
         let root = self.root.read(&self.folder.dir, &steward.network)?;
@@ -234,26 +203,22 @@ impl Args {
         let mut number =
             ready().map(|plan| plan.least_number.saturating_sub(1)).fold(used, u32::max);
 
-        // An earlier order that the old elders have not obeyed may have started a second history.
-        still.retain(|_, stopped| stopped.iter().all(|part| part.refounding_number() >= used));
         // The stopped states lack a name whose every version is undone.
         let granted = ledger::grants(&self.folder.dir)?.into_iter().filter_map(|entry| entry.name);
         let granted = granted.map(|name| name.parse()).collect::<Result<Vec<Name>, _>>();
         let granted = granted.context("a name in the ledger is damaged")?;
 
-        ready().for_each(|plan| explain(&plan.what, still));
+        ready().for_each(|plan| explain(&plan.what));
         if ready().next().is_some() {
             note(
                 "A re-founding cannot be undone, and is outside the promises of one history and no \
                  stale authority: whatever the old elders\nhave decided since is dropped, and chunks \
                  that only absent nodes have are missing until they return.",
             );
-            if ready().any(|plan| !still.contains_key(&plan.what.prefix)) {
-                note(
-                    "Upgrade every gateway and publisher that still runs 0.3.0 first: it cannot open a name's \
-                     earlier versions once their numbers have skipped.",
-                );
-            }
+            note(
+                "Upgrade every gateway and publisher that still runs 0.3.0 first: it cannot open a name's \
+                 earlier versions once their numbers have skipped.",
+            );
             ensure!(self.yes, "nothing was signed: if the elders will never return, add --yes");
         }
         let mut sign = |Plan::<RefoundingProposal> { what, least_number, contacts, others }| {
@@ -266,7 +231,7 @@ impl Args {
                 "it would seat a node whose invite is revoked: announce that, and gather again"
             );
             number = number.checked_add(1).context("the numbers are used up")?;
-            let names = what.names().chain(&granted).filter(|_| !still.contains_key(&what.prefix));
+            let names = what.names().chain(&granted);
             let what = (what.approve_closing(network, &root, number, names, &contacts))
                 .context("the consents do not hold for this network: gather again")?;
             Ok(Plan { what, least_number, contacts, others })
@@ -310,10 +275,7 @@ impl Args {
     }
 }
 
-fn explain(
-    RefoundingProposal { prefix, stopped, candidates, .. }: &RefoundingProposal,
-    still: &Still,
-) {
+fn explain(RefoundingProposal { prefix, stopped, candidates, .. }: &RefoundingProposal) {
     let keys = || candidates.iter().map(|candidate| &candidate.join.key);
     let left = |section: &Section| {
         let members = keys().filter_map(|key| section.member_with(key));
@@ -335,11 +297,9 @@ fn explain(
     if stopped.iter().any(|section| section.may_have_gone_on(&left(section))) {
         note("  Its absent elders are a quorum, and may be at work elsewhere.");
     }
-    if !still.contains_key(prefix) {
-        note(
-            "  Its collections skip the numbers that the old elders may have given unseen: the next version of each is above a thousand million.",
-        );
-    }
+    note(
+        "  Its collections skip the numbers that the old elders may give unseen: the next version of each is above a thousand million.",
+    );
 }
 
 /// Succeeds once a member has accepted it, as the others then hear of it from that one.

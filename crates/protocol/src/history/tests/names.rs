@@ -1,8 +1,10 @@
 //! Which versions an entry may have, and where names go.
 
+use std::sync::Arc;
+
 use super::*;
 use crate::names::{STRIDE, StampedVersion, Version, most_names};
-use crate::{Contact, Release};
+use crate::{Contact, Name, Release};
 
 fn publish(versions: &[&StampedVersion]) -> Change {
     let versions = versions.iter().copied().cloned().collect();
@@ -183,4 +185,36 @@ fn a_version_skips_only_the_numbers_that_an_order_has_closed_and_only_from_proto
     assert_eq!(last.number, 3 * STRIDE + 10);
     let again = skipping("maps", 3, Some(&first.version));
     assert_eq!(judge(&cast, &section, publish(&[&again])), Err(Invalid::NotNext));
+}
+
+/// A section after an order with the number 3, whose root knows of these `names`.
+fn refounded(names: &[Name]) -> (Cast, Section) {
+    let (mut cast, mut section) = grown(SMALL, 5);
+    Arc::make_mut(&mut section.state).protocol = Release::OWN.protocol;
+    let proposal = cast.proposal(&section, 1..5);
+    let order = proposal.approve_closing(&cast.network, cast.root(), 3, names, &[]).unwrap();
+    (cast, order.refounded().unwrap())
+}
+
+/// Open: journal/bug-refounding-drops-versions.md. The deposed elders may give it a version 1 too.
+#[test]
+#[should_panic(expected = "maps@1 can get a second meaning")]
+fn a_name_that_the_order_has_not_heard_of_skips_too() {
+    let (cast, section) = refounded(&[]);
+    let first = cast.version("maps", None, "one").version;
+    assert!(section.is_closed(&cast.network, &first), "maps@1 can get a second meaning");
+}
+
+/// Open: journal/bug-refounding-drops-versions.md.
+#[test]
+#[should_panic(expected = "the mark is shed")]
+fn a_state_that_sheds_bans_keeps_its_closed_numbers() {
+    let (cast, mut section) = refounded(&["maps".parse().unwrap()]);
+    let first = cast.version("maps", None, "one").version;
+    assert!(section.is_closed(&cast.network, &first));
+    let low =
+        |n: u32| Address(std::array::from_fn(|at| n.unbounded_shr(8 * (31 - at as u32)) as u8));
+    Arc::make_mut(&mut section.state).banned.extend((0..13_000).map(low));
+    let shed = next(&cast, &section, Change::empty());
+    assert!(shed.is_closed(&cast.network, &first), "the mark is shed");
 }
