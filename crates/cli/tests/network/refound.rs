@@ -203,6 +203,38 @@ fn a_cited_version_never_leads_to_other_bytes_after_a_re_founding() -> Result<()
     wait_for("a sound audit", || network.audit(&[])).map(drop)
 }
 
+/// All nodes that had the withdrawal are gone. The revocation has been signed, and given to none.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_re_founding_lifts_nothing_that_its_nodes_have_missed() -> Result<()> {
+    let network = start("--nodes 11 --elders 4 --gateways 0 --refound-after 2");
+    let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
+    shell.script(&format!("ln -s {} steward; date > letter", steward.display()))?;
+    shell.write("stolen", shell.run("steward grant")?);
+    let link = shell.run("put letter")?;
+    let side = network.settle_seats()?.sections.remove(0);
+    let plain = side.adults.iter().filter(|adult| !side.elders.contains(adult));
+    let few = plain.take(5).map(|adult| network.node(adult)).collect::<Result<Vec<_>>>()?;
+    few.iter().try_for_each(|node| network.kill(node))?;
+    wait_until("their removal", || Ok(network.map()?.adults().len() == 6))?;
+    let old = network.dev()?.ticket.parse::<Ticket>()?;
+    shell.run(&format!("steward withdraw {link} --yes"))?;
+    network.nodes()?.iter().try_for_each(|node| network.kill(node))?;
+    network.restart(&few)?;
+    await_ticket_of(&network, &few)?;
+    let ticket = Ticket { notices: old.notices, ..network.dev()?.ticket.parse()? };
+
+    shell.script(
+        "cp -aL steward later; unset SECTIONSTORE_TICKET
+                  sectionstore steward revoke stolen --yes --dir later",
+    )?;
+    let line = format!("steward refound / --yes --ticket {ticket}");
+    await_refusal(&shell, &format!("{line} --dir later"), "steward announce")?;
+    wait_for("consent", || shell.run(&line))?;
+    shell.refuses(&format!("get {link} -o got --ticket {ticket} --map-dir new"), "taken down");
+    Ok(())
+}
+
 /// The report on the histories, if the audit objects to nothing but chunks of which no copy was `left`.
 /// It rightly misses those if a name that has survived still leads to them.
 fn audit_what_is_left(network: &Network, left: &Census, saved: &[Record]) -> Result<String> {

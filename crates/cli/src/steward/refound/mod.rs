@@ -10,18 +10,19 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join;
 use futures_util::{StreamExt, stream};
 use sectionstore_client::Client;
 use sectionstore_protocol::history::{Entry, RefoundingProposal, Section};
 use sectionstore_protocol::wire::{Reply, Request};
-use sectionstore_protocol::{Contact, Name, Peer, Prefix, codec};
+use sectionstore_protocol::{Contact, Name, Notices, Peer, Prefix, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::sleep;
 
 use self::gather::{Gatherer, SECTIONS_AT_ONCE, ask};
-use super::folder::{RootKey, Steward, StewardDir};
+use super::folder::{NOTICE_FILE, RootKey, Steward, StewardDir};
 use super::sign::Sign;
 use super::{ledger, steps};
 use crate::access::Access;
@@ -94,6 +95,8 @@ struct Plan<T> {
     contacts: Vec<Contact>,
     /// The old members, who must yield, and the sibling's elders, who must absorb no old seal.
     others: Vec<Peer>,
+    /// The newest that the new members have, without their lists.
+    notices: Notices,
 }
 
 /// Each section's plan, or why it has none.
@@ -137,6 +140,9 @@ impl Args {
             self.save(file, SIGNED, &plans, "with the network", "--ticket TICKET --deliver")?;
             report(console, "signed", plans)
         } else {
+            if self.deliver.is_none() {
+                Steward::open(&self.folder.dir)?.ensure_own(&self.access()?.ticket()?)?;
+            }
             let plans = self.access()?.run(async |client| self.refound(client).await).await?;
             report(console, "refounded", plans)
         }
@@ -154,7 +160,8 @@ impl Args {
     }
 
     async fn gather(&self, client: &Client) -> Result<Plans<RefoundingProposal>> {
-        let mut gatherer = Gatherer::new(client, &self.fresh, self.force).await?;
+        let gatherer = Gatherer::new(client, &self.fresh, self.force);
+        let mut gatherer = join(gatherer, self.remind(client)).await.0?;
         gatherer.load_known(&Access::new(self.ticket()?)).await?;
         let prefixes = if self.all { gatherer.stopped()? } else { self.sections.clone() };
         let overlap = |(at, one): (usize, &Prefix)| prefixes[..at].iter().any(|p| p.overlaps(*one));
@@ -166,6 +173,16 @@ impl Args {
         };
         let plans = stream::iter(prefixes).map(async |prefix| (prefix, plan(prefix).await));
         Ok(plans.buffered(SECTIONS_AT_ONCE).collect().await)
+    }
+
+    /// Hands over again what the folder has once delivered, as all nodes that had it may be gone. What it has
+    /// only signed is left to `steward announce` and its checks. If this fails, [`ensure_informed`] says so.
+    async fn remind(&self, client: &Client) {
+        if let Ok(steward) = Steward::open(&self.folder.dir)
+            && steward.ticket_has_notices()
+        {
+            client.announce(steward.notices).await.ok();
+        }
     }
 
     async fn check_unmerged(&self, gatherer: &Gatherer<'_>, prefix: Prefix) -> Result<()> {
@@ -221,7 +238,11 @@ impl Args {
             );
             ensure!(self.yes, "nothing was signed: if the elders will never return, add --yes");
         }
-        let mut sign = |Plan::<RefoundingProposal> { what, least_number, contacts, others }| {
+        let mut sign = |plan: Plan<RefoundingProposal>| {
+            let Plan { what, least_number, contacts, others, notices: theirs } = plan;
+            if !self.force {
+                ensure_informed(&steward, &theirs)?;
+            }
             // The revocation may have come since the consents were gathered, or have reached no node.
             let Steward { notices, network, .. } = &steward;
             let mut invites =
@@ -234,7 +255,7 @@ impl Args {
             let names = what.names().chain(&granted);
             let what = (what.approve_closing(network, &root, number, names, &contacts))
                 .context("the consents do not hold for this network: gather again")?;
-            Ok(Plan { what, least_number, contacts, others })
+            Ok(Plan { what, least_number, contacts, others, notices: theirs })
         };
         let signed = plans.into_iter().map(|(prefix, plan)| (prefix, plan.and_then(&mut sign)));
         let signed = signed.collect();
@@ -273,6 +294,18 @@ impl Args {
         ensure!(plans.len() >= self.sections.len(), "{name} is for other sections: name none");
         Ok(plans.into_iter().map(|(prefix, plan)| (prefix, Ok(plan))).collect())
     }
+}
+
+/// Refuses to seat nodes that would lift a takedown, a revocation or a change of key, as `theirs` are older.
+fn ensure_informed(steward: &Steward, theirs: &Notices) -> Result<()> {
+    ensure!(
+        Notices::newest(&steward.network, [theirs, &steward.notices]).differs_slightly(theirs),
+        "its nodes lack a takedown, a revocation or a key that this folder has signed: run `{} steward \
+         announce {} --ticket TICKET`, which reaches them although no quorum confirms it, and begin again",
+        program(),
+        quoted(&steward.dir.join(NOTICE_FILE))
+    );
+    Ok(())
 }
 
 fn explain(RefoundingProposal { prefix, stopped, candidates, .. }: &RefoundingProposal) {
