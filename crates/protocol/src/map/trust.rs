@@ -425,8 +425,14 @@ impl Map {
         if is_new && is_past().any(|it| it) && !is_past().all(|it| it) {
             verify()?;
             self.late.insert(prefix, order.clone());
+            self.from_notices.moved = true;
         }
         Ok(())
+    }
+
+    /// Those orders. The map's encoding has no place for them, so a node stores them as steps.
+    pub(crate) fn late_orders(&self) -> impl Iterator<Item = &Arc<Certified>> {
+        self.late.values()
     }
 
     /// Raises an alarm for each of `sections`, which have merged without the re-founding `order`.

@@ -215,6 +215,7 @@ impl Chain {
         [base]
             .into_iter()
             .chain(self.proof_chain.steps().into_iter().map(Record::OldStep))
+            .chain(self.resolver.map().late_orders().cloned().map(Record::Step))
             .collect()
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::*;
-use crate::disk::{Identity, Journal};
+use crate::disk::{Identity, Journal, Record};
 use crate::history::{BadCertificate, Draft, Invalid, JUMP, Refounding, RefoundingProposal, Tip};
 use crate::node::chain::Chain;
 use crate::testing::key;
@@ -530,6 +530,50 @@ fn the_rest_of_a_re_founded_prefix_stops_if_a_higher_order_for_a_part_came_first
     past.refound(one, 2);
     past.merge(ROOT);
     assert_eq!(offer(&past, &mut past.map(), order), Err(Rejected::Fork));
+}
+
+#[test]
+fn a_node_that_a_late_order_has_stopped_is_still_stopped_after_a_restart() {
+    let (mut past, zero) = (Past::new(), prefix("0"));
+    let order = past.clone().refound(ROOT, 1).certified;
+    past.split(ROOT);
+    past.refound(prefix("1"), 2);
+    let number = (1..).find(|number| zero.covers(&past.cast.address(*number))).unwrap();
+    let start = |journal: &Journal| {
+        let identity = Identity { key: key("node", number), invite: past.cast.invite(number, None) };
+        let rng = fastrand::Rng::with_seed(0);
+        Chain::new(past.network().clone(), identity, Release::OWN, journal, rng)
+    };
+    let (head, steps) = (Some(past.sections[&zero].clone()), past.steps.clone());
+    let mut journal = Journal { head, steps, ..Journal::default() };
+    let mut chain = start(&journal);
+    chain.compare(&order);
+    assert_eq!(chain.bypassed_refounding(), Some(&order));
+    for record in chain.take_steps() {
+        match record {
+            Record::Base(base) => (journal.base, journal.steps) = (Some(*base), Vec::new()),
+            Record::OldStep(step) => journal.old_steps.push(step),
+            Record::Step(step) => journal.steps.push(step),
+            other => panic!("{other:?} is no part of a map"),
+        }
+    }
+    assert_eq!(start(&journal).bypassed_refounding(), Some(&order), "two sections own /0");
+}
+
+/// One order and no liar: the 1-half had sealed unseen, and its sibling has missed the delivery.
+#[test]
+fn a_sibling_that_has_absorbed_a_deposed_seal_stops_for_the_order() {
+    for entries in [0, 3] {
+        let (mut past, [zero, one]) = (Past::new(), ROOT.children().unwrap());
+        past.split(ROOT);
+        (0..entries).for_each(|_| past.idle(one));
+        past.prepare_merge(zero);
+        let before_the_seal = past.clone().refound(one, 1).certified;
+        past.seal(one);
+        let after_it = past.clone().refound(one, 1).certified;
+        past.absorb_seal(ROOT);
+        assert!(past.stops_for(before_the_seal) && past.stops_for(after_it), "two sections own /1");
+    }
 }
 
 /// A state once kept only the latest orders, and took every older one for obeyed.
