@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use sectionstore_protocol::history::{Certified, Change, Entry, Header, Member, Outcome, Section};
 use sectionstore_protocol::notice::{Checkpoint, Point};
@@ -30,6 +31,8 @@ const ROUNDS: u32 = 5;
 /// What is asked for at first, which is as much as a member gives. Each round in vain leaves a
 /// quarter, as a page goes last on a member's link, and may have been too long to arrive in time.
 const FIRST_PAGE_BYTES: u32 = 128 * 1024;
+/// Before silence fails an audit, so many members get this long for the one entry. The longest takes 100 s at 4,000 B/s.
+const LAST_CHANCE: (usize, Duration) = (6, Duration::from_secs(150));
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(2);
 /// After so many pages another member is asked first. One that gives an entry at a time, and always just
 /// within its head start, would otherwise set the pace to the end.
@@ -228,9 +231,7 @@ async fn page(
         heirs.flat_map(|head| head.members.values().map(move |member| (head, member))).collect();
     turns.order(&mut members, &want);
     // The page is empty only if the member says that it lacks the entry.
-    let ask = async |section, key, max_bytes| {
-        let request = Request::Entries { last: want.hash, max_bytes };
-        let answer = timeout(TIME_IN_A_ROUND, nodes.ask(section, key, request)).await.ok()??;
+    let check = async |key, answer| {
         let Response::Entries(mut page) = answer else { return None };
         if page.is_empty() {
             return Some((key, page));
@@ -240,6 +241,11 @@ async fn page(
         let network = network.clone();
         let page = spawn_blocking(move || genuine(&network, want.hash, page)).await.ok()?;
         (!page.is_empty()).then_some((key, page))
+    };
+    let request = |max_bytes| Request::Entries { last: want.hash, max_bytes };
+    let ask = async |section, key, max_bytes| {
+        let answer = timeout(TIME_IN_A_ROUND, nodes.ask(section, key, request(max_bytes))).await;
+        check(key, answer.ok()??).await
     };
     let (mut lacking, is_overdue) = (BTreeSet::new(), turns.overdue.is_some() && want.due == 0);
     let verdict = |lacking: &BTreeSet<_>| match members.len() - lacking.len() {
@@ -268,6 +274,23 @@ async fn page(
             }
             if is_overdue && verdict(&lacking) != Miss::Unanswered {
                 return Err(verdict(&lacking));
+            }
+        }
+    }
+    if verdict(&lacking) == Miss::Unanswered {
+        let (most, limit) = LAST_CHANCE;
+        let silent = members.iter().filter(|(_, member)| !lacking.contains(&member.key));
+        let pings = silent.map(async |(section, member)| {
+            let pong = timeout(TIMEOUT, nodes.call(section, member.key, Request::Ping)).await;
+            pong.ok()?.map(|_| (*section, member.key))
+        });
+        // One at a time, as it may be the auditor's link that is slow.
+        for (section, key) in join_all(pings).await.into_iter().flatten().take(most) {
+            if let Some(answer) = nodes.call_within(section, key, request(1), limit).await
+                && let Some((_, page)) = check(key, answer).await
+                && !page.is_empty()
+            {
+                return Ok((key, want.max_bytes, page));
             }
         }
     }

@@ -1,17 +1,18 @@
 //! Auditing the histories: first what is new since the bookmark, and then the backlog.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use sectionstore_protocol::Network;
 use sectionstore_protocol::history::{Certified, Entry, Section};
 use sectionstore_protocol::lookup::LookupError;
-use sectionstore_protocol::map::{Fork, Map, tiles};
+use sectionstore_protocol::map::{Fork, Map};
+use sectionstore_protocol::{Hash, Network, Prefix};
 use tokio::time::Instant;
 
 use super::backlog::{Backlog, Walked};
-use super::replay::{Ancestors, Bookmark, End, Histories, HistoryFault, Mark, Replay};
+use super::replay::{Ancestors, Bookmark, End, Histories, HistoryFault, Mark, Replay, parents};
 use super::{Nodes, Records, SECTIONS_AT_ONCE, fetch};
 use crate::Error;
 
@@ -19,6 +20,8 @@ use crate::Error;
 const STRETCHES_AT_ONCE: usize = 32;
 /// No walk of the backlog begins after this long. Nodes may have dropped all of it, so the rest can wait.
 const TIME_FOR_THE_BACKLOG: Duration = Duration::from_secs(30 * 60);
+/// After this long, the search for a section's sound heirs ends at the next faulty one. Each can take minutes.
+const TIME_AFTER_A_FAULT: Duration = Duration::from_secs(10 * 60);
 
 /// [`super::histories`] with any `nodes`. `heads` are those of `map`, in the order of their prefixes.
 pub async fn check_histories(
@@ -70,6 +73,18 @@ fn new_alarm(network: &Network, map: &Map, shown: &[Arc<Certified>]) -> Option<F
     told.forks().find(|fork| !map.forks().any(|known| known == *fork)).cloned()
 }
 
+/// Takes `last` and all that leads to it out of `pool`.
+fn take_ancestors(pool: &mut BTreeMap<Hash, Entry>, last: Hash) -> Ancestors {
+    let (mut taken, mut wanted) = (Ancestors::default(), vec![last]);
+    while let Some(hash) = wanted.pop() {
+        if let Some(entry) = pool.remove(&hash) {
+            wanted.extend(parents(&entry).map(|(parent, _)| parent));
+            taken.entries.insert(hash, entry);
+        }
+    }
+    taken
+}
+
 /// Fetches entries from the members of today's `heads`.
 struct Walker<'a, N> {
     nodes: &'a N,
@@ -86,7 +101,7 @@ impl<N: Nodes> Walker<'_, N> {
         mut keep: impl FnMut(&Section, &[Entry]) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let (Self { nodes, network, heads }, start, old) = (self, replay.start, replay.old);
-        let junctions = &Mutex::new(start.heads());
+        let junctions = &Mutex::new(replay.junctions().clone());
         let mut fetched = stream::iter(ends)
             .map(|end| fetch::entries(*nodes, network, (heads, end.last), (start, junctions), old))
             .buffered(SECTIONS_AT_ONCE);
@@ -107,18 +122,18 @@ impl<N: Nodes> Walker<'_, N> {
         backlog: &Backlog,
     ) -> Result<(), Error> {
         let start @ Bookmark { sections, .. } = replay.start;
-        if sections.len() == 1 {
+        if self.heads.len() == 1 {
             return Ok(());
         }
         let (mut writer, old) = (records.begin(self.network, start)?, replay.old);
+        let deadline = Instant::now() + TIME_AFTER_A_FAULT;
         let mut parts = stream::iter(sections)
-            .map(async |stood| (stood, self.sound_heirs(start, stood, old).await))
+            .map(|stood| self.sound_heirs(start, stood.prefix(), old, deadline))
             .buffered(SECTIONS_AT_ONCE);
-        while let Some((stood, heirs)) = parts.next().await {
-            for (head, entries) in heirs.unwrap_or_else(|| vec![(stood.clone(), Vec::new())]) {
-                let entries = entries.into_iter().map(|it| (it.header().hash(), it)).collect();
-                let entries = Ancestors { entries, ..Ancestors::default() };
-                writer.append(&head, &replay.follow(End::at(&head), entries))?;
+        while let Some((heirs, mut entries)) = parts.next().await {
+            for heir in heirs {
+                let ancestors = take_ancestors(&mut entries, heir.head());
+                writer.append(&heir, &replay.follow(End::at(&heir), ancestors))?;
             }
         }
         match replay.finish() {
@@ -127,28 +142,40 @@ impl<N: Nodes> Walker<'_, N> {
         }
     }
 
-    /// The heads that come from `stood` alone, with their entries, if all of those are there and valid.
-    /// After a merge or a re-founding, its addresses can move on only together with others.
+    /// How far the bookmark's section `own` can move on, with the entries up to there: to each head that comes from
+    /// it alone, if all of its entries are there and valid. The other addresses stop at the split that has
+    /// parted them from such a head. After a merge or a re-founding, addresses move on only together with others.
     async fn sound_heirs(
         &self,
         start: &Bookmark,
-        stood: &Section,
+        own: Prefix,
         old: u32,
-    ) -> Option<Vec<(Section, Vec<Entry>)>> {
-        let own = stood.prefix();
-        let heads = self.heads.iter().filter(|head| own.contains(head.prefix()));
-        tiles(own, heads.clone().map(|head| head.prefix())).then_some(())?;
-        let (mut replay, mut heirs) = (Replay::new(self.network, start, old, vec![]), Vec::new());
-        let keep = |head: &Section, entries: &[Entry]| {
-            heirs.push((head.clone(), entries.to_vec()));
-            Ok(())
-        };
-        self.follow(&mut replay, &Vec::from_iter(heads.map(End::at)), keep).await.ok()?;
+        deadline: Instant,
+    ) -> (Vec<Section>, BTreeMap<Hash, Entry>) {
+        let (mut sound, mut kept) =
+            (Replay::new(self.network, start, old, vec![]), BTreeMap::new());
         let is_own =
             |it: &Entry| it.certified.approval.is_none() && own.contains(it.header().scope());
-        let Histories { fault, gaps, .. } = replay.found();
-        (fault.is_none() && gaps.is_empty() && heirs.iter().flat_map(|it| &it.1).all(is_own))
-            .then_some(heirs)
+        for head in self.heads.iter().filter(|head| own.contains(head.prefix())) {
+            let (mut replay, mut entries) = (sound.clone(), Vec::new());
+            let keep = |_: &Section, new: &[Entry]| {
+                entries.extend_from_slice(new);
+                Ok(())
+            };
+            let is_followed = self.follow(&mut replay, &[End::at(head)], keep).await.is_ok();
+            let Histories { fault, gaps, .. } = replay.found();
+            if is_followed && fault.is_none() && gaps.is_empty() && entries.iter().all(is_own) {
+                kept.extend(entries.into_iter().map(|it| (it.header().hash(), it)));
+                sound = replay;
+            } else if Instant::now() > deadline {
+                break;
+            }
+        }
+        let reached = self.heads.iter().filter(|head| sound.has_followed(head));
+        let rest = sound.left_behind().filter(|section| own.contains(section.prefix()));
+        let mut heirs = Vec::from_iter(reached.chain(rest).cloned());
+        heirs.sort_by_key(|section| section.prefix());
+        (heirs, kept)
     }
 
     /// Walks each stretch that is due. Gives the findings of the first that has a fault.

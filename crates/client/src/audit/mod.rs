@@ -128,6 +128,17 @@ pub trait Nodes {
     /// One attempt. None if the node does not answer.
     async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response>;
 
+    /// The same with a longer `limit` than the usual one.
+    async fn call_within(
+        &self,
+        section: &Section,
+        node: PublicKey,
+        request: Request,
+        _limit: Duration,
+    ) -> Option<Response> {
+        self.call(section, node, request).await
+    }
+
     /// The section of `address` and the takedowns, as they are now. None if the network does not say.
     async fn current(&self, _address: Address) -> Option<(Section, Takedowns)> {
         None
@@ -154,7 +165,17 @@ pub trait Nodes {
 
 impl Nodes for Client {
     async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
-        let reply = Self::call(self, node, Call { known: section.tip(), request }, TIMEOUT).await;
+        self.call_within(section, node, request, TIMEOUT).await
+    }
+
+    async fn call_within(
+        &self,
+        section: &Section,
+        node: PublicKey,
+        request: Request,
+        limit: Duration,
+    ) -> Option<Response> {
+        let reply = Self::call(self, node, Call { known: section.tip(), request }, limit).await;
         reply.ok().map(|reply| reply.response)
     }
 

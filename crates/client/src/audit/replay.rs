@@ -187,6 +187,7 @@ pub(super) struct Ancestors {
     pub missed: BTreeMap<Hash, Miss>,
 }
 
+#[derive(Clone)]
 pub(super) struct Replay<'a> {
     network: &'a Network,
     pub start: &'a Bookmark,
@@ -293,6 +294,15 @@ impl<'a> Replay<'a> {
         let accepted = earlier.into_iter().find(|section| section.prefix().overlaps(signers))?;
         let prefix = if own.contains(signers) { signers } else { own };
         Some(Fork { prefix, accepted: accepted.head(), conflicting: conflicting.clone() })
+    }
+
+    pub fn has_followed(&self, head: &Section) -> bool {
+        self.heads.iter().any(|followed| followed.prefix() == head.prefix())
+    }
+
+    /// The sections that lead to none of the heads so far: the bookmark's, and the other halves of splits.
+    pub fn left_behind(&self) -> impl Iterator<Item = &Section> {
+        self.owners.values()
     }
 
     /// What has been found so far.

@@ -194,7 +194,17 @@ async fn one_honest_member_outweighs_any_number_that_lie_or_lack_entries() {
 struct OnSlowLinks<'a>(&'a Story, u32);
 
 impl Nodes for OnSlowLinks<'_> {
-    async fn call(&self, section: &Section, _: PublicKey, request: Request) -> Option<Response> {
+    async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
+        self.call_within(section, node, request, TIMEOUT).await
+    }
+
+    async fn call_within(
+        &self,
+        section: &Section,
+        _: PublicKey,
+        request: Request,
+        limit: Duration,
+    ) -> Option<Response> {
         let Request::Entries { last, max_bytes } = request else {
             return self.0.answer(section, &request);
         };
@@ -207,7 +217,7 @@ impl Nodes for OnSlowLinks<'_> {
             }
         }
         let sending = tokio::time::sleep(Duration::from_secs(bytes.into()) / self.1);
-        tokio::time::timeout(TIMEOUT, sending).await.ok().map(|()| Response::Entries(page))
+        tokio::time::timeout(limit, sending).await.ok().map(|()| Response::Entries(page))
     }
 }
 

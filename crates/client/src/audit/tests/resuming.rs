@@ -348,7 +348,6 @@ async fn kept_files_outlast_a_second_audit_at_once_and_one_from_a_start_that_is_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a sound history fails")]
 async fn an_audit_passes_although_an_entry_takes_over_15_s_to_arrive() {
     let (story, root) = Story::begin();
     let longest = story.entries.iter().map(sectionstore_protocol::codec::encoded_len).max();
@@ -358,7 +357,6 @@ async fn an_audit_passes_although_an_entry_takes_over_15_s_to_arrive() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "nothing was kept")]
 async fn a_first_audit_that_fails_keeps_the_sections_that_are_sound() {
     let (dir, (mut story, root)) = (tempfile::tempdir().unwrap(), Story::begin());
     let (records, halves) = (records(&dir, true), story.split(&root));
@@ -367,4 +365,20 @@ async fn a_first_audit_that_fails_keeps_the_sections_that_are_sound() {
     assert!(story.audit_into(&heads, &records).await.fault.is_some());
     story.entries = vec![withheld];
     assert_eq!(story.audit_into(&heads, &records).await.fault, None, "nothing was kept");
+}
+
+/// Whichever half is invalid, every later audit still finds that, and the kept files still replay.
+#[tokio::test(start_paused = true)]
+async fn what_a_failed_first_audit_keeps_hides_no_fault() {
+    for bad in 0..2 {
+        let (dir, (mut story, root)) = (tempfile::tempdir().unwrap(), Story::begin());
+        let mut heads = story.split(&root);
+        heads[bad] = story.remove_without_evidence(&heads[bad]).remove(0);
+        for from_start in [false, false, true] {
+            heads = Vec::from_iter(heads.iter().map(|head| story.idle(head, 2)));
+            let records = Records { from_start, ..records(&dir, true) };
+            let fault = story.audit_into(&heads, &records).await.fault;
+            assert!(matches!(fault, Some(HistoryFault::Invalid { .. })), "{fault:?}");
+        }
+    }
 }

@@ -540,7 +540,8 @@ fn a_node_that_a_late_order_has_stopped_is_still_stopped_after_a_restart() {
     past.refound(prefix("1"), 2);
     let number = (1..).find(|number| zero.covers(&past.cast.address(*number))).unwrap();
     let start = |journal: &Journal| {
-        let identity = Identity { key: key("node", number), invite: past.cast.invite(number, None) };
+        let identity =
+            Identity { key: key("node", number), invite: past.cast.invite(number, None) };
         let rng = fastrand::Rng::with_seed(0);
         Chain::new(past.network().clone(), identity, Release::OWN, journal, rng)
     };
