@@ -65,6 +65,12 @@ impl Node {
                     && tip == Some(cx.out.tip)
                 {
                     self.directory.compare(cx, member, contacts);
+                    if self.directory.shows_other_branch(contacts)
+                        && chain.conflicts().next().is_none()
+                    {
+                        self.follower.is_warned_of_fork = true;
+                        self.follower.behind(now, member);
+                    }
                 }
                 chain.warn_of_fork(member);
                 return Some((member, tip?));
@@ -91,7 +97,8 @@ impl Node {
                     chain.show_refounding(peer, tip);
                 }
                 if let Ok(Reply { tip, response: Response::Pong { contacts, .. } }) = result
-                    && (tip, contacts) == (chain.section.tip(), self.directory.digest())
+                    && tip == chain.section.tip()
+                    && self.directory.agrees(contacts)
                     && !self.follower.is_warned_of_fork
                     && !chain.rests_on_replaced_key()
                 {

@@ -37,7 +37,7 @@ impl Node {
             Request::Ping => {
                 chain.warn_of_fork(from.key);
                 Response::Pong {
-                    contacts: self.directory.digest(),
+                    contacts: self.directory.digest_for(now, &from.key),
                     filling: self.archive.is_filling(now),
                 }
             }

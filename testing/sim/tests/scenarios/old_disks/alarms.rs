@@ -1,5 +1,6 @@
 //! Once the branches of a fork have met, nobody needs to have seen both.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sectionstore_protocol::client::WriteError;
@@ -108,6 +109,57 @@ fn two_branches_at_the_same_generation_notice_each_other() {
     world.expected_conflicts.insert(entry.header().hash());
     world.corrupt(nodes[1], OnAnotherBranch(entry.certified));
     assert_eq!(alarms_after(&mut world, nodes[1]), nodes.len() - 1);
+}
+
+/// Answers as a node does that has the same members at the same generation, after this entry.
+#[derive(Debug)]
+struct OnALikeBranch(Arc<Certified>);
+
+impl Liar for OnALikeBranch {
+    fn reply(&mut self, _: &mut Lies, _: &Request, mut reply: Reply) -> Option<Reply> {
+        match &mut reply.response {
+            Response::Pong { contacts, .. } => *contacts ^= 1,
+            Response::Map(proof) => proof.steps = vec![self.0.clone()],
+            _ => {}
+        }
+        Some(reply)
+    }
+}
+
+#[test]
+fn two_branches_with_the_same_members_notice_each_other() {
+    let mut world = one_section(46, 4, 10);
+    world.run_for(secs(60));
+    let (nodes, entry) = (world.nodes(), other_handover(&world));
+    world.expected_conflicts.insert(entry.header().hash());
+    world.corrupt(nodes[1], OnALikeBranch(entry.certified));
+    assert_eq!(alarms_after(&mut world, nodes[1]), nodes.len() - 1);
+}
+
+#[test]
+fn answers_to_probes_show_the_last_entry_now_and_then() {
+    let mut world = one_section(46, 4, 10);
+    let client = world.add_client();
+    let digests = |world: &mut World| {
+        world.run_for(secs(60));
+        let (answers, mut counts) = (world.record(|_| true), BTreeMap::<u64, u32>::new());
+        world.run_for(secs(256));
+        for answer in answers.take() {
+            if let Some(Response::Pong { contacts, .. }) = answer.message.response() {
+                *counts.entry(*contacts).or_default() += 1;
+            }
+        }
+        let mut counts = Vec::from_iter(counts);
+        counts.sort_by_key(|(_, count)| *count);
+        let [(mixed, few), (plain, many)] = counts[..] else { panic!("digests: {counts:?}") };
+        assert!((10..many / 50).contains(&few), "{few} beside {many}");
+        (mixed, plain)
+    };
+    let before = digests(&mut world);
+    crate::names::publish(&mut world, client, "maps", &mut Vec::new());
+    let after = digests(&mut world);
+    assert_eq!(before.1, after.1);
+    assert!((1..1 << 48).contains(&(before.0 ^ after.0)));
 }
 
 /// Says that these entries conflict with its proof.
