@@ -231,6 +231,20 @@ fn a_newcomer_with_a_small_disk_is_promoted_with_a_radius_that_fits() {
     assert!((limit / 2..=limit).contains(&world.disk(newcomer).used_bytes()));
 }
 
+/// Open: journal/protocol-6.md. It has filled its disk before it has cut its radius down.
+#[test]
+#[should_panic(expected = "it is promoted without a holder's copy")]
+fn a_newcomer_with_a_small_disk_makes_room_before_it_is_promoted() {
+    for seed in 1..=200 {
+        let mut world = one_section(seed, 4, 20);
+        world.stock(2000, LEN);
+        let newcomer = world.add_node();
+        world.set_capacity(newcomer, 50 * footprint(LEN as u32));
+        world.step_until("it is promoted", secs(60), |w| w.is_adult(newcomer));
+        assert_eq!(world.missing_copy(), None, "it is promoted without a holder's copy");
+    }
+}
+
 #[test]
 fn a_section_does_not_split_while_one_half_needs_the_other_to_cover_its_addresses() {
     let mut world = sides(Setup::new(43).sections(4, 8, 7), [9, 7]);
