@@ -1,7 +1,7 @@
 # A re-founding dropped acknowledged versions
 
 **L12. A number no longer gets a second meaning. Versions can still stay out.** Versions that cut-off elders had acknowledged stayed lost after a re-founding, although the nodes that had them came back.
-Their numbers were then given again. [The last section](#numbers-are-never-given-again) has the fix for that, and its limits.
+Their numbers were then given again. [A later section](#numbers-are-never-given-again) has the fix for that, and [the last](#always-skip) its limits today.
 
 Still open: if a name gets a new version after a re-founding and before the old nodes are back, the versions that only they knew of stay out of its history, and so do such versions whose grant has since been revoked, or that follow one whose record is on no node. Their links still work, and their numbers give an error. Expected to fail: `versions_come_back_although_their_name_has_moved_on`, `versions_come_back_although_their_grant_has_since_been_revoked`, `a_version_comes_back_although_the_record_before_it_is_on_no_node`, `a_record_that_was_never_decided_is_not_brought_back`.
 
@@ -190,3 +190,27 @@ Gateways gave 404 for an undone version once they had heard of the order. A gate
 
 **Programs of 0.3.0,** run against names that had skipped, gave no wrong bytes. `get` and a gateway serve the newest version and those since the skip, and `put` goes on from them. Earlier numbers give errors that mislead ("no well-formed manifest", "taken down", 400 or 503), though a command first says that it is too old.
 `log` stops at the skip, and `audit` fails.
+
+## Always skip
+
+**Who found it.** A review of this file: the trade above chose dense numbers over right bytes, under the defaults.
+
+**Fix.** Every order closes the numbers of every name that it knows of. `steward refound` no longer asks whether the section has stood still, and that module is gone. So liars who confirm, and elders who return at the delivery, give no number a second meaning.
+
+The state lists the skipped numbers without a new field: its re-foundings and a name's mark say that all up to n × 2³⁰ are closed. Elders and `audit` take a gap only if it ends there, and if the version points at the one before it.
+
+**Tests.** `every_re_founding_skips_numbers`, which had asserted the dense number under another name. The judge of `testing/promises` wanted the numbers 1 to n for D41. It now accepts a gap only if it ends at the first number of a re-founding that a state has shown,
+and no more gaps than the scenario has ordered. It compares a version after a gap with the one before the gap.
+
+**Cost.** Numbers over a thousand million after every re-founding. Programs of 0.3.0 cannot open the earlier versions of such a name, nor be the first to publish to it, which breaks E84 for them: upgrade gateways and publishers first.
+
+**What stays open.**
+
+| a number gets a second meaning if | attempt | expected to fail |
+|---|---|---|
+| the name is in no stopped state and not in the ledger, as when it is granted later, and both sets of elders take a version. | A rule that every name without a version skips. It needs [protocol 6](protocol-6.md), and each new name there would begin above a thousand million. | `a_name_that_the_order_has_not_heard_of_skips_too` |
+| a state of over 376 KB sheds its marks. | The same patch. | `a_state_that_sheds_bans_keeps_its_closed_numbers` |
+| someone, or a lying elder, brings back a record that was never decided. | None is possible beside D63, that anyone can bring a version back. Let two records race behind the cut, and the old nodes be lost. Whichever has won, the new elders get the same messages. | `a_record_that_was_never_decided_is_not_brought_back` |
+| the order seats a node of 0.3.0 in a section under its rules. | None. That node cannot judge a skip. | |
+
+A list of gaps for [a record that is on no node](#a-record-that-is-on-no-node) was not built. Readers of 0.4.0 would ignore it, and follow the pointer to a thief's record. So it takes two releases.
