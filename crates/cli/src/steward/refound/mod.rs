@@ -213,9 +213,14 @@ impl Args {
     /// Gives each its own number, and writes the last one down before anybody can see it: two
     /// re-foundings of one address with one number would be a fork.
     fn approve(&self, plans: Plans<RefoundingProposal>) -> Result<Plans<Entry>> {
-        let ready = || plans.iter().filter_map(|(_, plan)| plan.as_ref().ok());
         let (steward, path) = (Steward::open(&self.folder.dir)?, self.folder.dir.join(NUMBER_FILE));
         let root = self.root.read(&self.folder.dir, &steward.network)?;
+        let informed = |plan: Plan<_>| match self.force {
+            true => Ok(plan),
+            false => ensure_informed(&steward, &plan.notices).map(|()| plan),
+        };
+        let plans = Plans::from_iter(plans.into_iter().map(|(at, it)| (at, it.and_then(informed))));
+        let ready = || plans.iter().filter_map(|(_, plan)| plan.as_ref().ok());
         let used = steps::read_count(&path)?;
         let mut number =
             ready().map(|plan| plan.least_number.saturating_sub(1)).fold(used, u32::max);
@@ -240,9 +245,6 @@ impl Args {
         }
         let mut sign = |plan: Plan<RefoundingProposal>| {
             let Plan { what, least_number, contacts, others, notices: theirs } = plan;
-            if !self.force {
-                ensure_informed(&steward, &theirs)?;
-            }
             // The revocation may have come since the consents were gathered, or have reached no node.
             let Steward { notices, network, .. } = &steward;
             let mut invites =
