@@ -398,6 +398,20 @@ impl State {
         absent.count() >= self.authority.quorum()
     }
 
+    /// Whether an honest history could have given its `sibling` the re-foundings that it lists: those before
+    /// their split, later ones for its own addresses, and last the one that its generation counts from.
+    /// A merge takes the list over, and maps go by it to tell whether the merged section must stop.
+    pub(crate) fn believes_refoundings_of(&self, sibling: &Self) -> bool {
+        let split_at = self.splits.last().map_or(0, |(_, generation)| *generation);
+        let is_shared = |order: &&Refounding| order.generation() < split_at;
+        let (own, theirs) = (&self.refoundings, &sibling.refoundings);
+        own.iter().filter(is_shared).eq(theirs.iter().filter(is_shared))
+            && theirs
+                .iter()
+                .all(|order| is_shared(&order) || sibling.prefix().contains(order.prefix))
+            && theirs.last().map_or(0, |order| order.number) == sibling.refounding_number()
+    }
+
     /// Drops the re-foundings that the root has not signed. A state that is taken over may be a captured
     /// section's. No true one may go: an order that was forgotten could not be told from one that the
     /// section has merged past.

@@ -278,7 +278,8 @@ impl State {
         } else if self.prefix().is_one_child() {
             Some(Observation::SiblingWaits)
         } else {
-            other.sealed.then(|| Observation::SiblingSealed(other.head()))
+            (other.sealed && self.believes_refoundings_of(other))
+                .then(|| Observation::SiblingSealed(other.head()))
         }
     }
 }

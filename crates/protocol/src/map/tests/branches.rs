@@ -89,6 +89,7 @@ impl Branches {
         }
         self.last.retain(|other| *other != seal || !self.is_orderly);
         let sealed = self.all[seal].clone();
+        assert!(own.believes_refoundings_of(&sealed), "#{id} doubts #{seal}: {}", self.story);
         self.act(id, &format!("absorbs #{seal}"), |past, at| {
             past.prepare_merge(at);
             past.sections.insert(sealed.prefix(), sealed);

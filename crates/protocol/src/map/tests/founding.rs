@@ -92,3 +92,37 @@ fn no_notice_from_an_older_copy_of_the_stewards_folder_takes_the_word_back() {
     word.merge(past.network(), &backup);
     assert_eq!(word.root().founding.retired.len(), 4);
 }
+
+/// The true past and a false one, which part in a lone term long after the founding. The root's word is from before that.
+fn pasts_after_shrinking() -> (Notices, Past, Past) {
+    let mut past = Past::new();
+    let [_, word] = notices(&past);
+    while let Some(gone) = past.sections[&ROOT].members.keys().nth(1).copied() {
+        past.decide(ROOT, |cast, section| cast.find(section, &[Observation::Unreachable(gone)]));
+    }
+    past.hand_over(ROOT);
+    assert_eq!(past.sections[&ROOT].authority.seats.len(), 1);
+    let mut fork = Past { invited: 1000, ..past.clone() };
+    for history in [&mut past, &mut fork] {
+        history.grow(ROOT);
+        history.hand_over(ROOT);
+    }
+    (word, past, fork)
+}
+
+/// Open: journal/bug-retired-founder.md. This is all that `steward clear-alarm` signs for such a term.
+#[test]
+#[should_panic(expected = "one key has misled a new map")]
+fn a_later_lone_elder_misleads_no_new_map_once_the_root_has_cleared_its_term() {
+    let (mut word, past, fork) = pasts_after_shrinking();
+    let ends = Vec::from_iter(from_notices(past.map(), &word).uncleared_lone_terms());
+    word.amend_root(past.network(), past.cast.root(), |it| it.cleared.extend(ends)).unwrap();
+    let (found, _) = look_up(from_notices(Map::new(past.network()), &word), &fork, ROOT.first());
+    assert!(found.is_err(), "one key has misled a new map");
+}
+
+#[test]
+fn a_later_lone_elder_misleads_no_map_from_a_later_checkpoint() {
+    let (_, past, fork) = pasts_after_shrinking();
+    assert!(look_up(past.checkpointed(), &fork, ROOT.first()).0.is_err());
+}

@@ -706,8 +706,8 @@ fn no_alarm_is_left_once_a_merged_section_has_split_again_and_its_half_has_yield
 }
 
 impl Past {
-    /// Merges the two halves, after the captured 1-half has edited its list of re-foundings.
-    fn merge_captured(&mut self, edit: impl FnOnce(&mut BTreeSet<Refounding>)) {
+    /// Seals the captured 1-half, after it has edited its list of re-foundings.
+    fn seal_captured(&mut self, edit: impl FnOnce(&mut BTreeSet<Refounding>)) {
         let [zero, one] = ROOT.children().unwrap();
         self.prepare_merge(zero);
         self.prepare_merge(one);
@@ -715,7 +715,16 @@ impl Past {
         self.decide(one, |cast, section| Change::Seal {
             reports: cast.reports(section, &[Observation::SiblingWaits]),
         });
-        self.absorb_seal(ROOT);
+    }
+
+    /// Absorbs the seal if honest elders would, and says whether they have.
+    fn absorb_honestly(&mut self) -> bool {
+        let [zero, one] = ROOT.children().unwrap().map(|side| &self.sections[&side]);
+        let absorbs = zero.merge_observation(one) == Some(Observation::SiblingSealed(one.head()));
+        if absorbs {
+            self.absorb_seal(ROOT);
+        }
+        absorbs
     }
 
     /// Whether the section of the last address stops when it is shown `order`.
@@ -736,44 +745,64 @@ fn a_merged_section_stops_although_its_captured_side_lists_the_order_that_depose
         if is_target_refounded {
             past.refound(prefix("0"), 2);
         }
-        past.merge_captured(|list| list.extend(&order.approval.as_ref().unwrap().refoundings));
+        past.seal_captured(|list| list.extend(&order.approval.as_ref().unwrap().refoundings));
+        past.absorb_seal(ROOT);
         assert!(past.stops_for(order), "two sections own /{side}");
     }
 }
 
-/// Open: journal/bug-refound-after-a-merge.md. The side's generation allows for any lower number.
+/// The side's generation allows for any lower number.
 #[test]
-#[should_panic(expected = "two sections own /0")]
-fn a_merged_section_stops_although_its_captured_side_lists_an_order_below_its_own() {
+fn no_side_is_absorbed_that_lists_an_order_for_its_sibling() {
     let mut past = Past::new();
     past.split(ROOT);
     let order = past.clone().refound(prefix("0"), 1).certified;
     past.refound(prefix("1"), 2);
-    past.merge_captured(|list| list.extend(&order.approval.as_ref().unwrap().refoundings));
-    assert!(past.stops_for(order), "two sections own /0");
+    let mut honest = past.clone();
+    honest.seal_captured(|_| {});
+    assert!(honest.absorb_honestly() && honest.stops_for(order.clone()));
+    past.seal_captured(|list| list.extend(&order.approval.as_ref().unwrap().refoundings));
+    assert!(!past.absorb_honestly(), "two sections own /0");
 }
 
-/// Open: journal/bug-refound-after-a-merge.md.
 #[test]
-#[should_panic(expected = "a replay stops the merged section")]
-fn a_merged_section_goes_on_although_its_captured_side_hides_an_order_that_it_has_obeyed() {
+fn no_side_is_absorbed_that_lists_another_order_from_before_the_split() {
     let mut past = Past::new();
     past.split(ROOT);
-    let order = past.refound(prefix("1"), 1).certified;
-    past.refound(prefix("0"), 2);
-    past.merge_captured(BTreeSet::clear);
-    assert!(!past.stops_for(order.clone()));
-    let mut map = past.checkpointed();
-    past.show(&mut map, ROOT).unwrap();
-    offer(&past, &mut map, order).ok();
-    assert!(map.bypassed_refounding(&ROOT.last()).is_none(), "a replay stops the merged section");
+    let order = past.clone().refound(prefix("0"), 1).certified;
+    past.refound(prefix("1"), 2);
+    past.merge(ROOT);
+    past.split(ROOT);
+    past.seal_captured(|list| list.extend(&order.approval.as_ref().unwrap().refoundings));
+    assert!(!past.absorb_honestly(), "two sections own /0");
 }
 
-/// Open: journal/bug-refound-after-a-merge.md. Any header may count up to another section's number, with that order
-/// for a permit.
 #[test]
-#[should_panic(expected = "two sections own /1")]
-fn a_merged_section_stops_although_its_deposed_side_borrows_the_number_of_the_other() {
+fn no_side_is_absorbed_that_hides_its_last_order() {
+    let mut past = Past::new();
+    past.split(ROOT);
+    past.refound(prefix("1"), 1);
+    past.refound(prefix("0"), 2);
+    past.seal_captured(BTreeSet::clear);
+    assert!(!past.absorb_honestly(), "a replay stops the merged section");
+}
+
+/// Open: journal/bug-refound-after-a-merge.md. An honest side could have this list.
+#[test]
+#[should_panic(expected = "two sections own /10")]
+fn a_merged_section_stops_although_its_captured_side_lists_a_lower_order_for_a_part_of_itself() {
+    let mut past = Past::new();
+    [ROOT, prefix("1")].into_iter().for_each(|at| past.split(at));
+    let order = past.clone().refound(prefix("10"), 1).certified;
+    past.refound(prefix("11"), 2);
+    past.merge(prefix("1"));
+    past.seal_captured(|list| list.extend(&order.approval.as_ref().unwrap().refoundings));
+    assert!(!past.absorb_honestly() || past.stops_for(order), "two sections own /10");
+}
+
+/// Any header may count up to another section's number, with that order for a permit.
+#[test]
+fn no_deposed_side_is_absorbed_that_borrows_the_number_of_the_other() {
     let (mut past, [zero, one]) = (Past::new(), ROOT.children().unwrap());
     past.split(ROOT);
     let order = past.clone().refound(one, 1).certified;
@@ -792,6 +821,5 @@ fn a_merged_section_stops_although_its_deposed_side_borrows_the_number_of_the_ot
     past.sections.insert(one, Section { certified: Some(seal.clone()), ..sealed.remove(0) });
     past.steps.push(seal);
     past.show(&mut Map::new(past.network()), one).unwrap();
-    past.absorb_seal(ROOT);
-    assert!(past.stops_for(order), "two sections own /1");
+    assert!(!past.absorb_honestly(), "two sections own /1");
 }
