@@ -6,8 +6,8 @@
 
 **Cause.** A leaver owed proofs only for the files that it could see.
 
-**Fix.** It also owes them for each chunk that its index lists and that has vanished, unless that is purged. If too few others have one, `node leave` names it and exits with 3, as for an unreadable copy.
+**Fix.** It also owes them for each chunk that its index lists and that has vanished, unless that is taken down. If too few others have one, `node leave` names it and exits with 3, as for an unreadable copy.
 
 **Test.** `a_leaver_owes_proofs_for_the_files_that_have_vanished`.
 
-**Cost.** A node cannot tell a moved file from a deleted one. So one that has really lost a last copy does not finish leaving until that chunk is put again or purged. Its owner can stop it.
+**Cost.** A node cannot tell a moved file from a deleted one. So one that has really lost a last copy does not finish leaving until that chunk is put again, or given up with `steward withdraw --chunks`. The first fix accepted only a purge, which an independent test showed to be impossible for such a chunk.

@@ -7,9 +7,10 @@
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use clap::{Arg, ArgAction, Command};
+use clap::{Arg, ArgAction, ArgMatches, Command};
 use sectionstore_client::text::{self, NOT_UTF8, UNDECODED};
 use toml::{Table, Value};
 
@@ -39,6 +40,35 @@ pub fn apply(mut cli: Command, args: &[OsString]) -> Result<Command> {
     }
     check(&cli, &file).with_context(|| format!("in {name}, above the first [table]"))?;
     Ok(cli.mut_args(|arg| default(arg, &file)))
+}
+
+/// The folder and the sockets that this process's node began with.
+static PLACES: OnceLock<Vec<OsString>> = OnceLock::new();
+
+fn places(found: &ArgMatches) -> Vec<OsString> {
+    let values = |id| found.subcommand_matches("node")?.try_get_raw(id).ok()?;
+    ["dir", "listen", "metrics"].into_iter().filter_map(values).flatten().map(Into::into).collect()
+}
+
+/// Notes what this process has `found` in its settings.
+pub fn remember(found: &ArgMatches) {
+    PLACES.get_or_init(|| places(found));
+}
+
+/// Fails if those have since been spoilt, or would move its node.
+pub fn ensure_could_start_again(cli: Command) -> Result<()> {
+    let args = Vec::from_iter(std::env::args_os());
+    match apply(cli, &args)?.try_get_matches_from(&args) {
+        // It has asked its owner instead.
+        _ if args.len() == 1 => {}
+        // The parser's own report may quote a secret.
+        Err(error) => bail!("{}", error.kind()),
+        Ok(found) => ensure!(
+            PLACES.get() == Some(&places(&found)),
+            "they name another folder or socket, so restart it by hand"
+        ),
+    }
+    Ok(())
 }
 
 /// Looks for `--config` alone. Whatever else is wrong is said once the file has had its say.

@@ -188,6 +188,8 @@ fn a_bad_release_is_refused_or_undone_and_a_node_that_is_needed_waits() -> Resul
     make(&shell, ("9.0.2", "9.0.2"), &format!("exec {BINARY} \"$@\""))?;
     publish(&network, &shell, "9.0.2")?;
     await_news(&shell, node, "9.0.2 waits: mend the node's settings")?;
+    shell.write("settings.toml", "[node]\nlisten = '127.0.0.1:9'");
+    await_news(&shell, node, "another folder or socket")?;
     assert_eq!(starts(&shell, "9.0.2"), 0);
     Ok(())
 }

@@ -55,20 +55,23 @@ pub(super) async fn move_over(
     Ok(())
 }
 
-/// Whether `link` has all that is at and below `top`, but for half files and litter. What a purged page has listed
-/// cannot be compared, and is named as withdrawn later.
-pub(super) async fn is_part_of(
+/// None unless `link` has all that is at and below `top`, but for half files. Otherwise, how many entries are passed
+/// over: litter, and what a purged page has listed, if any file beside that is known to be the link's.
+pub(super) async fn doubts(
     reader: &Reader,
     is_withdrawn: &IsWithdrawn,
     link: &Link,
     top: &Path,
-) -> Result<bool, Error> {
+) -> Result<Option<usize>, Error> {
+    let (mut known, mut litter, mut purged) = (0, 0, 0);
     let (reader, mut todo) =
         (reader.clone().with_decoded_pages(64), vec![(link.clone(), top.to_owned())]);
     while let Some((link, path)) = todo.pop() {
         let found = fs::symlink_metadata(&path).map_err(Error::at(&path))?;
         match &link {
-            Link::File(file) if found.is_file() && hash_file(&reader, &path).await?.0 == *file => {}
+            Link::File(file) if found.is_file() && hash_file(&reader, &path).await?.0 == *file => {
+                known += 1
+            }
             Link::Folder(_) if found.is_dir() => {
                 let halves = half_files(&path).map_err(Error::at(&path))?;
                 for entry in fs::read_dir(&path).map_err(Error::at(&path))? {
@@ -76,16 +79,17 @@ pub(super) async fn is_part_of(
                     let name = names::from_disk(entry.file_name().to_string_lossy().into());
                     match reader.resolve(&link, &name).await {
                         Ok(link) => todo.push((link, entry.path())),
-                        Err(_) if halves.contains(&entry.path()) || names::is_litter(&name) => {}
-                        Err(Error::Unavailable(page)) if is_withdrawn(&page) => {}
+                        Err(_) if halves.contains(&entry.path()) => {}
+                        Err(_) if names::is_litter(&name) => litter += 1,
+                        Err(Error::Unavailable(page)) if is_withdrawn(&page) => purged += 1,
                         Err(error) => return Err(error),
                     }
                 }
             }
-            _ => return Ok(false),
+            _ => return Ok(None),
         }
     }
-    Ok(true)
+    Ok((purged == 0 || known > 0).then_some(litter + purged))
 }
 
 /// Removes the folders at and below `top` that hold no file. Says whether `top` is gone.

@@ -250,20 +250,20 @@ impl Writer<'_> {
         };
         // The log may be lost. Any version may have been the newest.
         for (at, (folder, _)) in versions.iter().enumerate() {
+            let (top, mut best) = (out.join(folder), None);
             for (_, version) in if at == 0 { &versions[..] } else { &versions[at..=at] } {
-                if output.is_foreign(folder)
-                    && aside::is_part_of(
-                        self.reader,
-                        &self.rescue.is_withdrawn,
-                        &version.1,
-                        &out.join(folder),
-                    )
-                    .await
-                    .unwrap_or(false)
+                let fewest = best.map_or(usize::MAX, |(doubts, _)| doubts);
+                if fewest > 0
+                    && output.is_foreign(folder)
+                    && let Ok(Some(doubts)) =
+                        aside::doubts(self.reader, &self.rescue.is_withdrawn, &version.1, &top)
+                            .await
+                    && doubts < fewest
                 {
-                    output.adopt(folder, version);
+                    best = Some((doubts, version));
                 }
             }
+            best.inspect(|(_, version)| output.adopt(folder, version));
         }
         if let Some((folder, _)) = versions.iter().find(|(folder, _)| output.is_foreign(folder)) {
             return refuse(

@@ -260,3 +260,31 @@ async fn of_a_version_that_has_lost_a_race_only_its_own_files_are_written() {
     let expected = [&format!("{lost}/lost"), "maps/scan", "maps/won"].map(PathBuf::from);
     assert_eq!(Vec::from_iter(files(out.path()).into_keys()), expected);
 }
+
+#[tokio::test]
+async fn an_output_without_its_log_is_taken_for_the_version_that_fits_best() {
+    let (memory, out) = (Memory::new(KIB), tempdir().unwrap());
+    let first = memory.save_version(
+        "maps",
+        None,
+        &save_files(&memory, &named(&["deed", "Thumbs.db"])).await,
+    );
+    rescue((&memory, &[]), Some(&first), &[], out.path()).await;
+    fs::remove_dir_all(out.path().join(NOTES)).unwrap();
+    let second =
+        memory.save_version("maps", Some(&first), &save_files(&memory, &named(&["deed"])).await);
+    rescue((&memory, &[]), Some(&second), &[Address::of_chunk(&[1; 10])], out.path()).await;
+    assert_eq!(files(out.path()), named(&["maps/deed"]));
+}
+
+#[tokio::test]
+async fn a_users_folder_is_not_taken_for_a_version_that_is_wholly_purged() {
+    let (memory, out) = (Memory::new(KIB), tempdir().unwrap());
+    let link = save_files(&memory, &named(&["payroll"])).await;
+    let version = memory.save_version("maps", None, &link);
+    memory.state().chunks.remove(&link.top()[0]);
+    fs::create_dir(out.path().join("maps")).unwrap();
+    fs::write(out.path().join("maps/thesis"), "the original").unwrap();
+    let events = rescue((&memory, &[]), Some(&version), link.top(), out.path()).await;
+    assert!(!events.iter().any(|it| matches!(it, Event::LeftOut(_, Cause::StillThere))));
+}

@@ -266,9 +266,10 @@ impl Storage {
     }
 
     /// Those, and the ones whose file has vanished. Its owner may only have moved it, and it may be the last.
+    /// A withdrawal is how the staff give such a chunk up.
     pub fn entrusted(&self) -> impl Iterator<Item = &Address> {
         let has_vanished =
-            |it: &&Address| !self.has_file(it) && !self.catalog.takedowns.is_purged(it);
+            |it: &&Address| !self.has_file(it) && self.catalog.takedowns.of(it).is_none();
         self.files().chain(self.catalog.lost().keys().filter(has_vanished))
     }
 

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use clap::CommandFactory;
 pub use launcher::{Launch, Relaunch, relaunch};
 use sectionstore_node::{Errands, Excuse, updates_allowed};
 use sectionstore_protocol::release::{Published, ReleaseNumber};
@@ -199,8 +200,9 @@ impl Updater {
             self.on_disk(&program, move |it, _| it.fail(&why)).await?;
             return Err(error);
         }
-        let settings = blocking(crate::ensure_could_start_again).await;
-        settings.context("mend the node's settings, with which it could not start again")?;
+        let settings =
+            blocking(|| crate::settings::ensure_could_start_again(crate::Cli::command())).await;
+        settings.context("mend the node's settings, with which it might not start again")?;
         let excuse =
             turn::take(&self.errands, peak).await.context("its section cannot spare it yet")?;
         ensure!(
