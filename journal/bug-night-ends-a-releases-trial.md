@@ -6,7 +6,7 @@
 
 **Cause.** The trial went by the date of the program's first start.
 
-**Fix.** It ends only after ten minutes of one run, which the file `passed` then records.
+**Fix.** It ends only after ten minutes of one run without a pause, which the file `passed` then records.
 
 **Test.** `a_night_with_the_machine_off_is_no_part_of_a_trial`.
 

@@ -42,8 +42,8 @@ pub fn apply(mut cli: Command, args: &[OsString]) -> Result<Command> {
     Ok(cli.mut_args(|arg| default(arg, &file)))
 }
 
-/// The folder and the sockets that this process's node began with.
-static PLACES: OnceLock<Vec<OsString>> = OnceLock::new();
+/// This process's arguments, and the folder and sockets that they gave its node.
+static START: OnceLock<[Vec<OsString>; 2]> = OnceLock::new();
 
 fn places(found: &ArgMatches) -> Vec<OsString> {
     let values = |id| found.subcommand_matches("node")?.try_get_raw(id).ok()?;
@@ -51,20 +51,18 @@ fn places(found: &ArgMatches) -> Vec<OsString> {
 }
 
 /// Notes what this process has `found` in its settings.
-pub fn remember(found: &ArgMatches) {
-    PLACES.get_or_init(|| places(found));
+pub fn remember(args: &[OsString], found: &ArgMatches) {
+    START.get_or_init(|| [args.into(), places(found)]);
 }
 
 /// Fails if those have since been spoilt, or would move its node.
 pub fn ensure_could_start_again(cli: Command) -> Result<()> {
-    let args = Vec::from_iter(std::env::args_os());
-    match apply(cli, &args)?.try_get_matches_from(&args) {
-        // It has asked its owner instead.
-        _ if args.len() == 1 => {}
+    let [args, before] = START.get().expect("the settings have been read");
+    match apply(cli, args)?.try_get_matches_from(args) {
         // The parser's own report may quote a secret.
         Err(error) => bail!("{}", error.kind()),
         Ok(found) => ensure!(
-            PLACES.get() == Some(&places(&found)),
+            *before == places(&found),
             "they name another folder or socket, so restart it by hand"
         ),
     }

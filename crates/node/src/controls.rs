@@ -184,7 +184,8 @@ impl Controls {
         let mut flag = |name| dir.join(name).try_exists().map_err(|error| errors.push(error));
         let (paused, leave) = (flag(PAUSED).unwrap_or(self.paused), flag(LEAVE).unwrap_or(false));
         // A node that updates itself is asked by the installed program, which may leave the pause to it.
-        let ends_pause = self.paused && paused && leave && !self.leave;
+        let written = |name| dir.join(name).symlink_metadata().and_then(|it| it.modified()).ok();
+        let ends_pause = paused && leave && !self.leave && written(PAUSED) < written(LEAVE);
         let paused = paused && !(ends_pause && set_paused(dir, false).is_ok());
         (Self { space, monthly_traffic, rates, paused, leave, ..self }, errors.into_iter().next())
     }
@@ -238,8 +239,14 @@ mod tests {
         fs::remove_file(dir.join(PAUSED)).unwrap();
         std::os::unix::fs::symlink(PAUSED, dir.join(PAUSED)).unwrap();
         assert!(next.read(dir).0.paused);
-        fs::write(dir.join(LEAVE), "").unwrap();
-        assert!(!next.read(dir).0.paused, "a later wish to leave does not end the pause");
+        let (leave, now) =
+            (fs::File::create(dir.join(LEAVE)).unwrap(), std::time::SystemTime::now());
+        for (asked, is_paused) in
+            [(now - Duration::from_secs(600), true), (now + LOOK_EVERY, false)]
+        {
+            leave.set_modified(asked).unwrap();
+            assert_eq!(next.read(dir).0.paused, is_paused, "the later of the two wishes holds");
+        }
     }
 
     #[test]

@@ -171,3 +171,13 @@ async fn a_leaver_that_has_to_wait_can_be_paused() {
     status(dir.path(), |it| it.leaving && it.rest == Some(sectionstore_node::Rest::Paused)).await;
     founder.stop().await;
 }
+
+#[tokio::test]
+async fn a_paused_node_leaves_on_a_signal() {
+    let ((_dir, _founder, invite), dir) = (found(Standing::Adult).await, tempdir().unwrap());
+    let node = Running::start(config(dir.path(), Some(invite)));
+    standing(dir.path(), Standing::Adult).await;
+    sectionstore_node::set_paused(dir.path(), true).unwrap();
+    status(dir.path(), |it| it.rest.is_some()).await;
+    node.leave().await;
+}

@@ -195,19 +195,20 @@ async fn watch_with_disk(child: &mut Child, program: Option<&Program>, dir: &Pat
 /// Waits for the end of `child`, which runs `program` or else the installed one.
 async fn watch(child: &mut Child, mut on_trial: Option<&Program>, trial: Duration) -> Result<End> {
     let began = Instant::now();
-    let mut report = (None, began);
+    let (mut report, mut rested) = ((None, began), began);
     loop {
         let exit = child.try_wait()?;
         let written = on_trial.and_then(Program::last_report);
         if written.is_none() || written != report.0 {
             report = (written, Instant::now());
         }
+        rested = written.map_or_else(Instant::now, |_| rested);
         let silence = report.1.elapsed();
         let started = on_trial.and_then(Program::started);
         let age = started.map(|at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()));
-        // The machine may have been off for most of that age.
+        // The machine may have been off, or the node paused, for most of that age.
         let has_worked =
-            age.is_some_and(|age| age.min(began.elapsed()) >= trial && silence < QUIET);
+            age.is_some_and(|age| age.min(rested.elapsed()) >= trial && silence < QUIET);
         if let Some(program) = on_trial.take_if(|_| has_worked)
             && let Err(error) = program.note_passed()
         {

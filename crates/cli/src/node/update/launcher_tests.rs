@@ -99,6 +99,10 @@ async fn a_night_with_the_machine_off_is_no_part_of_a_trial() {
     let started = fs::File::create(program.path().with_file_name("started")).unwrap();
     started.set_modified(SystemTime::now() - Duration::from_secs(8 * 3600)).unwrap();
     assert!(matches!(end_of("exit 3", &program, TRIAL).await, End::FailedTrial(_)));
+    let paused = Status { rest: Some(sectionstore_node::Rest::Paused), ..Status::default() };
+    fs::write(dir.path().join("status.json"), serde_json::to_vec(&paused).unwrap()).unwrap();
+    let end = end_of("sleep 3; exit 3", &program, Duration::from_secs(2)).await;
+    assert!(matches!(end, End::FailedTrial(_)), "nor is a pause");
 }
 
 /// A service that ends with success is not started again, and one that asks for a relaunch would go round for ever.
