@@ -2,6 +2,7 @@
 
 Each file says whether its bug is fixed. The [README](../README.md#known-issues) lists the open ones.
 
+- [Members that were off counted as unused](bug-absent-members-count-as-unused.md)
 - [`put --add` neither won a race nor gave up](bug-add-never-wins-a-race.md)
 - [`put --add` ran out of memory](bug-add-runs-out-of-memory.md)
 - [`put --add` published a scan under the name of its folder](bug-add-turns-a-folder-into-a-file.md)
@@ -14,10 +15,13 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A slow `audit --keep` overwrote the files of later ones](bug-audit-keep-breaks-for-good.md)
 - [`audit` raised a fork alarm on a sound history](bug-audit-raises-a-false-fork-alarm.md)
 - [One bad sector in the index aborted the gateway](bug-bad-sector-in-the-index-kills-the-gateway.md)
+- [A blackout just after a version hides the whole name](bug-blackout-after-a-version-hides-the-whole-name.md)
+- [An honest grant's bookmark went with a stolen grant](bug-bookmark-goes-with-a-stolen-grant.md)
 - [The census believed a stale minority](bug-census-believes-a-stale-minority.md)
 - [A change of metadata undid a write](bug-change-of-metadata-undoes-a-write.md)
 - [`audit --sha256` failed on a slow link](bug-checksums-fail-on-a-slow-link.md)
 - [A citation hid a corrected text](bug-citation-hides-a-correction.md)
+- [`clear-alarm` delivered a killed purge](bug-clear-alarm-delivers-a-killed-purge.md)
 - [`clear-alarm` retired another network's founder](bug-clear-alarm-retires-another-networks-founder.md)
 - [`/copies` said that an announced path did not exist](bug-copies-page-denies-an-announced-path.md)
 - [`/copies` failed after a withdrawal](bug-copies-page-fails-after-a-withdrawal.md)
@@ -27,19 +31,24 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A date before 1970 aborts a node (open)](bug-date-before-1970-aborts-a-node.md)
 - [DeleteObjects dropped CDATA](bug-delete-drops-cdata.md)
 - [DeleteObjects passed over its checksum](bug-delete-ignores-its-checksum.md)
+- [A deleted key could be confirmed by guessing it](bug-deleted-keys.md)
 - [Denied bytes could get a new S3 key](bug-denied-bytes-get-a-new-key.md)
 - [A download under way ignored a new deny line](bug-denied-download-goes-on.md)
 - [Adding a file to a denied folder brought the others back](bug-denied-folder-returns-with-a-new-file.md)
 - [One covered page hid the rest of a large folder](bug-denied-page-hides-the-rest-of-a-folder.md)
 - [A new version's page showed a denied README](bug-denied-readme-shown-in-a-new-version.md)
+- [A desk's invite outlasted its week](bug-desk-invite-outlasts-its-week.md)
 - [A desk's volunteer could not mend a lost journal](bug-desk-volunteer-cannot-mend-a-lost-journal.md)
 - [`diff` called a new file replaced](bug-diff-calls-a-new-file-replaced.md)
+- [A double click lost a desk's invite](bug-double-click-loses-an-invite.md)
 - [A repair storm on slow uplinks fed itself](bug-drops.md)
 - [An edit published a version too deep to read](bug-edit-publishes-an-unreadable-depth.md)
 - [An empty folder went with another key](bug-empty-folder-goes-with-another-key.md)
 - [`--exclude` with a whole path only warned, if the folder was spelt otherwise](bug-exclude-misses-a-whole-path.md)
 - [Failed deletions were never tried again](bug-failed-deletions-are-never-tried-again.md)
 - [A failed disk under the index ended the gateway](bug-failed-disk-kills-the-gateway.md)
+- [A folder that was denied by a link came back with a new file](bug-folder-denied-by-link-returns-with-a-new-file.md)
+- [The steward's folder has both keys for checkpoints](bug-folder-has-both-checkpoint-keys.md)
 - [A power cut undid a fork alarm](bug-fork-alarm-is-undone-by-a-power-cut.md)
 - [`get` gave up in an outage that left one node](bug-get-gives-up-if-one-node-is-left.md)
 - [`get` gave up while a file's keepers were off](bug-get-gives-up-while-keepers-are-off.md)
@@ -54,40 +63,55 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`get` went on for hours after its ten minutes](bug-get-waits-for-hours.md)
 - [A halted release was still taken](bug-halted-release-is-still-taken.md)
 - [A release that hung emptied a section](bug-hanging-release-empties-a-section.md)
+- [A hanging release took more nodes each time that it was signed](bug-hanging-release-signed-again-takes-more.md)
 - [A hit led to the wrong scan](bug-hit-leads-to-the-wrong-scan.md)
 - [A holder that could make no more files stayed short](bug-holder-out-of-inodes-stays-short.md)
 - [Members at home counted as abroad](bug-home-members-count-as-abroad.md)
 - [A hung disk froze a gateway that takes uploads](bug-hung-disk-freezes-the-gateway.md)
 - [A hung disk under the spool froze the gateway](bug-hung-spool-freezes-the-gateway.md)
+- [An idle index kept words that were taken down](bug-idle-index-keeps-withdrawn-words.md)
 - [A resumed download joined two objects](bug-if-range-joins-two-objects.md)
 - [A manifest gave upright pages as lying](bug-iiif-gives-upright-pages-as-lying.md)
 - [A manifest silently lacked sound TIFFs](bug-iiif-leaves-out-sound-tiffs.md)
 - [Invites raced a change of key](bug-invites-race-a-change-of-key.md)
 - [A crowd of newcomers waits for the adults' uplinks](bug-joiners.md)
+- [Killed get leaves a private file open](bug-killed-get-leaves-a-private-file-open.md)
 - [A killed purge closed gateways for good](bug-killed-purge-closes-gateways-for-good.md)
 - [A killed `withdraw` closed every gateway](bug-killed-withdraw-closes-gateways.md)
 - [A label locked the ledger](bug-label-locks-the-ledger.md)
 - [Large ZIPs were cut for lack of memory](bug-large-zips-cut-each-other-off.md)
 - [The last sound copy was given up for rotten ones](bug-last-sound-copy-is-given-up.md)
 - [A completion's late failure was no XML](bug-late-failure-of-a-completion-is-no-xml.md)
+- [A late list took 30 s for each hop](bug-late-lists.md)
 - [A leaver forgot a file that had failed at its start](bug-leaver-forgets-a-file-that-failed-at-its-start.md)
+- [A node whose `chunks` was moved away left at once](bug-leaver-forgets-moved-chunks.md)
 - [A node that had left rejoined at the next boot](bug-left-node-rejoins-under-its-unit.md)
+- [A lying proposer could seat successors that had just died](bug-liar-seats-a-dead-successor.md)
 - [`--lift` ended the folder's own revocation](bug-lift-ends-the-folders-own-revocation.md)
 - [A listing called a spared file denied](bug-listing-calls-a-spared-file-taken-down.md)
 - [A listing changed a carriage return](bug-listing-changes-a-carriage-return.md)
 - [S3's listings dropped keys beside a deny line](bug-listing-drops-keys.md)
 - [The JSON of `log` and `ls` passed an old version off](bug-log-passes-an-old-version-off.md)
 - [`log` on a minority's side passed an old history off](bug-log-passes-off-an-old-history.md)
+- [A killed takedown with a long list closed the gateways](bug-long-lists.md)
 - [A member that was off for a night counted as unused](bug-long-serving-member-counts-as-unused.md)
 - [The dialogue stranded the chunks of a node without its journal](bug-lost-journal-strands-the-chunks.md)
+- [A lost part of the ledger went unseen](bug-lost-ledger-file-goes-unseen.md)
 - [A lost record could not be given up](bug-lost-record-is-not-given-up.md)
 - [`mc mirror -a` copied nothing](bug-mc-mirror-copies-nothing.md)
+- [A merge hid sleeping members](bug-merge-hides-sleeping-members.md)
+- [A merge with 43 elders never committed](bug-merge-with-43-elders-never-commits.md)
 - [A moved folder gave receipts for files that were not on its disk](bug-moved-folder-gives-receipts-for-unsynced-files.md)
 - [Sections stay apart when all their nodes return at new addresses](bug-network-returns-at-new-addresses.md)
+- [A night ended a release's trial](bug-night-ends-a-releases-trial.md)
 - [A node deleted its owner's files](bug-node-deletes-its-owners-files.md)
 - [A node in a container was called stopped](bug-node-in-a-container-is-called-stopped.md)
 - [`node key` trusted a failed sync](bug-node-key-trusts-a-failed-sync.md)
+- [A new node refused a disk that a desktop had only looked at](bug-node-refuses-a-desktops-empty-disk.md)
 - [A node without its journal called itself healthy](bug-node-without-its-journal-says-healthy.md)
+- [A backup purged what a later purge had spared](bug-old-copy-purges-what-a-purge-spared.md)
+- [An old steward's folder brought back old settings](bug-old-folder-brings-back-settings.md)
+- [The program of 0.3.0 dropped the home region](bug-old-program-drops-the-home-region.md)
 - [Proofs that were too old still counted](bug-old-proofs.md)
 - [An old request by SigV2 was taken](bug-old-sigv2-request-is-taken.md)
 - [A link that 0.4.0 had spared, and then withdrawn, could not be purged](bug-old-spare-outlasts-its-withdrawal.md)
@@ -98,6 +122,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [One reader stopped all writes at nodes with an allowance](bug-one-reader-stops-all-writes.md)
 - [One write through S3 hid a collection from 0.3.0](bug-one-s3-write-hides-a-collection-from-0.3.0.md)
 - [Another completion got 200](bug-other-completion-gets-200.md)
+- [A backup of the steward's folder passed for the newest](bug-overrule-by-another-command.md)
 - [`--overrule` lifted withdrawals](bug-overrule-lifts-withdrawals.md)
 - [Paging back from `mets.xml` skipped every scan](bug-paging-back-skips-every-sheet.md)
 - [A part without its id replaced the object](bug-part-without-its-id-replaces-the-object.md)
@@ -111,6 +136,8 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A purge ran in an old copy of the folder](bug-purge-from-an-old-copy.md)
 - [A purge ignored `--spare` for a folder around its target](bug-purge-ignores-spare.md)
 - [A purge in an outage broke another withdrawn record](bug-purge-in-an-outage-breaks-a-withdrawn-record.md)
+- [A purge during an outage could break an unlisted record](bug-purge-in-an-outage-takes-an-unlisted-record.md)
+- [A purge missed the drafts that 0.4.0 had left](bug-purge-misses-old-drafts.md)
 - [A purge skipped its wait when the clock jumped](bug-purge-skips-its-wait-when-the-clock-jumps.md)
 - [A purge took silence for its own grant's stamp](bug-purge-takes-silence-for-consent.md)
 - [A `put` that was interrupted at its end undid a correction](bug-put-interrupted-at-its-end-undoes-a-correction.md)
@@ -121,6 +148,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`put` missed a file that moved within its folder](bug-put-misses-a-moved-file.md)
 - [`put` saved a folder that nobody could read](bug-put-saves-an-unreadable-folder.md)
 - [`put` saved half a scan](bug-put-saves-half-a-scan.md)
+- [Put still trips over its own map](bug-put-still-trips-over-its-own-map.md)
 - [`put -` took an unreadable input for an empty one](bug-put-takes-a-read-error-for-the-end.md)
 - [`put` saved a torn file on a disk with coarse times](bug-put-tears-a-file-on-a-coarse-disk.md)
 - [`put` saved a torn file that was written through a mapping](bug-put-tears-a-mapped-file.md)
@@ -130,8 +158,12 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [rclone joined two versions of a file](bug-rclone-joins-two-versions.md)
 - [A mirror by rclone lacked folders with a colon](bug-rclone-mirror-drops-folders-with-a-colon.md)
 - [A mirror by rclone skipped files in an outage](bug-rclone-mirror-skips-files-in-an-outage.md)
+- [A reader delivered a notice without its list](bug-reader-delivers-a-notice-without-its-list.md)
+- [Reader stops writes after a few megabytes](bug-reader-stops-writes-after-a-few-megabytes.md)
+- [A rebuild takes a grant's name](bug-rebuild-takes-a-grants-name.md)
 - [After a re-founding, a gateway of 0.3.0 refuses earlier versions](bug-refounding-breaks-citations-at-0.3.0.md)
 - [A re-founding lifted takedowns](bug-refounding-lifts-takedowns.md)
+- [Naming relays twice forgot the former ones](bug-relays-twice-forgets-the-former.md)
 - [A release that froze was not undone](bug-release-that-freezes-is-not-undone.md)
 - [A removed folder's key came back](bug-removed-folder-key-comes-back.md)
 - [A removed node served what was withdrawn](bug-removed-node-serves-what-is-withdrawn.md)
@@ -150,20 +182,27 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [An old journal hid listed files from `rescue`](bug-rescue-old-journal-hides-listed-files.md)
 - [`rescue` wrote the names in a withdrawn folder](bug-rescue-opens-a-withdrawn-folder.md)
 - [`rescue` passed over a missing register](bug-rescue-passes-over-a-missing-register.md)
+- [Rescue refuses an old output after a purge](bug-rescue-refuses-an-old-output-after-a-purge.md)
 - [A second `rescue` put old files over corrected ones](bug-rescue-second-run-puts-old-files-back.md)
 - [A `rescue` with more folders mixed versions](bug-rescue-with-more-folders-mixes-versions.md)
+- [`rescue` wrote a bucket once for each lost race](bug-rescue-writes-a-bucket-once-for-each-lost-race.md)
 - [`rescue` wrote nothing of a collection that is larger than the disk](bug-rescue-writes-nothing-of-a-large-collection.md)
+- [A restarted desk replaced an invite that was in use](bug-restarted-desk-replaces-a-live-invite.md)
 - [A resting node left without proofs](bug-resting-node-leaves-without-proofs.md)
 - [Restoring a spared version closed its bucket](bug-restore-closes-the-bucket.md)
 - [`restore` undid a change of metadata](bug-restore-drops-a-change-of-metadata.md)
 - [A restore of the same bytes turned the time back](bug-restore-of-same-bytes-turns-time-back.md)
 - [A restore starved beside S3's writers](bug-restore-starves-beside-s3-writers.md)
+- [A restored desk gave a key twice](bug-restored-desk-gives-a-key-twice.md)
 - [A restored object lost its metadata](bug-restored-object-loses-its-metadata.md)
 - [A restored part kept later metadata](bug-restored-part-keeps-later-metadata.md)
+- [After a leave and `node resume`, commands said that no node had run](bug-resume-forgets-the-node.md)
 - [A resumed `get` trusted bytes that a failed sync had left in the cache](bug-resumed-get-trusts-a-failed-sync.md)
 - [A resumed PUT kept only the tail](bug-resumed-put-keeps-only-the-tail.md)
 - [A resumed `put` undid a colleague's correction](bug-resumed-put-undoes-a-correction.md)
 - [Revoked keys changed uploads](bug-revoked-keys-change-uploads.md)
+- [A revoked volunteer returned by the desk](bug-revoked-volunteer-returns-by-the-desk.md)
+- [Revoking a node's key removed nobody](bug-revoking-a-nodes-key-removes-nobody.md)
 - [A part's rotten note was published](bug-rotten-note-of-a-part-is-published.md)
 - [A rotten part was published](bug-rotten-part-is-published.md)
 - [An object's time went back with the clock](bug-s3-date-goes-back-with-the-clock.md)
@@ -179,49 +218,54 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A complete search missed hOCR with a box for each letter](bug-search-misses-ocr-with-letter-boxes.md)
 - [A complete search missed words in Khmer and Burmese](bug-search-misses-words-in-khmer-and-burmese.md)
 - [A complete search skipped plain texts](bug-search-skips-plain-texts.md)
+- [A complete search missed words in a wrongly guessed encoding](bug-search-trusts-a-guessed-encoding.md)
 - [A second purge took another grant's record](bug-second-purge-takes-another-grants-record.md)
+- [A section served a withdrawn record as it returned](bug-section-serves-a-withdrawn-record-as-it-returns.md)
 - [`replace-key service` in an old copy lifted revocations](bug-service-key-from-an-old-copy-lifts.md)
 - [Another user's `status` erased a fork alarm](bug-shared-map-loses-the-alarm.md)
 - [A short stop moves a whole share (open)](bug-short-stop-moves-a-whole-share.md)
+- [A signed file outlasted a later notice](bug-signed-file-outlasts-a-later-notice.md)
+- [The signer took an old notice for the newest](bug-signer-follows-an-old-notice.md)
 - [A slow start without a map trusted a rival's clock](bug-slow-start-trusts-a-rivals-clock.md)
 - [220 slow readers of ZIPs shut all other ZIPs out](bug-slow-zip-readers-shut-others-out.md)
 - [A record was reported as spared, and stayed down](bug-spared-record-stays-down.md)
 - [The judge took an old map for the truth](bug-stale-census.md)
 - [A stored page ran its script](bug-stored-page-runs-its-script.md)
+- [A new reader could not find a section's survivors](bug-survivors-are-in-no-routing-table.md)
 - [A sync by checksum passed over a correction](bug-sync-by-checksum-skips-a-correction.md)
+- [A sync by checksum passed over a correction of a large file](bug-sync-by-checksum-skips-a-large-correction.md)
 - [A sync passed over a file that was corrected on its way](bug-sync-skips-a-file-corrected-during-its-upload.md)
 - [Texts were served as PDFs or images](bug-texts-served-as-pdf-or-image.md)
 - [A key's time went back](bug-time-goes-back.md)
 - [A withdrawn version moves files' times forward](bug-time-goes-forward.md)
 - [The same `rm`, run twice, removed both twins](bug-twins.md)
+- [Two gateways dated a key in the future](bug-two-gateways-date-a-key-in-the-future.md)
 - [`--undo` delivered an interrupted purge](bug-undo-delivers-an-interrupted-purge.md)
 - [`--undo` ended another withdrawal](bug-undo-ends-another-withdrawal.md)
 - [Calls that S3 did not know destroyed the object](bug-unknown-calls-destroy-the-object.md)
 - [A record was taken for an edit's leftover](bug-unlisted-folder-taken-for-a-leftover.md)
 - [A holder that no new caller reaches said that it was healthy](bug-unreachable-holder-says-healthy.md)
 - [An unsigned read said 404](bug-unsigned-read-says-404.md)
+- [An update ended a node whose settings had been moved](bug-update-ends-a-node-whose-settings-have-moved.md)
 - [An update forgot a leave](bug-update-forgets-a-leave.md)
 - [An updated node ended when its disk was unplugged](bug-updated-node-ends-when-unplugged.md)
+- [An upgrade forgot a later `--spare`](bug-upgrade-forgets-a-later-spare.md)
 - [An upload after a deletion turned the time back](bug-upload-after-a-delete-turns-time-back.md)
 - [An upload ignored a wrong xxHash](bug-upload-ignores-an-xxhash.md)
+- [An upload turned the time back after a restore](bug-upload-turns-time-back-after-all.md)
 - [Valid calls were refused](bug-valid-calls-are-refused.md)
+- [A disk image brought the owner's word back](bug-vouched-images.md)
 - [wget joined two different ZIPs](bug-wget-joins-two-zips.md)
 - [A mirror by wget was empty without a quorum](bug-wget-mirror-is-empty-without-a-quorum.md)
 - [A mirror by wget took a cut listing for whole](bug-wget-mirror-takes-a-cut-listing-for-whole.md)
+- [Wide purges took honest records](bug-wide-purges.md)
 - [`withdraw --again` dropped `--spare`](bug-withdraw-again-drops-spare.md)
 - [A withdrawal beside S3's writes covered nothing](bug-withdrawal-beside-s3-writes-covers-nothing.md)
 - [A lost file failed the audit of its version for ever](bug-withdrawn-loss-fails-audits.md)
+- [A write dropped the metadata that was withdrawn meanwhile](bug-withdrawn-rows.md)
 - [Withdrawn strays kept a node above its capacity](bug-withdrawn-strays-pass-the-capacity.md)
 - [Withdrawn words stayed in an index after a quick restart](bug-withdrawn-words-stay-after-a-quick-restart.md)
 - [A write passed over its condition](bug-write-ignores-its-condition.md)
 - [A write misread a list of ETags](bug-write-misreads-a-list-of-etags.md)
 - [An XML file that ends in zeros took 1,400 MiB to index](bug-zero-filled-xml-takes-gigabytes.md)
 - [A ZIP's names could lead out of its folder on Windows](bug-zip-names-leave-the-folder.md)
-- [Two gateways date a key in the future](bug-two-gateways-date-a-key-in-the-future.md)
-- [Upload turns time back after all](bug-upload-turns-time-back-after-all.md)
-- [Killed get leaves a private file open](bug-killed-get-leaves-a-private-file-open.md)
-- [Reader delivers a notice without its list](bug-reader-delivers-a-notice-without-its-list.md)
-- [Reader stops writes after a few megabytes](bug-reader-stops-writes-after-a-few-megabytes.md)
-- [Rescue refuses an old output after a purge](bug-rescue-refuses-an-old-output-after-a-purge.md)
-- [Put still trips over its own map](bug-put-still-trips-over-its-own-map.md)
-- [An upgrade forgot a later `--spare`](bug-upgrade-forgets-a-later-spare.md)
