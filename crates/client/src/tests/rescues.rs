@@ -236,7 +236,7 @@ async fn a_register_with_pieces_or_without_its_list_is_named() {
 #[tokio::test]
 async fn an_output_without_its_log_is_taken_up_despite_a_purged_folder_and_a_desktops_litter() {
     let (memory, out) = (Memory::new(KIB), tempdir().unwrap());
-    let link = save_files(&memory, &named(&["deed", "box/letter"])).await;
+    let link = save_files(&memory, &named(&["deed", "index", "box/letter"])).await;
     let version = memory.save_version("maps", None, &link);
     rescue((&memory, &[]), Some(&version), &[], out.path()).await;
     fs::remove_dir_all(out.path().join(NOTES)).unwrap();
