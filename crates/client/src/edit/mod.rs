@@ -36,13 +36,20 @@ pub struct Edit {
     pages: Arc<Mutex<HashMap<Address, CachedManifest>>>,
     /// Keeps in `pages` what it reads.
     own: Reader,
-    /// Whether it has been given pages, most of which an earlier `put` may have saved.
-    has_taken_in: bool,
+    /// Some if it has been given pages, most of which an earlier `put` may have saved.
+    taken_in: Option<Acknowledged>,
 }
 
 /// The pages of folders whose files have been [saved](Publisher::put_files).
 #[derive(Clone, Default)]
-pub struct UnsavedPages(pub(crate) Vec<Bytes>);
+pub struct UnsavedPages {
+    pub(crate) all: Vec<(Address, Bytes)>,
+    acknowledged: Acknowledged,
+}
+
+/// The pages that earlier tries at a version have saved, with all below them. A try that saved thousands again would
+/// lose every race.
+type Acknowledged = Arc<Mutex<HashSet<Address>>>;
 
 struct CachedManifest {
     bytes: Bytes,
@@ -65,7 +72,7 @@ impl Edit {
             source,
             pages,
             own,
-            has_taken_in: false,
+            taken_in: None,
         };
         edit.root = root.cloned().unwrap_or_else(|| Link::Folder(edit.empty_folder()));
         edit
@@ -77,9 +84,10 @@ impl Edit {
     }
 
     /// Lets it [set](Self::set) the folders that have these `pages`. It saves those that it ends up with.
-    pub fn take_in(&mut self, UnsavedPages(pages): &UnsavedPages) {
-        pages.iter().for_each(|page| _ = self.keep(page.clone()));
-        self.has_taken_in |= !pages.is_empty();
+    pub fn take_in(&mut self, pages: &UnsavedPages) {
+        let unsaved = |(address, bytes)| (address, CachedManifest { bytes, is_saved: false });
+        lock(&self.pages).extend(pages.all.iter().cloned().map(unsaved));
+        self.taken_in = (!pages.all.is_empty()).then(|| pages.acknowledged.clone());
     }
 
     /// A reader that has the unsaved pages too.
@@ -246,7 +254,7 @@ impl Edit {
             source: self.source.clone(),
             pages: self.pages.clone(),
             own: self.own.clone(),
-            has_taken_in: self.has_taken_in,
+            taken_in: self.taken_in.clone(),
         }
     }
 
@@ -273,8 +281,12 @@ impl Edit {
     /// Saves its new chunks from the top down. This alone is for an edit whose link a version has already: its pages
     /// are then acknowledged afresh.
     pub async fn save_pages(&self, publisher: &Publisher) -> Result<(), Error> {
-        for level in self.unsaved_levels() {
-            publisher.put_asking(level, self.has_taken_in).await?;
+        let levels = self.unsaved_levels();
+        for level in &levels {
+            publisher.put_asking(level.clone(), self.taken_in.is_some()).await?;
+        }
+        if let Some(acknowledged) = &self.taken_in {
+            lock(acknowledged).extend(levels.iter().flatten().map(|page| Address::of_chunk(page)));
         }
         Ok(())
     }
@@ -291,14 +303,15 @@ impl Edit {
     /// The chunks that it has made and still uses, by their depth. The folder as it was between two steps would pass
     /// for a record.
     fn unsaved_levels(&self) -> Vec<Vec<Bytes>> {
-        let (pages, mut met, mut levels) = (lock(&self.pages), HashSet::new(), Vec::new());
+        let (pages, mut levels) = (lock(&self.pages), Vec::new());
+        let mut met = self.taken_in.as_ref().map(|it| lock(it).clone()).unwrap_or_default();
         let roots = self.attributes.iter().flatten().chain([&self.root]);
         let mut below = Vec::from_iter(roots.flat_map(Link::top).copied());
         while !below.is_empty() {
             let mut level = Vec::new();
             for address in std::mem::take(&mut below) {
                 // Pages that it was given may lie under one that has not changed.
-                let leads_on = |page: &&CachedManifest| !page.is_saved || self.has_taken_in;
+                let leads_on = |page: &&CachedManifest| !page.is_saved || self.taken_in.is_some();
                 let page = pages.get(&address).filter(|page| leads_on(page) && met.insert(address));
                 let Some(CachedManifest { bytes, is_saved }) = page else { continue };
                 level.extend((!is_saved).then(|| bytes.clone()));

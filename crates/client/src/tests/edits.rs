@@ -151,3 +151,20 @@ async fn a_folder_fits_a_path_exactly_if_get_opens_all_of_it_there() {
         assert_eq!(edit.reader().get(edit.link(), dir.path(), |_| {}).await.is_ok(), fits);
     }
 }
+
+#[tokio::test]
+async fn a_second_try_at_a_version_does_not_save_the_pages_of_a_put_again() {
+    let (memory, dir) = (Memory::new(1024), tempfile::tempdir().unwrap());
+    std::fs::create_dir_all(dir.path().join("a/b/c")).unwrap();
+    let (listing, publisher) =
+        (crate::Listing::of(dir.path(), &[]).await.unwrap(), memory.publisher());
+    let (link, pages) = publisher.put_files(listing, |_| {}).await.unwrap();
+    for (path, unsaved) in [("first", 5), ("second", 1)] {
+        let mut edit = Edit::new(&memory.reader(), None);
+        edit.take_in(&pages);
+        edit.set(path, Some(link.clone())).await.unwrap();
+        assert_eq!(edit.unsaved().len(), unsaved);
+        edit.save_pages(&publisher).await.unwrap();
+        assert_eq!(memory.reader().chunks(edit.link()).await.unwrap().len(), 5);
+    }
+}

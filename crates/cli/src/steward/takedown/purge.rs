@@ -36,6 +36,9 @@ const LAST_LOOKS: usize = 8;
 const QUICK_LOOK: Duration = Duration::from_secs(3);
 /// So many unread versions are named in an error.
 const MOST_NAMED: usize = 8;
+/// No search can rule this out, as such a record leaves no trace.
+const INSIDE: &str = "If 0.3.0 or the library has also saved a part of this as a record of its own, that goes too, \
+                      unless you give its link with --spare.";
 const FOR_GOOD: &str = "this cannot be undone, and the same bytes can never be saved again";
 
 #[derive(clap::Args)]
@@ -158,6 +161,8 @@ impl Purge {
         warnings.extend(kept_by_guesses(&found.guessed));
         if found.pieces > 0 && !goes.is_empty() {
             warnings.push(small_files_at_risk(client, found.pieces));
+        } else if goes.len() > 1 {
+            text.push(INSIDE.into());
         }
         let unread = format!(
             "no node gives {} now, and what cannot be read is not purged: try again later",
@@ -207,6 +212,11 @@ impl Purge {
             chosen.iter().all(|at| !withdrawals.all[*at].is_lost()),
             "those chunks were withdrawn as lost, so a purge could delete only what has come back: \
              undo that withdrawal if they have, and withdraw what should go by its link or path"
+        );
+        ensure!(
+            self.stolen_since.is_none()
+                || chosen.iter().any(|at| withdrawals.all[*at].written_by.is_some()),
+            "--stolen-since limits only a withdrawal by --written-by: check the number with `steward withdraw --list`"
         );
         Ok(chosen)
     }
