@@ -303,7 +303,8 @@ fn ensure_informed(steward: &Steward, theirs: &Notices) -> Result<()> {
     ensure!(
         Notices::newest(&steward.network, [theirs, &steward.notices]).differs_slightly(theirs),
         "its nodes lack a takedown, a revocation or a key that this folder has signed: run `{} steward \
-         announce {} --ticket TICKET`, which reaches them although no quorum confirms it, and begin again",
+         announce {} --ticket TICKET --map-dir NEW_FOLDER`, which reaches them although no quorum \
+         confirms it, and begin again",
         program(),
         quoted(&steward.dir.join(NOTICE_FILE))
     );
