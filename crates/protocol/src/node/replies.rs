@@ -64,15 +64,9 @@ impl Node {
                 if let Response::Pong { contacts, .. } = result.ok()?.response
                     && tip == Some(cx.out.tip)
                 {
-                    self.directory.compare(cx, member, contacts);
-                    if self.directory.shows_other_branch(contacts)
-                        && chain.conflicts().next().is_none()
-                    {
-                        self.follower.is_warned_of_fork = true;
-                        self.follower.behind(now, member);
-                    }
+                    self.hear_digest(now, member, contacts);
                 }
-                chain.warn_of_fork(member);
+                self.chain.warn_of_fork(member);
                 return Some((member, tip?));
             }
             Part::Phase => match &mut self.phase {
@@ -127,6 +121,15 @@ impl Node {
             },
         }
         None
+    }
+
+    /// Takes the digest of a member that is at the same tip.
+    fn hear_digest(&mut self, now: Time, member: PublicKey, digest: u64) {
+        self.directory.compare(&mut self.chain.cx(now), member, digest);
+        if self.directory.shows_other_branch(digest) && self.chain.conflicts().next().is_none() {
+            self.follower.is_warned_of_fork = true;
+            self.follower.behind(now, member);
+        }
     }
 
     fn hear_contacts(&mut self, now: Time, member: PublicKey, Reply { tip, response }: Reply) {
