@@ -552,13 +552,18 @@ fn a_node_that_a_late_order_has_stopped_is_still_stopped_after_a_restart() {
     assert_eq!(chain.bypassed_refounding(), Some(&order));
     for record in chain.take_steps() {
         match record {
-            Record::Base(base) => (journal.base, journal.steps) = (Some(*base), Vec::new()),
+            Record::Base(base) => {
+                journal.base = Some(crate::codec::decode(&crate::codec::encode(&base)).unwrap());
+                journal.steps.clear();
+            }
             Record::OldStep(step) => journal.old_steps.push(step),
             Record::Step(step) => journal.steps.push(step),
             other => panic!("{other:?} is no part of a map"),
         }
     }
     assert_eq!(start(&journal).bypassed_refounding(), Some(&order), "two sections own /0");
+    journal.steps.clear();
+    assert_eq!(start(&journal).bypassed_refounding(), None, "the stored map alone has it");
 }
 
 /// One order and no liar: the 1-half had sealed unseen, and its sibling has missed the delivery.
