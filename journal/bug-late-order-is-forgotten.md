@@ -8,7 +8,7 @@
 
 **Fix.** A node writes them among the steps behind its stored map. At a start they come too late again, with the same effect. No format has changed.
 
-**Test.** `a_node_that_a_late_order_has_stopped_is_still_stopped_after_a_restart`.
+**Test.** `a_node_that_a_late_order_has_stopped_is_still_stopped_after_a_restart`. At first it passed without the fix too, as it handed the map over without encoding it. It now does, and checks that the map alone forgets the order.
 
 **Cost.** One more write of the map for each such order.
 

@@ -2,7 +2,7 @@
 
 **W1. Partly fixed.** `steward refound` restarted a section that had merged while its consenting members were off, and two quorums then confirmed the same addresses.
 
-Still open: two sections can own the same addresses if a captured section, as it merges, claims to have obeyed a re-founding whose number is below its own, or below another section's that it borrows. If it hides one that it has obeyed, a replay of that stops the merged section. And a section with nearly 4,000 re-foundings in its history, or fewer if it has many names or bans, cannot be re-founded again, as the root's order no longer fits a message. Expected to fail: `a_merged_section_stops_although_its_captured_side_lists_an_order_below_its_own`, `a_merged_section_stops_although_its_deposed_side_borrows_the_number_of_the_other`, `a_merged_section_goes_on_although_its_captured_side_hides_an_order_that_it_has_obeyed`, `an_order_fits_a_message_however_many_came_before_it`.
+Still open: two sections can own the same addresses if a captured section lies about its re-foundings as it merges, [in a way that an honest list could hide](#checkpoints-that-name-their-orders-and-a-check-at-the-merge). And a section with nearly 4,000 re-foundings in its history, or fewer if it has many names or bans, cannot be re-founded again, as the root's order no longer fits a message. Expected to fail: `a_merged_section_stops_although_its_captured_side_lists_a_lower_order_for_a_part_of_itself`, `an_order_fits_a_message_however_many_came_before_it`.
 
 **How it showed.** An outside review ran it on real processes, with no liar. Five members of /1 were off while it merged, and came back while all others were off. `steward refound /1` went through. When the others returned, / and /1 each had a quorum.
 
@@ -235,3 +235,29 @@ It deletes no rule, as the list stays for all others, and a lineage that outlast
 
 A second reader applied the patch to a later commit, and got the table's figures from the map's 111 tests. The argument holds for a map that starts from a checkpoint. It does not show that the third answer is worthless:
 that stops two of the three lies for a member that has followed both sides and never restarted, and nobody has counted how many elders are such.
+
+## Checkpoints that name their orders, and a check at the merge
+
+**The checkpoints were tried, in the map.** [The patch](patches/checkpoints-name-orders.patch) has the lineages above, and the service's notice names those of its points. All three lies then fail, also against a map from a checkpoint, and no other test of the map does.
+But two work again once the map has been stored and read back (`RESTARTED`). So it was not landed. To finish it takes:
+
+- lineages in a node's journal, and in the saved maps of both signers. A saved map of another format is dropped, and a signer must not lose its map;
+- both keys' signatures on the orders, in each fallback too. In the patch, the service's key alone could stop any re-founded section;
+- a first lineage for a running network, which can only be the lists that we distrust.
+
+It would close the bug, and is left to build.
+
+**What was landed** is smaller. Each of the three lies is a list that no honest side could have, and the absorbing elders can see that. They report a seal only if its list has:
+
+1. exactly their own orders from before the split;
+2. after the split, only orders for its own addresses;
+3. as its last, the order that its generation counts from. A side that has borrowed a number fails either this or the second.
+
+This is what an elder reports, and no rule for entries, so no format or protocol has changed. It holds once over a third of the absorbing elders are upgraded.
+
+**Tests.** `no_side_is_absorbed_that_lists_an_order_for_its_sibling`, `no_side_is_absorbed_that_hides_its_last_order` and `no_deposed_side_is_absorbed_that_borrows_the_number_of_the_other` were the expected failures. Those forced the merge with reports of their own making, and now ask whether honest elders would report.
+`no_side_is_absorbed_that_lists_another_order_from_before_the_split` is new. The random histories, orderly or not, now assert that every honest seal is believed.
+
+**The cost.** A side that tells such a lie is never absorbed, and must be re-founded.
+
+**What stays open.** A side that has truly obeyed a later order can still list or hide an earlier one for a part of itself. And a captured section that absorbs its sibling writes the merged list as it likes.

@@ -7,7 +7,7 @@
 **Cause.** Notices spread from node to node. No node that had this one was left, and `steward refound` never compared the folder's with the nodes'.
 
 **Fix.** While it gathers, the command hands over the folder's notices, if the folder has delivered them before. It notes what the consenting nodes have, and refuses to sign if the folder has a takedown, a revocation or a key beyond that.
-The refusal names `steward announce`.
+The refusal names `steward announce`, with a new `--map-dir`: in our own run, the saved map was ahead of the nodes that were left, and refused them.
 
 We did not put the folder's notices into the order. One that was signed and never delivered may be a stale purge, or an old copy's, and only `announce` checks for those.
 

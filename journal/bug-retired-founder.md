@@ -69,7 +69,7 @@ All were found by reading before it was built. Each has a test, but for the mixe
 - Such a node leaves when it hears the word. It does not if the false past has stayed in a lone term, or is over 4,096 entries long and the node has restarted. It then needs a new folder.
 - Whoever has the founder's key *and a few invites* before the word, and is the only one to answer the staff, can have the root name a false past. With the key alone, it can hold the founding up.
 - Programs of 0.3.0 know none of these rules. Their `steward` commands drop the word from any root's notice that they sign.
-- A later term with one elder, after a network has shrunk below four adults or been re-founded so, is not covered. `clear-alarm` ends its alarms as before.
+- A later term with one elder, after a network has shrunk below four adults or been re-founded so, is not covered. `clear-alarm` ends its alarms as before. See [the attempt](#a-later-lone-term).
 
 ## A new party that hears of no checkpoint
 
@@ -78,3 +78,12 @@ These were the wrong turns in 0.3.0's comparison of pasts.
 - To compare whole proofs stops only a careless thief. The founder can make its past 4,096 generations long, and the true one is then only logged. So the proofs are followed side by side, for 96 steps at most.
 - A fork that the root had ended by a re-founding raised the alarm again, as anyone can show the founder's two old entries. A re-founding of all addresses is now followed first.
 - A new party used to stop at the first node that gave a checkpoint. It now waits for all of its ticket's nodes, for up to a second after the first. That wait also brings a new node the root's word.
+
+## A later lone term
+
+A network that shrinks to one elder and grows again has a second key that can sign another past. A new map follows that, even after `clear-alarm`. Expected to fail: `a_later_lone_elder_misleads_no_new_map_once_the_root_has_cleared_its_term`.
+
+**Tried: the root retires such a term as it does the founder's.** The test is in [this patch](patches/checkpoints-name-orders.patch). A new map then refuses the false past. But if the thief has misled the staff's map, every true node takes its own history for the false one, and drops it.
+For the founding that is safe, as nothing is saved before the word. Here years of records are. So it was not landed. It would need a second list, which binds only maps that have not passed the term.
+
+A checkpoint after the term already guards new parties (`a_later_lone_elder_misleads_no_map_from_a_later_checkpoint`).
