@@ -23,7 +23,7 @@ folder's notices in order to see the network's.
 - The folder's ticket gets its notices only if they differ by minor steps from some that the network has had: those that a command has compared and delivered, or those in the ticket that `steward invite --ticket` is given.
   All else reaches the network only by a command that compares.
 
-A backup's ticket can still bring back its relays, zones, contacts, least protocol or cleared alarms, if nothing else has been signed since.
+A backup's ticket can still bring back [some settings](bug-old-folder-brings-back-settings.md), if nothing else has been signed since.
 
 **Tests.** `root_notice_rolled_back`, `revocations_lost`, `replace_key_from_backup`, `no_number_of_the_roots_brings_a_replaced_key_back`, `the_ticket_of_a_backup_that_has_signed_offline_lifts_no_revocation`,
 `what_a_backup_revokes_or_replaces_offline_is_in_no_ticket…`, `no_run_of_slight_amendments…`, and

@@ -3,11 +3,14 @@
 //! An old copy of the folder reaches a higher number than the network's by signing offline. Unlike a revocation,
 //! a setting does not show by itself whether it is [undone](super::undone) or meant. So a file beside the
 //! notices says which others they descend from.
+//!
+//! Nodes make no such check of a ticket's notices. So a change that no ticket carries before it is delivered
+//! takes a longer [`stride`] than any run of those that one does.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use sectionstore_protocol::notice::{Serial, Versions};
+use sectionstore_protocol::notice::{RootNotice, Serial, Versions};
 use sectionstore_protocol::{Notices, codec};
 
 use crate::console::note;
@@ -15,6 +18,26 @@ use crate::{secret, words};
 
 /// The kind of word in the file, and the extension of its name.
 const PAST: &str = "past";
+
+/// Whether the two differ only in what a ticket may spread unchecked: the contacts, and the least protocol.
+pub fn is_for_tickets(last: &RootNotice, next: &RootNotice) -> bool {
+    let RootNotice { contacts, least_protocol, .. } = last.clone();
+    *last == RootNotice { contacts, least_protocol, ..next.clone() }
+}
+
+/// What the number of the root's `next` notice is a multiple of. Keys and purges have their rank instead.
+pub fn stride(last: &RootNotice, next: &RootNotice) -> u64 {
+    const RUN: u64 = 1000;
+    if (&last.release, &last.seating, &last.cleared)
+        != (&next.release, &next.seating, &next.cleared)
+    {
+        RUN * RUN
+    } else if last.least_protocol != next.least_protocol {
+        RUN
+    } else {
+        1
+    }
+}
 
 /// Notes that the notices in `file` descend from, or are, each of these.
 pub fn record(file: &Path, versions: impl IntoIterator<Item = Versions>) -> Result<()> {

@@ -352,11 +352,8 @@ impl Steward {
         }
         descent::record(&dir.join(NOTICE_FILE), [*stored, compared, now])?;
         ticket.notices.merge(network, &delivered.root_alone().brief());
-        // A notice that outranks a dropped file has a purge's rank, and not its list.
         let is_near = |known: &Notices| {
-            let (own, theirs) = (notices.root(), known.root());
-            notices.differs_slightly(known)
-                && (&own.purged, &own.founding) == (&theirs.purged, &theirs.founding)
+            notices.differs_slightly(known) && descent::is_for_tickets(known.root(), notices.root())
         };
         if is_near(&ticket.notices) || is_near(delivered) {
             ticket.notices = notices.brief();

@@ -8,7 +8,9 @@
 //! A signed file may never be delivered, and nodes would take it from anyone. So the folder notes how far its
 //! drafts have come, and its next notice outranks them all.
 
+use std::num::ParseIntError;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use sectionstore_protocol::notice::{Issuer, Piece, RootNotice, SecondKey};
@@ -19,6 +21,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::descent;
 use super::folder::RootKey;
 use super::signer::{Fate, Signer};
 use crate::console::{Console, note, program, quoted};
@@ -119,10 +122,10 @@ impl Root {
         let (last, mut next) = (notices.root_alone(), notices.root().clone());
         change(&mut next);
         let purges = read_count(&self.dir.join(PURGES_FILE))?;
-        let number = read_count(&self.dir.join(NUMBER_FILE))?;
+        let number: u64 = read_number(&self.dir.join(NUMBER_FILE))?;
         if let Some(gathered) = self.gathered() {
             next.purges = gathered.next.purges.min(purges.max(next.purges));
-        } else if purges > next.purges || u64::from(number) > last.versions().root.number {
+        } else if purges > next.purges || number > last.versions().root.number {
             next.purges = next.purges.max(purges).saturating_add(1);
         }
         let genesis = self.network.genesis().clone();
@@ -187,7 +190,9 @@ impl Root {
 impl Draft {
     pub fn sign(&self, network: &Network, key: &SecretKey) -> Result<Signatures> {
         let (mut notices, last) = (self.last.brief(), self.last.root());
-        notices.amend_root(network, key, |notice| *notice = self.next.clone())?;
+        notices.amend_root_by(network, key, descent::stride(last, &self.next), |notice| {
+            *notice = self.next.clone()
+        })?;
         let steward = self.next.steward.filter(|named| last.steward != Some(*named));
         let service = self.next.service.filter(|named| last.service != Some(*named));
         let vouch = |(named, second)| SecondKey::vouch(network, key, named, second);
@@ -248,6 +253,10 @@ pub fn ensure_replaceable(file: &Path, kinds: [&str; 2]) -> Result<()> {
 
 /// The number in the file at `path`, or zero if there is no such file.
 pub fn read_count(path: &Path) -> Result<u32> {
+    read_number(path)
+}
+
+fn read_number<T: FromStr<Err = ParseIntError>>(path: &Path) -> Result<T> {
     let text = if path.exists() { words::read(path)? } else { "0".into() };
     text.parse().with_context(|| format!("{} is damaged", quoted(path)))
 }

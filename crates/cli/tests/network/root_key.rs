@@ -255,7 +255,7 @@ fn a_halted_release_comes_back_neither_under_a_new_number_nor_unseen() -> Result
     shell.refuses("steward sign draft --programs mended --yes", "names other programs");
     shell.refuses("steward sign draft --yes", "give its folder with --programs");
     shell.run("steward replace-key service --dir old --gather draft")?;
-    shell.refuses("steward sign draft --yes", "would undo its later notice 3");
+    shell.refuses("steward sign draft --yes", "would undo its later notice 2000000");
     shell.script("rm steward.root-key.newest")?;
     assert_shown(&shell, "Nodes RUN release 9.0.0");
     assert_shown(&shell, "The second key BECOMES");
@@ -343,7 +343,7 @@ fn the_signer_refuses_a_file_that_follows_an_old_notice() -> Result<()> {
          sectionstore steward contacts --none --dir old --gather draft",
     )?;
     for action in ["sign draft --yes", "contacts --none --dir old --root-key steward.root-key"] {
-        shell.refuses(&format!("steward {action}"), "would undo its later notice 2");
+        shell.refuses(&format!("steward {action}"), "would undo its later notice 1000");
     }
     Ok(())
 }
@@ -380,9 +380,39 @@ fn a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints()
     assert!(keys.lines().count() < 2, "one theft gives both keys");
 }
 
-/// No command delivers these, but nodes take them from that folder's ticket.
+/// What nodes go by that have the notices of `steward`, and are shown the ticket of `old`.
+fn after_old_ticket(script: &str) -> Result<Notices> {
+    let shell = founded()?;
+    shell.script(&format!("cp -a steward old; cp -p steward.root-key old.root-key; {script}"))?;
+    let Ticket { genesis, notices, .. } = shell.script("cat old/ticket")?.parse()?;
+    let own = codec::from_word("notice", &shell.script("cat steward/notice")?)?;
+    Ok(Notices::newest(&sectionstore_protocol::Network::new(genesis)?, [&own, &notices]))
+}
+
+#[test]
+fn an_old_folders_ticket_undoes_no_halt_of_a_release() -> Result<()> {
+    let notices = after_old_ticket(
+        "mkdir faulty; echo faulty > faulty/linux-x86_64
+         sectionstore steward release 9.0.0 faulty --yes; sectionstore steward release --halt
+         for it in 1 2 3; do
+             sectionstore steward contacts --none --dir old
+             sectionstore steward release 9.0.$it faulty --yes --dir old
+         done",
+    )?;
+    assert!(notices.root().release.as_ref().is_some_and(|it| it.is_halted));
+    Ok(())
+}
+
 #[test]
 #[should_panic(expected = "the old setting is back")]
+fn an_old_folders_ticket_does_not_drop_the_home_region() {
+    let script = "sectionstore steward home --abroad far
+                  for _ in 1 2; do sectionstore steward relays --none --dir old; done";
+    let abroad = after_old_ticket(script).unwrap().steward().abroad.clone();
+    assert_ne!(abroad, List::default(), "the old setting is back");
+}
+
+#[test]
 fn an_old_stewards_folder_brings_back_no_setting_however_often_it_signs() {
     let shell = founded().unwrap();
     let script = "cp -a steward old; sectionstore steward require-protocol 4
