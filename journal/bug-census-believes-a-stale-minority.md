@@ -11,3 +11,5 @@ Found by an independent test of the operator's tools, at 71c9db53.
 **Test.** `nobody_is_counted_as_unused_on_the_word_of_a_minority`.
 
 **Cost.** While any section lacks a quorum these commands need `--partial`. They connect to every elder.
+
+**The attack.** An independent test of this fix found that a backup's plain `replace-key steward` still lifted both. It now needs the first section's quorum unless it has `--lift`, as no command ends well before that section has adopted its notice. The same test covers it.

@@ -14,3 +14,5 @@ The root's release, sizes and cleared alarms also take the next million as their
 **Test.** `no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_network`. For tickets, `an_old_stewards_folder_brings_back_no_setting_however_often_it_signs` and `an_old_folders_ticket_undoes_no_halt_of_a_release`. `an_old_folders_ticket_does_not_drop_the_home_region` is expected to fail.
 
 **Cost.** About 100 bytes for each notice, and the root's numbers are large. If an older release has also signed in the folder, a command may ask for `--overrule`.
+
+**The attack.** An independent test of this fix found two ways past the check: `purge`, and a command whose first look at the network fails. Both are now checked at delivery (`a_backups_purge_brings_back_no_setting`, `a_backup_whose_first_look_fails_brings_back_no_setting`).

@@ -13,3 +13,5 @@ Found by a reading of the journal and the manual, at 71c9db53.
 **Test.** `a_desk_that_is_restored_from_a_backup_gives_no_invite_twice`. `a_thief_of_the_stock_cannot_vote_as_a_volunteer_who_enrols_later` is expected to fail.
 
 **Cost.** After a move to another disk, or a new mount of a file system that makes up its files' numbers, staff must move the stock back.
+
+**The attack.** An independent test of this fix restored the files into the existing folder, whose id had been noted. The mark is now a file that has its own id, and is made anew for each invite. A copy from before the desk's first start still looks like a new desk.

@@ -7,7 +7,7 @@ Found by a reading of the journal and the manual, at 71c9db53.
 **Cause.** Purges and keys order the root's notices before their numbers do.
 
 **Fix.** The folder notes the number and the count of purges of each draft. While its notice is behind those, the next one takes a higher count. So to sign anything else voids a file, for nodes too, and those need no new rule.
-To raise the count for *every* notice had been rejected, as any old folder could then outrank a real purge. Now only a backup from between gathering and delivering can, by signing offline. No command hands that over, no ticket carries it, and [the signer](bug-signer-follows-an-old-notice.md) refuses it or warns.
+To raise the count for *every* notice had been rejected, as any old folder could then outrank a real purge. Now only a backup that has gathered a file, and has not delivered it, can, by signing offline. No command hands that over, no ticket carries it, and [the signer](bug-signer-follows-an-old-notice.md) refuses it or warns.
 
 **Still open.** A copy of the folder that has not gathered the file does not outrank it.
 A signed re-founding stays good for ever. Two fixes were weighed, and not built. Nodes could refuse one once their section has gone on, or has a later notice of the root. But deposed elders also go on and adopt notices, so whoever hears of a *delivered* re-founding late would stay with them for good. A list of void re-foundings has the same fault where one was delivered in part.
@@ -15,3 +15,5 @@ A signed re-founding stays good for ever. Two fixes were weighed, and not built.
 **Test.** `a_signed_file_that_was_never_delivered_is_void_once_the_root_signs_anything_else`. `a_signed_refounding_that_was_never_delivered…` is expected to fail.
 
 **Cost.** The count of purges that `sign` shows also counts dropped files. A notice that outranks one, and is signed offline, is in no ticket until it is announced.
+
+**The attack.** An independent test of this fix found that *any* backup gets a purge's rank by dropping a file, and that `--overrule` then undid the founder's retirement, which only that rank had guarded. Every command now refuses that (`a_backup_that_has_dropped_a_file_does_not_undo_the_founders_retirement`).

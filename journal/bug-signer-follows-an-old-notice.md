@@ -14,3 +14,5 @@ A thief of the gathering machine can still put its own new key, or other chunks,
 **Test.** `the_signer_refuses_a_file_that_follows_an_old_notice`. `the_signer_refuses_a_file_that_skips_the_last_one_which_was_delivered` and `a_thief_of_the_gathering_machine_cannot_have_its_own_key_signed` are expected to fail.
 
 **Cost.** If a notice was stored and then lost before any node had it, the note must be deleted, as the error says.
+
+**The attack.** An independent test of this fix found three gaps with the key at hand. A change of key, a purge and a cleared alarm were never noted. There was no warning about the last file. And a backup's offline notice, once noted, held up the newest folder's change of key, which now goes by the network (`the_root_key_remembers_a_change_of_key_but_no_backup_holds_one_up`).

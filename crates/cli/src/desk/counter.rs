@@ -138,7 +138,7 @@ impl Counter {
         secret::create_dir(&dir.join(ISSUED))?;
         let lock = File::create(dir.join("lock")).context("cannot lock the desk's folder")?;
         lock.try_lock().map_err(|_| anyhow!("another desk is using {}: stop it", dir.display()))?;
-        stock::set_aside_if_copied(dir, &dir.join(ISSUED))?;
+        stock::set_aside_if_copied(dir)?;
         let visits = load(&dir.join(VISITS))?.unwrap_or_default();
         Ok(Self { dir: dir.into(), network, rules, visits, lock, repeats: Repeats::default() })
     }
@@ -195,6 +195,7 @@ impl Counter {
     }
 
     fn issue(&self, Visit { now, url, news, .. }: &Visit, reissue_from: Time) -> Result<Outcome> {
+        stock::set_aside_if_copied(&self.dir)?;
         let address = |invite: &Invite| invite.invitation().address(&self.network);
         // A file of stock may have been copied here twice, or restored. Two nodes must never share a key.
         let is_good = |Seat { invite, .. }: &Seat| {
@@ -209,6 +210,7 @@ impl Counter {
         };
         let Seat { invite, halves: [theirs, ours], expires } =
             stock::take(&self.dir, *now, is_good)?.ok_or(Refusal::Closed)?;
+        stock::mark(&self.dir)?;
         let claim = Claim { desk: (*url).into(), half: theirs };
         let issued = Issued {
             proof: claim.proof(),

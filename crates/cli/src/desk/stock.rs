@@ -11,7 +11,7 @@ use sectionstore_protocol::{Hash, Invite, codec};
 use serde::{Deserialize, Serialize};
 
 use super::claim::Half;
-use super::counter::{load, store};
+use super::counter::load;
 use super::{Time, now};
 use crate::console::note;
 use crate::{secret, words};
@@ -43,11 +43,11 @@ pub fn add(dir: &Path, seats: &[Seat]) -> Result<()> {
 }
 
 /// Moves the stock out of the way if `dir` is a copy of a desk's folder that has been in use. The original may
-/// have handed those seats out since, and two nodes with one key get each other banned. `issued` is a folder in it.
-pub fn set_aside_if_copied(dir: &Path, issued: &Path) -> Result<()> {
-    let (path, here) = (dir.join(PLACE_FILE), sectionstore_os::file_id(issued)?);
+/// have handed those seats out since, and two nodes with one key get each other banned.
+pub fn set_aside_if_copied(dir: &Path) -> Result<()> {
+    let path = dir.join(PLACE_FILE);
     match load::<sectionstore_os::FileId>(&path)? {
-        Some(there) if there == here => return Ok(()),
+        Some(there) if there == sectionstore_os::file_id(&path)? => return Ok(()),
         Some(_) => {
             let aside = dir.join(DOUBTFUL_FOLDER);
             secret::create_dir(&aside)?;
@@ -64,7 +64,20 @@ pub fn set_aside_if_copied(dir: &Path, issued: &Path) -> Result<()> {
         }
         None => {}
     }
-    store(&path, &here)
+    mark(dir)
+}
+
+/// Makes a new file that has its own id. No copy of an earlier one matches, even if it is written over this.
+pub fn mark(dir: &Path) -> Result<()> {
+    let path = dir.join(PLACE_FILE);
+    let write = || {
+        let draft = tempfile::NamedTempFile::new_in(dir)?;
+        serde_json::to_writer(&draft, &sectionstore_os::file_id(draft.path())?)?;
+        draft.as_file().sync_all()?;
+        sectionstore_os::rename(&draft.into_temp_path(), &path)?;
+        sectionstore_os::sync_parent(&path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Erases seats until one `is_good`, and gives that. Those that expire first go first.

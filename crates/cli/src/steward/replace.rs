@@ -45,7 +45,7 @@ pub struct ReplaceKey {
     /// Also keep the members and publishers that the ledger lacks, as when it is from an old backup
     #[arg(long, requires = "ticket")]
     keep_members: bool,
-    /// Go on although some section does not say which invites and grants are in use there
+    /// Go on although some section has no quorum, or does not say which invites and grants are in use there
     #[arg(long)]
     partial: bool,
     /// Sign the service's first checkpoint too, from this user's saved map, which was begun before the theft
@@ -72,7 +72,7 @@ impl ReplaceKey {
         let _locks = (lock(dir)?, is_stewards.then(|| stop_issuing(dir)).transpose()?);
         // The old key is not needed, and may be lost.
         let mut steward = Steward::open_without_key(dir, fresh_key()?)?;
-        let root = self.root.open(dir, &steward.network)?;
+        let mut root = self.root.open(dir, &steward.network)?;
         let waiting = dir.join(if is_stewards { NEXT_KEY_FILE } else { NEXT_SERVICE_FILE });
         let waits = steps::read::<NextKeys>(NEXT_WORD, &waiting);
         let (least_epoch, keys) = match root.gathered() {
@@ -90,9 +90,9 @@ impl ReplaceKey {
             let members = sections.iter().flat_map(|section| section.members.keys());
             let found = if needs_census {
                 census::take(client, self.partial, self.announcement.lift).await?
-            } else if is_stewards && self.announcement.overrule {
+            } else if is_stewards && !self.announcement.lift {
                 // The new key ends all that is not taken over, so nodes that are behind must not be believed.
-                (Census::default(), census::confirmed(client, self.partial).await?.1)
+                (Census::default(), census::adopted(client, self.partial).await?)
             } else {
                 Default::default()
             };
@@ -101,6 +101,7 @@ impl ReplaceKey {
         let (mut theirs, (members, (census, adopted))) =
             self.announcement.look(&mut steward, look).await?;
         theirs.merge(&steward.network, &adopted);
+        root.trust(&theirs);
         let overrules = self.announcement.overrule || self.announcement.lift;
         steward.ensure_follows(&theirs.root_alone(), overrules)?;
         if is_stewards {
@@ -133,6 +134,7 @@ impl ReplaceKey {
             secret::replace(&waiting, &codec::to_word(NEXT_WORD, &next))?;
         }
         replaced?;
+        root.note_stored(&steward.notices);
         if waiting.exists() {
             steward.save(&Notices::default())?;
             fs::remove_file(&waiting)

@@ -26,7 +26,7 @@ use crate::secret;
 use crate::words;
 
 /// Its section is the one that all commands go by. Through splits and merges, its entries are one chain.
-const WITNESS: Address = Address([0; 32]);
+pub const WITNESS: Address = Address([0; 32]);
 const PAUSE: Duration = Duration::from_millis(100);
 /// Entries that no member gives in so many tries have been dropped, or lie behind a re-founding.
 const READINGS: usize = 3;

@@ -16,7 +16,7 @@ use serde_json::json;
 
 use super::folder::{RootKey, StewardDir};
 use super::release;
-use super::signer::{Fate, Signer};
+use super::signer::Signer;
 use super::steps::{self, Draft, GATHERED, SIGNED};
 use crate::console::{self, Console, count, note, quoted};
 use crate::secret;
@@ -73,13 +73,9 @@ impl Sign {
             rest.join("\n  "),
             changes.join("\n  ")
         ));
-        if signer.skips_last_file(&draft) {
-            note(
-                "It does NOT follow the last file that this key has signed. If that was delivered, this UNDOES it.",
-            );
-        }
+        signer.warn_of_last_file(&draft);
         console::confirm(self.yes, "whoever has the signed file can put this in force").await?;
-        let signatures = signer.sign(&draft, Fate::Carried)?;
+        let signatures = signer.sign(&draft, true)?;
         secret::replace(&self.file, &codec::to_word(SIGNED, &(draft, signatures)))?;
         let json = json!({
             "done": "signed", "fingerprint": fingerprint, "changes": changes, "unchanged": rest,

@@ -28,17 +28,6 @@ pub struct Signer {
     signed: Notices,
 }
 
-/// What becomes of a notice once it is signed.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Fate {
-    /// The folder stores it at once.
-    Stored,
-    /// The command may yet refuse.
-    Checked,
-    /// It is carried away in a file.
-    Carried,
-}
-
 impl Signer {
     /// For `network`, whose steward's folder is `dir`.
     pub fn open(root: &RootKey, dir: &Path, network: &Network) -> Result<Self> {
@@ -71,21 +60,44 @@ impl Signer {
         Ok(())
     }
 
-    /// Whether `draft` would undo the last file that was signed, had that been delivered.
-    pub fn skips_last_file(&self, draft: &Draft) -> bool {
-        draft.last.versions().root < self.signed.versions().root
+    /// Warns if `draft` would undo the last file that was signed, had that been delivered.
+    pub fn warn_of_last_file(&self, draft: &Draft) {
+        if draft.last.versions().root < self.signed.versions().root {
+            note(
+                "This does NOT follow the last file that the root key has signed. If that was delivered, this UNDOES it.",
+            );
+        }
     }
 
-    pub fn sign(&self, draft: &Draft, fate: Fate) -> Result<Signatures> {
+    /// Goes by the network's notices, if there are any. The note may be of one that an old folder has stored.
+    pub fn trust(&mut self, theirs: &Notices) {
+        if *theirs != Notices::default() {
+            self.used = theirs.brief();
+        }
+    }
+
+    /// With `is_carried`, the notice goes into a file.
+    pub fn sign(&self, draft: &Draft, is_carried: bool) -> Result<Signatures> {
         self.ensure_newest(draft)?;
         let signatures = draft.sign(&self.network, &self.key)?;
-        let used = if fate == Fate::Stored { &signatures.notices } else { &draft.last };
-        let signed = if fate == Fate::Carried { &signatures.notices } else { &self.signed };
-        let word = codec::to_word(NEWEST, &[used.brief(), signed.brief()]);
+        if is_carried {
+            self.write([&draft.last, &signatures.notices]);
+        } else {
+            self.warn_of_last_file(draft);
+        }
+        Ok(signatures)
+    }
+
+    /// Notes that a folder goes by `notices` from now on.
+    pub fn note_stored(&self, notices: &Notices) {
+        self.write([notices, notices]);
+    }
+
+    fn write(&self, noted: [&Notices; 2]) {
+        let word = codec::to_word(NEWEST, &noted.map(|it| it.root_alone().brief()));
         // The key may be on a stick that is locked against writing.
         if let Some(Err(error)) = self.file.as_ref().map(|file| secret::replace(file, &word)) {
             note(format_args!("warning: the root key cannot remember what it signs: {error:#}"));
         }
-        Ok(signatures)
     }
 }

@@ -23,7 +23,7 @@ use serde_json::json;
 
 use super::descent;
 use super::folder::RootKey;
-use super::signer::{Fate, Signer};
+use super::signer::Signer;
 use crate::console::{Console, note, program, quoted};
 use crate::{secret, words};
 
@@ -114,7 +114,23 @@ impl RootSteps {
 impl Root {
     /// Puts the root's next notice into `notices`: the last one, with `change`. The caller stores it.
     pub fn amend(&self, notices: &mut Notices, change: impl FnOnce(&mut RootNotice)) -> Result<()> {
-        self.finish(self.draft(notices, change)?, notices, Fate::Stored).map(drop)
+        self.sign(self.draft(notices, change)?, notices)?;
+        self.note_stored(notices);
+        Ok(())
+    }
+
+    /// See [`Signer::note_stored`]. It follows [`Self::sign`], once the command can no longer refuse.
+    pub fn note_stored(&self, notices: &Notices) {
+        if let Step::All(signer) = &self.step {
+            signer.note_stored(notices);
+        }
+    }
+
+    /// See [`Signer::trust`].
+    pub fn trust(&mut self, theirs: &Notices) {
+        if let Step::All(signer) = &mut self.step {
+            signer.trust(theirs);
+        }
     }
 
     /// The first half of [`Self::amend`], for a caller that adds lists or keys, or may yet refuse.
@@ -134,17 +150,13 @@ impl Root {
 
     /// The second half.
     pub fn sign(&self, draft: Draft, notices: &mut Notices) -> Result<Signatures> {
-        self.finish(draft, notices, Fate::Checked)
-    }
-
-    fn finish(&self, draft: Draft, notices: &mut Notices, fate: Fate) -> Result<Signatures> {
         let (path, purges) =
             (self.dir.join(PURGES_FILE), draft.next.purges_after(draft.last.root()));
         if purges > read_count(&path)? {
             secret::replace(&path, &purges.to_string())?;
         }
         let signatures = match &self.step {
-            Step::All(signer) => signer.sign(&draft, fate)?,
+            Step::All(signer) => signer.sign(&draft, false)?,
             Step::Gather(file) => {
                 let number = draft.last.versions().root.number.saturating_add(1);
                 secret::replace(&self.dir.join(NUMBER_FILE), &number.to_string())?;

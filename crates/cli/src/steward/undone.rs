@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
+use sectionstore_protocol::history::Section;
 use sectionstore_protocol::notice::{Credential, Item, List, RoleKey};
 use sectionstore_protocol::{Network, Notices};
 
@@ -18,6 +19,8 @@ pub struct Undone {
     key: bool,
     /// Whether purged chunks could be saved again. That is so too if the list of those has not come.
     purge: bool,
+    /// Whether the founder's key would no longer be retired.
+    retirement: bool,
     /// The invites and grants that would be good again.
     pub revoked: BTreeSet<Item>,
     /// The chunks that would be served again.
@@ -43,6 +46,8 @@ impl Undone {
             let is_partial = old != new && theirs.missing().any(|it| old.pieces().contains(&it));
             (BTreeSet::from_iter(items), is_partial)
         };
+        let first = Section::genesis(network).authority.id();
+        let is_retired = |it: &Notices| it.root().founding.retired.contains(&first);
         let purge = left_out(&theirs.root().purged, purged, &|chunk| !is_on(purged, &chunk));
         let revoked = left_out(&theirs.steward().revoked, &after.steward().revoked, &is_live);
         let withdrawn = left_out(theirs.withdrawn(), after.withdrawn(), &is_served);
@@ -50,6 +55,7 @@ impl Undone {
             key: goes_back(theirs.steward_key(network), after.steward_key(network))
                 || goes_back(theirs.service_key(network), after.service_key(network)),
             purge: !purge.0.is_empty() || purge.1,
+            retirement: is_retired(theirs) && !is_retired(&after),
             is_partial: [revoked.1, withdrawn.1],
             revision: after.versions().steward != Default::default()
                 && after.steward().revision < theirs.steward().revision,
@@ -86,10 +92,16 @@ impl Undone {
     /// to `lift` those.
     pub fn refuse(&self, lift: bool) -> Result<()> {
         ensure!(
-            !self.key && !self.purge,
+            !self.key && !self.purge && !self.retirement,
             "this would undo {}, so the folder is an old copy that has signed offline: use the \
              newest, or restore the copy again and sign with --ticket",
-            if self.key { "a change of key" } else { "a purge" }
+            if self.key {
+                "a change of key"
+            } else if self.purge {
+                "a purge"
+            } else {
+                "the founder's retirement"
+            }
         );
         if let Some(lifted) = self.lifted().filter(|_| !lift) {
             bail!(

@@ -163,6 +163,8 @@ fn a_desk_that_is_restored_from_a_backup_gives_no_invite_twice() -> Result<()> {
     let (_desk, url) = open_desk(&shell, &network, "")?;
     shell.script("cp -a desk backup")?;
     invite(&shell, &url, "")?;
+    shell.script("rm desk/issued/*; cp -a backup/. desk")?;
+    assert_eq!(post(&shell, &url, "")?.0, 503);
     let restored = shell.spawn("desk --dir backup --listen 127.0.0.1:0", "restored.log");
     let url = restored.says("http://")?;
     assert_eq!(post(&shell, &url, "")?.0, 503);

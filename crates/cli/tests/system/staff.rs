@@ -203,12 +203,12 @@ fn the_stewards_folder_is_synced_after_each_file_that_is_replaced() -> Result<()
     shell.script(&format!("{trace} sectionstore steward replace-key steward --yes"))?;
     let calls = shell.script("grep -E 'rename|fsync' trace")?;
     let calls = Vec::from_iter(calls.lines().chain([""]));
-    let renames = Vec::from_iter(calls.windows(2).filter(|pair| pair[0].contains("rename")));
+    let mut renames = Vec::from_iter(calls.windows(2).filter(|pair| pair[0].contains("rename")));
     assert_eq!(renames.len(), 5, "{calls:#?}");
-    // The first is the root key's note, beside the folder.
+    // The second is the root key's note, beside the folder.
     let home = format!("<{}>", shell.path("").canonicalize()?.display());
-    assert!(renames[0][1].contains(&home), "{calls:#?}");
-    assert!(renames[1..].iter().all(|pair| pair[1].contains("/steward>")), "{calls:#?}");
+    assert!(renames.remove(1)[1].contains(&home), "{calls:#?}");
+    assert!(renames.iter().all(|pair| pair[1].contains("/steward>")), "{calls:#?}");
     Ok(())
 }
 

@@ -21,8 +21,6 @@ pub struct Delivery {
     pub own: Notices,
     /// The file that has them, or is about to.
     pub file: PathBuf,
-    /// Whether this command has signed them, after a look at the network. Otherwise the file must show what they follow.
-    pub are_fresh: bool,
     /// Whether they may lift revocations and withdrawals.
     pub lift: bool,
     /// Whether the command has worked its takedowns out from the network's. It may then end a withdrawal, or purge.
@@ -47,7 +45,7 @@ impl Delivery {
     /// For `own`, which a command has signed in the `steward`'s folder.
     pub fn from_folder(steward: &Steward, own: Notices) -> Self {
         let (file, witness) = (steward.dir.join(NOTICE_FILE), steward.witness.clone());
-        Self { own, file, are_fresh: true, stored: steward.stored, witness, ..Self::default() }
+        Self { own, file, stored: steward.stored, witness, ..Self::default() }
     }
 
     /// Compares the notices with the network's, calls `store` if nothing is in the way, and delivers them. Gives how
@@ -90,7 +88,8 @@ impl Delivery {
                 ensure_spares_members(client, own, theirs).await?;
             }
         }
-        if !self.are_fresh {
+        // A first look may have failed, and a purge has no flag by which it could overrule.
+        if self.built_on.is_none() || own.root().purged != theirs.root().purged {
             descent::ensure_follows(&self.file, own, theirs, *lift)?;
         }
         Ok(())

@@ -20,6 +20,7 @@ use self::entries::Pages;
 pub use self::entries::{entries_until, weighed};
 use self::past::Past;
 use super::ledger::Issued;
+use super::rivals::WITNESS;
 use crate::console::note;
 
 const SECTIONS_AT_ONCE: usize = 16;
@@ -37,7 +38,7 @@ pub struct Census {
 
 /// Every section, and notices that are as late as any that those have adopted. It fails if a quorum does not
 /// confirm each, unless the result `may_be_partial`.
-pub async fn confirmed(client: &Client, may_be_partial: bool) -> Result<(Vec<Section>, Notices)> {
+async fn confirmed(client: &Client, may_be_partial: bool) -> Result<(Vec<Section>, Notices)> {
     let scan = client.scan_and_confirm().await?;
     let mut gaps = Vec::from_iter(scan.unreached.keys().map(|it| format!("the members of /{it}")));
     gaps.extend(
@@ -47,6 +48,15 @@ pub async fn confirmed(client: &Client, may_be_partial: bool) -> Result<(Vec<Sec
     let adopted = scan.sections.iter().map(|section| &section.notices);
     let notices = Notices::newest(client.network(), adopted.chain([&given]));
     allow(&gaps, may_be_partial).map(|()| (scan.sections, notices))
+}
+
+/// The notices that the first section has adopted, without which no command has ended well. It fails if no
+/// quorum confirms those, unless the result `may_be_partial`.
+pub async fn adopted(client: &Client, may_be_partial: bool) -> Result<Notices> {
+    let first = client.confirmed(WITNESS).await.ok().filter(|(_, is_confirmed)| *is_confirmed);
+    let gap = first.is_none().then(|| "a state of the first section that a quorum confirms".into());
+    allow(gap.as_slice(), may_be_partial)?;
+    Ok(first.map(|(section, _)| section.notices.clone()).unwrap_or_default())
 }
 
 /// Asks every section, and gives the notices too. It fails if a part is missing, unless the result

@@ -113,7 +113,12 @@ impl Args {
                 }
             })?;
             root.sign(draft, &mut steward.notices)?;
-            store_and_deliver(client, steward, Notices::root_alone, || Ok(()))
+            let signed = steward.notices.brief();
+            let record = || {
+                root.note_stored(&signed);
+                Ok(())
+            };
+            store_and_deliver(client, steward, Notices::root_alone, record)
                 .await?
                 .run(client, self.patience)
                 .await?;

@@ -43,7 +43,7 @@ fn nobody_is_counted_as_unused_on_the_word_of_a_minority() -> Result<()> {
         for action in [
             "revoke desk --unused --yes --patience 1",
             "replace-key steward --overrule --dir rebuilt --gather one",
-            "replace-key steward --overrule --dir backup --gather other",
+            "replace-key steward --dir backup --gather other",
         ] {
             let office = &staff.office;
             scope.spawn(move || {
@@ -137,7 +137,7 @@ fn no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_netw
     };
     for (set, other, setting) in [
         ("put-via http://127.0.0.1:9", "relays --none", "(the gateway for `put`)"),
-        ("require-protocol 4", "contacts --none", "the least protocol)"),
+        ("contacts 127.0.0.1:9", "require-protocol 4", "(the stable contacts)"),
     ] {
         office.script("cp -a steward old")?;
         // The newest folder may be several notices ahead.
@@ -176,5 +176,66 @@ fn clearing_an_alarm_delivers_no_purge_that_was_killed_before_any_node_had_it() 
     staff.office.write("steward/notice", codec::to_word("notice", &notices));
     staff.in_three_steps("clear-alarm", "The founder's key is retired")?;
     assert_eq!(staff.notices()?.root().purged, List::default());
+    Ok(())
+}
+
+/// A network whose folder has the root key, and a copy of that in `old`.
+fn with_old_copy() -> Result<Staff> {
+    let staff = Staff::new()?;
+    std::fs::copy(staff.safe.path("root-key"), staff.office.path("steward/root-key"))?;
+    staff.office.script("cp -a steward old").map(|_| staff)
+}
+
+#[test]
+fn a_backup_that_has_dropped_a_file_does_not_undo_the_founders_retirement() -> Result<()> {
+    let staff = with_old_copy()?;
+    staff.office.script(
+        "sectionstore steward clear-alarm --yes; unset SECTIONSTORE_TICKET
+         sectionstore steward contacts --none --dir old --gather dropped
+         for it in 30 31; do sectionstore steward resize --elders 7 --split-at $it --dir old; done",
+    )?;
+    staff.fails("steward replace-key steward --overrule --yes --dir old", "founder's retirement");
+    Ok(())
+}
+
+#[test]
+fn a_backups_purge_brings_back_no_setting() -> Result<()> {
+    let staff = with_old_copy()?;
+    staff.office.script(
+        "sectionstore steward withdraw $(sectionstore put steward/ticket) --yes --dir old
+         rm -r steward; cp -a old steward
+         sectionstore steward contacts 127.0.0.1:9; unset SECTIONSTORE_TICKET
+         sectionstore steward require-protocol 4 --dir old",
+    )?;
+    staff.fails("steward purge 1 --yes --dir old", "the stable contacts");
+    Ok(())
+}
+
+#[test]
+fn a_backup_whose_first_look_fails_brings_back_no_setting() -> Result<()> {
+    let staff = with_old_copy()?;
+    let (office, nodes) = (&staff.office, staff.network.nodes()?);
+    office.run("steward put-via http://127.0.0.1:9")?;
+    nodes.iter().try_for_each(|node| staff.network.pause(node))?;
+    // It reads its ticket once for each look.
+    office.script("mkfifo pipe")?;
+    let job = office.spawn("steward revoke desk --yes --dir old --ticket pipe", "log");
+    office.script("cat old/ticket > pipe")?;
+    job.says("cannot compare")?;
+    nodes.iter().try_for_each(|node| staff.network.resume(node))?;
+    office.script("timeout 360 cp old/ticket pipe")?;
+    assert!(job.says("notice is ")?.contains("(the gateway for `put`)"));
+    Ok(())
+}
+
+#[test]
+fn the_root_key_remembers_a_change_of_key_but_no_backup_holds_one_up() -> Result<()> {
+    let staff = with_old_copy()?;
+    staff.office.script(
+        "env -u SECTIONSTORE_TICKET sectionstore steward contacts --none --dir old --root-key steward/root-key
+         sectionstore steward replace-key steward --yes; unset SECTIONSTORE_TICKET
+         sectionstore steward contacts --none --dir old --gather draft",
+    )?;
+    staff.fails("steward sign draft --yes", "would undo its later notice");
     Ok(())
 }
