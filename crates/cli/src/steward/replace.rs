@@ -134,7 +134,6 @@ impl ReplaceKey {
             secret::replace(&waiting, &codec::to_word(NEXT_WORD, &next))?;
         }
         replaced?;
-        root.note_stored(&steward.notices);
         if waiting.exists() {
             steward.save(&Notices::default())?;
             fs::remove_file(&waiting)
@@ -144,7 +143,10 @@ impl ReplaceKey {
             KeyRole::Steward => ("replaced the steward's key", Notices::clone),
             KeyRole::Service => ("replaced the service's key", Notices::root_and_service),
         };
-        self.announcement.finish(steward, &theirs, given).await?.report(console, what)
+        let signed = self.announcement.finish(steward, &theirs, given).await?;
+        // `announce` may yet refuse it, and have the key replaced again in another copy.
+        root.note(&signed.steward.notices, signed.nodes > 0);
+        signed.report(console, what)
     }
 
     fn agrees(&self) -> bool {

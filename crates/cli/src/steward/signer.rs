@@ -24,7 +24,7 @@ pub struct Signer {
     file: Option<PathBuf>,
     /// The newest notice that some folder is known to have had.
     used: Notices,
-    /// The last that was signed into a file.
+    /// The last that was signed, and may have been dropped.
     signed: Notices,
 }
 
@@ -64,7 +64,7 @@ impl Signer {
     pub fn warn_of_last_file(&self, draft: &Draft) {
         if draft.last.versions().root < self.signed.versions().root {
             note(
-                "This does NOT follow the last file that the root key has signed. If that was delivered, this UNDOES it.",
+                "This does NOT follow the last notice that the root key has signed. If that was delivered, this UNDOES it.",
             );
         }
     }
@@ -88,9 +88,9 @@ impl Signer {
         Ok(signatures)
     }
 
-    /// Notes that a folder goes by `notices` from now on.
-    pub fn note_stored(&self, notices: &Notices) {
-        self.write([notices, notices]);
+    /// Notes that a folder has stored `notices`. Unless that `is_final`, they count as a signed file does.
+    pub fn note(&self, notices: &Notices, is_final: bool) {
+        self.write([if is_final { notices } else { &self.used }, notices]);
     }
 
     fn write(&self, noted: [&Notices; 2]) {

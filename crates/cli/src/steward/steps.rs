@@ -115,14 +115,14 @@ impl Root {
     /// Puts the root's next notice into `notices`: the last one, with `change`. The caller stores it.
     pub fn amend(&self, notices: &mut Notices, change: impl FnOnce(&mut RootNotice)) -> Result<()> {
         self.sign(self.draft(notices, change)?, notices)?;
-        self.note_stored(notices);
+        self.note(notices, true);
         Ok(())
     }
 
-    /// See [`Signer::note_stored`]. It follows [`Self::sign`], once the command can no longer refuse.
-    pub fn note_stored(&self, notices: &Notices) {
+    /// See [`Signer::note`]. It follows [`Self::sign`], once the command can no longer refuse.
+    pub fn note(&self, notices: &Notices, is_final: bool) {
         if let Step::All(signer) = &self.step {
-            signer.note_stored(notices);
+            signer.note(notices, is_final);
         }
     }
 

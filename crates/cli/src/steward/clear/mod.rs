@@ -114,14 +114,9 @@ impl Args {
             })?;
             root.sign(draft, &mut steward.notices)?;
             let signed = steward.notices.brief();
-            let record = || {
-                root.note_stored(&signed);
-                Ok(())
-            };
-            store_and_deliver(client, steward, Notices::root_alone, record)
-                .await?
-                .run(client, self.patience)
-                .await?;
+            let check = store_and_deliver(client, steward, Notices::root_alone, || Ok(())).await?;
+            root.note(&signed, true);
+            check.run(client, self.patience).await?;
             Ok((entries.len(), !terms.is_empty()))
         };
         let (cleared, retired) = self.access.run(clear).await?;

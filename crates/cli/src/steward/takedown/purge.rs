@@ -188,11 +188,11 @@ impl Purge {
             withdrawals.sign(&mut steward, withdrawn)?;
             given = Notices::clone;
         }
+        let signed = steward.notices.brief();
         // First, so that the same command can finish what a failure has left.
-        store_and_deliver(client, steward, given, || withdrawals.save(dir))
-            .await?
-            .run(client, self.common.patience)
-            .await?;
+        let check = store_and_deliver(client, steward, given, || withdrawals.save(dir)).await?;
+        root.note(&signed, true);
+        check.run(client, self.common.patience).await?;
         note(
             "Nodes delete their copies within seconds, and those that are off when they next start.",
         );
