@@ -14,4 +14,4 @@ Found by a reading of the journal and the manual, at 71c9db53.
 
 **Cost.** After a move to another disk, or a new mount of a file system that makes up its files' numbers, staff must move the stock back.
 
-**The attack.** An independent test of this fix restored the files into the existing folder, whose id had been noted. The mark is now a file that has its own id, and is made anew for each invite. A copy from before the desk's first start still looks like a new desk.
+**The attack.** An independent test of this fix restored the files into the existing folder, whose id had been noted. The mark is now a file that has its own id, and is made anew for each invite. A copy from before the desk's first start still looks like a new desk (`testing/known-bugs/steward/desk-from-an-unstarted-copy-gives-a-key-twice.py`).

@@ -15,4 +15,4 @@ A thief of the gathering machine can still put its own new key, or other chunks,
 
 **Cost.** If a notice was stored and then lost before any node had it, the note must be deleted, as the error says.
 
-**The attack.** An independent test of this fix found three gaps with the key at hand. A change of key, a purge and a cleared alarm were never noted. There was no warning about the last file. And a backup's offline notice, once noted, held up the newest folder's change of key, which now goes by the network (`the_root_key_remembers_a_change_of_key_but_no_backup_holds_one_up`).
+**The attack.** An independent test of this fix found three gaps with the key at hand. A change of key, a purge and a cleared alarm were never noted, and now are once they are delivered. A key that is replaced offline counts as a signed file. There was no warning about the last file. And a backup's offline notice, once noted, held up the newest folder's change of key, which now goes by the network (`the_root_key_remembers_a_change_of_key_but_no_backup_holds_one_up`).
