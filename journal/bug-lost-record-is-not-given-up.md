@@ -12,4 +12,4 @@
 
 ## An earlier version's record
 
-`audit` went on failing after such a record had been given up. It held every version's record to be due until purged, and counted the name as not walked. Now only the newest is, and a withdrawn record that no node gives ends no walk. `a_lost_versions_record_stays_given_up` ends with an audit. It costs nothing.
+`audit` went on failing after such a record had been given up. It held every version's record to be due until purged, and counted the name as not walked. Now each is due until withdrawn, and a withdrawn record that no node gives ends no walk. `a_lost_versions_record_stays_given_up` ends with an audit. It costs nothing.

@@ -10,4 +10,4 @@ A mark that `--overrule` leaves in the folder would have been simpler. It misses
 
 **Tests.** `a_backup_that_has_overruled_by_another_command_ends_no_later_withdrawal` and `a_backup_cannot_purge_what_a_later_purge_has_spared`
 
-**Cost.** The notice grows by a field at its end, which earlier releases pass on. `--lift` still makes its folder the newest, as it must after a theft. So does a notice that an earlier release signs, as that drops the field.
+**Cost.** The notice grows by a field at its end, which earlier releases pass on. `--lift` still makes its folder the newest, as it must after a theft. So does an earlier release that overrules, as it drops the field.

@@ -296,9 +296,13 @@ impl Steward {
     /// steward sign the thief's changes. So that is done only to `overrule` it, and then only for what
     /// it revokes and withdraws.
     pub fn catch_up(&mut self, theirs: &Notices, overrule: bool) -> Result<()> {
+        let revision = Withdrawals::revision_over(&self.notices, theirs);
         self.outbid(theirs, overrule)?;
         let undone = Undone::by(&self.notices, theirs, &self.network);
-        if !overrule || undone.revoked.is_empty() && undone.withdrawn.is_empty() && !undone.revision
+        if !overrule
+            || undone.revoked.is_empty()
+                && undone.withdrawn.is_empty()
+                && revision == self.notices.steward().revision
         {
             return Ok(());
         }
@@ -309,7 +313,7 @@ impl Steward {
         let withdrawn = with(notices.withdrawn(), undone.withdrawn);
         notices.amend_steward(network, &key.secret, |notice| {
             (notice.revoked, notice.withdrawn) = (revoked.0, withdrawn.0);
-            notice.revision = notice.revision.max(theirs.steward().revision);
+            notice.revision = revision;
         })?;
         notices.add_pieces(&[revoked.1, withdrawn.1].concat());
         Ok(())

@@ -22,6 +22,7 @@ use super::ledger::{self, Issued};
 use super::rebuild;
 use super::revoke::sign_revocations;
 use super::steps::{self, Draft, Gathered, Root, RootSteps};
+use super::takedown::Withdrawals;
 use super::undone::Undone;
 use crate::access::Access;
 use crate::console::{Console, count, note, quoted};
@@ -223,7 +224,7 @@ impl ReplaceKey {
             List::new(withdrawn.into_iter().copied()),
         )?;
         let (Steward { notices, network, key, .. }, revision) =
-            (&mut *steward, theirs.steward().revision);
+            (&mut *steward, Withdrawals::revision_over(&own, theirs));
         if self.announcement.overrule && revision > own.steward().revision {
             notices.amend_steward(network, &key.secret, |notice| notice.revision = revision)?;
         }

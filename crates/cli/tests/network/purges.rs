@@ -6,6 +6,7 @@ mod lasting;
 mod nameless;
 mod old_copies;
 mod refused;
+mod repeated;
 mod stolen;
 
 use std::collections::BTreeSet;

@@ -52,6 +52,8 @@ pub struct Seeking {
     pub disowned: Vec<PublicKey>,
     /// Unless this is zero, the records of those grants do spare, but for those listed since this second.
     pub honest_before: u64,
+    /// Chunks that an earlier purge has found under records which were listed since then.
+    pub stolen: BTreeSet<Address>,
     /// Whether every small file is read, as its bytes may also be the manifest of an unlisted record.
     pub is_thorough: bool,
     /// How long the members' lists may take, and then the search among them.
@@ -241,8 +243,14 @@ impl Nameless {
             let lines = lines.iter().filter(|line| target(line).is_some() == has_target);
             HashSet::<Address>::from_iter(lines.flat_map(|line| &line.known).copied())
         };
-        let (named, mut pieces, Self { stock, stolen, strays, .. }) =
+        let (mut named, mut pieces, Self { stock, stolen, strays, .. }) =
             (known(true), known(false), &mut *self);
+        named.extend(&seeking.stolen);
+        // A link can wait long to be listed, and a thief can list any.
+        let older = strays
+            .iter()
+            .filter(|it| it.bookmarked_at.is_some_and(|at| at < seeking.honest_before));
+        older.for_each(|it| _ = stolen.remove(&it.link));
         strays.retain(|Stray { manifest, link, .. }| {
             let is_stolen = seeking.honest_before == 0 || stolen.contains(link);
             let is_meant = named.contains(manifest) || pieces.contains(manifest) && is_stolen;

@@ -40,6 +40,8 @@ pub(crate) struct Stray {
     pub draft_of: Option<Root>,
     /// Whether it has the shape of a [leftover](leftovers). A record can have that too.
     pub is_leftover: bool,
+    /// For a bookmark, the second that it gives.
+    pub bookmarked_at: Option<u64>,
 }
 
 impl Stray {
@@ -59,7 +61,7 @@ pub(crate) struct Search<'a> {
 #[derive(Default)]
 struct Swept {
     manifests: Vec<(Address, Link)>,
-    bookmarks: Vec<(Address, Link)>,
+    bookmarks: Vec<(Address, (u64, Link))>,
     /// The links of the version records that no name leads to.
     drafts: HashMap<Link, (Name, u64)>,
     unread: Vec<Address>,
@@ -110,15 +112,21 @@ impl Search<'_> {
             if link.size() == Size::default() {
                 self.stock.mark(&manifest, Mark::Opened);
             } else {
-                strays.push(Stray { manifest, link, draft_of, is_leftover });
+                strays.push(Stray { manifest, link, draft_of, is_leftover, bookmarked_at: None });
             }
         }
-        for (manifest, link) in bookmarks {
+        for (manifest, (time, link)) in bookmarks {
             // Its manifests stay unmarked, or a thief's bookmark could hide a record and then be taken down.
             let tops = Branch::top(self.reader.shape(), &link).unwrap_or_default();
             let data = tops.iter().filter(|top| top.is_data());
             data.for_each(|top| self.stock.mark(&top.address(), Mark::Data));
-            strays.push(Stray { manifest, link, draft_of: None, is_leftover: false });
+            strays.push(Stray {
+                manifest,
+                link,
+                draft_of: None,
+                is_leftover: false,
+                bookmarked_at: Some(time),
+            });
         }
         Ok((strays, unread))
     }
@@ -210,8 +218,8 @@ impl Search<'_> {
             return self.mark(reader, below).await.map(drop);
         } else if let Ok(Version { name, number, link, .. }) = codec::decode(bytes) {
             lock(swept).drafts.extend(unpack_links(&link).map(|(link, _)| (link, (name, number))));
-        } else if let Some(link) = register::bookmarked(bytes) {
-            lock(swept).bookmarks.push((address, link));
+        } else if let Some(dated) = register::dated_bookmark(bytes) {
+            lock(swept).bookmarks.push((address, dated));
         } else if !register::is_list(bytes) {
             return Ok(());
         }

@@ -57,7 +57,8 @@ impl Store {
         self.find(&[], &seeking(&[])).await.unlisted().await
     }
 
-    async fn cover(&self, line: TakedownLine, sparing: &Sparing) -> Cover {
+    async fn cover(&self, mut line: TakedownLine, sparing: &Sparing) -> Cover {
+        line.parts = self.memory.reader().parts_of(&line).await;
         let (lines, mut heads) = ([line], self.heads.clone());
         heads.retain(|name, _| !name.is_register());
         let (nameless, reader) = (self.find(&lines, sparing).await, self.memory.reader());

@@ -81,7 +81,6 @@ impl Published {
         let walker = Walker::new(self, reader, takedowns);
         // Versions' records are never withheld, so they do not go through the filter.
         let History { records, links, attributes, .. } = History::read(reader, head, None).await?;
-        self.add([head.record], Duty::UntilPurged)?;
         self.add(records.into_values(), Duty::UntilWithdrawn)?;
         for cause in links.values().filter_map(|link| link.as_ref().err()) {
             if !matches!(cause, Error::Unavailable(lost) if takedowns.of(lost).is_some()) {

@@ -5,10 +5,12 @@
 //! unlisted records comes across it. See `journal/bug-purge-destroys-an-acknowledged-upload.md`.
 
 use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
 
 use bytes::Bytes;
 use sectionstore_protocol::{Address, Prefix, codec};
 
+use crate::versions::now;
 use crate::{Error, Link, Publisher};
 
 /// How a bookmark begins. The digit is its format.
@@ -16,11 +18,18 @@ const MARK: [u8; 8] = *b"ssmark1\n";
 /// Its address shares so many bits with a chunk of its record. With up to some thousand sections it then needs
 /// none that the record has not needed. Finding it takes about a millisecond.
 const SHARED_BITS: u8 = 12;
+/// A nonce has the time, and then a counter that starts at random in the lower half of its range.
+const COUNTER_BITS: u32 = 31;
 
 /// The link in `chunk`, if that reads as a bookmark.
 pub fn bookmarked(chunk: &[u8]) -> Option<Link> {
-    let (_nonce, link) = codec::decode::<(u64, _)>(chunk.strip_prefix(&MARK)?).ok()?;
-    Some(link)
+    Some(dated_bookmark(chunk)?.1)
+}
+
+/// The same with the second at which it was made, by its publisher's clock.
+pub fn dated_bookmark(chunk: &[u8]) -> Option<(u64, Link)> {
+    let (nonce, link) = codec::decode::<(u64, _)>(chunk.strip_prefix(&MARK)?).ok()?;
+    Some((nonce >> COUNTER_BITS, link))
 }
 
 /// The bookmarks that `link` can have, from the `first` nonce on. An empty file needs none.
@@ -36,7 +45,8 @@ impl Publisher {
     /// Has takedowns spare the record of `link`, which must be saved, although no register lists it.
     pub async fn bookmark(&self, link: &Link) -> Result<(), Error> {
         // A chunk keeps its first stamp. One that another grant had saved too would go with all that grant's work.
-        let first = RandomState::new().hash_one(link) >> 1;
+        let counter = RandomState::new().hash_one(link) >> (u64::BITS - COUNTER_BITS + 1);
+        let first = Duration::from_nanos(now()).as_secs() << COUNTER_BITS | counter;
         self.put_chunks(bookmarks(link, first).take(1)).await
     }
 }

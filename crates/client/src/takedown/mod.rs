@@ -4,10 +4,12 @@
 //! |---|---|
 //! | `lists` | learns what has been taken down |
 //! | `cover` | finds the chunks under some paths that no other path reaches |
+//! | `parts` | lists what lies in a withdrawn folder |
 //! | `stamps` | finds who has saved a chunk first |
 
 pub mod cover;
 mod lists;
+mod parts;
 mod stamps;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -339,7 +341,7 @@ pub(crate) async fn cover_names(
         .enumerate()
         .filter(|(_, it)| it.holds_in_versions && sparing.but_for_earlier_states)
     {
-        in_versions.cover_earlier_states(reader, line).await;
+        in_versions.cover_earlier_states(line);
     }
     let paths = (Paths::exact(lines, |_| true), in_versions);
     let walks =

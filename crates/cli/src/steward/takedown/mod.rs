@@ -2,6 +2,7 @@
 
 mod purge;
 mod refusal;
+mod remains;
 mod savers;
 pub mod undelivered;
 mod withdraw;

@@ -17,6 +17,7 @@ use sectionstore_protocol::notice::{List, Takedowns};
 use sectionstore_protocol::{Address, Name, Notices};
 use serde_json::json;
 
+use super::remains;
 use super::savers::{leave_what_others_saved, note_savers};
 use super::withdraw::kept_by_records;
 use super::withdrawals::{UNRECORDED, Withdrawal, Withdrawals};
@@ -76,6 +77,8 @@ fn seconds_since_1970(text: &str) -> Result<u64> {
     }
     let in_utc = |_| TimeZone::UTC.to_timestamp(text.parse()?);
     let time = text.parse::<Timestamp>().or_else(in_utc).ok();
+    // That would pass over a zone's name.
+    let time = time.filter(|_| !text.contains('['));
     let seconds = time.and_then(|time| u64::try_from(time.as_second()).ok());
     Ok(seconds
         .context("give a date such as 2026-03-31, a time such as 2026-03-31T14:00, or `always`")?
@@ -109,18 +112,13 @@ impl Purge {
         }
         withdrawals.keep_sparing(&self.spare);
         withdrawals.end_old_spares(&chosen);
+        remains::note_parts(client, &mut withdrawals, &chosen).await?;
         let mut lines = Vec::from_iter(chosen.iter().map(|at| withdrawals.all[*at].line(true)));
         lines.iter_mut().for_each(|line| line.holds_in_versions = line.outlasts_edits(&takedowns));
         let mut sparing = self.sparing(&steward, &withdrawals, &chosen);
         let found = self.cover(client, &lines, &sparing).await?;
         let notices = &mut steward.notices;
-        let (last, mut purged) = (notices.root().purged.clone(), withdrawals.purged());
-        purged.extend(notices.items(&last).map(|item| Address(*item)));
-        ensure!(
-            notices.missing().all(|piece| !last.pieces().contains(&piece))
-                || List::new(purged.iter().map(|chunk| chunk.0)).0 == last,
-            "the list of earlier purges has not come from the network: try again"
-        );
+        let mut purged = purged_so_far(notices, &withdrawals)?;
 
         let others = withdrawals.all.iter().enumerate().filter(|(at, _)| !chosen.contains(at));
         let shared = BTreeSet::from_iter(others.flat_map(|(_, other)| other.withdrawn.clone()));
@@ -157,6 +155,7 @@ impl Purge {
             warnings.extend(kept_as_honest(withdrawal, self.stolen_since));
             warnings.extend(kept_by_records(&withdrawal.what, outcome));
         }
+        remains::note_rest(&mut withdrawals, &chosen, self.stolen_since, &found.needed);
         warnings.extend(kept_by_withdrawals(&withdrawals, &chosen, &found.cover.lines));
         warnings.extend(kept_by_guesses(&found.guessed));
         if found.pieces > 0 && !goes.is_empty() {
@@ -230,7 +229,10 @@ impl Purge {
     ) -> Sparing {
         let disowned =
             Vec::from_iter(chosen.iter().filter_map(|at| withdrawals.all[*at].written_by));
+        let noted = chosen.iter().map(|at| &withdrawals.all[*at].stolen);
+        let noted = noted.filter(|(then, _)| self.stolen_since.is_some_and(|since| since <= *then));
         let seeking = Seeking {
+            stolen: noted.flat_map(|(_, chunks)| chunks).copied().collect(),
             adopters: adopt::adopters(steward),
             honest_before: if disowned.is_empty() {
                 0
@@ -332,6 +334,17 @@ impl Purge {
     }
 }
 
+fn purged_so_far(notices: &Notices, withdrawals: &Withdrawals) -> Result<BTreeSet<Address>> {
+    let (last, mut purged) = (notices.root().purged.clone(), withdrawals.purged());
+    purged.extend(notices.items(&last).map(|item| Address(*item)));
+    ensure!(
+        notices.missing().all(|piece| !last.pieces().contains(&piece))
+            || List::new(purged.iter().map(|chunk| chunk.0)).0 == last,
+        "the list of earlier purges has not come from the network: try again"
+    );
+    Ok(purged)
+}
+
 /// Only the newest folder knows what is to be spared, and which other withdrawals share a chunk.
 fn ensure_in_step(steward: &Steward, withdrawals: &Withdrawals, theirs: &Notices) -> Result<()> {
     ensure!(
@@ -340,9 +353,9 @@ fn ensure_in_step(steward: &Steward, withdrawals: &Withdrawals, theirs: &Notices
              newest copy. If that is lost, run `steward withdraw --again --overrule`, and give each --spare again"
     );
     ensure!(
-        !withdrawals.is_behind(theirs),
+        !withdrawals.is_behind(theirs) && !withdrawals.may_lack_spares,
         "nothing is purged, as this folder's withdrawals.json lacks a later withdrawal, undo or --spare: use the \
-             newest copy. If that is lost, run `steward withdraw --again`, and give each --spare again"
+             newest copy. If that is lost, run `steward withdraw --again` with each --spare that it may lack"
     );
     ensure!(
         theirs.versions().steward == steward.notices.versions().steward,
@@ -395,8 +408,8 @@ fn kept_as_honest(withdrawal: &Withdrawal, stolen_since: Option<u64>) -> Option<
     let Withdrawal { number, written_by, withdrawn, .. } = withdrawal;
     (written_by.is_some() && !withdrawn.is_empty() && stolen_since != Some(0)).then(|| {
         format!(
-            "withdrawal {number} purges no record that the grant may have saved before it was stolen. \
-             --stolen-since DATE deletes those that it has listed since, and --stolen-since always deletes all."
+            "withdrawal {number} keeps what the grant may have saved before it was stolen, unless that was listed later. \
+             --stolen-since DATE deletes the records that it has listed since, and --stolen-since always deletes all."
         )
     })
 }

@@ -92,6 +92,10 @@ impl Withdraw {
             || withdrawals.is_behind(&theirs);
         let takedowns = in_force(client, theirs.clone(), &steward.notices).await?;
         steward.catch_up(&theirs, self.overrule)?;
+        withdrawals.may_lack_spares = !self.action.again
+            && (withdrawals.may_lack_spares
+                || withdrawals.is_behind(&theirs)
+                || withdrawals.is_behind(&steward.notices));
         let recorded = withdrawals.withdrawn();
         let kept = self.kept_manifests(client, &takedowns);
         let client = &kept.clone().map_or_else(|| client.clone(), |it| client.reading_from(it));
@@ -183,12 +187,7 @@ impl Withdraw {
         after.extend(takedowns.all(Takedown::Purged));
         ensure_refused(client, &self.action.what, &versions, after).await?;
         if new.iter().any(|at| !withdrawals.all[*at].withdrawn.is_empty()) {
-            note(format_args!(
-                "Nodes and gateways refuse it within seconds. Clear the cache of any proxy in front of them.\n\
-                 To undo it: {program} steward withdraw --undo NUMBER\n\
-                 To delete the copies for good: {program} steward purge NUMBER",
-                program = program()
-            ));
+            say_what_is_next();
         }
         Ok(())
     }
@@ -356,6 +355,15 @@ impl Withdraw {
         }
         Ok(all)
     }
+}
+
+fn say_what_is_next() {
+    note(format_args!(
+        "Nodes and gateways refuse it within seconds. Clear the cache of any proxy in front of them.\n\
+         To undo it: {program} steward withdraw --undo NUMBER\n\
+         To delete the copies for good: {program} steward purge NUMBER",
+        program = program()
+    ));
 }
 
 /// What nodes refuse, whose notices are `theirs`. A list that has not come is never taken for an empty one.

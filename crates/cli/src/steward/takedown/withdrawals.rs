@@ -39,6 +39,9 @@ pub struct Withdrawals {
     /// The [revision](sectionstore_protocol::notice::StewardNotice::revision) that this record is.
     #[serde(default)]
     pub revision: u64,
+    /// Whether it has been behind, and the steward has not yet said by `withdraw --again` that `spare` is whole.
+    #[serde(default)]
+    pub may_lack_spares: bool,
     /// Every link that a command has been asked to spare, and that has not been withdrawn by itself since.
     #[serde(default)]
     pub spare: Vec<Link>,
@@ -74,6 +77,12 @@ pub struct Withdrawal {
     /// The grants that have saved it, as a purge has found them. A later one could no longer tell.
     #[serde(default)]
     pub savers: BTreeSet<PublicKey>,
+    /// What a purge has left of a folder, by paths from the version's top. The pages that said so may be gone.
+    #[serde(default)]
+    pub parts: Vec<(String, Link)>,
+    /// The same for the chunks of records that a grant has listed since this second.
+    #[serde(default)]
+    pub stolen: (u64, BTreeSet<Address>),
     /// The highest number that any withdrawal had when this one was last asked for.
     #[serde(default)]
     pub asked_after: u64,
@@ -122,6 +131,7 @@ impl Withdrawal {
             named,
             target: Target::Found(link),
             known,
+            parts: self.parts.clone(),
             is_closed,
             ..TakedownLine::new(root, path)
         }
@@ -168,6 +178,17 @@ impl Withdrawals {
     /// Whether the network, whose notices are `theirs`, knows of a change that this record lacks.
     pub fn is_behind(&self, theirs: &Notices) -> bool {
         self.revision < theirs.steward().revision
+    }
+
+    /// The revision of a notice that overrules `theirs`, from a folder that has `own`.
+    pub fn revision_over(own: &Notices, theirs: &Notices) -> u64 {
+        let has_takedowns = [theirs.withdrawn(), &theirs.root().purged] != [&List::default(); 2];
+        let is_later = theirs.versions().steward > own.versions().steward;
+        match (own.steward().revision, theirs.steward().revision) {
+            // An earlier release has signed that, and has not counted what it changed.
+            (own, 0) if is_later && has_takedowns => own.saturating_add(1),
+            (own, theirs) => own.max(theirs),
+        }
     }
 
     /// Signs the steward's notice that makes this record the newest, with the chunks that are `withdrawn`.

@@ -20,22 +20,31 @@ fn notices_in(archive: &Archive, dir: &str) -> Result<Notices> {
 
 #[test]
 fn a_lost_versions_record_stays_given_up() -> Result<()> {
+    give_up_version(1)
+}
+
+#[test]
+fn so_does_that_of_the_newest_version() -> Result<()> {
+    give_up_version(2)
+}
+
+fn give_up_version(number: u64) -> Result<()> {
     let archive = Archive::new(&["letters"])?;
     let Archive { network, shell } = &archive;
     for file in ["box/scan", "later/scan", "other"] {
         archive.scan(file, 3000)?;
     }
     archive.add("letters", "box")?;
+    let newest = archive.add("letters", "later")?;
     let record = with_client(&archive, async |client: &Client| {
-        let version = client.newest(&"letters".parse::<Name>()?).await?;
-        Ok(version.context("no version")?.address().to_string())
+        let version = client.version(&"letters".parse::<Name>()?, Some(number)).await?;
+        Ok(version.address().to_string())
     })?;
-    archive.add("letters", "later")?;
     let (other, nodes) = (shell.run("put other")?, network.nodes()?);
     nodes.iter().try_for_each(|node| network.kill(node))?;
     shell.script(&format!("find {}/ -name {record} -delete", network.dir().display()))?;
     network.restart(&nodes)?;
-    archive.has("letters/later/scan", "later/scan")?;
+    archive.has(&format!("{newest}/later/scan"), "later/scan")?;
 
     archive.steward(&format!("withdraw --chunks {record} --force"))?;
     archive.steward(&format!("withdraw {other}"))?;

@@ -1,6 +1,8 @@
 //! No copy of the steward's folder passes for the newest if it lacks a withdrawal, an undo or a spared link.
 
 use anyhow::Result;
+use sectionstore_protocol::notice::StewardKey;
+use sectionstore_protocol::{Network, Notices, Ticket, codec};
 
 use super::Archive;
 
@@ -26,6 +28,30 @@ fn a_backup_cannot_purge_what_a_later_purge_has_spared() -> Result<()> {
         archive.steward(&format!("{line} --overrule --dir {dir}"))?;
         shell.refuses(&format!("steward purge 1 --yes --dir {dir}"), "lacks a later withdrawal");
     }
+
+    // A further withdrawal does not bring the spared links back. Only the steward can.
+    archive.steward(&format!(
+        "withdraw {} --dir rekeyed",
+        shell.script("echo junk | sectionstore put -")?
+    ))?;
+    shell.refuses("steward purge 2 --yes --dir rekeyed", "with each --spare");
+    archive.steward(&format!("withdraw --again --spare {deed} --dir rekeyed"))?;
+    archive.steward("purge 2 --dir rekeyed").map(drop)
+}
+
+#[test]
+fn a_backup_that_overrules_an_earlier_releases_notice_purges_nothing() -> Result<()> {
+    let archive = Archive::new(&["other"])?;
+    let Archive { network, shell } = &archive;
+    archive.steward(&format!("withdraw {}", shell.script("echo deed | sectionstore put -")?))?;
+    let id = Network::new(network.dev()?.ticket.parse::<Ticket>()?.genesis)?;
+    let key: StewardKey = codec::from_word("stewardkey", &shell.script("cat steward/key")?)?;
+    let mut notices: Notices = codec::from_word("notice", &shell.script("cat steward/notice")?)?;
+    notices.amend_steward(&id, &key.secret, |notice| notice.revision = 0)?;
+    shell.write("notice", codec::to_word("notice", &notices));
+    shell.run("steward announce notice --lift")?;
+    archive.steward("revoke other.grant --overrule")?;
+    shell.refuses("steward purge 1 --yes", "lacks a later withdrawal");
     Ok(())
 }
 

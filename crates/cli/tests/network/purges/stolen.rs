@@ -14,6 +14,9 @@ fn a_stolen_grants_records_are_purged_only_from_the_time_that_the_steward_gives(
     files.iter().try_for_each(|file| archive.scan(file, 3000))?;
     let put = |line: &str| archive.shell.run(&format!("put {line} --grant stolen.grant"));
     put("honest --listing-patience 360")?;
+    // The next `put` lists this one.
+    archive.scan("late/scan", 3000)?;
+    put("late --listing-patience 0")?;
     // A listing's time is in whole seconds.
     sleep(Duration::from_secs(1));
     let theft = jiff::Timestamp::now();
@@ -31,6 +34,7 @@ fn a_stolen_grants_records_are_purged_only_from_the_time_that_the_steward_gives(
         let said = archive.steward(&format!("purge 1 {flags}"))?;
         assert_eq!(said.contains("before it was stolen"), expected != [true; 3], "{said}");
         let purged = archive.chunks(1, "purged")?;
+        assert_eq!(purged.contains(&archive.address("late/scan")?), expected[0], "{flags}");
         assert_eq!(
             files.map(|it| purged.contains(&archive.address(it).unwrap())),
             expected,

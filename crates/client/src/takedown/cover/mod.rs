@@ -72,7 +72,9 @@ pub struct TakedownLine {
     pub known: Vec<Address>,
     /// The same for chunks that were spared then, and may be no longer.
     pub known_spared: Vec<Address>,
-    /// Whether no chunks but those are looked for.
+    /// The files and folders under it, by their paths from its root. Only a purge of earlier states needs them.
+    pub parts: Vec<(String, Link)>,
+    /// Whether no chunks but the known are looked for.
     pub is_closed: bool,
     /// Whether it covers paths in the versions of names, and not only in collections without one.
     pub holds_in_versions: bool,
@@ -100,6 +102,7 @@ impl TakedownLine {
             target,
             known: Vec::new(),
             known_spared: Vec::new(),
+            parts: Vec::new(),
             is_closed: false,
             holds_in_versions: true,
         }

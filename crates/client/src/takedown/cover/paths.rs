@@ -1,19 +1,12 @@
 //! Which paths the lines of a takedown cover.
 
 use std::collections::HashMap;
-use std::sync::Mutex;
 
 use serde::Serialize;
 
 use super::{TakedownLine, Target};
-use crate::folder::{Page, Run};
-use crate::reader::walk;
 use crate::spelling::canonical;
-use crate::sync::lock;
-use crate::{Error, FolderEntry, Link, Name, Reader, Root};
-
-/// Twice as many paths as chunks can be withdrawn. They take about 400 MiB.
-const MOST_NODES: usize = 1 << 20;
+use crate::{Link, Name, Root};
 
 /// The lines' paths as a trie, so that following a path costs the same however many there are.
 ///
@@ -105,37 +98,14 @@ impl Paths {
         paths
     }
 
-    /// Also covers each path under a steward's `line` in the versions before its own, if it leads to the same link
-    /// there. Whatever else those have in that folder spares, and so does what cannot be read here.
-    pub(crate) async fn cover_earlier_states(
-        &mut self,
-        reader: &Reader,
-        (index, line): (usize, &TakedownLine),
-    ) {
-        let (Some(Root::Name(name, Some(number))), Target::Found(Link::Folder(top))) =
-            (&line.named, &line.target)
-        else {
-            return;
-        };
-        let start = *self.earlier.entry((name.clone(), *number)).or_insert(self.nodes.len());
-        let (start, paths) = (self.index_below(start, &line.path), Mutex::new(self));
-        let visit = async |(run, at): (Run, usize)| {
-            let entries = match reader.page(&run).await {
-                Ok(Page::Entries(entries)) => entries,
-                Ok(Page::Index(runs)) => return Ok(runs.into_iter().map(|it| (it, at)).collect()),
-                Err(_) => Vec::new(),
-            };
-            let (mut paths, mut folders) = (lock(&paths), Vec::new());
-            for FolderEntry { name, link } in entries {
-                let at = paths.index_below(at, &name);
-                if let Link::Folder(folder) = link {
-                    folders.push((Run::whole(folder), at));
-                }
-                paths.nodes[at].namesakes.push((index, link));
-            }
-            (paths.nodes.len() < MOST_NODES).then_some(folders).ok_or(Error::TooVast)
-        };
-        walk(vec![(Run::whole(*top), start)], &visit).await.ok();
+    /// Also covers each of the parts of a steward's `line` in the versions before its own, if its path leads to the
+    /// same link there. Whatever else those have in that folder spares.
+    pub(crate) fn cover_earlier_states(&mut self, (index, line): (usize, &TakedownLine)) {
+        let Some(Root::Name(name, Some(number))) = &line.named else { return };
+        for (path, link) in &line.parts {
+            let start = *self.earlier.entry((name.clone(), *number)).or_insert(self.nodes.len());
+            self.below(start, path).namesakes.push((index, link.clone()));
+        }
     }
 
     /// Like [`Self::start`], for what may be a `version` of a name.
@@ -197,19 +167,14 @@ impl Paths {
         self.below(start, path)
     }
 
-    fn below(&mut self, at: usize, path: &str) -> &mut TrieNode {
-        let at = self.index_below(at, path);
-        &mut self.nodes[at]
-    }
-
-    fn index_below(&mut self, mut at: usize, path: &str) -> usize {
+    fn below(&mut self, mut at: usize, path: &str) -> &mut TrieNode {
         for name in names(path) {
             self.nodes.resize_with(self.nodes.len().max(at + 1), TrieNode::default);
             let fresh = self.nodes.len();
             at = *self.nodes[at].children.entry(canonical(name).into()).or_insert(fresh);
         }
         self.nodes.resize_with(self.nodes.len().max(at + 1), TrieNode::default);
-        at
+        &mut self.nodes[at]
     }
 }
 
