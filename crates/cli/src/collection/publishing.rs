@@ -158,8 +158,9 @@ impl Publishing {
             let applied = &*last_try.insert(applied);
             let Applied { edit, old, found, .. } = applied;
             if let Some(newest) = newest.as_ref().filter(|newest| !newest.is_changed_by(edit)) {
-                if is_new {
+                if let CollectionChange::Put { link, to, .. } = change {
                     edit.save_pages(&publisher).await?;
+                    edit.mend(newest, (&to.path, link), &publisher).await?;
                 }
                 return Ok((newest.clone(), None));
             }

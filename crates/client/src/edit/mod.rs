@@ -3,6 +3,7 @@
 //! An edit reads and rewrites only the pages on the way to what changes. It ends with the link that
 //! `put` would give the changed folder.
 
+mod mend;
 mod pages;
 
 use std::collections::{BTreeMap, HashMap, HashSet};

@@ -46,3 +46,18 @@ fn a_withdrawal_fails_if_its_folder_has_changed_while_it_ran() -> Result<()> {
     assert_eq!([job.count("a new version meanwhile"), job.count("failed")], [1, 1]);
     archive.steward("withdraw letters/box").map(drop)
 }
+
+#[test]
+fn adding_a_batch_again_mends_the_earlier_version_that_had_it_alone() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    for batch in ["one", "two"] {
+        archive.scan(&format!("{batch}/{batch}"), 3000)?;
+        archive.edit(&format!("put {batch} --into letters/box --add"))?;
+    }
+    let got = archive.shell.json("get letters@1/box -o got")?;
+    let page =
+        serde_json::from_value::<String>(got["link"].clone())?.parse::<super::Link>()?.top()[0];
+    crate::transfer::destroy(&archive.network, &[page.to_string().parse()?].into())?;
+    archive.edit("put one --into letters/box --add")?;
+    archive.has("letters@1/box/one", "one/one")
+}
