@@ -18,6 +18,9 @@ use crate::console::note;
 /// A start takes a few round trips. After a longer one, publishers' clocks are not trusted to say what came meanwhile.
 const SLOW_START: Duration = Duration::from_secs(5);
 
+/// A version is dated before it is saved, and its publisher waits so long for the decision.
+const UNDECIDED_MS: u64 = 600_000;
+
 /// A command's beginning.
 pub struct Start {
     at: Instant,
@@ -46,7 +49,10 @@ impl Start {
         if self.known.is_some() && is_slow {
             return Ok(self.known);
         }
-        let since = self.time_ms..=if is_slow { u64::MAX } else { now_ms() };
+        let since = match is_slow {
+            true => self.time_ms.saturating_sub(UNDECIDED_MS)..=u64::MAX,
+            false => self.time_ms..=now_ms(),
+        };
         let mut version = Some(reader.version(head.record).await?);
         while let Some(late) =
             version.take_if(|it| is_unknown(&it.head()) && since.contains(&it.time_ms()))
@@ -124,13 +130,32 @@ mod tests {
             (quick, first, before, before),
             (quick, first, future, future),
             (quick, since, since, since),
-            (slow, None, since, before),
-            (slow, None, future, before),
+            (slow, None, since, first),
+            (slow, None, future, first),
             (slow, first, before, first),
             (slow, before, before, before),
         ] {
             let start = Start { at, time_ms: began, known };
             assert_eq!(start.base(&memory.reader(), head).await.unwrap(), base);
         }
+    }
+
+    /// It may have been decided after the start.
+    #[tokio::test]
+    #[should_panic(expected = "an edit could undo it")]
+    async fn nor_is_one_that_was_dated_just_before_a_quick_start() {
+        let (memory, cast, time_ms) = (Memory::new(1024), Cast::new(Params::default()), now_ms());
+        let stamped = cast.grant_for("maps").version_above(
+            &cast.network,
+            0,
+            None,
+            [][..].into(),
+            (time_ms - 500) * 1_000_000,
+        );
+        let version = stamped.unwrap().version;
+        memory.state().chunks.insert(version.address(), version.encode());
+        let start = Start { at: Instant::now() + Duration::from_secs(3600), time_ms, known: None };
+        let base = start.base(&memory.reader(), Some(version.head())).await.unwrap();
+        assert_eq!(base, None, "an edit could undo it");
     }
 }
