@@ -7,6 +7,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`put --add` ran out of memory](bug-add-runs-out-of-memory.md)
 - [`put --add` published a scan under the name of its folder](bug-add-turns-a-folder-into-a-file.md)
 - [`put --add` undid a colleague's removal](bug-add-undoes-a-removal.md)
+- [A file from `put --add` could not be withdrawn](bug-added-file-cannot-be-withdrawn.md)
 - [A purge destroyed an adopted scan](bug-adopted-scan-is-purged.md)
 - [An allowance never renewed after a wrong first date](bug-allowance-never-renews-after-a-wrong-first-date.md)
 - [An allowance began anew with a wrong clock](bug-allowance-starts-anew-with-the-clock.md)
@@ -45,6 +46,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [An edit published a version too deep to read](bug-edit-publishes-an-unreadable-depth.md)
 - [An empty folder went with another key](bug-empty-folder-goes-with-another-key.md)
 - [`--exclude` with a whole path only warned, if the folder was spelt otherwise](bug-exclude-misses-a-whole-path.md)
+- [A slow entry failed every audit, and a failed first audit kept nothing](bug-failed-audit.md)
 - [Failed deletions were never tried again](bug-failed-deletions-are-never-tried-again.md)
 - [A failed disk under the index ended the gateway](bug-failed-disk-kills-the-gateway.md)
 - [A folder that was denied by a link came back with a new file](bug-folder-denied-by-link-returns-with-a-new-file.md)
@@ -83,11 +85,13 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [The last sound copy was given up for rotten ones](bug-last-sound-copy-is-given-up.md)
 - [A completion's late failure was no XML](bug-late-failure-of-a-completion-is-no-xml.md)
 - [A late list took 30 s for each hop](bug-late-lists.md)
+- [A restart forgot a late re-founding](bug-late-order-is-forgotten.md)
 - [A leaver forgot a file that had failed at its start](bug-leaver-forgets-a-file-that-failed-at-its-start.md)
 - [A node whose `chunks` was moved away left at once](bug-leaver-forgets-moved-chunks.md)
 - [A node that had left rejoined at the next boot](bug-left-node-rejoins-under-its-unit.md)
 - [A lying proposer could seat successors that had just died](bug-liar-seats-a-dead-successor.md)
 - [`--lift` ended the folder's own revocation](bug-lift-ends-the-folders-own-revocation.md)
+- [Like branches of a fork did not notice each other](bug-like-branches-of-a-fork.md)
 - [A listing called a spared file denied](bug-listing-calls-a-spared-file-taken-down.md)
 - [A listing changed a carriage return](bug-listing-changes-a-carriage-return.md)
 - [S3's listings dropped keys beside a deny line](bug-listing-drops-keys.md)
@@ -261,6 +265,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [Wide purges took honest records](bug-wide-purges.md)
 - [`withdraw --again` dropped `--spare`](bug-withdraw-again-drops-spare.md)
 - [A withdrawal beside S3's writes covered nothing](bug-withdrawal-beside-s3-writes-covers-nothing.md)
+- [A withdrawal succeeded, and its folder stayed open](bug-withdrawn-folder-stays-open.md)
 - [A lost file failed the audit of its version for ever](bug-withdrawn-loss-fails-audits.md)
 - [A write dropped the metadata that was withdrawn meanwhile](bug-withdrawn-rows.md)
 - [Withdrawn strays kept a node above its capacity](bug-withdrawn-strays-pass-the-capacity.md)

@@ -40,8 +40,9 @@ const ASIDE: &str = "~";
 const SHARD_BYTES: usize = 8 * 1024;
 /// No shard that was made here is larger, as a row comes from one request's headers.
 const MOST_SHARD_BYTES: u64 = 128 * 1024;
-/// About 64 MB.
-const KEPT_SHARDS: usize = 8192;
+const KEPT_BYTES: u64 = 64 << 20;
+/// So many of the shards that have been set aside are looked at.
+const MOST_ASIDE: usize = 8192;
 const SHARDS_AT_ONCE: usize = 32;
 /// So many hold some five million rows, in under 1 GB.
 const MOST_DIFFERING_SHARDS: u64 = 100_000;
@@ -78,11 +79,24 @@ impl DroppedRows {
 }
 
 /// A source that keeps what it has read.
-struct Keeping(Arc<dyn ChunkSource>, Cache<(Address, Option<Range<u32>>), Bytes>);
+struct Keeping(Arc<dyn ChunkSource>, Cache<(Address, Option<Range<u32>>), Bytes, ByLength>);
+
+#[derive(Clone)]
+struct ByLength;
+
+impl<K> quick_cache::Weighter<K, Bytes> for ByLength {
+    fn weight(&self, _: &K, bytes: &Bytes) -> u64 {
+        (size_of::<(K, Bytes)>() + bytes.len()) as u64
+    }
+}
 
 impl ChunkSource for Keeping {
     fn chunk_bytes(&self) -> usize {
         self.0.chunk_bytes()
+    }
+
+    fn unsaved(&self) -> Vec<Bytes> {
+        self.0.unsaved()
     }
 
     fn read(
@@ -119,7 +133,8 @@ impl Attributes {
 
     /// For a `reader` without a cache. Each row reads its shard anew, and each try at a version all its rows.
     pub fn keeping(reader: &Reader) -> Reader {
-        Reader::new(Arc::new(Keeping(reader.source.clone(), Cache::new(KEPT_SHARDS))))
+        let kept = Cache::with_weighter(1024, KEPT_BYTES, ByLength);
+        Reader::new(Arc::new(Keeping(reader.source.clone(), kept)))
     }
 
     /// Whether the version has any.
@@ -158,7 +173,7 @@ impl Attributes {
 
     async fn aside(&self) -> Result<Vec<FolderEntry>, Error> {
         let Some(Link::Folder(tree)) = &self.tree else { return Ok(Vec::new()) };
-        let entries = self.reader.list_after(tree, ASIDE).take(KEPT_SHARDS);
+        let entries = self.reader.list_after(tree, ASIDE).take(MOST_ASIDE);
         entries.filter(|it| ready(!matches!(it, Err(Error::TakenDown(_))))).try_collect().await
     }
 
@@ -169,6 +184,7 @@ impl Attributes {
     }
 
     /// Gives what `edit` has at `path`, and all in that, the rows that it had in an `earlier` tree, or in none.
+    /// That part must be saved.
     pub async fn bring_back(
         mut self,
         earlier: Option<&Link>,
@@ -180,10 +196,8 @@ impl Attributes {
         let mut left = Vec::from_iter(edit.get(&path).await?.map(|link| (path, link)));
         while let Some((path, link)) = left.pop().filter(|_| then.len() + now.len() > 0) {
             if let Link::Folder(folder) = &link {
-                let entries = edit
-                    .reader()
-                    .list(folder)
-                    .map_ok(|it| (format!("{path}/{}", it.name), it.link));
+                let entries =
+                    self.reader.list(folder).map_ok(|it| (format!("{path}/{}", it.name), it.link));
                 left.extend(entries.try_collect::<Vec<_>>().await?);
             }
             let [then, now] = [&mut then, &mut now]

@@ -89,6 +89,7 @@ pub struct Client {
     /// What its readers ask, if not the client itself.
     source: Option<Arc<dyn ChunkSource>>,
     pub(crate) patience: Option<Arc<Patience>>,
+    pub(crate) cleared: crate::takedown::Cleared,
 }
 
 impl Client {
@@ -148,6 +149,7 @@ impl Client {
         let delay_micros = driver.delay_micros.clone();
         tokio::spawn(driver.run(queue));
         Ok(Self {
+            cleared: Arc::default(),
             network,
             commands,
             first_peers,

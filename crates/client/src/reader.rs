@@ -11,6 +11,7 @@ use futures_util::stream::{self, BoxStream, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use quick_cache::sync::Cache;
 use sectionstore_protocol::Address;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::file::{Shape, Span};
 use crate::folder::{Page, Run};
@@ -55,6 +56,11 @@ pub trait ChunkSource: Send + Sync {
     /// at once would only add to that. None if it cannot tell.
     fn delay(&self) -> Option<std::time::Duration> {
         None
+    }
+
+    /// The chunks that it gives although no node has them yet.
+    fn unsaved(&self) -> Vec<Bytes> {
+        Vec::new()
     }
 
     /// Fails if a file with this chunk must not count as fetched, although it is on the disk already.
@@ -122,7 +128,17 @@ impl Reader {
                 let (reader, range, window) = (reader.clone(), range.clone(), window.clone());
                 async move {
                     let span = span?;
-                    window.admit(span.bytes).await.carry(reader.data(&span, &range)).await
+                    let is_shared = reader.shared_window.is_some();
+                    let fetch = async move {
+                        window.admit(span.bytes).await.carry(reader.data(&span, &range)).await
+                    };
+                    // A read that nobody polls just now must not keep the window from the others.
+                    match is_shared {
+                        true => AbortOnDropHandle::new(tokio::spawn(fetch))
+                            .await
+                            .or(Err(Error::Closed))?,
+                        false => fetch.await,
+                    }
                 }
             })
             .buffered(ahead)
@@ -384,6 +400,10 @@ struct Filtered<F>(Arc<dyn ChunkSource>, F);
 impl<F: Fn(Address) -> Result<(), Error> + Send + Sync> ChunkSource for Filtered<F> {
     fn chunk_bytes(&self) -> usize {
         self.0.chunk_bytes()
+    }
+
+    fn unsaved(&self) -> Vec<Bytes> {
+        self.0.unsaved()
     }
 
     fn read(

@@ -75,6 +75,8 @@ impl Edit {
             own,
             taken_in: None,
         };
+        // It may be another edit's reader.
+        edit.source.unsaved().into_iter().for_each(|page| _ = edit.keep(page));
         edit.root = root.cloned().unwrap_or_else(|| Link::Folder(edit.empty_folder()));
         edit
     }
@@ -361,6 +363,14 @@ struct Overlay {
 }
 
 impl ChunkSource for Overlay {
+    fn unsaved(&self) -> Vec<Bytes> {
+        lock(&self.pages)
+            .values()
+            .filter(|page| !page.is_saved)
+            .map(|page| page.bytes.clone())
+            .collect()
+    }
+
     fn chunk_bytes(&self) -> usize {
         self.source.chunk_bytes()
     }

@@ -103,6 +103,9 @@ pub struct Sifted {
     pub unread: BTreeSet<Address>,
 }
 
+/// The last link that has none of some chunks. An edit that walked it again at each try would lose every race.
+pub(crate) type Cleared = std::sync::Arc<std::sync::Mutex<Option<(Link, BTreeSet<Address>)>>>;
+
 impl Client {
     /// What `lines` cover, given every name and what else is `sparing`. It needs a client with the
     /// [steward's key](Self::connect_as), to read what has been withdrawn before.
@@ -148,7 +151,12 @@ impl Client {
     /// `link` a new path: a purge may have had its last look, and would delete what that path should spare.
     pub async fn ensure_not_withdrawn(&self, link: &Link, now: &Takedowns) -> Result<(), Error> {
         let withdrawn = now.all(Takedown::Withdrawn).filter(|chunk| !now.is_purged(chunk));
-        self.ensure_none_under(link, withdrawn.collect(), now.clone()).await
+        let question = (link.clone(), BTreeSet::from_iter(withdrawn));
+        if crate::sync::lock(&self.cleared).as_ref() != Some(&question) {
+            self.ensure_none_under(link, question.1.clone(), now.clone()).await?;
+            *crate::sync::lock(&self.cleared) = Some(question);
+        }
+        Ok(())
     }
 
     async fn ensure_none_under(

@@ -168,3 +168,38 @@ async fn a_second_try_at_a_version_does_not_save_the_pages_of_a_put_again() {
         assert_eq!(memory.reader().chunks(edit.link()).await.unwrap().len(), 5);
     }
 }
+
+#[tokio::test]
+async fn an_edit_over_anothers_reader_saves_that_ones_pages_too() {
+    let memory = Memory::new(KIB);
+    let mut first = Edit::new(&memory.reader(), None);
+    first.set("box/a", Some(file(1))).await.unwrap();
+    let mut second = Edit::new(&first.reader(), Some(first.link()));
+    second.set("b", Some(file(2))).await.unwrap();
+    memory.publisher().put_chunks(second.unsaved()).await.unwrap();
+    assert_eq!(memory.reader().resolve(second.link(), "box/a").await.unwrap(), file(1));
+}
+
+#[tokio::test]
+async fn a_second_try_at_a_restore_reads_none_of_its_folders_again() {
+    let memory = Memory::new(KIB);
+    let keeping = crate::Attributes::keeping(&memory.reader());
+    let (mut edit, mut rows) =
+        (Edit::new(&memory.reader(), None), crate::Attributes::of(&keeping, None));
+    for number in 0..50 {
+        edit.set(&format!("boxes/{number}/page"), Some(file(number))).await.unwrap();
+    }
+    rows.set("elsewhere", &file(0), Some(b"a row"));
+    rows.attach_to(&mut edit).await.unwrap();
+    memory.publisher().put_chunks(edit.unsaved()).await.unwrap();
+    let earlier = edit.attributes.clone().flatten();
+    for expected in [50..100, 0..2] {
+        memory.state().reads = 0;
+        let mut restore = Edit::new(&memory.reader(), Some(edit.link()));
+        crate::Attributes::of(&keeping, None)
+            .bring_back(earlier.as_ref(), "boxes", &mut restore)
+            .await
+            .unwrap();
+        assert!(expected.contains(&memory.state().reads));
+    }
+}

@@ -263,3 +263,16 @@ async fn a_lost_page_does_not_keep_a_rescue_from_taking_back_a_withdrawn_one() {
     let top = out.path().join(link.to_string());
     assert_eq!(["000", "299"].map(|name| top.join(name).exists()), [false, true]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_share_a_window_can_be_polled_in_turn() {
+    let memory = Memory::new(MIB);
+    let (file, reader) =
+        (save(&memory, &random(12 * MIB)).await, memory.reader().with_shared_window());
+    memory.state().delay = Duration::from_secs(1);
+    let mut reads = [(); 2].map(|()| reader.read(&file, 0..u64::MAX));
+    for turn in 0..24 {
+        let next = tokio::time::timeout(Duration::from_secs(30), reads[turn % 2].try_next());
+        assert_eq!(next.await.expect("it hangs").unwrap().unwrap().len(), MIB);
+    }
+}
