@@ -106,6 +106,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A merge hid sleeping members](bug-merge-hides-sleeping-members.md)
 - [A merge with 43 elders never committed](bug-merge-with-43-elders-never-commits.md)
 - [A moved folder gave receipts for files that were not on its disk](bug-moved-folder-gives-receipts-for-unsynced-files.md)
+- [An edit over another's reader published pages that no node had](bug-nested-edit-publishes-unsaved-pages.md)
 - [Sections stay apart when all their nodes return at new addresses](bug-network-returns-at-new-addresses.md)
 - [A night ended a release's trial](bug-night-ends-a-releases-trial.md)
 - [A node deleted its owner's files](bug-node-deletes-its-owners-files.md)
@@ -157,6 +158,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`put` saved a torn file on a disk with coarse times](bug-put-tears-a-file-on-a-coarse-disk.md)
 - [`put` saved a torn file that was written through a mapping](bug-put-tears-a-mapped-file.md)
 - [`put` of a home folder failed on its own map](bug-put-trips-over-its-own-map.md)
+- [`put` undoes a version that was dated before its start, and decided after](bug-put-undoes-a-version-that-was-stamped-earlier.md)
 - [A `put` with a slow start overwrote a colleague's page](bug-put-with-a-slow-start-overwrites-a-rival.md)
 - [Quick versions dated a key in the future](bug-quick-versions-date-a-key-in-the-future.md)
 - [rclone joined two versions of a file](bug-rclone-joins-two-versions.md)
@@ -195,6 +197,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A resting node left without proofs](bug-resting-node-leaves-without-proofs.md)
 - [Restoring a spared version closed its bucket](bug-restore-closes-the-bucket.md)
 - [`restore` undid a change of metadata](bug-restore-drops-a-change-of-metadata.md)
+- [`restore` and `mv` of thousands of folders lost every race](bug-restore-of-many-folders-starves.md)
 - [A restore of the same bytes turned the time back](bug-restore-of-same-bytes-turns-time-back.md)
 - [A restore starved beside S3's writers](bug-restore-starves-beside-s3-writers.md)
 - [A restored desk gave a key twice](bug-restored-desk-gives-a-key-twice.md)
@@ -227,6 +230,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A section served a withdrawn record as it returned](bug-section-serves-a-withdrawn-record-as-it-returns.md)
 - [`replace-key service` in an old copy lifted revocations](bug-service-key-from-an-old-copy-lifts.md)
 - [Another user's `status` erased a fork alarm](bug-shared-map-loses-the-alarm.md)
+- [Two reads with a shared window hung if they were polled in turn](bug-shared-window-hangs.md)
 - [A short stop moves a whole share (open)](bug-short-stop-moves-a-whole-share.md)
 - [A signed file outlasted a later notice](bug-signed-file-outlasts-a-later-notice.md)
 - [The signer took an old notice for the newest](bug-signer-follows-an-old-notice.md)
