@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{BufWriter, Seek, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_client::audit::{Copies, Fixity, Inventory, InventoryItem};
 use sectionstore_client::{Error, FileLink, Link, Reader};
@@ -86,10 +86,21 @@ impl<'a> FixityReport<'a> {
         text
     }
 
-    /// Reads every file that is not missing, and lists its checksum as `sha256sum` would.
+    /// Reads every file that is not missing, and lists its checksum as `sha256sum` would. Only a whole list
+    /// replaces an earlier one, which may be all that is left to check a recovered file by.
     pub async fn write_checksums(&self, reader: &Reader, to: &Path) -> Result<()> {
         let cannot_write = || format!("cannot write {}", to.display());
-        let mut list = BufWriter::new(File::create(to).with_context(cannot_write)?);
+        let mut out =
+            File::options().append(true).create(true).open(to).with_context(cannot_write)?;
+        let has_earlier = out.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
+        let mut items = self.inventory.items(self.copies);
+        ensure!(
+            !has_earlier || items.all(|item| !matches!(item.fixity, Fixity::Missing)),
+            "{} is left as it was, as files are missing",
+            to.display()
+        );
+        let mut list =
+            BufWriter::new(tempfile::tempfile().context("cannot make a temporary file")?);
         let files = || {
             self.inventory.items(self.copies).filter_map(|item| match (name(&item), item.link) {
                 (name, Link::File(file))
@@ -112,7 +123,14 @@ impl<'a> FixityReport<'a> {
             writeln!(list, "{flag}{sum}  {escaped}").with_context(cannot_write)?;
             bar.inc(bytes);
         }
-        list.flush().with_context(cannot_write)
+        let mut list = list.into_inner().with_context(cannot_write)?;
+        if has_earlier {
+            out = File::create(to).with_context(cannot_write)?;
+        }
+        list.rewind()
+            .and_then(|()| std::io::copy(&mut list, &mut out))
+            .map(drop)
+            .with_context(cannot_write)
     }
 }
 

@@ -99,7 +99,8 @@ fn the_fixity_report_names_each_damaged_file_and_its_checksums_match_the_origina
     let chunks = [Address::of(b"gone"), folder.top()[0].to_string().parse()?].into();
     network.await_copies(&chunks, 7)?;
     destroy(&network, &chunks)?;
-    let output = shell.command(&format!("audit {link} --json")).output()?;
+    let output = shell.command(&format!("audit {link} --json --sha256 sums")).output()?;
+    assert_eq!(std::fs::read_to_string(shell.path("sums"))?, sums);
     let report: Value = serde_json::from_slice(&output.stdout)?;
     let files = report["files"].as_array().unwrap().iter();
     let missing = Vec::from_iter(files.filter(|f| f["state"] == "missing").map(|f| &f["path"]));
