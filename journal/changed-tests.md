@@ -887,10 +887,19 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_withdrawn_file_stays_if…` | Stricter on the exit code. It no longer checks the list `withdrawn`. |
 | `a_removal_that_is_run_twice…` | An expected failure became a passing test of the commands. The library's `Edit::set` is no longer covered. |
 | S3's `beside_put` | Stricter for a part, and slightly laxer for a whole `restore`. |
-| `a_purge_waits_for_the_note_of_a_small_upload` | Laxer in effect: the bookmark now spares the upload, so only a printed line shows the wait. Not mended. |
-| The scripts of ten S3 bugs, and the two of killed takedowns | Laxer: unit tests follow runs on real processes. Three of the S3 cases have since got a system test. |
-| The simulator's judge of deletions | **Laxer:** it takes another section's stamp for a proof, without checking that the chunk is withdrawn. Not mended. |
+| `a_purge_waits_for_the_note_of_a_small_upload` | It had become laxer, as the bookmark spared the upload. It now has a file without one, and is stricter. |
+| The scripts of ten S3 bugs, and the two of killed takedowns | Laxer: unit tests follow runs on real processes. Most of the S3 cases have since got a system test. |
+| The simulator's judge of deletions | It took another section's stamp for a proof of any chunk, and now only of one that is taken down. Nobody else has read that. |
 | Seed 1041000528 of old proofs | **Laxer:** it was deleted when it stopped failing, and only a unit test follows it. Not mended. |
-| `a_start_clears_what_a_crash_left` | Laxer on purpose: a draft of 0.4.0 cannot be told from an owner's file, and stays. |
+| `a_start_clears_what_a_crash_left` | Laxer on purpose: a half draft of 0.4.0 cannot be told from an owner's file, and stays. |
 | The lost joiner, `old_disk.rs`, the ledger's dates, the judge's census | As strict. |
 | `a_volunteer_uses_the_page…` | It enters 2 GB in place of 100 MB, which the page now refuses. Nobody else has read that. |
+| `a_publisher_who_sends_what_it_is_offered_sends_no_rubbish` | **An easier workload** with the same bounds: an offer covers one chunk, not eight. Smaller chunks are untested. |
+| Purges' tests that now give `--stolen-since`, or demand that a wholly spared withdrawal fails | As strict. |
+| The tests of signing, the desk, zones and the ledger | As strict, or stricter. |
+| `two_puts_of_a_file_within_a_second_have_different_seconds` | **Laxer:** this expected failure became a test that no condition is met wrongly. Programs that compare listings still need different seconds. |
+| The judge's "versions form one chain" | Laxer on purpose: it accepts just the gaps of a re-founding. Its check of each change now spans them. |
+| Three expected failures of W1 | **Narrower:** they assert that honest elders report no such seal, and no longer what a merged section does. |
+| `nor_does_it_if_the_list_is_long` | Slightly laxer: its successor has no node of 0.4.0, which still obeys a notice without its long list. |
+| `World::stock`, the tests of former copies and of the torn write, `OnSlowLinks`, `every_re_founding_skips_numbers` | As strict. |
+| The scripts of bookmarks, old spares, S3 folders, absent members, home, the wrong ticket, the own map, small shares, hung disks, returning sections and failed withdrawals | **Narrower:** their successors run in memory, or leave a step out. The readers ran these scripts on the fixes, but for the last, and they passed. |
