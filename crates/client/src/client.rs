@@ -434,6 +434,15 @@ impl Client {
     ///
     /// Until an announcement has succeeded, this client passes them on in no other way, also not by its saved map.
     pub async fn announce(&self, notices: Notices) -> Result<usize, Error> {
+        self.announce_to(notices, None).await
+    }
+
+    /// The same, but to these `nodes` if any are named.
+    pub async fn announce_to(
+        &self,
+        notices: Notices,
+        nodes: Option<Vec<Peer>>,
+    ) -> Result<usize, Error> {
         self.look(move |driver| {
             let known = driver.notices().brief();
             driver.endpoints.any().hold_notices_back(true);
@@ -441,7 +450,10 @@ impl Client {
             driver.has_undelivered_notice |= driver.notices().brief() != known;
         })
         .await?;
-        let (peers, cause) = self.some_adults().await?;
+        let (peers, cause) = match nodes {
+            Some(nodes) => (nodes, Error::Lookup(LookupError::NoAnswer)),
+            None => self.some_adults().await?,
+        };
         let swaps = self.look(|driver| {
             Vec::from_iter(peers.into_iter().map(|peer| driver.endpoints.any().swap_notices(peer)))
         });

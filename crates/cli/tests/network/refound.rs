@@ -209,7 +209,7 @@ fn a_cited_version_never_leads_to_other_bytes_after_a_re_founding() -> Result<()
 fn a_re_founding_lifts_nothing_that_its_nodes_have_missed() -> Result<()> {
     let network = start("--nodes 11 --elders 4 --gateways 0 --refound-after 2");
     let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
-    shell.script(&format!("ln -s {} steward; date > letter", steward.display()))?;
+    shell.script(&format!("ln -s {} steward; date > letter; echo > junk", steward.display()))?;
     shell.write("stolen", shell.run("steward grant")?);
     let link = shell.run("put letter")?;
     let side = network.settle_seats()?.sections.remove(0);
@@ -224,13 +224,12 @@ fn a_re_founding_lifts_nothing_that_its_nodes_have_missed() -> Result<()> {
     await_ticket_of(&network, &few)?;
     let ticket = Ticket { notices: old.notices, ..network.dev()?.ticket.parse()? };
 
-    shell.script(
-        "cp -aL steward later; unset SECTIONSTORE_TICKET
-                  sectionstore steward revoke stolen --yes --dir later",
-    )?;
-    let line = format!("steward refound / --yes --ticket {ticket}");
-    await_refusal(&shell, &format!("{line} --dir later"), "steward announce")?;
-    wait_for("consent", || shell.run(&line))?;
+    shell.script("unset SECTIONSTORE_TICKET; sectionstore steward revoke stolen --yes")?;
+    let online = format!("steward refound / --dir none --ticket {ticket}");
+    wait_for("consent", || shell.run(&format!("{online} --gather file")))?;
+    shell.run("steward refound --yes --sign file")?;
+    shell.run(&format!("{online} --deliver file"))?;
+    shell.refuses(&format!("put junk --grant stolen --ticket {ticket} --map-dir new"), "revoked");
     shell.refuses(&format!("get {link} -o got --ticket {ticket} --map-dir new"), "taken down");
     Ok(())
 }

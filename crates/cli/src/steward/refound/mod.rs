@@ -5,12 +5,12 @@
 //! ready holds up no other.
 
 mod gather;
+mod missed;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::join;
 use futures_util::{StreamExt, stream};
 use sectionstore_client::Client;
 use sectionstore_protocol::history::{Entry, RefoundingProposal, Section};
@@ -22,7 +22,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use self::gather::{Gatherer, SECTIONS_AT_ONCE, ask};
-use super::folder::{NOTICE_FILE, RootKey, Steward, StewardDir};
+use super::folder::{RootKey, Steward, StewardDir};
 use super::sign::Sign;
 use super::{ledger, steps};
 use crate::access::Access;
@@ -95,7 +95,7 @@ struct Plan<T> {
     contacts: Vec<Contact>,
     /// The old members, who must yield, and the sibling's elders, who must absorb no old seal.
     others: Vec<Peer>,
-    /// The newest that the new members have, without their lists.
+    /// The newest that the new members have. Once it is signed: those that they have missed.
     notices: Notices,
 }
 
@@ -160,8 +160,8 @@ impl Args {
     }
 
     async fn gather(&self, client: &Client) -> Result<Plans<RefoundingProposal>> {
-        let gatherer = Gatherer::new(client, &self.fresh, self.force);
-        let mut gatherer = join(gatherer, self.remind(client)).await.0?;
+        let mut gatherer = Gatherer::new(client, &self.fresh, self.force).await?;
+        gatherer.lists = Steward::open(&self.folder.dir).map(|it| it.notices).unwrap_or_default();
         gatherer.load_known(&Access::new(self.ticket()?)).await?;
         let prefixes = if self.all { gatherer.stopped()? } else { self.sections.clone() };
         let overlap = |(at, one): (usize, &Prefix)| prefixes[..at].iter().any(|p| p.overlaps(*one));
@@ -173,16 +173,6 @@ impl Args {
         };
         let plans = stream::iter(prefixes).map(async |prefix| (prefix, plan(prefix).await));
         Ok(plans.buffered(SECTIONS_AT_ONCE).collect().await)
-    }
-
-    /// Hands over again what the folder has once delivered, as all nodes that had it may be gone. What it has
-    /// only signed is left to `steward announce` and its checks. If this fails, [`ensure_informed`] says so.
-    async fn remind(&self, client: &Client) {
-        if let Ok(steward) = Steward::open(&self.folder.dir)
-            && steward.ticket_has_notices()
-        {
-            client.announce(steward.notices).await.ok();
-        }
     }
 
     async fn check_unmerged(&self, gatherer: &Gatherer<'_>, prefix: Prefix) -> Result<()> {
@@ -217,7 +207,7 @@ impl Args {
         let root = self.root.read(&self.folder.dir, &steward.network)?;
         let informed = |plan: Plan<_>| match self.force {
             true => Ok(plan),
-            false => ensure_informed(&steward, &plan.notices).map(|()| plan),
+            false => missed::ensure_same_key(&steward, &plan.notices).map(|()| plan),
         };
         let plans = Plans::from_iter(plans.into_iter().map(|(at, it)| (at, it.and_then(informed))));
         let ready = || plans.iter().filter_map(|(_, plan)| plan.as_ref().ok());
@@ -257,7 +247,8 @@ impl Args {
             let names = what.names().chain(&granted);
             let what = (what.approve_closing(network, &root, number, names, &contacts))
                 .context("the consents do not hold for this network: gather again")?;
-            Ok(Plan { what, least_number, contacts, others, notices: theirs })
+            let notices = missed::notices(&steward, &theirs);
+            Ok(Plan { what, least_number, contacts, others, notices })
         };
         let signed = plans.into_iter().map(|(prefix, plan)| (prefix, plan.and_then(&mut sign)));
         let signed = signed.collect();
@@ -298,19 +289,6 @@ impl Args {
     }
 }
 
-/// Refuses to seat nodes that would lift a takedown, a revocation or a change of key, as `theirs` are older.
-fn ensure_informed(steward: &Steward, theirs: &Notices) -> Result<()> {
-    ensure!(
-        Notices::newest(&steward.network, [theirs, &steward.notices]).differs_slightly(theirs),
-        "its nodes lack a takedown, a revocation or a key that this folder has signed: run `{} steward \
-         announce {} --ticket TICKET --map-dir NEW_FOLDER`, which reaches them although no quorum \
-         confirms it, and begin again",
-        program(),
-        quoted(&steward.dir.join(NOTICE_FILE))
-    );
-    Ok(())
-}
-
 fn explain(RefoundingProposal { prefix, stopped, candidates, .. }: &RefoundingProposal) {
     let keys = || candidates.iter().map(|candidate| &candidate.join.key);
     let left = |section: &Section| {
@@ -340,10 +318,14 @@ fn explain(RefoundingProposal { prefix, stopped, candidates, .. }: &RefoundingPr
 
 /// Succeeds once a member has accepted it, as the others then hear of it from that one.
 async fn deliver(client: &Client, plan: Plan<Entry>) -> Result<Plan<Entry>> {
-    let Plan { what: entry, contacts, others, .. } = &plan;
+    let Plan { what: entry, contacts, others, notices, .. } = &plan;
     entry.verify(client.network()).context("the file is another network's")?;
     let request = Request::Refound { entry: entry.clone(), contacts: contacts.clone() };
     let members = Vec::from_iter(contacts.iter().map(|contact| contact.peer.clone()));
+    if *notices != Notices::default() {
+        let handed = client.announce_to(notices.clone(), Some(members.clone())).await;
+        handed.context("no node has taken the notices that it has missed: try again")?;
+    }
     let accepts = |(_, reply): &(Peer, Reply)| reply.tip.generation >= entry.header().generation;
     for _ in 0..DELIVERIES {
         if ask(client, &members, &request).await.iter().any(accepts) {
