@@ -106,6 +106,42 @@ impl Liar for Supplies {
     }
 }
 
+/// Answers each fetch with that chunk, under a spoilt stamp.
+#[derive(Debug)]
+struct Spoils(Vec<(sectionstore_protocol::Address, Chunk)>);
+
+impl Liar for Spoils {
+    fn hear(&mut self, cx: &mut Lies, from: PublicKey, message: &Message) -> Option<Reply> {
+        let custody::Request::Fetch { address, .. } = message.custody()? else { return None };
+        let mut chunk = self.0.iter().find(|(own, _)| own == address)?.1.clone();
+        chunk.stamp.signature = chunk.stamp.grant;
+        Supplies(chunk).hear(cx, from, message)
+    }
+}
+
+/// One newcomer offers another what the adults are slow to give.
+fn forge_for_a_fellow() {
+    let mut world = world();
+    let (client, chunks) =
+        (world.add_client(), Vec::from_iter((0..100).map(|_| world.new_chunk(64))));
+    chunks.iter().for_each(|chunk| drop(world.write(client, chunk.clone()).unwrap()));
+    let [liar, fellow] = [(); 2].map(|()| world.add_node());
+    world.drop_messages(move |e| e.is_fetch() && e.to != liar);
+    world.run_until("both are admitted", secs(30), |w| w.is_member(liar) && w.is_member(fellow));
+    let offered = Vec::from_iter(chunks.iter().map(|(address, _)| (*address, 64)));
+    world.corrupt(liar, Spoils(chunks));
+    for _ in 0..5 {
+        world.run_for(secs(1));
+        world.inject_call(
+            liar,
+            fellow,
+            Request::Custody(custody::Request::Offer { chunks: offered.clone() }),
+        );
+    }
+    world.run_for(secs(2));
+    assert_eq!(world.disk(fellow).used_bytes(), 0);
+}
+
 /// Liars are members, and only an outsider gets to the checks of a join.
 fn forge_an_invite() {
     let mut world = world();
@@ -392,6 +428,7 @@ fn every_signature_check_refuses_something() {
 
     forge_an_invite();
     forge_a_stamp();
+    forge_for_a_fellow();
     pose_as_a_node();
     forge_a_voucher();
     forge_a_complaint();
