@@ -632,3 +632,25 @@ fn get_names_every_path_that_it_leaves_out() -> Result<()> {
     assert!(said.contains("out/first") && said.contains("out/second"), "{said}");
     Ok(())
 }
+
+#[test]
+fn a_link_is_searched_only_once_for_the_same_withdrawals() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script("mkdir box other; echo 1 >box/a; echo 2 >other/b; echo 3 >unrelated")?;
+    let [link, other]: [sectionstore_client::Link; 2] =
+        [shell.run("put box")?.parse()?, shell.run("put other")?.parse()?];
+    let (unrelated, dir) = (shell.run("put unrelated")?, network.dir().display());
+    shell.run(&format!("steward withdraw {unrelated} --yes --dir {dir}/steward"))?;
+    let ticket = network.dev()?.ticket.parse()?;
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let client = sectionstore_client::Client::connect(&ticket, None).await?;
+        client.fetch_notices().await?;
+        let now = client.takedowns().await?;
+        client.ensure_not_withdrawn(&link, &now).await?;
+        let blind = client.reading_from(sectionstore_client::testing::Memory::new(1 << 20));
+        blind.ensure_not_withdrawn(&link, &now).await?;
+        assert!(blind.ensure_not_withdrawn(&other, &now).await.is_err());
+        Ok(())
+    })
+}
