@@ -2,7 +2,7 @@
 
 **L10. Partly fixed.** Elders that were restored from backups voted before they had caught up, so two publishers were each acknowledged for one version.
 
-Snapshots, which a node cannot notice, are now met by [a wait after every start](roll-call.md). Still open: more than a third of a section's elders restored in that way can fork it if over two thirds of its adults know of nothing later, as can two thirds of the elders restored from any backups if no member knows of their decision; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding; and a re-founded section waits for a dead elder if the others had been restored, were cleared to vote only after the last entry before the re-founding, and have restarted since their consents. Expected to fail: `snapshots_fork_nothing_although_over_two_thirds_of_the_adults_have_missed_the_entry`, `a_quorum_of_copies_forks_nothing_although_no_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, `so_it_does_if_they_have_restarted_since_their_consents`.
+Snapshots, which a node cannot notice, are now met by [a wait after every start](roll-call.md). Still open: more than a third of a section's elders restored in that way can fork it if over two thirds of its adults know of nothing later, as can two thirds of the elders restored from any backups if no member knows of their decision; and if restored, dead and lying elders together are over a third, liars can hide a vote or a decision from a restored elder, and one that has forgotten a later round's vote leaves its section waiting for the dead or for a re-founding; and a re-founded section waits for a dead elder if the others had been restored, were cleared to vote only after the last entry before the re-founding, and have restarted since their consents. Expected to fail: `snapshots_fork_nothing_although_over_two_thirds_of_the_adults_have_missed_the_entry`, `a_quorum_of_copies_forks_nothing_although_no_member_knows_what_they_decided`, `a_copy_that_its_section_cannot_do_without_contradicts_no_vote_that_only_a_liar_holds`, `liars_hide_no_decision_from_copies_although_its_only_witness_is_cut_off`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round`, `so_it_does_if_they_have_restarted_since_their_consents`. A copy can also [be banned](#an-honest-copy-is-banned).
 
 ## How it showed
 
@@ -230,6 +230,20 @@ A later polka lifts that, as it would a lock of its own. These are ordinary vote
 - **What it closes.** Liars can no longer lead copies to a second value while an honest elder that holds the lock reaches them. If all such elders are silent, that is [the hidden decision](#why-no-fix-is-possible), as before.
 - **The tests.** `a_copy_takes_over_the_lock_that_an_original_shows_it_with_its_polka` and `an_elder_shows_its_lock_to_one_that_is_restored…` each fail without their half. They drive one voter, and show the broken step and no fork.
 - **The cost.** A polka of a later round may show a copy a forgotten vote, and it then abstains. A liar that shows a true polka and never proposes its value stalls a section that needs its copies.
+
+## An honest copy is banned
+
+**Open.** It takes no liar. A copy's forgotten prevote has reached only the proposer, which then falls silent. The section needs the copy, which prevotes nil in that round. The proposer returns with both votes,
+and the copy is banned (`a_copy_that_its_section_needs_is_not_banned_for_a_vote_that_only_a_silent_elder_holds`, expected to fail). Nothing forks, and its owner needs a new invite.
+
+| way out | verdict |
+|---|---|
+| Take no pair of votes as evidence if one is nil. By [step 1](#why-the-echo-is-safe), a copy contradicts itself in no other way unless liars help. | **Built and run,** as one condition in `Ballots::add`. The ban goes, and the scenarios in which liars are banned still pass. But a liar could then vote both for a value and nil in every round and keep its seat, where the promise is that elders who vote twice are banned. So it was taken out. |
+| Spare only those who say that they are restored | By reasoning: any liar can say so. |
+| Sign nothing below the floor | By reasoning: the others are no quorum, so they never get to the floor, and the section stalls. |
+| Have the originals leap to the floor with the copy | By reasoning: a round could then begin without a quorum in the one before, which step 1 rests on. That would trade a ban for a possible fork. |
+
+The first is a choice between two promises, and would be safe for the history, as nil votes make no polka and no certificate.
 
 ## A fix that failed: forgotten rounds
 

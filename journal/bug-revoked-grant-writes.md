@@ -134,6 +134,21 @@ the repair of saved chunks, which is worse. *Holders* or *both* is still the one
 them when it restarts. It could as well have stored them before the revocation. The rule could go, now that there are vouchers. But it is what saves a last copy that has no live voucher and that its keepers had only heard of,
 so that would trade this for lost data. It was left.
 
+## Four vouchers, tried
+
+*Holders* and *both* share one rule: under a revoked grant, a copy moves only on the word of four invites. Its honest half was built on today's vouchers ([the patch](patches/four-vouchers.patch)): each node gathers three,
+counts revoked signers too, and passes a copy on only if it has them. That shows what the rule costs, before any message is changed to carry the proof. The receiver's check and the elders' signatures were not built.
+
+| case | today | with the rule |
+|---|---|---|
+| two holders die just after a write, and its grant is revoked | five copies | **not repaired in three minutes,** as three holders can never be four signers |
+| seven scenarios in which a revoked node hands over a last copy | handed over | **not in three minutes;** these were not traced one by one |
+
+So it was taken out again. The first row is now `a_revoked_grants_chunk_is_repaired_although_two_holders_have_died_before_they_could_vouch`. It can be mended only by a write that waits for its proof.
+But publishers of 0.3.0 and 0.4.0 must go on writing, and they wait for none. Nor has any chunk that is stored today more than two vouchers. A rule that lets those through lets the thief through, who need only write as they do.
+
+**What is left to try** is a new kind of grant whose writes must all be proved, so that the rule binds only its stamps. That is a new format for grants and a new way to write, and leaves every present grant as it is.
+
 ## The attack
 
 Honest elders voted for any valid entry, so one lying elder could get a revoked grant's version in before its section had adopted the revocation. With no liar, an elder proposed a draft that it had been handed

@@ -782,6 +782,33 @@ fn a_quorum_of_copies_forks_nothing_although_no_member_knows_what_they_decided()
     decide_something(&mut restore_a_quorum_after_its_decision(false));
 }
 
+/// Nobody lies. The copy's forgotten prevote has reached only the proposer, which nobody hears until the copy votes again.
+#[test]
+#[should_panic(expected = "an honest elder is banned")]
+fn a_copy_that_its_section_needs_is_not_banned_for_a_vote_that_only_a_silent_elder_holds() {
+    let mut world = one_section(10, 4, 10);
+    let mut sitting = elders(&world);
+    sitting.rotate_left(root(&world).generation as usize % 4);
+    let two @ [proposer, copy] = [sitting[0], sitting[1]];
+    let backup = world.disk(copy).clone();
+    let held = world.drop_messages(move |e| {
+        e.kind == Kind::Consensus && two.contains(&e.from) != two.contains(&e.to)
+    });
+    let cast = world.record(move |e| e.from == copy && !votes(e).is_empty());
+    world.leave(adults(&world)[0]);
+    world.run_for(secs(3));
+    let silence = world.drop_messages(move |e| e.from == proposer);
+    world.kill(copy);
+    world.run_for(secs(1));
+    assert!(!cast.take().is_empty());
+    world.unfilter(held);
+    restore_as_faulty(&mut world, copy, backup);
+    world.run_until("it votes again", secs(600), |_| cast.count() > 0);
+    world.unfilter(silence);
+    world.run_for(secs(120));
+    assert!(root(&world).banned.is_empty(), "an honest elder is banned");
+}
+
 /// It notices. But it counts as faulty, or the judge would stop at its first nil vote.
 fn restore_as_faulty(world: &mut World, node: HostId, mut disk: Disk) {
     disk.journal.is_copy = true;

@@ -397,6 +397,20 @@ fn one_member_cannot_have_new_chunks_kept_under_a_revoked_grant() {
     assert!(world.keepers(&address).is_empty(), "a new chunk is kept under the revoked grant");
 }
 
+/// So no rule may demand the word of four who have had a chunk.
+#[test]
+fn a_revoked_grants_chunk_is_repaired_although_two_holders_have_died_before_they_could_vouch() {
+    let mut world = one_section(6, 7, 14);
+    let (client, slow) = (world.add_client(), world.drop_messages(|e| e.is_fetch()));
+    let chunk = world.save(client, 1)[0];
+    world.holders(&chunk)[..2].iter().for_each(|holder| world.kill(*holder));
+    let grant = world.cast().grant().credential().item;
+    announce_revocation(&mut world, [grant]);
+    world.unfilter(slow);
+    world.run_for(secs(180));
+    assert!(world.holders(&chunk).iter().all(|holder| world.disk(*holder).has(&chunk)));
+}
+
 #[test]
 fn nodes_say_who_has_brought_a_new_chunk_under_a_revoked_grant_and_nothing_of_ordinary_repair() {
     let mut world = one_section(6, 4, 14);
