@@ -13,5 +13,7 @@ An offer is a swap that both pulls and gives, which no program sent before. A no
 
 **Tests.** `a_node_never_has_the_stewards_notice_without_its_long_list`, which fails without the offers, and `a_purge_that_was_only_offered_never_takes_effect_and_holds_up_no_other`. The first takes the place
 of an expected failure that asked for a long list in one message, which cannot be.
+On real processes, with 9,000 chunks withdrawn, 80 more withdrawals were each killed around the moment of their delivery, and none left a notice without its list. Before the fix, the same search found such a moment.
+The new command also withdrew a short and a long record in a network of 0.4.0.
 
 **Cost.** One more round trip, and the notices again with each piece. A node keeps the pieces of one abandoned offer until it restarts or has a later notice.
