@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use sectionstore_net::Config;
-use sectionstore_protocol::Notices;
-use sectionstore_protocol::testing::key;
+use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::Request;
+use sectionstore_protocol::{Notices, Params};
 use tokio::time::{sleep, timeout};
 
 use crate::party::{Party, config, until};
@@ -51,6 +51,25 @@ async fn a_purge_that_was_only_offered_never_takes_effect_and_holds_up_no_other(
     steward.transport.hold_notices_back(true);
     assert!(steward.transport.swap_notices(node.peer.clone()).await);
     assert_eq!(*node.transport.notices().borrow(), next);
+}
+
+/// A node keeps the pieces of one offer, and whoever has stolen a key can make others.
+#[tokio::test]
+async fn a_thiefs_offers_keep_no_notice_of_the_roots_from_a_node() {
+    let (cast, mut stolen) = (Cast::new(Params::default()), Notices::default());
+    stolen.amend_steward(&cast.network, &cast.steward().secret, |_| {}).unwrap();
+    let (notices, node) = (purging(8), Party::node(0).await);
+    let (root, mut thief) = (client(&notices).await, Party::node(1).await);
+    root.transport.hold_notices_back(true);
+    let mut offer = async || {
+        thief.call(&node.peer, Request::Notices(stolen.offer(&[]).into())).await.unwrap();
+    };
+    offer().await;
+    tokio::select! {
+        () = async { loop { offer().await } } => {}
+        has_all = root.transport.swap_notices(node.peer.clone()) => assert!(has_all, "it is not delivered"),
+    }
+    assert_eq!(*node.transport.notices().borrow(), notices);
 }
 
 /// After 86 s without it, a node has just asked in vain, and would next ask 19 s later.
