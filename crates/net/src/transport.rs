@@ -151,6 +151,15 @@ impl Transport {
     /// only one with their lists.
     pub fn hold_notices_back(&self, holds_back: bool) {
         self.shared.relays.hold_back(holds_back);
+        if !holds_back {
+            // Others' notices may have come meanwhile.
+            let _runtime = self.runtime.enter();
+            self.shared
+                .peers
+                .connected()
+                .into_iter()
+                .for_each(|key| gossip::begin(&self.shared, key));
+        }
     }
 
     /// Fetches, keeps and serves the revocations of `adopted` too, as the node's section judges by them.

@@ -58,8 +58,8 @@ pub struct StableContacts {
     times_lost: u32,
     restarted_at: Option<Time>,
     awaits_outsider: bool,
-    /// Whether there were any contacts at the last question. The first to be named are asked at once.
-    had_contacts: bool,
+    /// The contacts at the last question. Others are asked as soon as they are named.
+    named: Vec<String>,
     /// Those that the driver has yet to be told to ask.
     to_ask: Vec<String>,
 }
@@ -98,7 +98,8 @@ impl StableContacts {
 
     /// When to call [`Self::ask`].
     pub fn poll_timeout(&self, notices: &Notices) -> Option<Time> {
-        let due = self.next_round().filter(|_| self.had_contacts).unwrap_or_default();
+        let due =
+            self.next_round().filter(|_| self.named == notices.root().contacts).unwrap_or_default();
         (!notices.root().contacts.is_empty()).then_some(due)
     }
 
@@ -111,7 +112,11 @@ impl StableContacts {
         self.times_lost =
             if is_again && self.is_lost { self.times_lost.saturating_add(1) } else { 0 };
         (self.is_lost, self.to_ask) = (false, notices.root().contacts.clone());
-        self.had_contacts = !self.to_ask.is_empty();
+        let before = std::mem::replace(&mut self.named, self.to_ask.clone());
+        if !before.is_empty() && before != self.named {
+            // The old ones may have been dead or false, and the new ones may not be up yet.
+            self.restarted(now);
+        }
         self.to_ask.len()
     }
 
@@ -142,6 +147,20 @@ mod tests {
     fn the_pause_after_a_restart_doubles_but_not_while_a_given_ticket_is_unanswered() {
         assert_eq!(questions(0), [0, 30, 60, 120, 240, 480, 960]);
         assert_eq!(questions(361), [0, 30, 60, 120, 180, 240, 300, 360, 720]);
+    }
+
+    #[test]
+    fn a_contact_that_replaces_another_is_asked_at_once_and_soon_again() {
+        let (cast, mut notices) =
+            (crate::testing::Cast::new(Default::default()), Notices::default());
+        let (mut contacts, at) = (StableContacts::default(), |s| Time(Duration::from_secs(s)));
+        for (second, name) in [(0, "old:80"), (10, "new:80")] {
+            notices
+                .amend_root(&cast.network, cast.root(), |it| it.contacts = vec![name.into()])
+                .unwrap();
+            assert_eq!([0, 1].map(|later| contacts.ask(at(second + later), &notices)), [1, 0]);
+        }
+        assert_eq!(contacts.next_round(), Some(at(40)));
     }
 
     #[test]
