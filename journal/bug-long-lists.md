@@ -9,6 +9,9 @@ no piece does the command give the notice, which the node then takes together wi
 
 An offer is a swap that both pulls and gives, which no program sent before. A node of 0.4.0 obeys it at once, so the window stays open at those for long lists, and closed for short ones.
 
+**The fix made a new bug,** found by reading it again. A node keeps the pieces of one offer. So a thief of the steward's key could displace the root's with offers of its own, and the command then gave up on that node.
+It now delivers all the same, with the notice first, as before. `a_thiefs_offers_keep_no_notice_of_the_roots_from_a_node` failed without that.
+
 **Rejected.** A node could have obeyed an offer by itself once its lists are whole. But a command must be able to deliver a notice that names a list which it lacks, as the root's does after a theft.
 
 **Tests.** `a_node_never_has_the_stewards_notice_without_its_long_list`, which fails without the offers, and `a_purge_that_was_only_offered_never_takes_effect_and_holds_up_no_other`. The first takes the place

@@ -142,7 +142,8 @@ async fn offer_lists(
         let Some(next) = lacks.find(|hash| ours.piece(hash).is_some()) else { return Some(()) };
         offer = ours.offer(&[next]);
     }
-    None
+    // Others' offers have displaced ours. They may be a thief's, who must not hold up the cure.
+    Some(())
 }
 
 /// Asks the stable contacts and `peers` for the newest checkpoint, and gives the first contact's answer,
