@@ -135,7 +135,7 @@ pub(crate) fn encodings(start: &[u8]) -> [&'static Encoding; 2] {
         (_, [0, b'<', 0, b'?', ..]) => return [UTF_16BE; 2],
         _ => {}
     }
-    let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
+    let mut detector = EncodingDetector::new(Iso2022JpDetection::Allow);
     detector.feed(start, false);
     let guessed = detector.guess(None, Utf8Detection::Allow);
     // Editors leave a declaration as it is, whatever they save the text in.
@@ -150,14 +150,10 @@ pub(crate) fn encodings(start: &[u8]) -> [&'static Encoding; 2] {
 
 /// Whether the `likely` encoding of `text` may be wrong, as the text is not Unicode and declares no other.
 pub(crate) fn is_guessed(text: &[u8], likely: &'static Encoding) -> bool {
-    let has_only_strays = || {
-        let sound =
-            text.utf8_chunks().flat_map(|it| it.valid().chars()).filter(|it| !it.is_ascii());
-        sound.count() > 10 * text.utf8_chunks().count()
-    };
     let declared = || xmldecl::parse(text).or_else(|| declared_in_html(text));
-    ![UTF_8, UTF_16LE, UTF_16BE].contains(&likely)
-        && declared().is_none_or(|it| it == UTF_8 && !has_only_strays())
+    ![UTF_16LE, UTF_16BE].contains(&likely)
+        && str::from_utf8(text).is_err()
+        && declared().is_none_or(|it| it == UTF_8)
 }
 
 fn declared_in_html(start: &[u8]) -> Option<&'static Encoding> {

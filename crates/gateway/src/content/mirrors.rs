@@ -4,13 +4,15 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use axum::body::{Body, Bytes};
-use axum::http::{HeaderMap, HeaderName, header};
+use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
-use sectionstore_client::{FileLink, escape};
+use sectionstore_client::{FileLink, Reference, escape};
 use sectionstore_protocol::Hash;
 
 use super::text;
+use crate::problem::Problem;
+use crate::proxy::url;
 
 /// 2 January 1980. A FAT disk and a ZIP file keep no earlier year.
 const FIRST_DATE: Duration = Duration::from_secs(315_619_200);
@@ -33,6 +35,16 @@ pub(super) fn is_rclone(request: &HeaderMap) -> bool {
 pub(super) fn unknown_to_rclone() -> Response {
     let of_no_length = Body::from_stream(stream::empty::<std::io::Result<Bytes>>());
     ([(header::CACHE_CONTROL, "no-store")], of_no_length).into_response()
+}
+
+/// Without a final slash, rclone knows a folder only by a redirect of its `HEAD`. It would save a listing as a file.
+pub(super) fn folder_for_rclone(asked: &Reference, method: &Method) -> Result<Response, Problem> {
+    if method != Method::HEAD {
+        return Err(Problem::Limit("this is a folder: add a final slash".into()));
+    }
+    let headers =
+        [(header::LOCATION, url(&asked.url()) + "/"), (header::CACHE_CONTROL, "no-store".into())];
+    Ok((StatusCode::TEMPORARY_REDIRECT, headers).into_response())
 }
 
 /// rclone tells files apart only by length and date, and a link has no date. So it gets one of 2²⁸

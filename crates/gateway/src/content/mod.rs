@@ -216,12 +216,24 @@ impl Content {
                 "a download that is resumed must stay in one version",
             ));
         }
+        if matches!(link, Link::Folder(_))
+            && mirrors::is_rclone(headers)
+            && !request.uri.path().ends_with('/')
+        {
+            return mirrors::folder_for_rclone(&asked, &request.method);
+        }
         if let (Some(newest), Some(range)) = (newest, text(headers, header::RANGE))
             && mirrors::is_rclone(headers)
-            && self.told.is_in_doubt(source(request), &link, range)
+            && !range.starts_with("bytes=0-")
         {
             let reader = unless_withdrawn(&self.reader, deny.takedowns());
-            if Box::pin(resuming::has_replaced(&reader, newest, &place.path, &link)).await? {
+            let is_replaced = match self.told.is(source(request), whole_path, &link) {
+                Some(is_same) => !is_same,
+                None => {
+                    Box::pin(resuming::has_replaced(&reader, newest, &place.path, &link)).await?
+                }
+            };
+            if is_replaced {
                 return Err(Problem::Replaced);
             }
         }
@@ -241,7 +253,7 @@ impl Content {
             }
             _ if has_tag(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
             Link::File(file) if request.method == Method::HEAD && mirrors::is_rclone(headers) => {
-                self.told.note(source(request), &link);
+                self.told.note(source(request), whole_path, &link);
                 let length = [(header::CONTENT_LENGTH, file.bytes())];
                 (length, mirrors::date_for_rclone(file, headers), ()).into_response()
             }

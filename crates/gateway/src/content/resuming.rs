@@ -1,8 +1,8 @@
 //! Keeping rclone from joining two versions of a file at `/c/NAME/path`.
 //!
-//! It resumes a cut download with no validator, and always at the URL that it began with. So it gets no later part
-//! of a file that has lately replaced another. It then begins again, and fetches a large file in closed ranges. Those
-//! are served to an address that has been told of the new file.
+//! It resumes a cut download with no validator, and always at the URL that it began with. But each run begins
+//! with a `HEAD` of the file. So it gets a later part only of the file that it was last told of, or, if this gateway has
+//! told it of none, of one that has not lately changed. Otherwise it begins again.
 
 use std::time::{Duration, SystemTime};
 
@@ -15,27 +15,28 @@ use sectionstore_protocol::io::Source;
 const LATELY: Duration = Duration::from_secs(24 * 3600);
 /// These take about 10 MB.
 const REMEMBERED: usize = 100_000;
+/// With more versions lately, any file counts as replaced.
+const MOST_VERSIONS: usize = 64;
 
-/// Which addresses' rclone has been told of which files.
-pub(super) struct Told(Cache<(Source, Hash), ()>);
+/// The file that each address has last been told of at each URL.
+pub(super) struct Told(Cache<(Source, Hash), Hash>);
 
 impl Told {
     pub fn new() -> Self {
         Self(Cache::with_weighter(1024, REMEMBERED as u64, quick_cache::UnitWeighter))
     }
 
-    pub fn note(&self, source: Source, link: &Link) {
-        self.0.insert((source, Hash::of("told", link)), ());
+    pub fn note(&self, source: Source, url: &str, link: &Link) {
+        self.0.insert((source, Hash::of("told", url)), Hash::of("told", link));
     }
 
-    /// Whether `range` may be meant to continue another file than `link`.
-    pub fn is_in_doubt(&self, source: Source, link: &Link, range: &str) -> bool {
-        let is_told = || self.0.get(&(source, Hash::of("told", link))).is_some();
-        !range.starts_with("bytes=0-") && (range.ends_with('-') || !is_told())
+    /// Whether that is `link`, if there is one.
+    pub fn is(&self, source: Source, url: &str, link: &Link) -> Option<bool> {
+        Some(self.0.get(&(source, Hash::of("told", url)))? == Hash::of("told", link))
     }
 }
 
-/// Whether `link`, which `newest` has at `path`, has lately taken the place of another file.
+/// Whether `path`, where `newest` has `link`, may lately have had another file.
 pub(super) async fn has_replaced(
     reader: &Reader,
     newest: &CollectionVersion,
@@ -43,23 +44,18 @@ pub(super) async fn has_replaced(
     link: &Link,
 ) -> Result<bool, Error> {
     let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(LATELY);
-    // The last number that is known not to have it, and the first version that is known to.
-    let (mut before, mut first, mut had_another) = (0, newest.clone(), false);
-    while first.time() >= since.as_secs() {
-        if before + 1 == first.number() {
-            return Ok(had_another);
+    let mut version = newest.clone();
+    for _ in 0..MOST_VERSIONS {
+        if version.time() < since.as_secs() {
+            return Ok(false);
         }
-        let middle = before.midpoint(first.number());
-        let found = match reader.version_up_to(&first, middle).await? {
-            Some(version) => reader.resolve(version.link(), path).await.map(|it| (version, it)),
-            None => Err(Error::NoSuchPath(path.to_owned())),
-        };
-        match found {
-            Ok((version, found)) if found == *link => first = version,
-            Err(Error::NoSuchPath(_)) => (before, had_another) = (middle, false),
-            // What cannot be read may have had one.
-            _ => (before, had_another) = (middle, true),
+        let Some(earlier) = reader.previous(&version).await? else { return Ok(false) };
+        match reader.resolve(earlier.link(), path).await {
+            Ok(found) if found == *link => {}
+            Err(Error::NoSuchPath(_)) => {}
+            _ => break,
         }
+        version = earlier;
     }
-    Ok(false)
+    Ok(true)
 }

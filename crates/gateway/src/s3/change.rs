@@ -203,7 +203,7 @@ impl Change {
                 let reader = edit.reader();
                 let before = (&Attributes::of(&reader, base.as_ref()), &**dates);
                 let deleted = deletions::latest_at(&reader, before, path, record.time).await?;
-                seen = seen.max(deleted).max(dates.emptied(path).min(now()));
+                seen = seen.max(deleted);
             }
             let link = match &old {
                 Some(folder) if *is_folder => folder.clone(),

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 use unicode_normalization::UnicodeNormalization;
 
+use super::deletions;
 use super::object::Record;
 
 const NAMES: usize = 1024;
@@ -56,8 +57,6 @@ struct Mark {
     latest: u64,
     /// The latest time of anything that has been removed here.
     gone: u64,
-    /// The time of the last version that has taken a folder from here, whose rows' times are not known.
-    emptied: u64,
 }
 
 /// The first time that a header can tell from `time`.
@@ -108,7 +107,7 @@ impl Dates {
     ) -> u64 {
         let own = match old {
             Some(old) => self.of(reader, path, old, row).await,
-            None => None,
+            None => row,
         };
         let latest = self.marks.get(&String::from_iter(path.nfc())).map(|mark| mark.latest);
         self.gone(path).max(own.max(latest).unwrap_or(0))
@@ -116,22 +115,13 @@ impl Dates {
 
     /// The latest time of anything that an undated version has replaced or removed at `path`.
     fn gone(&self, path: &str) -> u64 {
-        self.most_on_the_way(path, |mark| mark.gone)
+        let path = String::from_iter(path.nfc());
+        way_to(&path).filter_map(|at| Some(self.marks.get(at)?.gone)).max().unwrap_or(0)
     }
 
     /// Whether `path` has had other bytes in the second of `time`.
     pub fn is_shared(&self, path: &str, time: u64) -> bool {
         self.gone(path) / 1000 == time / 1000
-    }
-
-    /// When an undated version has last removed a folder that `path` was in.
-    pub fn emptied(&self, path: &str) -> u64 {
-        self.most_on_the_way(path, |mark| mark.emptied)
-    }
-
-    fn most_on_the_way(&self, path: &str, time: fn(&Mark) -> u64) -> u64 {
-        let path = String::from_iter(path.nfc());
-        way_to(&path).filter_map(|at| self.marks.get(at)).map(time).max().unwrap_or(0)
     }
 
     async fn note(
@@ -159,9 +149,6 @@ impl Dates {
             }
             let mark = self.marks.entry(path).or_default();
             (mark.change, mark.gone) = (Some((version.number(), time, new)), seen);
-            if matches!(old, Some(Link::Folder(_))) {
-                mark.emptied = time;
-            }
             tokio::task::consume_budget().await;
         }
     }
@@ -292,18 +279,30 @@ async fn changes(
     previous: Option<&CollectionVersion>,
     version: &CollectionVersion,
 ) -> Result<Changes, Error> {
-    let Some(old) = previous.map(CollectionVersion::link) else { return Ok(everything(version)) };
+    let Some(before) = previous else { return Ok(everything(version)) };
+    let (old, time) = (before.link(), version.time_ms());
     let ((found, all), attributes) = (mpsc::channel(), Attributes::of(reader, previous));
     reader
         .diff_past_takedowns(old, version.link(), MOST_MARKS as u64, &|it| drop(found.send(it)))
         .await?;
     let mut changes = Vec::from_iter(all.try_iter().map(|difference| (difference, None)));
     for (Difference { path, old, .. }, row) in &mut changes {
-        let Some(old) = old else { continue };
+        let Some(old) = old else {
+            *row = Some(
+                deletions::latest_at(reader, (&attributes, &Dates::default()), path, time)
+                    .await
+                    .or_else(|cause| if may_pass(&cause) { Err(cause) } else { Ok(0) })?,
+            );
+            continue;
+        };
         *row = match Record::read(&attributes, path, old).await {
             Err(cause) if may_pass(&cause) => return Err(cause),
             record => record.ok().flatten().map(|record| record.time),
         };
+        // The rows in a folder are not looked up, but none is later than its version.
+        if old.entries() > 0 && attributes.exist() {
+            *row = (*row).max(Some(before.time_ms().min(time)));
+        }
     }
     Ok((
         changes,

@@ -67,9 +67,18 @@ async fn rclone_cannot_resume_a_file_that_has_lately_been_replaced() {
     let (site, mut last) = (Site::new(0, 64).await, None);
     for (hours_ago, files) in [
         (50, &[("fixed", "1884"), ("long-ago", "1884")][..]),
-        (30, &[("fixed", "1884"), ("long-ago", "1885")]),
-        (2, &[("fixed", "1886"), ("long-ago", "1885")]),
-        (1, &[("fixed", "1886"), ("long-ago", "1885"), ("new", "1887")]),
+        (30, &[("fixed", "1884"), ("long-ago", "1885"), ("back", "1884"), ("anew", "1884")]),
+        (2, &[("fixed", "1886"), ("long-ago", "1885"), ("back", "1885")]),
+        (
+            1,
+            &[
+                ("fixed", "1886"),
+                ("long-ago", "1885"),
+                ("new", "1887"),
+                ("back", "1884"),
+                ("anew", "1885"),
+            ],
+        ),
     ] {
         let edit =
             sectionstore_client::Edit::new(&site.memory.reader(), Some(&site.folder(files).await));
@@ -82,7 +91,9 @@ async fn rclone_cannot_resume_a_file_that_has_lately_been_replaced() {
         ("GET /c/rolls/fixed", "bytes=0-", 206),
         ("HEAD /c/rolls/fixed", "bytes=0-", 200),
         ("GET /c/rolls/fixed", "bytes=2-3", 206),
-        ("GET /c/rolls/fixed", "bytes=2-", 412),
+        ("GET /c/rolls/fixed", "bytes=2-", 206),
+        ("GET /c/rolls/back", "bytes=2-", 412),
+        ("GET /c/rolls/anew", "bytes=2-", 412),
         ("GET /c/rolls@4/fixed", "bytes=2-", 206),
         ("GET /c/rolls/long-ago", "bytes=2-", 206),
         ("GET /c/rolls/new", "bytes=2-", 206),
@@ -92,4 +103,13 @@ async fn rclone_cannot_resume_a_file_that_has_lately_been_replaced() {
             site.ask(request, &[("user-agent", "rclone/v1.60"), ("range", range)], b"").await;
         assert_eq!(answer.status(), status, "{request} {range}");
     }
+}
+
+#[tokio::test]
+async fn rclone_does_not_get_a_listing_as_a_file() {
+    let (site, rclone) = (Site::new(0, 64).await, [("user-agent", "rclone/v1.60")]);
+    let url = format!("/a/{}/box", site.folder(&[("box/a", "scan")]).await);
+    let head = site.ask(&format!("HEAD {url}"), &rclone, b"").await;
+    assert_eq!((head.status().as_u16(), header(&head, "location")), (307, &*format!("{url}/")));
+    assert_eq!(site.get(&url, &rclone).await.status(), 400);
 }

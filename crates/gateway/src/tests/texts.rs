@@ -101,6 +101,18 @@ async fn a_search_that_misses_a_text_in_a_guessed_encoding_is_not_complete() {
     assert_eq!(site.paths(&format!("{top}dos/"), "herr").await, ["a.txt"]);
     assert_eq!(site.paths(&top, "meier").await, ["sure/b.txt"]);
     assert_eq!(site.search(&top, "muller").await["complete"], false);
+    let stray =
+        ["<?xml version='1.0' encoding='UTF-8'?>Письмо из Москвы ".as_bytes(), b"M\xfcller"]
+            .concat();
+    for (text, word) in
+        [(&b"M\x81-\r\nller"[..], "muller"), (b"Ren\xe9", "rene"), (&stray, "muller")]
+    {
+        let top = site.rolls(&site.folder(&[("page.xml", text)]).await);
+        assert_eq!(site.paths(&top, "page").await, ["page.xml"]);
+        let found = site.search(&top, word).await;
+        assert!(found["complete"] == false || found["hits"][0]["path"] == "page.xml", "{text:?}");
+    }
+    finds_all(&[("a.txt", encoding_rs::ISO_2022_JP.encode("東京の記録").0)], "東京").await;
 }
 
 #[tokio::test]

@@ -44,7 +44,9 @@ impl Bucket {
         for change in changes {
             outcomes.push(draft.take(change).await.unwrap());
         }
-        draft.finish().await.unwrap().inspect(|edit| self.publish(edit, 0));
+        let time =
+            outcomes.iter().flatten().flatten().copied().chain(base.map(|it| it.time_ms())).max();
+        draft.finish().await.unwrap().inspect(|edit| self.publish(edit, time.unwrap_or(0)));
         outcomes
     }
 
@@ -277,4 +279,25 @@ async fn deletions_leave_no_row_that_their_keys_open_and_move_no_other_keys_time
         bucket.send(key, "y", 10_000).await;
         assert_eq!(bucket.time(key).await, time);
     }
+}
+
+#[tokio::test]
+async fn an_upload_keeps_its_time_when_the_last_other_key_of_its_folder_goes() {
+    let mut bucket = Bucket::new();
+    bucket.put("box/old", "old", 5_000).await;
+    bucket.publish(&Edit::new(&bucket.memory.reader(), None), 20_000);
+    bucket.send("box/scan", "scan", 10_000).await;
+    assert_eq!(bucket.time("box/scan").await, 10_000);
+}
+
+#[tokio::test]
+async fn a_put_knows_that_it_shares_its_second_with_a_deleted_object() {
+    let mut bucket = Bucket::new();
+    bucket.send("a", "draft", 5_100).await;
+    bucket.commit(&[delete("a")]).await;
+    for key in ["a", "b"] {
+        bucket.put(key, "final", 5_900).await;
+    }
+    let dates = bucket.calendar.at(&bucket.memory.reader(), bucket.versions.last()).await;
+    assert_eq!(["a", "b"].map(|key| dates.is_shared(key, 5_900)), [true, false]);
 }

@@ -129,7 +129,8 @@ impl Format {
     pub fn words(self, file: &[u8]) -> Words {
         let [likely, other] = media::encodings(file);
         let mut words = self.read(&likely.decode(file).0);
-        words.unsure = media::is_guessed(file, likely).then(|| unsure::words(self, file));
+        words.unsure = media::is_guessed(file, likely)
+            .then(|| unsure::words(self, file, other == encoding_rs::UTF_8));
         if other != likely {
             words.joined.end_word();
             words.joined.push(&self.read(&other.decode(file).0).shown.text);

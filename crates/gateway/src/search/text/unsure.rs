@@ -5,18 +5,28 @@
 use super::{Format, Words};
 use crate::natural::fold;
 
-/// The words of `file` that are in doubt, with spaces between them, and a sign beyond ASCII for each such byte.
-pub(super) fn words(format: Format, file: &[u8]) -> String {
-    let mask = |byte: &u8| if byte.is_ascii() { char::from(*byte) } else { '¤' };
-    let Words { shown, joined, .. } = format.read(&String::from_iter(file.iter().map(mask)));
+/// Stands for a byte in doubt. It is a letter, so that a broken word is joined beside it.
+const DOUBT: char = 'ʘ';
+
+/// The words of `file` that are in doubt, with spaces between them.
+/// If it `is_read_as_utf8`, and has only a few bytes that are not, only those are in doubt.
+pub(super) fn words(format: Format, file: &[u8], is_read_as_utf8: bool) -> String {
+    let mut text =
+        String::from_utf8_lossy(file).replace(char::REPLACEMENT_CHARACTER, &DOUBT.to_string());
+    let beyond_ascii = text.chars().filter(|it| !it.is_ascii()).count();
+    if !is_read_as_utf8 || 10 * text.matches(DOUBT).count() > beyond_ascii {
+        text = file.iter().map(|it| if it.is_ascii() { char::from(*it) } else { DOUBT }).collect();
+    }
+    let Words { shown, joined, .. } = format.read(&text);
     let joined = Some(&joined.text).filter(|it| **it != shown.text);
     let all = joined.into_iter().chain([&shown.text]).flat_map(|text| text.split(' '));
-    fold(&Vec::from_iter(all.filter(|word| word.contains('¤'))).join(" "))
+    fold(&Vec::from_iter(all.filter(|word| word.contains(DOUBT))).join(" "))
 }
 
 /// Whether all these different `words` may be among the `unsure` ones. A sign of East Asia takes two bytes.
 pub(crate) fn may_have_all(unsure: &str, words: &[&str]) -> bool {
-    let pairs = unsure.chars().zip(unsure.chars().skip(1)).filter(|it| it.0 == '¤' && it.1 >= '@');
+    let pairs =
+        unsure.chars().zip(unsure.chars().skip(1)).filter(|it| it.0 == DOUBT && it.1 >= '@');
     let signs = words.iter().filter(|word| word.starts_with(|sign| sign >= '\u{2e80}')).count();
     pairs.take(signs).count() == signs && words.iter().all(|word| may_have(unsure, word))
 }
