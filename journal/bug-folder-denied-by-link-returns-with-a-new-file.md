@@ -12,4 +12,4 @@ The same tells a line within the collection from a stranger's. If its pages cann
 
 **Test.** `so_does_one_that_is_denied_by_a_link_before_or_after_it_changes`, `nothing_gets_a_new_path_while_the_link_of_an_earlier_folder_cannot_be_followed`.
 
-**Cost.** A new line for a folder has the gateway read the collection's larger folders, and what each earlier version has changed, once. If the folder has changed already, the collection serves its old files until that has found it. 64 paths are kept for a line.
+**Cost.** A new line for a folder has the gateway read the collection's larger folders, and what each earlier version has changed, once. If it is given by its own link and has changed already, the collection serves its old files until that has found it. 64 paths are kept for a line.

@@ -216,11 +216,12 @@ impl<'a> DenyFollower<'a> {
             let named = self.named.iter().map(|(line, (_, found))| (line.clone(), found.clone()));
             let mut named = Vec::from_iter(named);
             tokio::select! {
+                biased;
+                () = list.sighted_anew.notified() => {}
                 () = self.search_and_rest(began, unresolved, &mut moved) => {}
                 // The search begins again, as nothing else is served until the new chunks are held back.
                 () = list.until_a_line_grows(&mut named, names, reader) => {}
                 () = list.keep_sparing(names, reader) => {}
-                () = list.sighted_anew.notified() => {}
             }
             for (line, found) in named {
                 self.named.entry(line).and_modify(|(_, known)| *known = found);
@@ -490,11 +491,6 @@ impl<'a> DenyFollower<'a> {
         });
         let linked: HashMap<_, _> = linked.map(|line| (place(line).url(), bare(line))).collect();
         denied.sightings.retain(|url, _| linked.contains_key(url));
-        for (url, line) in &linked {
-            if denied.linked.get(url).is_some_and(|it| it.target != line.target) {
-                denied.sightings.entry(url.clone()).or_default().up_to = None;
-            }
-        }
         denied.linked = linked;
         denied.find_paths();
     }

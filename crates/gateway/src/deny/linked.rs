@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout};
 use tracing::error;
 
 use super::follow::place;
-use super::{DenyList, saved, unless_withdrawn};
+use super::{Denied, DenyList, saved, unless_withdrawn};
 use crate::names::Names;
 use crate::place::join;
 
@@ -37,7 +37,27 @@ pub(super) type Sightings = HashMap<String, Sighting>;
 pub(super) struct Sighting {
     pub paths: BTreeSet<String>,
     /// The number and link of the version up to which all have been looked at.
-    pub up_to: Option<(u64, Link)>,
+    up_to: Option<(u64, Link)>,
+    /// Whether the line had been resolved by then.
+    was_resolved: bool,
+}
+
+impl Sighting {
+    /// How far it holds for `line`.
+    fn up_to(&self, line: &TakedownLine) -> Option<(u64, Link)> {
+        self.up_to.clone().filter(|_| self.was_resolved || line.target == Target::Unknown)
+    }
+}
+
+impl Denied {
+    /// The paths of the lines that have yet to be looked for in the collection's versions. One attempt is enough, or
+    /// a lost version would let a stranger's folder close a real one.
+    pub(super) fn unsighted_paths(&self) -> Vec<String> {
+        let due = self.linked.iter().filter(|(url, line)| {
+            !line.path.is_empty() && !self.sightings.get(*url).is_some_and(|it| it.was_resolved)
+        });
+        due.map(|(_, line)| line.path.clone()).collect()
+    }
 }
 
 struct Look<'a> {
@@ -62,7 +82,7 @@ impl DenyList {
             {
                 let denied = self.denied();
                 for (url, line) in denied.linked.iter().filter(|it| !retries.contains_key(it.0)) {
-                    let since = denied.sightings.get(url).and_then(|it| it.up_to.clone());
+                    let since = denied.sightings.get(url).and_then(|it| it.up_to(line));
                     if since.as_ref() != Some(&newest) {
                         due.entry(since).or_default().push(line.clone());
                     }
@@ -73,18 +93,22 @@ impl DenyList {
                     (Instant::now(), Vec::from_iter(lines.iter().map(|it| place(it).url())));
                 let look =
                     Look { list: self, reader: unless_withdrawn(reader, self.takedowns()), lines };
-                if let Err(cause) = look.since(since, &newest.1, version.clone()).await {
+                let mut up_to = Some(newest.clone());
+                if let Err(cause) = look.since(since.clone(), &newest.1, version.clone()).await {
                     error!("cannot tell yet where the collection has had a denied folder: {cause}");
                     let at = Instant::now() + RETRY_AFTER.max(4 * began.elapsed());
-                    retries.extend(urls.into_iter().map(|url| (url, at)));
-                    continue;
+                    retries.extend(urls.iter().map(|url| (url.clone(), at)));
+                    up_to = since;
                 }
                 for (url, line) in urls.into_iter().zip(look.lines) {
                     let mut denied = self.denied_mut();
                     if denied.linked.get(&url).is_some_and(|it| it.target == line.target) {
-                        denied.sightings.entry(url).or_default().up_to = Some(newest.clone());
+                        let sighting = denied.sightings.entry(url).or_default();
+                        (sighting.up_to, sighting.was_resolved) =
+                            (up_to.clone(), line.target != Target::Unknown);
                     }
                 }
+                self.denied_mut().find_unwalked();
                 self.save_sightings().await;
             }
         }
@@ -201,6 +225,10 @@ impl DenyList {
         }
         let paths = &mut denied.sightings.entry(url).or_default().paths;
         let is_news = paths.len() < MOST_PATHS && paths.insert(path);
+        if is_news {
+            // What that path has spared is undecided until the next search has ended.
+            denied.sparing = None;
+        }
         denied.find_unwalked();
         is_news
     }

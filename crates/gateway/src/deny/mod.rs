@@ -102,6 +102,8 @@ struct Denied {
     /// Those that start with a link and may lead to a folder, by their URLs.
     linked: HashMap<String, TakedownLine>,
     sightings: Sightings,
+    /// The collection's paths that may turn out to spare nothing.
+    unsighted: Vec<String>,
     /// What `lines` cover, given `collection`.
     paths: Paths,
     /// Counts the changes of `named` and `paths`.
@@ -145,6 +147,7 @@ impl Denied {
     }
 
     fn find_unwalked(&mut self) {
+        self.unsighted = self.unsighted_paths();
         let places = self.lines.iter().map(|line| (follow::place(line).url(), &line.path));
         let named = self.named.iter().filter(|(line, _)| !self.is_up_to_date(line));
         let unwalked = Vec::from_iter(
@@ -155,12 +158,12 @@ impl Denied {
                 .chain(named.map(|(line, _)| (line.url(), &line.path))),
         );
         self.has_unwalked = !unwalked.is_empty();
-        self.has_untried = unwalked.iter().any(|(url, _)| {
-            !self.tried.contains(url)
-                || self.sightings.get(url).is_some_and(|it| !it.paths.is_empty())
-        });
+        let is_sighted = |url| self.sightings.get(url).is_some_and(|it| !it.paths.is_empty());
+        self.has_untried =
+            unwalked.iter().any(|(url, _)| !self.tried.contains(url) || is_sighted(url));
         self.has_unwalked_folder = (self.numbered_folders.iter())
-            .any(|folder| unwalked.iter().any(|(_, path)| folder.covers_path(path)));
+            .any(|folder| unwalked.iter().any(|(_, path)| folder.covers_path(path)))
+            || unwalked.iter().any(|(url, _)| is_sighted(url));
     }
 
     /// Unless it has met a chunk that is no longer withdrawn.

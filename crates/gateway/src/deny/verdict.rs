@@ -106,7 +106,10 @@ impl Way {
             false => denied.is_undecided(chunk),
         };
         let awaits_a_line = match is_collection || self.began_in_collection {
-            true => denied.has_unwalked_folder && !may_spare,
+            true if may_spare => {
+                denied.unsighted.iter().any(|it| leads_through(&self.place.path, it))
+            }
+            true => denied.has_unwalked_folder,
             false => denied.has_unwalked,
         };
         if let Some(chunk) = chunks.iter().find(is_gone) {

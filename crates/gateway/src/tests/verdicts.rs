@@ -119,6 +119,24 @@ async fn so_does_one_that_is_denied_by_a_link_before_or_after_it_changes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_does_a_new_gateway_serve_them_while_it_reads_the_history() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let top = Site::new(0, 64).await.folder(&[("a/letter", "secret")]).await;
+    let site = site_of_box(&memory, dir.path(), &format!("{top}/a")).await;
+    site.publish("box", &site.folder(&[("a/letter", "secret")]).await);
+    for note in ["1", "2", "3", "4"] {
+        site.publish("box", &site.folder(&[("a/letter", "secret"), ("a/note", note)]).await);
+    }
+    memory.state().delay = Duration::from_millis(100);
+    let _following = site.follow_deny_list();
+    for _ in 0..200 {
+        assert_ne!(site.get("/c/box@5/a/letter", &[]).await.status(), 200);
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(site.get("/c/box@5/a/note", &[]).await.status(), 200);
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_gets_a_new_path_while_the_link_of_an_earlier_folder_cannot_be_followed() {
     let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
     let site = site_of_box(&memory, dir.path(), "").await;

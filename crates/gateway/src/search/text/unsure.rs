@@ -3,7 +3,6 @@
 //! Every encoding that is guessed at has ASCII's letters. So only the words with other bytes are in doubt.
 
 use super::{Format, Words};
-use crate::natural::fold;
 
 /// Stands for a byte in doubt. It is a letter, so that a broken word is joined beside it.
 const DOUBT: char = 'ʘ';
@@ -20,7 +19,7 @@ pub(super) fn words(format: Format, file: &[u8], is_read_as_utf8: bool) -> Strin
     let Words { shown, joined, .. } = format.read(&text);
     let joined = Some(&joined.text).filter(|it| **it != shown.text);
     let all = joined.into_iter().chain([&shown.text]).flat_map(|text| text.split(' '));
-    fold(&Vec::from_iter(all.filter(|word| word.contains(DOUBT))).join(" "))
+    Vec::from_iter(all.filter(|word| word.contains(DOUBT))).join(" ").to_ascii_lowercase()
 }
 
 /// Whether all these different `words` may be among the `unsure` ones. A sign of East Asia takes two bytes.
