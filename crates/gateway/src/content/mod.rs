@@ -32,7 +32,9 @@ use axum::routing::get;
 use axum::{Extension, Router};
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
-use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Reference, Root};
+use sectionstore_client::{
+    CollectionVersion, Error, FileLink, FolderLink, Link, Reader, Reference, Root,
+};
 use sectionstore_protocol::{Hash, io};
 use tokio::time::{Instant, timeout};
 use tracing::warn;
@@ -222,20 +224,9 @@ impl Content {
         {
             return mirrors::folder_for_rclone(&asked, &request.method);
         }
-        if let (Some(newest), Some(range)) = (newest, text(headers, header::RANGE))
-            && mirrors::is_rclone(headers)
-            && !range.starts_with("bytes=0-")
-        {
-            let reader = unless_withdrawn(&self.reader, deny.takedowns());
-            let is_replaced = match self.told.is(source(request), whole_path, &link) {
-                Some(is_same) => !is_same,
-                None => {
-                    Box::pin(resuming::has_replaced(&reader, newest, &place.path, &link)).await?
-                }
-            };
-            if is_replaced {
-                return Err(Problem::Replaced);
-            }
+        if let Some(newest) = newest.filter(|_| mirrors::is_rclone(headers)) {
+            Box::pin(self.ensure_resumable(request, whole_path, newest, (&place.path, &link)))
+                .await?;
         }
         let format = matches!(link, Link::Folder(_))
             .then(|| (ListingFormat::accepted(headers).mime(), Gzip::accepted(headers).is_some()));
@@ -274,6 +265,25 @@ impl Content {
         let caching = [(header::ETAG, &*etag), (header::CACHE_CONTROL, lifetime)];
         let numbered = numbered.map(|it| [(header::CONTENT_LOCATION, url(&it.url()))]);
         Ok((caching, numbered, format.map(|_| gzip::VARY), response).into_response())
+    }
+
+    /// Fails if rclone's range may be meant to continue another file than `link`: see [`resuming`].
+    async fn ensure_resumable(
+        &self,
+        request: &Parts,
+        whole_path: &str,
+        newest: &CollectionVersion,
+        (path, link): (&str, &Link),
+    ) -> Result<(), Problem> {
+        if text(&request.headers, header::RANGE).is_none_or(|it| it.starts_with("bytes=0-")) {
+            return Ok(());
+        }
+        let reader = unless_withdrawn(&self.reader, self.shared.deny.takedowns());
+        let is_replaced = match self.told.is(source(request), whole_path, link) {
+            Some(is_same) => !is_same,
+            None => resuming::has_replaced(&reader, newest, path, link).await?,
+        };
+        if is_replaced { Err(Problem::Replaced) } else { Ok(()) }
     }
 
     /// The longest start of the path that leads to a folder which is served.
