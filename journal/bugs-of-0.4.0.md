@@ -15,6 +15,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`audit --from-start` spoilt the kept files if one was missing](bug-audit-from-start-overwrites-kept-entries.md)
 - [A slow `audit --keep` overwrote the files of later ones](bug-audit-keep-breaks-for-good.md)
 - [`audit` raised a fork alarm on a sound history](bug-audit-raises-a-false-fork-alarm.md)
+- [A backup of 0.4.0 passed for the newest](bug-backup-of-0.4.0-passes-for-the-newest.md)
 - [One bad sector in the index aborted the gateway](bug-bad-sector-in-the-index-kills-the-gateway.md)
 - [A blackout just after a version hides the whole name](bug-blackout-after-a-version-hides-the-whole-name.md)
 - [An honest grant's bookmark went with a stolen grant](bug-bookmark-goes-with-a-stolen-grant.md)
@@ -30,6 +31,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`cp` ignored `--patience`](bug-cp-ignores-its-patience.md)
 - [A cut ZIP opened as the ZIP within it](bug-cut-zip-opens-as-another.md)
 - [A date before 1970 aborts a node (open)](bug-date-before-1970-aborts-a-node.md)
+- [A deletion dated another key's upload late](bug-delete-dates-another-upload-late.md)
 - [DeleteObjects dropped CDATA](bug-delete-drops-cdata.md)
 - [DeleteObjects passed over its checksum](bug-delete-ignores-its-checksum.md)
 - [A deleted key could be confirmed by guessing it](bug-deleted-keys.md)
@@ -43,13 +45,16 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`diff` called a new file replaced](bug-diff-calls-a-new-file-replaced.md)
 - [A double click lost a desk's invite](bug-double-click-loses-an-invite.md)
 - [A repair storm on slow uplinks fed itself](bug-drops.md)
+- [A second purge could not finish the first](bug-earlier-states-fail-after-a-plain-purge.md)
 - [An edit published a version too deep to read](bug-edit-publishes-an-unreadable-depth.md)
 - [An empty folder went with another key](bug-empty-folder-goes-with-another-key.md)
 - [`--exclude` with a whole path only warned, if the folder was spelt otherwise](bug-exclude-misses-a-whole-path.md)
+- [A failed `audit --sha256` destroyed the earlier list](bug-failed-audit-cuts-its-checksums.md)
 - [A slow entry failed every audit, and a failed first audit kept nothing](bug-failed-audit.md)
 - [Failed deletions were never tried again](bug-failed-deletions-are-never-tried-again.md)
 - [A failed disk under the index ended the gateway](bug-failed-disk-kills-the-gateway.md)
 - [A folder that was denied by a link came back with a new file](bug-folder-denied-by-link-returns-with-a-new-file.md)
+- [A denied folder returns if the collection is given by a link](bug-folder-denied-by-link-still-returns.md)
 - [The steward's folder has both keys for checkpoints](bug-folder-has-both-checkpoint-keys.md)
 - [A power cut undid a fork alarm](bug-fork-alarm-is-undone-by-a-power-cut.md)
 - [`get` gave up in an outage that left one node](bug-get-gives-up-if-one-node-is-left.md)
@@ -101,6 +106,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A member that was off for a night counted as unused](bug-long-serving-member-counts-as-unused.md)
 - [The dialogue stranded the chunks of a node without its journal](bug-lost-journal-strands-the-chunks.md)
 - [A lost part of the ledger went unseen](bug-lost-ledger-file-goes-unseen.md)
+- [A lost newest version could not be given up](bug-lost-newest-version-is-not-given-up.md)
 - [A lost record could not be given up](bug-lost-record-is-not-given-up.md)
 - [`mc mirror -a` copied nothing](bug-mc-mirror-copies-nothing.md)
 - [A merge hid sleeping members](bug-merge-hides-sleeping-members.md)
@@ -108,12 +114,15 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A moved folder gave receipts for files that were not on its disk](bug-moved-folder-gives-receipts-for-unsynced-files.md)
 - [An edit over another's reader published pages that no node had](bug-nested-edit-publishes-unsaved-pages.md)
 - [Sections stay apart when all their nodes return at new addresses](bug-network-returns-at-new-addresses.md)
+- [A misled node did not ask a new stable contact for a day](bug-new-contact-is-not-asked.md)
+- [A new gateway served a denied folder at first](bug-new-gateway-serves-a-denied-folder-at-first.md)
 - [A night ended a release's trial](bug-night-ends-a-releases-trial.md)
 - [A node deleted its owner's files](bug-node-deletes-its-owners-files.md)
 - [A node in a container was called stopped](bug-node-in-a-container-is-called-stopped.md)
 - [`node key` trusted a failed sync](bug-node-key-trusts-a-failed-sync.md)
 - [A new node refused a disk that a desktop had only looked at](bug-node-refuses-a-desktops-empty-disk.md)
 - [A node without its journal called itself healthy](bug-node-without-its-journal-says-healthy.md)
+- [Any withdrawal made an old folder the newest](bug-old-copy-is-newest-after-any-withdrawal.md)
 - [A backup purged what a later purge had spared](bug-old-copy-purges-what-a-purge-spared.md)
 - [An old steward's folder brought back old settings](bug-old-folder-brings-back-settings.md)
 - [The program of 0.3.0 dropped the home region](bug-old-program-drops-the-home-region.md)
@@ -145,6 +154,8 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A purge missed the drafts that 0.4.0 had left](bug-purge-misses-old-drafts.md)
 - [A purge skipped its wait when the clock jumped](bug-purge-skips-its-wait-when-the-clock-jumps.md)
 - [A purge took silence for its own grant's stamp](bug-purge-takes-silence-for-consent.md)
+- [A repeated `put --add` no longer mended an earlier version](bug-put-add-no-longer-mends-an-earlier-version.md)
+- [A put shared its date with a deleted object](bug-put-after-a-delete-shares-a-date.md)
 - [A `put` that was interrupted at its end undid a correction](bug-put-interrupted-at-its-end-undoes-a-correction.md)
 - [`put --into` gave up at once if its name's section was silent](bug-put-into-gives-up-at-once.md)
 - [`put --into` gave up at three nodes that were behind](bug-put-into-gives-up-at-three-stale-nodes.md)
@@ -161,9 +172,13 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`put` undoes a version that was dated before its start, and decided after](bug-put-undoes-a-version-that-was-stamped-earlier.md)
 - [A `put` with a slow start overwrote a colleague's page](bug-put-with-a-slow-start-overwrites-a-rival.md)
 - [Quick versions dated a key in the future](bug-quick-versions-date-a-key-in-the-future.md)
+- [rclone could not seek in a corrected file](bug-rclone-cannot-seek-in-a-corrected-file.md)
+- [`rclone check` passes a cut file in an outage](bug-rclone-check-passes-a-cut-file-in-an-outage.md)
 - [rclone joined two versions of a file](bug-rclone-joins-two-versions.md)
 - [A mirror by rclone lacked folders with a colon](bug-rclone-mirror-drops-folders-with-a-colon.md)
 - [A mirror by rclone skipped files in an outage](bug-rclone-mirror-skips-files-in-an-outage.md)
+- [rclone saved a folder's listing as a file](bug-rclone-saves-a-folder-as-a-file.md)
+- [rclone still joined two versions after a restore](bug-rclone-still-joins-two-versions.md)
 - [A reader delivered a notice without its list](bug-reader-delivers-a-notice-without-its-list.md)
 - [Reader stops writes after a few megabytes](bug-reader-stops-writes-after-a-few-megabytes.md)
 - [A rebuild takes a grant's name](bug-rebuild-takes-a-grants-name.md)
@@ -225,7 +240,9 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A complete search missed hOCR with a box for each letter](bug-search-misses-ocr-with-letter-boxes.md)
 - [A complete search missed words in Khmer and Burmese](bug-search-misses-words-in-khmer-and-burmese.md)
 - [A complete search skipped plain texts](bug-search-skips-plain-texts.md)
+- [A complete search still missed four kinds of word](bug-search-still-trusts-a-guess.md)
 - [A complete search missed words in a wrongly guessed encoding](bug-search-trusts-a-guessed-encoding.md)
+- [A second purge forgot the thief's files](bug-second-dated-purge-forgets-the-thiefs-files.md)
 - [A second purge took another grant's record](bug-second-purge-takes-another-grants-record.md)
 - [A section served a withdrawn record as it returned](bug-section-serves-a-withdrawn-record-as-it-returns.md)
 - [`replace-key service` in an old copy lifted revocations](bug-service-key-from-an-old-copy-lifts.md)
@@ -238,6 +255,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [220 slow readers of ZIPs shut all other ZIPs out](bug-slow-zip-readers-shut-others-out.md)
 - [A record was reported as spared, and stayed down](bug-spared-record-stays-down.md)
 - [The judge took an old map for the truth](bug-stale-census.md)
+- [`--stolen-since` took an older record](bug-stolen-since-takes-an-older-record.md)
 - [A stored page ran its script](bug-stored-page-runs-its-script.md)
 - [A new reader could not find a section's survivors](bug-survivors-are-in-no-routing-table.md)
 - [A sync by checksum passed over a correction](bug-sync-by-checksum-skips-a-correction.md)
