@@ -31,10 +31,15 @@ pub(super) fn is_rclone(request: &HeaderMap) -> bool {
     is_from(request, "rclone/")
 }
 
+/// For a `HEAD` that reads nothing. With `--http-no-slash`, rclone leaves out a file that has no type.
+pub(super) fn any_type() -> [(HeaderName, &'static str); 1] {
+    [(header::CONTENT_TYPE, "application/octet-stream")]
+}
+
 /// In place of a `HEAD`'s 503. Without a length or a date, rclone goes on to `GET` the file, and reports that failure.
 pub(super) fn unknown_to_rclone() -> Response {
     let of_no_length = Body::from_stream(stream::empty::<std::io::Result<Bytes>>());
-    ([(header::CACHE_CONTROL, "no-store")], of_no_length).into_response()
+    ([(header::CACHE_CONTROL, "no-store")], any_type(), of_no_length).into_response()
 }
 
 /// Without a final slash, rclone knows a folder only by a redirect of its `HEAD`. It would save a listing as a file.

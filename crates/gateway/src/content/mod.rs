@@ -246,7 +246,8 @@ impl Content {
             Link::File(file) if request.method == Method::HEAD && mirrors::is_rclone(headers) => {
                 self.told.note(source(request), whole_path, &link);
                 let length = [(header::CONTENT_LENGTH, file.bytes())];
-                (length, mirrors::date_for_rclone(file, headers), ()).into_response()
+                (length, mirrors::any_type(), mirrors::date_for_rclone(file, headers), ())
+                    .into_response()
             }
             Link::File(file) => self.file(file, &admitted, &place, &etag, request, began).await?,
             Link::Folder(folder) => {

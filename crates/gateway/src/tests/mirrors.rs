@@ -113,3 +113,12 @@ async fn rclone_does_not_get_a_listing_as_a_file() {
     assert_eq!((head.status().as_u16(), header(&head, "location")), (307, &*format!("{url}/")));
     assert_eq!(site.get(&url, &rclone).await.status(), 400);
 }
+
+#[tokio::test(start_paused = true)]
+async fn rclone_is_always_told_a_type_of_a_file() {
+    let (site, rclone) = (Site::new(0, 64).await, [("user-agent", "rclone/v1.60")]);
+    let line = format!("HEAD /a/{}/a", site.folder(&[("a", "scan")]).await);
+    assert!(site.ask(&line, &rclone, b"").await.headers().contains_key("content-type"));
+    drop(site.shared.deny.follow_notices(&site.monitor.client));
+    assert!(site.ask(&line, &rclone, b"").await.headers().contains_key("content-type"));
+}
