@@ -11,6 +11,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A purge destroyed an adopted scan](bug-adopted-scan-is-purged.md)
 - [An allowance never renewed after a wrong first date](bug-allowance-never-renews-after-a-wrong-first-date.md)
 - [An allowance began anew with a wrong clock](bug-allowance-starts-anew-with-the-clock.md)
+- [`audit --sha256` can still lose earlier checksums](bug-audit-drops-a-lost-files-checksum.md)
 - [An allowance took an audit's proofs for rubbish](bug-audit-fails-at-a-node-with-an-allowance.md)
 - [`audit --from-start` spoilt the kept files if one was missing](bug-audit-from-start-overwrites-kept-entries.md)
 - [A slow `audit --keep` overwrote the files of later ones](bug-audit-keep-breaks-for-good.md)
@@ -133,6 +134,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [0.3.0's purge destroyed a whole bucket](bug-old-steward-purges-a-whole-bucket.md)
 - [One request for a manifest took 1,200 MiB](bug-one-iiif-request-takes-gigabytes.md)
 - [One large aws-chunked piece filled the memory](bug-one-large-aws-chunk.md)
+- [One rclone joins two versions](bug-one-rclone-joins-two-versions.md)
 - [One reader stopped all writes at nodes with an allowance](bug-one-reader-stops-all-writes.md)
 - [One write through S3 hid a collection from 0.3.0](bug-one-s3-write-hides-a-collection-from-0.3.0.md)
 - [Another completion got 200](bug-other-completion-gets-200.md)
@@ -155,6 +157,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A purge skipped its wait when the clock jumped](bug-purge-skips-its-wait-when-the-clock-jumps.md)
 - [A purge took silence for its own grant's stamp](bug-purge-takes-silence-for-consent.md)
 - [A repeated `put --add` no longer mended an earlier version](bug-put-add-no-longer-mends-an-earlier-version.md)
+- [A repeated `put --add` that publishes mends no earlier version](bug-put-add-that-changes-mends-nothing.md)
 - [A put shared its date with a deleted object](bug-put-after-a-delete-shares-a-date.md)
 - [A `put` that was interrupted at its end undid a correction](bug-put-interrupted-at-its-end-undoes-a-correction.md)
 - [`put --into` gave up at once if its name's section was silent](bug-put-into-gives-up-at-once.md)
@@ -172,11 +175,14 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`put` undoes a version that was dated before its start, and decided after](bug-put-undoes-a-version-that-was-stamped-earlier.md)
 - [A `put` with a slow start overwrote a colleague's page](bug-put-with-a-slow-start-overwrites-a-rival.md)
 - [Quick versions dated a key in the future](bug-quick-versions-date-a-key-in-the-future.md)
+- [rclone cannot fetch a listing as JSON](bug-rclone-cannot-fetch-a-json-listing.md)
 - [rclone could not seek in a corrected file](bug-rclone-cannot-seek-in-a-corrected-file.md)
 - [`rclone check` passes a cut file in an outage](bug-rclone-check-passes-a-cut-file-in-an-outage.md)
+- [rclone fails behind several gateways](bug-rclone-fails-behind-several-gateways.md)
 - [rclone joined two versions of a file](bug-rclone-joins-two-versions.md)
 - [A mirror by rclone lacked folders with a colon](bug-rclone-mirror-drops-folders-with-a-colon.md)
 - [A mirror by rclone skipped files in an outage](bug-rclone-mirror-skips-files-in-an-outage.md)
+- [`rclone sync --http-no-slash` emptied a mirror](bug-rclone-no-slash-empties-a-mirror.md)
 - [rclone saved a folder's listing as a file](bug-rclone-saves-a-folder-as-a-file.md)
 - [rclone still joined two versions after a restore](bug-rclone-still-joins-two-versions.md)
 - [A reader delivered a notice without its list](bug-reader-delivers-a-notice-without-its-list.md)
@@ -204,6 +210,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`rescue` wrote the names in a withdrawn folder](bug-rescue-opens-a-withdrawn-folder.md)
 - [`rescue` passed over a missing register](bug-rescue-passes-over-a-missing-register.md)
 - [Rescue refuses an old output after a purge](bug-rescue-refuses-an-old-output-after-a-purge.md)
+- [`rescue` refuses an old output of which all is purged](bug-rescue-refuses-an-output-whose-box-is-purged.md)
 - [A second `rescue` put old files over corrected ones](bug-rescue-second-run-puts-old-files-back.md)
 - [A `rescue` with more folders mixed versions](bug-rescue-with-more-folders-mixes-versions.md)
 - [`rescue` wrote a bucket once for each lost race](bug-rescue-writes-a-bucket-once-for-each-lost-race.md)
@@ -257,6 +264,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [The judge took an old map for the truth](bug-stale-census.md)
 - [`--stolen-since` took an older record](bug-stolen-since-takes-an-older-record.md)
 - [A stored page ran its script](bug-stored-page-runs-its-script.md)
+- [A deny line for a stranger's link closes a path for good](bug-strangers-line-closes-a-path-for-good.md)
 - [A new reader could not find a section's survivors](bug-survivors-are-in-no-routing-table.md)
 - [A sync by checksum passed over a correction](bug-sync-by-checksum-skips-a-correction.md)
 - [A sync by checksum passed over a correction of a large file](bug-sync-by-checksum-skips-a-large-correction.md)

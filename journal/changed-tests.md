@@ -903,3 +903,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `nor_does_it_if_the_list_is_long` | Slightly laxer: its successor has no node of 0.4.0, which still obeys a notice without its long list. |
 | `World::stock`, the tests of former copies and of the torn write, `OnSlowLinks`, `every_re_founding_skips_numbers` | As strict. |
 | The scripts of bookmarks, old spares, S3 folders, absent members, home, the wrong ticket, the own map, small shares, hung disks, returning sections and failed withdrawals | **Narrower:** their successors run in memory, or leave a step out. The readers ran these scripts on the fixes, but for the last, and they passed. |
+| `an_output_without_its_log_is_taken_up_despite_a_purged_folder…` | **Laxer:** its input got one file that matches. The case without is an open bug, and has its script. |
