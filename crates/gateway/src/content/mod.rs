@@ -245,9 +245,8 @@ impl Content {
             _ if has_tag(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
             Link::File(file) if request.method == Method::HEAD && mirrors::is_rclone(headers) => {
                 self.told.note(source(request), whole_path, &link);
-                let length = [(header::CONTENT_LENGTH, file.bytes())];
-                (length, mirrors::any_type(), mirrors::date_for_rclone(file, headers), ())
-                    .into_response()
+                let known = ([(header::CONTENT_LENGTH, file.bytes())], mirrors::any_type());
+                (known, mirrors::date_for_rclone(file, headers), ()).into_response()
             }
             Link::File(file) => self.file(file, &admitted, &place, &etag, request, began).await?,
             Link::Folder(folder) => {
