@@ -132,6 +132,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A link that 0.4.0 had spared, and then withdrawn, could not be purged](bug-old-spare-outlasts-its-withdrawal.md)
 - [0.3.0's purge destroyed a bucket's record](bug-old-steward-purges-a-buckets-record.md)
 - [0.3.0's purge destroyed a whole bucket](bug-old-steward-purges-a-whole-bucket.md)
+- [A backup's ticket undoes a halt of 0.4.0](bug-old-ticket-undoes-a-halt.md)
 - [One request for a manifest took 1,200 MiB](bug-one-iiif-request-takes-gigabytes.md)
 - [One large aws-chunked piece filled the memory](bug-one-large-aws-chunk.md)
 - [One rclone joins two versions](bug-one-rclone-joins-two-versions.md)
@@ -190,6 +191,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A rebuild takes a grant's name](bug-rebuild-takes-a-grants-name.md)
 - [After a re-founding, a gateway of 0.3.0 refuses earlier versions](bug-refounding-breaks-citations-at-0.3.0.md)
 - [A re-founding lifted takedowns](bug-refounding-lifts-takedowns.md)
+- [A re-founding still lifts some notices that its nodes have missed](bug-refounding-lifts-what-was-missed.md)
 - [Naming relays twice forgot the former ones](bug-relays-twice-forgets-the-former.md)
 - [A release that froze was not undone](bug-release-that-freezes-is-not-undone.md)
 - [A removed folder's key came back](bug-removed-folder-key-comes-back.md)
@@ -270,6 +272,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A sync by checksum passed over a correction of a large file](bug-sync-by-checksum-skips-a-large-correction.md)
 - [A sync passed over a file that was corrected on its way](bug-sync-skips-a-file-corrected-during-its-upload.md)
 - [Texts were served as PDFs or images](bug-texts-served-as-pdf-or-image.md)
+- [A ticket lacks new contacts after an offline `resize`](bug-ticket-lacks-new-contacts-after-a-resize.md)
 - [A key's time went back](bug-time-goes-back.md)
 - [A withdrawn version moves files' times forward](bug-time-goes-forward.md)
 - [The same `rm`, run twice, removed both twins](bug-twins.md)

@@ -904,3 +904,5 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `World::stock`, the tests of former copies and of the torn write, `OnSlowLinks`, `every_re_founding_skips_numbers` | As strict. |
 | The scripts of bookmarks, old spares, S3 folders, absent members, home, the wrong ticket, the own map, small shares, hung disks, returning sections and failed withdrawals | **Narrower:** their successors run in memory, or leave a step out. The readers ran these scripts on the fixes, but for the last, and they passed. |
 | `an_output_without_its_log_is_taken_up_despite_a_purged_folder…` | **Laxer:** its input got one file that matches. The case without is an open bug, and has its script. |
+| `a_lost_versions_record_stays_given_up` | Stricter by an audit, and slightly laxer as it reads by link, not by name. |
+| `a_re_founding_lifts_nothing_that_its_nodes_have_missed`, `nobody_is_counted_as_unused…`, `no_command_brings_back_the_settings_of_a_backup…` | **Narrower:** each lost a case when it got another: the one-step `refound`, `--overrule` in a backup, and the least protocol. |
