@@ -95,7 +95,12 @@ fn nodes_whose_owners_agree_update_in_turn_and_no_read_or_write_fails() -> Resul
     make(&shell, ("9.0.0", "9.0.0"), &format!("{alone}; exec {BINARY} \"$@\""))?;
     under_load(&network, || {
         publish(&network, &shell, "9.0.0")?;
-        willing.iter().try_for_each(|node| await_news(&shell, node, "9.0.0 is the newest"))
+        willing.iter().try_for_each(|node| {
+            await_news(&shell, node, "9.0.0 is the newest")?;
+            let is_kept = node.dir.join("programs/9.0.0/started").exists();
+            ensure!(is_kept, "a restart would undo an update that is reported as done");
+            Ok(())
+        })
     })?;
     assert_eq!(starts(&shell, "9.0.0"), willing.len());
     // A larger section can spare several at once.
@@ -115,6 +120,25 @@ fn nodes_whose_owners_agree_update_in_turn_and_no_read_or_write_fails() -> Resul
     await_news(&shell, node, "9.0.0 is the newest")?;
     assert_eq!(starts(&shell, "9.0.0"), willing.len() + 1);
     assert!(again.end(Signal::TERM)?.success() && order(&shell, node, "status").is_err());
+    Ok(())
+}
+
+#[test]
+fn a_node_that_prepares_a_release_does_not_call_its_own_the_newest() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --chunk-kib 64");
+    let (shell, node) = (Shell::of(&network), &network.nodes()?[6]);
+    order(&shell, node, "updates on")?;
+    make(&shell, ("9.0.0", "9.0.0"), &format!("exec {BINARY} \"$@\""))?;
+    publish(&network, &shell, "9.0.0")?;
+    await_news(&shell, node, "9.0.0 is the newest")?;
+    // It tells its number only once this file is gone.
+    let asked = shell.path("asked");
+    let slowly = format!("$(touch {0}; while [ -e {0} ]; do sleep 0.1; done)", asked.display());
+    make(&shell, ("9.0.1", &format!("9.0.1 {slowly}")), "exit 3")?;
+    publish(&network, &shell, "9.0.1")?;
+    wait_until("it is tried out", || Ok(asked.exists()))?;
+    let said = wait_for("its status", || order(&shell, node, "status"))?;
+    assert!(said.contains("9.0.1") && !said.contains("is the newest"), "{said}");
     Ok(())
 }
 

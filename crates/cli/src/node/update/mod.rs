@@ -79,7 +79,7 @@ impl Updater {
     /// Tells the launcher once this program is at work, and has been heard.
     async fn note_start(&self) -> ! {
         let program = Shelf::of(&self.dir).program(self.running);
-        while self.on_disk(&program, |it, _| it.is_chosen() && it.started().is_none()).await {
+        while self.is_unproven().await {
             if self.is_heard().await
                 && let Err(error) = self.on_disk(&program, |it, _| it.note_start()).await
             {
@@ -88,6 +88,12 @@ impl Updater {
             sleep(LOOK_EVERY).await;
         }
         std::future::pending().await
+    }
+
+    /// Whether a restart would go back to the program before this one.
+    async fn is_unproven(&self) -> bool {
+        let program = Shelf::of(&self.dir).program(self.running);
+        self.on_disk(&program, |it, _| it.is_chosen() && it.started().is_none()).await
     }
 
     async fn is_heard(&self) -> bool {
@@ -108,6 +114,10 @@ impl Updater {
             let pursue = async {
                 match release {
                     Some(it) if it.number <= self.running => {
+                        while self.is_unproven().await {
+                            self.tell(format!("release {} is starting", self.running)).await;
+                            sleep(LOOK_EVERY).await;
+                        }
                         self.tell(format!("release {} is the newest", self.running)).await;
                     }
                     Some(it) if it.is_halted => {
@@ -140,6 +150,8 @@ impl Updater {
 
     /// Tries ever more seldom, and at random, so that nodes that have stood in each other's way part.
     async fn keep_trying(&self, release: &Published, peak: &Peak) -> Excuse {
+        // The first try can take hours.
+        self.tell(format!("release {} is out", release.number)).await;
         let mut failing_since = None;
         loop {
             let (why, pause) = match self.attempt(release, peak).await {
