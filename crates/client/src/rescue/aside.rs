@@ -56,14 +56,14 @@ pub(super) async fn move_over(
 }
 
 /// None unless `link` has all that is at and below `top`, but for half files. Otherwise, how many entries are passed
-/// over: litter, and what a purged page has listed, if any file beside that is known to be the link's.
+/// over: litter, and what a purged page has listed, if that [was saved](was_saved) or any file beside it is the link's.
 pub(super) async fn doubts(
     reader: &Reader,
     is_withdrawn: &IsWithdrawn,
     link: &Link,
     top: &Path,
 ) -> Result<Option<usize>, Error> {
-    let (mut known, mut litter, mut purged) = (0, 0, 0);
+    let (mut known, mut litter, mut purged) = (0, 0, Vec::new());
     let (reader, mut todo) =
         (reader.clone().with_decoded_pages(64), vec![(link.clone(), top.to_owned())]);
     while let Some((link, path)) = todo.pop() {
@@ -81,7 +81,9 @@ pub(super) async fn doubts(
                         Ok(link) => todo.push((link, entry.path())),
                         Err(_) if halves.contains(&entry.path()) => {}
                         Err(_) if names::is_litter(&name) => litter += 1,
-                        Err(Error::Unavailable(page)) if is_withdrawn(&page) => purged += 1,
+                        Err(Error::Unavailable(page)) if is_withdrawn(&page) => {
+                            purged.push(entry.path())
+                        }
                         Err(error) => return Err(error),
                     }
                 }
@@ -89,7 +91,40 @@ pub(super) async fn doubts(
             _ => return Ok(None),
         }
     }
-    Ok((purged == 0 || known > 0).then_some(litter + purged))
+    let doubts = litter + purged.len();
+    let fits = purged.is_empty() || known > 0 || was_saved(&reader, is_withdrawn, purged).await?;
+    Ok(fits.then_some(doubts))
+}
+
+/// Whether some chunk of the files at and below these `paths` is taken down, and all others are at hand.
+async fn was_saved(
+    reader: &Reader,
+    is_withdrawn: &IsWithdrawn,
+    mut paths: Vec<PathBuf>,
+) -> Result<bool, Error> {
+    let mut has_withdrawn = false;
+    while let Some(path) = paths.pop() {
+        let found = fs::symlink_metadata(&path).map_err(Error::at(&path))?;
+        if found.is_dir() {
+            let halves = half_files(&path).map_err(Error::at(&path))?;
+            for entry in fs::read_dir(&path).map_err(Error::at(&path))? {
+                let entry = entry.map_err(Error::at(&path))?;
+                let is_litter = names::is_litter(&entry.file_name().to_string_lossy());
+                paths.extend(Some(entry.path()).filter(|it| !is_litter && !halves.contains(it)));
+            }
+            continue;
+        } else if !found.is_file() {
+            return Ok(false);
+        }
+        for chunk in hash_file(reader, &path).await?.1 {
+            if is_withdrawn(&chunk) {
+                has_withdrawn = true;
+            } else if reader.source.read(chunk, None, 0).await.is_err() {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(has_withdrawn)
 }
 
 /// Removes the folders at and below `top` that hold no file. Says whether `top` is gone.

@@ -288,3 +288,20 @@ async fn a_users_folder_is_not_taken_for_a_version_that_is_wholly_purged() {
     let events = rescue((&memory, &[]), Some(&version), link.top(), out.path()).await;
     assert!(!events.iter().any(|it| matches!(it, Event::LeftOut(_, Cause::StillThere))));
 }
+
+#[tokio::test]
+async fn an_output_without_its_log_is_taken_up_although_all_of_it_is_purged() {
+    let (memory, out) = (Memory::new(KIB), tempdir().unwrap());
+    let link = save_files(&memory, &named(&["box/letter"])).await;
+    let first = memory.save_version("maps", None, &link);
+    rescue((&memory, &[]), Some(&first), &[], out.path()).await;
+    fs::remove_dir_all(out.path().join(NOTES)).unwrap();
+    let folder = memory.reader().resolve(&link, "box").await.unwrap();
+    let purged = Vec::from_iter(memory.reader().chunks(&folder).await.unwrap());
+    let deed = save_files(&memory, &[("deed".into(), b"a deed".to_vec())].into()).await;
+    let second = memory.save_version("maps", Some(&first), &deed);
+    memory.state().chunks.retain(|chunk, _| !purged.contains(chunk));
+    let events = rescue((&memory, &[]), Some(&second), &purged, out.path()).await;
+    let is_named = |it: &_| matches!(it, Event::LeftOut(path, Cause::StillThere) if path.ends_with("box/letter"));
+    assert!(events.iter().any(is_named) && out.path().join("maps/deed").exists(), "{events:?}");
+}
