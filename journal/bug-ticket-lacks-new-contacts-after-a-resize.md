@@ -1,9 +1,14 @@
 # A ticket lacks new contacts after an offline `resize`
 
-**Open.** Found by an independent test of the mends. No fix has been tried yet.
+Found by an independent test of the mends.
 
 **How it showed.** After an offline `resize` has been announced, offline `contacts` no longer reach the folder's ticket. The command says so.
 
-**Cause,** by reading. The folder keeps a root's notice out of its ticket until it has seen the new sizes delivered. 0.4.0 does not have it.
+**Cause.** The folder keeps a root's notice out of its ticket until it has seen the new sizes delivered. 0.4.0 does not have it.
 
-**Test.** `testing/known-bugs/upgrade/ticket-lacks-new-contacts-after-a-resize.py`.
+**Fix.** `steward announce` notes the delivery in the steward's folder, if its file lies in one. That holds for offline revocations and keys too.
+
+**Test.** `the_ticket_gets_new_contacts_once_an_offline_resize_is_announced`
+
+**Cost.** A folder whose notice was carried to another machine cannot know of the delivery. It still needs `steward invite --ticket` with a fresh ticket, as after an offline revocation, and says so.
+To let tickets carry undelivered sizes again would be worse, as a backup's would undo the network's without a word.

@@ -19,15 +19,20 @@ use crate::{secret, words};
 /// The kind of word in the file, and the extension of its name.
 const PAST: &str = "past";
 
-/// Whether the two differ only in what a ticket may spread unchecked: the contacts, and the least protocol.
-pub fn is_for_tickets(last: &RootNotice, next: &RootNotice) -> bool {
-    let RootNotice { contacts, least_protocol, .. } = last.clone();
-    *last == RootNotice { contacts, least_protocol, ..next.clone() }
+/// More notices than a copy of the folder signs in a row without a network.
+const RUN: u64 = 1000;
+
+/// Whether a ticket may spread `next` unchecked, if the network has had `last`.
+pub fn is_for_tickets(last: &Notices, next: &Notices) -> bool {
+    let run = |it: &Notices| it.versions().root.number / RUN;
+    let contacts = last.root().contacts.clone();
+    next.differs_slightly(last)
+        && run(next) == run(last)
+        && *last.root() == RootNotice { contacts, ..next.root().clone() }
 }
 
 /// What the number of the root's `next` notice is a multiple of. Keys and purges have their rank instead.
 pub fn stride(last: &RootNotice, next: &RootNotice) -> u64 {
-    const RUN: u64 = 1000;
     if (&last.release, &last.seating, &last.cleared)
         != (&next.release, &next.seating, &next.cleared)
     {

@@ -356,9 +356,7 @@ impl Steward {
         }
         descent::record(&dir.join(NOTICE_FILE), [*stored, compared, now])?;
         ticket.notices.merge(network, &delivered.root_alone().brief());
-        let is_near = |known: &Notices| {
-            notices.differs_slightly(known) && descent::is_for_tickets(known.root(), notices.root())
-        };
+        let is_near = |known| descent::is_for_tickets(known, notices);
         if is_near(&ticket.notices) || is_near(delivered) {
             ticket.notices = notices.brief();
         }
@@ -408,6 +406,16 @@ impl Steward {
         self.record(&[Issued::of_grant(&grant, label)])?;
         Ok(grant)
     }
+}
+
+/// Tells the steward's folder that the notices of its `file` are `delivered`. A file that lies elsewhere has none.
+pub fn note_delivery(file: &Path, delivered: &Notices) -> Result<()> {
+    let dir = sectionstore_os::folder_of(file);
+    if !file.ends_with(NOTICE_FILE) || Steward::open(dir).is_err() {
+        return Ok(());
+    }
+    let _lock = lock(dir)?;
+    Steward::open(dir)?.save(delivered)
 }
 
 /// Keeps other commands from signing a notice with the same number, until it is dropped.

@@ -70,6 +70,11 @@ impl Undone {
         Self { withdrawn: BTreeSet::new(), is_partial, revision: false, ..self }
     }
 
+    /// The same without doubts about lists that have not come.
+    pub fn but_for_missing_lists(self) -> Self {
+        Self { is_partial: [false; 2], ..self }
+    }
+
     /// What would be lifted, in words, if anything would.
     pub fn lifted(&self) -> Option<String> {
         let parts = [

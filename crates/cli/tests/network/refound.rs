@@ -1,5 +1,7 @@
 //! `steward refound`, on sections that lose their quorum for good.
 
+mod missed;
+
 use std::collections::BTreeSet;
 use std::time::Instant;
 

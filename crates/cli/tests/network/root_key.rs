@@ -403,6 +403,35 @@ fn an_old_folders_ticket_undoes_no_halt_of_a_release() -> Result<()> {
     Ok(())
 }
 
+/// Earlier releases number a halt like any other notice, so a ticket must not get far ahead of those.
+#[test]
+fn no_long_stride_gets_into_a_ticket_before_it_is_delivered() -> Result<()> {
+    let shell = founded()?;
+    for action in ["require-protocol 4", "require-protocol 5", "contacts --none"] {
+        shell.run(&format!("steward {action}"))?;
+        let ticket: Ticket = shell.script("cat steward/ticket")?.parse()?;
+        assert_eq!(ticket.notices.versions().root.number, 1, "after {action}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_ticket_gets_new_contacts_once_an_offline_resize_is_announced() -> Result<()> {
+    let Staff { office, safe, network: _network } = Staff::new()?;
+    let key = safe.path("root-key");
+    let offline = |action: &str| {
+        let line = format!("sectionstore steward {action} --root-key {}", key.display());
+        office.script(&format!("unset SECTIONSTORE_TICKET; {line}"))
+    };
+    offline("resize --elders 7 --split-at 30")?;
+    office.run("steward announce steward/notice")?;
+    let contact = format!("127.0.0.1:{}", free_port());
+    offline(&format!("contacts {contact}"))?;
+    let ticket: Ticket = office.script("cat steward/ticket")?.parse()?;
+    assert_eq!(ticket.notices.root().contacts, [contact]);
+    Ok(())
+}
+
 #[test]
 #[should_panic(expected = "the old setting is back")]
 fn an_old_folders_ticket_does_not_drop_the_home_region() {

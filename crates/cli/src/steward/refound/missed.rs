@@ -2,32 +2,59 @@
 
 use anyhow::{Result, ensure};
 use sectionstore_protocol::Notices;
-use sectionstore_protocol::notice::Versions;
+use sectionstore_protocol::notice::{List, Serial, Versions};
 
-use crate::console::{program, quoted};
+use crate::console::{note, program, quoted};
+use crate::steward::descent;
 use crate::steward::folder::{NOTICE_FILE, Steward};
 use crate::steward::undone::Undone;
 
-/// What to hand to members that have `theirs`. It is blank if they lack no takedown and no revocation.
+/// What to hand to members that have `theirs`. It is blank if they lack nothing.
 ///
-/// What the folder's ticket carries has been delivered once. Anything else may be an old copy's, or a purge
-/// that was cut short. So of that they get only the steward's own notice, and only if it lifts nothing.
+/// They get each of the folder's two notices, whatever it says, unless that [undoes anything](compare). The
+/// ticket's then takes its place.
 pub fn notices(steward: &Steward, theirs: &Notices) -> Notices {
     let Steward { notices: own, network, ticket, .. } = steward;
-    let advance = |known: &Notices, later: &Notices| {
-        let next = with_lists(Notices::newest(network, [known, later, known]), own);
-        (!next.differs_slightly(known)).then_some(next)
+    let with = |known: &Notices, later: &Notices| {
+        with_lists(Notices::newest(network, [known, &later.brief(), known]), own)
     };
-    let whole = with_lists(theirs.clone(), own);
-    let delivered = advance(&whole, &ticket.notices).unwrap_or_else(|| whole.clone());
-    let stewards = own.since(Versions { steward: Default::default(), ..own.versions() });
-    // The folder keeps only its newest lists.
-    let known = if delivered.client_lacks().is_empty() { &delivered } else { &whole };
-    let lifts_nothing = |next: &Notices| Undone::by(next, known, network).refuse(false).is_ok();
-    let due = advance(&delivered, &stewards).filter(lifts_nothing).unwrap_or(delivered);
+    let with_ticket = with(theirs, &ticket.notices);
+    // Only slight changes get into a ticket before they have been compared and delivered.
+    let delivered = match with_ticket.differs_slightly(theirs) {
+        true => with_lists(theirs.clone(), own),
+        false => with_ticket.clone(),
+    };
+    let all = with(&with_ticket, own);
+    let due = compare(steward, &all, &delivered).map(|()| all).unwrap_or_else(|why| {
+        note(format_args!("warning: the nodes do not get all of this folder's notices: {why:#}"));
+        let stewards = own.since(Versions { steward: Serial::default(), ..own.versions() });
+        let mut parts = [stewards, own.root_alone(), Notices::default()].into_iter();
+        let safe = |part| {
+            Some(with(&with_ticket, &part)).filter(|it| compare(steward, it, &delivered).is_ok())
+        };
+        parts.find_map(safe).unwrap_or(delivered)
+    });
     let is_news =
         (due.versions(), due.client_lacks()) != (theirs.versions(), theirs.client_lacks());
     if is_news { due } else { Notices::default() }
+}
+
+/// Fails if `next` would undo anything of the notices that were `delivered`, or needs a look at the network.
+fn compare(steward: &Steward, next: &Notices, delivered: &Notices) -> Result<()> {
+    let (new, old) = (next.root(), delivered.root());
+    ensure!(
+        new.purged == old.purged,
+        "a purge was cut short, and only `steward purge` delivers one"
+    );
+    ensure!(
+        new.kept == old.kept || new.kept.pieces().len() < List::MAX_PIECES,
+        "a new key's list is full, and may leave members out: run `steward announce` afterwards"
+    );
+    descent::ensure_follows(&steward.dir.join(NOTICE_FILE), next, delivered, false)?;
+    // The folder keeps only its newest lists, but it has made those from the ones that its ticket names.
+    let is_own = delivered.versions().steward == steward.ticket.notices.versions().steward;
+    let undone = Undone::by(next, delivered, &steward.network);
+    if is_own { undone.but_for_missing_lists() } else { undone }.refuse(false)
 }
 
 /// Adds to `notices` the pieces of their lists that `source` has.
