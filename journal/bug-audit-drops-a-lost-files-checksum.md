@@ -1,9 +1,13 @@
 # `audit --sha256` can still lose earlier checksums
 
-**Open.** Found by an independent test of the mends. No fix has been tried yet.
+**Fixed.** Found by an independent test of the mends.
 
 **How it showed.** `audit --sha256` drops a file that has been given up from its earlier list, and destroys that list if the disk is full.
 
-**Cause,** by reading. It keeps the list only for files that are missing, and not for those that are taken down. It empties the file before it writes.
+**Cause.** It keeps the list only for files that are missing, and not for those that are taken down. It empties the file before it writes.
 
-**Test.** `testing/known-bugs/gateway/audit-drops-a-lost-files-checksum.py`.
+**Fix.** What is taken down keeps its lines of the earlier list, and the command says so. To refuse, as for a missing file, would fail every audit after a withdrawal. The new list is written beside the old one, and then renamed.
+
+**Test.** `a_list_keeps_the_checksums_of_what_is_taken_down_and_is_never_written_over`.
+
+**Cost.** The list's folder must be writable, and have room for both. A line that is kept cannot be checked, so it is that of whichever version the earlier list was made from.

@@ -1,8 +1,6 @@
 //! The report on one link's files, and their checksums.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::{BufWriter, Seek, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -14,7 +12,8 @@ use serde_json::json;
 use sha2::{Digest, Sha256};
 
 use super::SHORTFALLS_SHOWN;
-use crate::console::{self, count};
+use super::checksums::{ChecksumList, escape};
+use crate::console::{self, count, note};
 
 /// Enough to hide the round trips of small files.
 const FILES_AT_ONCE: usize = 16;
@@ -86,21 +85,21 @@ impl<'a> FixityReport<'a> {
         text
     }
 
-    /// Reads every file that is not missing, and lists its checksum as `sha256sum` would. Only a whole list
-    /// replaces an earlier one, which may be all that is left to check a recovered file by.
+    /// Reads every file that is not missing, and lists its checksum. What is taken down keeps its line of an earlier list.
     pub async fn write_checksums(&self, reader: &Reader, to: &Path) -> Result<()> {
         let cannot_write = || format!("cannot write {}", to.display());
-        let mut out =
-            File::options().append(true).create(true).open(to).with_context(cannot_write)?;
-        let has_earlier = out.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
-        let mut items = self.inventory.items(self.copies);
+        let closed = self.inventory.items(self.copies).filter(|it| it.fixity == Fixity::TakenDown);
+        let closed = BTreeSet::from_iter(closed.map(|item| escape(&name(&item))));
+        let is_closed = |name: &str| {
+            let folders = name.match_indices('/').map(|(at, _)| &name[..=at]);
+            folders.chain(["/", name]).any(|it| closed.contains(it))
+        };
+        let mut list = ChecksumList::begin(to, is_closed).with_context(cannot_write)?;
         ensure!(
-            !has_earlier || items.all(|item| !matches!(item.fixity, Fixity::Missing)),
+            !list.has_earlier || self.missing == 0,
             "{} is left as it was, as files are missing",
             to.display()
         );
-        let mut list =
-            BufWriter::new(tempfile::tempfile().context("cannot make a temporary file")?);
         let files = || {
             self.inventory.items(self.copies).filter_map(|item| match (name(&item), item.link) {
                 (name, Link::File(file))
@@ -118,19 +117,15 @@ impl<'a> FixityReport<'a> {
             .buffered(FILES_AT_ONCE);
         while let Some((name, bytes, sum)) = sums.next().await {
             let sum = sum.with_context(|| format!("cannot read {name:?}"))?;
-            let escaped = name.replace('\\', "\\\\").replace('\n', "\\n").replace('\r', "\\r");
-            let flag = if escaped == name { "" } else { "\\" };
-            writeln!(list, "{flag}{sum}  {escaped}").with_context(cannot_write)?;
+            list.add(&name, &sum).with_context(cannot_write)?;
             bar.inc(bytes);
         }
-        let mut list = list.into_inner().with_context(cannot_write)?;
-        if has_earlier {
-            out = File::create(to).with_context(cannot_write)?;
+        drop(bar);
+        if let kept @ 1.. = list.finish().with_context(cannot_write)? {
+            let kept = count(kept, "earlier checksum");
+            note(format_args!("{} keeps {kept} of what is taken down.", to.display()));
         }
-        list.rewind()
-            .and_then(|()| std::io::copy(&mut list, &mut out))
-            .map(drop)
-            .with_context(cannot_write)
+        Ok(())
     }
 }
 

@@ -1,5 +1,6 @@
 //! The command that checks the promises from outside.
 
+mod checksums;
 mod fixity;
 mod record;
 

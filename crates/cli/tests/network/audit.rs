@@ -413,3 +413,21 @@ fn an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgott
     let passes = passes_without_a_forgotten_record("put -", 0).unwrap();
     assert!(!passes, "the audit passes although a saved record is on no node");
 }
+
+#[test]
+fn a_list_keeps_the_checksums_of_what_is_taken_down_and_is_never_written_over() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script("mkdir -p box/sub; for f in deed 'let\\ter' sub/a; do echo $f > box/$f; done")?;
+    shell.run("put box --into sample/box --no-wait")?;
+    let audit = || shell.run("audit sample@2/box --sha256 sums");
+    network.await_repair("every copy", audit)?;
+    shell.script("cp sums whole; echo '00  other' >> sums; cp sums earlier; ln sums held")?;
+    let steward = network.dir().join("steward");
+    let withdraw = "steward withdraw sample@2/box/let\\ter sample@2/box/sub --yes --dir";
+    shell.run(&format!("{withdraw} {}", steward.display()))?;
+    wait_until("the withdrawal", || Ok(audit()?.contains("TAKEN DOWN")))?;
+    shell.script("cmp sums whole >&2")?;
+    // A full disk would have destroyed a list that was written over.
+    shell.script("cmp held earlier >&2").map(drop)
+}

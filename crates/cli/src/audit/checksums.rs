@@ -1,0 +1,70 @@
+//! A list of checksums as `sha256sum` writes it.
+//!
+//! An earlier list may be all that is left to check a recovered file by. So only a whole list replaces it, in one step.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
+use std::path::Path;
+
+use sectionstore_os::durable::Draft;
+
+pub struct ChecksumList<'a> {
+    path: &'a Path,
+    /// It may be a pipe.
+    out: File,
+    pub has_earlier: bool,
+    lines: BufWriter<File>,
+    /// The earlier list's lines that are to stay, by their escaped names.
+    kept: BTreeMap<String, String>,
+}
+
+pub fn escape(name: &str) -> String {
+    name.replace('\\', "\\\\").replace('\n', "\\n").replace('\r', "\\r")
+}
+
+impl<'a> ChecksumList<'a> {
+    /// Begins the list for `path`. Earlier lines stay if it `keeps` their [escaped](escape) names, and has no new ones.
+    pub fn begin(path: &'a Path, keeps: impl Fn(&str) -> bool) -> io::Result<Self> {
+        let out = File::options().append(true).create(true).open(path)?;
+        let has_earlier = out.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
+        let mut kept = BTreeMap::new();
+        if has_earlier {
+            for line in BufReader::new(File::open(path)?).split(b'\n') {
+                let line = String::from_utf8_lossy(&line?).trim_end_matches('\r').to_owned();
+                // A space or a star comes before the name.
+                let name = line.split_once(' ').and_then(|(_, rest)| rest.get(1..));
+                if let Some(name) = name.filter(|name| keeps(name)) {
+                    kept.insert(name.to_owned(), line);
+                }
+            }
+        }
+        Ok(Self { path, out, has_earlier, lines: BufWriter::new(tempfile::tempfile()?), kept })
+    }
+
+    pub fn add(&mut self, name: &str, sum: &str) -> io::Result<()> {
+        let escaped = escape(name);
+        self.kept.remove(&escaped);
+        let flag = if escaped == name { "" } else { "\\" };
+        writeln!(self.lines, "{flag}{sum}  {escaped}")
+    }
+
+    /// Gives the number of earlier lines that have stayed.
+    pub fn finish(mut self) -> io::Result<usize> {
+        self.kept.values().try_for_each(|line| writeln!(self.lines, "{line}"))?;
+        let mut lines = self.lines.into_inner()?;
+        lines.rewind()?;
+        if self.has_earlier {
+            let path = self.path.canonicalize()?;
+            let mut draft = Draft::beside(&path)?;
+            // FAT has none to set.
+            draft.file().set_permissions(self.out.metadata()?.permissions()).ok();
+            drop(self.out);
+            io::copy(&mut lines, &mut draft)?;
+            draft.replace(&path)?;
+        } else {
+            io::copy(&mut lines, &mut self.out).inspect_err(|_| _ = self.out.set_len(0))?;
+        }
+        Ok(self.kept.len())
+    }
+}
