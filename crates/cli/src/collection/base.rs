@@ -3,9 +3,9 @@
 //! The network says what is newest only some time after that. A base that is too early costs at most a refusal, after
 //! which the same command succeeds. One that is too late lets the change undo a colleague's. So doubt makes it earlier.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
-use std::{fs, io};
 
 use anyhow::Result;
 use sectionstore_client::{Client, Error, Name, Reader};
@@ -25,6 +25,8 @@ const UNDECIDED_MS: u64 = 600_000;
 pub struct Start {
     at: Instant,
     time_ms: u64,
+    /// Whether it is that of an earlier run, which has failed before it had a base.
+    is_resumed: bool,
     /// The version in this machine's saved map, which is surely older than the command.
     known: Option<Head>,
 }
@@ -38,14 +40,19 @@ impl Start {
     pub async fn now(client: &Client, name: &Name) -> Result<Self> {
         let (at, time_ms, map) = (Instant::now(), now_ms(), client.map().await?);
         let section = map.anchor(&name.address(client.network())).1.last_seen.as_ref();
-        Ok(Self { at, time_ms, known: section.and_then(|it| it.names.get(name).copied()) })
+        Ok(Self {
+            at,
+            time_ms,
+            is_resumed: false,
+            known: section.and_then(|it| it.names.get(name).copied()),
+        })
     }
 
     /// The base, if `head` is the newest version now.
     pub async fn base(&self, reader: &Reader, head: Option<Head>) -> Result<Option<Head>, Error> {
         let is_unknown = |head: &Head| self.known.is_none_or(|known| known.number < head.number);
         let Some(head) = head.filter(is_unknown) else { return Ok(head) };
-        let is_slow = self.at.elapsed() > SLOW_START;
+        let is_slow = self.is_resumed || self.at.elapsed() > SLOW_START;
         if self.known.is_some() && is_slow {
             return Ok(self.known);
         }
@@ -72,6 +79,22 @@ impl KeptBase {
         Self(dir.zip(id).map(|(dir, id)| dir.join(format!("{id:.32}.base"))))
     }
 
+    /// The start of an earlier run which has found no base, or else `own`, which is then kept.
+    pub fn start_or(&self, own: Start) -> Start {
+        let Some(path) = self.start_path() else { return own };
+        match fs::read(&path).ok().and_then(|bytes| codec::decode(&bytes).ok()) {
+            Some((time_ms, known)) => Start { time_ms, known, is_resumed: true, ..own },
+            None => {
+                keep(&path, &codec::encode(&(own.time_ms, own.known)));
+                own
+            }
+        }
+    }
+
+    fn start_path(&self) -> Option<PathBuf> {
+        Some(self.0.as_ref()?.with_extension("start"))
+    }
+
     /// That of an earlier run which has not ended, or else `own`, which is then kept.
     pub fn or(&self, own: Option<Head>) -> Option<Head> {
         let Some(path) = &self.0 else { return own };
@@ -83,22 +106,22 @@ impl KeptBase {
     }
 
     pub fn set(&self, base: Option<Head>) {
-        let Some(path) = &self.0 else { return };
-        let keep = || -> io::Result<()> {
-            durable::create_plain_dir(sectionstore_os::folder_of(path))?;
-            durable::replace(path, &codec::encode(&base))
-        };
-        if let Err(cause) = keep() {
-            note(format_args!(
-                "warning: if this is interrupted, a second run will not notice others' changes, as {path:?} cannot be written: {cause}"
-            ));
-        }
+        self.0.iter().for_each(|path| keep(path, &codec::encode(&base)));
     }
 
     /// The next run is a new command.
     pub fn forget(&self) {
         // One that stays costs a refusal.
-        self.0.iter().for_each(|path| drop(durable::remove(path)));
+        self.start_path().iter().chain(&self.0).for_each(|path| drop(durable::remove(path)));
+    }
+}
+
+fn keep(path: &Path, bytes: &[u8]) {
+    let made = durable::create_plain_dir(sectionstore_os::folder_of(path));
+    if let Err(cause) = made.and_then(|()| durable::replace(path, bytes)) {
+        note(format_args!(
+            "warning: if this is interrupted, a second run will not notice others' changes, as {path:?} cannot be written: {cause}"
+        ));
     }
 }
 
@@ -135,7 +158,7 @@ mod tests {
             (slow, first, before, first),
             (slow, before, before, before),
         ] {
-            let start = Start { at, time_ms: began, known };
+            let start = Start { at, time_ms: began, is_resumed: false, known };
             assert_eq!(start.base(&memory.reader(), head).await.unwrap(), base);
         }
     }
@@ -154,7 +177,12 @@ mod tests {
         );
         let version = stamped.unwrap().version;
         memory.state().chunks.insert(version.address(), version.encode());
-        let start = Start { at: Instant::now() + Duration::from_secs(3600), time_ms, known: None };
+        let start = Start {
+            at: Instant::now() + Duration::from_secs(3600),
+            time_ms,
+            is_resumed: false,
+            known: None,
+        };
         let base = start.base(&memory.reader(), Some(version.head())).await.unwrap();
         assert_eq!(base, None, "an edit could undo it");
     }

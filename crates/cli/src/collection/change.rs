@@ -1,9 +1,11 @@
 //! What a command changes in a collection, and whether that change may go on top of others' versions.
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::Mutex;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::TryStreamExt;
 use sectionstore_client::{
     Attributes, Client, CollectionVersion, Difference, Edit, Error, Link, Publisher, Reader,
     UnsavedPages, escape, spelling,
@@ -15,8 +17,8 @@ use super::EditTarget;
 use super::summary::MOST_DIFFERENCES;
 use crate::console::note;
 
-/// So many versions are searched for a twin that a path may have meant. A command is repeated soon, or never.
-const TWINS_WITHIN: usize = 100;
+/// Each reads the few pages on the way to a path.
+const VERSIONS_AT_ONCE: usize = 32;
 
 pub enum CollectionChange {
     /// A folder takes the place of `to`. So does a file, unless `to` is a folder to put it in.
@@ -301,29 +303,36 @@ async fn ensure_no_lost_twin(
     newest: Option<&CollectionVersion>,
     paths: &[String],
 ) -> Result<()> {
-    let Some(mut version) = newest.cloned() else { return Ok(()) };
+    let Some(version) = newest.cloned() else { return Ok(()) };
     let (now, mut inexact) = (Edit::new(reader, Some(version.link())), Vec::new());
     for typed in paths {
         let stored = now.as_stored(typed).await?;
         inexact.extend((stored != typed.trim_matches('/')).then_some((typed, stored)));
     }
-    for _ in 0..if inexact.is_empty() { 0 } else { TWINS_WITHIN } {
-        // What cannot be read of the past must not block today's changes.
-        let Ok(Some(previous)) = reader.previous(&version).await else { break };
-        version = previous;
-        let then = now.beside(Some(version.link()));
+    if inexact.is_empty() {
+        return Ok(());
+    }
+    let lost_twin = async |version: CollectionVersion| {
+        let then = Edit::new(reader, Some(version.link()));
         for (typed, stored) in &inexact {
-            if let (Ok(meant), Ok(other)) =
-                (then.as_stored(typed).await, then.as_stored(stored).await)
+            if then.get(stored).await?.is_some()
+                && then.as_stored(typed).await? != then.as_stored(stored).await?
             {
-                ensure!(
-                    meant == other || !matches!(then.get(stored).await, Ok(Some(_))),
-                    "not published: {typed:?} has gone since {}, and what is left differs in how its accents are \
-                     stored. If you mean that too, copy its name from `ls`",
-                    version.root()
-                );
+                return Ok(Some((*typed, version.root())));
             }
         }
+        Ok(None)
+    };
+    let looks = reader.log(version, usize::MAX).map_ok(&lost_twin).try_buffered(VERSIONS_AT_ONCE);
+    let lost = pin!(looks.try_filter_map(async |it| Ok(it))).try_next().await.context(
+        "not published: copy the name from `ls`. Its accents are stored otherwise than you have typed them, \
+         and an earlier version may have had both spellings",
+    )?;
+    if let Some((typed, version)) = lost {
+        bail!(
+            "not published: {typed:?} has gone since {version}, and what is left differs in how its accents are \
+             stored. If you mean that too, copy its name from `ls`"
+        );
     }
     Ok(())
 }

@@ -30,6 +30,8 @@ use crate::console::{self, Console, note, program};
 
 /// Between attempts to have the newest version confirmed.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How long a `put` that may be a repeat looks for earlier versions to mend: enough for thousands.
+const MEND_WITHIN: Duration = Duration::from_secs(30);
 
 /// What every command that writes takes.
 #[derive(clap::Args)]
@@ -92,24 +94,30 @@ impl Publishing {
             "this grant is not for the name {name}: ask the steward for one (`steward grant --name {name}`)"
         );
         let publish = async |client: &Client| {
-            let start = Start::now(client, name).await?;
-            let publisher = self.publisher(client, grant.clone()).await?;
-            let client = &patient(client, Duration::from_secs(self.patience));
             let from = from.and_then(|path| path.canonicalize().ok()).map(|it| it.into_os_string());
             let id =
                 from.map(|from| Hash::of("put", &(client.network().id(), name, &to.path, from)));
             let kept = KeptBase::new(self.access.map_dir().as_deref(), id);
+            let start = kept.start_or(Start::now(client, name).await?);
+            let publisher = self.publisher(client, grant.clone()).await?;
+            let client = &patient(client, Duration::from_secs(self.patience));
             // This need not be confirmed: one that is out of date can only raise a false alarm.
             let base =
                 kept.or(start.base(&client.reader(), client.standing(name).await?.head).await?);
             let change = prepare(client, &publisher).await?;
-            let done =
+            let (version, summary, applied) =
                 self.publish(client, (&grant, &publisher), (name, base, &kept), &change).await?;
-            kept.set(Some(done.0.head()));
-            if !self.no_wait {
-                outwait_gateways().await;
-            }
-            Ok((done, client.stats().await?.written_bytes, kept))
+            kept.set(Some(version.head()));
+            let announced = async {
+                if !self.no_wait {
+                    outwait_gateways().await;
+                }
+            };
+            let mended = tokio::join!(mend(&change, &applied, &version, &publisher), announced).0;
+            mended.with_context(|| {
+                format!("{} has all of it, but earlier versions are not mended", version.root())
+            })?;
+            Ok(((version, summary), client.stats().await?.written_bytes, kept))
         };
         let ((version, summary), sent, kept) = self.access.run(publish).await?;
         let link = version.link();
@@ -137,7 +145,7 @@ impl Publishing {
         (grant, publisher): (&Grant, &Publisher),
         (name, base, kept): (&Name, Option<Head>, &KeptBase),
         change: &CollectionChange,
-    ) -> Result<(CollectionVersion, Option<Summary>)> {
+    ) -> Result<(CollectionVersion, Option<Summary>, Applied)> {
         let (reader, mut publisher, mut shown) = (client.reader(), publisher.clone(), None);
         let keeping = sectionstore_client::Attributes::keeping(&reader);
         let (mut last_try, mut first_miss) = (None, None);
@@ -155,18 +163,16 @@ impl Publishing {
             let root = newest.as_ref().map(CollectionVersion::link);
             let mut applied = change.apply_to(&reader, root, last_try.take()).await?;
             change.bring_rows_back((client, &keeping), newest.as_ref(), &mut applied.edit).await?;
-            let applied = &*last_try.insert(applied);
-            let Applied { edit, old, found, .. } = applied;
+            let Applied { edit, old, found, .. } = &applied;
             if let Some(newest) = newest.as_ref().filter(|newest| !newest.is_changed_by(edit)) {
-                if let CollectionChange::Put { link, to, .. } = change {
+                if is_new {
                     edit.save_pages(&publisher).await?;
-                    edit.mend(newest, (&to.path, link), &publisher).await?;
                 }
-                return Ok((newest.clone(), None));
+                return Ok((newest.clone(), None, applied));
             }
             if newest.as_ref().map(CollectionVersion::head) != base {
                 let is_foreseen =
-                    change.is_foreseen(&keeping, (base, newest.as_ref()), applied).await;
+                    change.is_foreseen(&keeping, (base, newest.as_ref()), &applied).await;
                 if !matches!(is_foreseen, Ok(true)) {
                     // Whoever runs it again has been told.
                     kept.forget();
@@ -181,7 +187,7 @@ impl Publishing {
                 );
             }
             if shown.is_none() {
-                change.ensure_sensible(&reader, newest.as_ref(), applied).await?;
+                change.ensure_sensible(&reader, newest.as_ref(), &applied).await?;
                 warn_of_twins(&reader, old, found).await;
                 shown = Some(self.confirm(edit, old, change).await?);
             }
@@ -198,6 +204,7 @@ impl Publishing {
             // Checking and saving can take long enough for a withdrawal and a purge.
             let now = client.await_takedowns(&publisher).await.context("not published")?;
             if publisher.unaware_of(&now).next().is_some() {
+                last_try = Some(applied);
                 continue;
             }
             match client.decide(saved).await {
@@ -208,8 +215,9 @@ impl Publishing {
                 Err(Error::NotPublished(PublishError::Refused(Invalid::NotNext))) => {
                     note(format_args!("{name} has changed meanwhile. Going on from there."));
                 }
-                published => return Ok((published?, shown)),
+                published => return Ok((published?, shown, applied)),
             }
+            last_try = Some(applied);
         }
     }
 
@@ -265,6 +273,20 @@ impl Publishing {
         ensure!(answer.trim() == "yes", "not published, as you have not typed yes");
         Ok(summary)
     }
+}
+
+/// Has a `put` save those of its folders that only versions before `newest` have.
+async fn mend(
+    change: &CollectionChange,
+    Applied { edit, old, .. }: &Applied,
+    newest: &CollectionVersion,
+    publisher: &Publisher,
+) -> Result<(), Error> {
+    let CollectionChange::Put { link, to, .. } = change else { return Ok(()) };
+    // A batch of new files alone is seldom a repeat, and gets only the time for which the command waits anyway.
+    let is_all_new = edit.link().bytes().saturating_sub(old.bytes()) >= link.bytes();
+    let within = if is_all_new { GATEWAY_LAG } else { MEND_WITHIN };
+    edit.mend(newest, (&to.path, link), publisher, within).await
 }
 
 /// Comes between a version's decision and its announcement. Any round in which a quorum has confirmed

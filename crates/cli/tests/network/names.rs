@@ -345,6 +345,11 @@ fn a_removal_that_is_run_twice_leaves_the_other_twin() -> Result<()> {
     shell.run("rm sample/box/\u{f6} --no-wait")?;
     shell.refuses("rm sample/box/\u{fc}", "has gone since sample@2");
     shell.refuses("mv sample/box/\u{fc} sample/other", "has gone since sample@2");
+    for number in 0..100 {
+        shell.write("note", number.to_string());
+        shell.run("put note --into sample/note --no-wait")?;
+    }
+    shell.refuses("rm sample/box/\u{fc}", "has gone since sample@2");
     shell.run("rm sample/box/u\u{308} --no-wait").map(drop)
 }
 
@@ -373,6 +378,21 @@ fn commands_outlast_a_section_that_is_silent_when_they_need_it() -> Result<()> {
     put.says("wait")?;
     nodes.iter().try_for_each(|node| network.resume(node))?;
     put.says("Published sample@2").map(drop)
+}
+
+#[test]
+fn a_put_that_has_reached_no_node_counts_from_that_run() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, put) = (Shell::of(&network), "put box --into sample/box --no-wait");
+    shell.script("mkdir box; echo 1884 > box/page; echo 1885 > page")?;
+    shell.run(put)?;
+    let nodes = network.dev()?.nodes;
+    nodes.iter().try_for_each(|node| network.pause(node))?;
+    shell.refuses(&format!("{put} --patience 1"), "not saved");
+    nodes.iter().try_for_each(|node| network.resume(node))?;
+    shell.run("put page --into sample/box/page --no-wait")?;
+    shell.refuses(put, "has changed the same part");
+    shell.run(put).map(drop)
 }
 
 /// Signatures are deterministic, so with the time in whole seconds both signed the same record, and both won.

@@ -1,46 +1,67 @@
-//! Saving again a folder that only an earlier version has.
+//! Saving again the folders that only earlier versions have.
 
-use std::future::ready;
+use std::collections::HashSet;
+use std::sync::Mutex;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::TryStreamExt;
 use tokio::time::timeout;
 
 use super::Edit;
 use crate::history::History;
+use crate::reader::walk;
 use crate::sync::lock;
 use crate::{CollectionVersion, Error, Link, Publisher};
 
-/// Each reads the few pages on the way to one path.
-const VERSIONS_AT_ONCE: usize = 64;
-/// Enough for thousands of versions. A name may have millions, and most such commands have nothing to mend.
-const SEARCH: Duration = Duration::from_secs(30);
-
 impl Edit {
-    /// Saves the pages of a folder that it has [taken in](Self::take_in), if any version up to `newest` has that
-    /// `link` at `path`. A batch is such a folder only until the next is added to it.
+    /// Saves the pages of each folder under `link`, which it has [taken in](Self::take_in) for `path`, that a version up
+    /// to `newest` has in its place. A batch is such a folder only until the next is added to it.
+    ///
+    /// A name may have millions of versions, so it searches only `within` that time.
     pub async fn mend(
         &self,
         newest: &CollectionVersion,
         (path, link): (&str, &Link),
         publisher: &Publisher,
+        within: Duration,
     ) -> Result<(), Error> {
-        let (Some(acknowledged), Link::Folder(folder)) = (&self.taken_in, link) else {
-            return Ok(());
-        };
-        if lock(acknowledged).contains(&folder.page) {
+        let Some(acknowledged) = &self.taken_in else { return Ok(()) };
+        let is_unsaved = |link: &Link| matches!(link, Link::Folder(it) if !lock(acknowledged).contains(&it.page));
+        if !is_unsaved(link) {
             return Ok(());
         }
-        let reader = self.reader();
+        let (reader, met, found) =
+            (self.reader(), Mutex::new(HashSet::new()), Mutex::new(Vec::new()));
+        // Looks for `own` at a path under a version's folder.
+        let look = async |(folder, path, own): (Link, String, Link)| {
+            let there = reader.resolve(&folder, &path).await;
+            let (Ok(there @ Link::Folder(_)), Link::Folder(listed)) = (there, &own) else {
+                return Ok(Vec::new());
+            };
+            let mut below = Vec::new();
+            if there == own {
+                lock(&found).push(own);
+            } else if lock(&met).insert((there.clone(), listed.page)) {
+                let mut entries = self.own.list(listed);
+                while let Some(it) = entries.try_next().await? {
+                    below.extend(is_unsaved(&it.link).then(|| (there.clone(), it.name, it.link)));
+                }
+            }
+            Ok(below)
+        };
         let search = async {
             let History { links, .. } = History::read(&reader, &newest.head(), None).await?;
-            let states =
-                stream::iter(links.values().flatten()).map(|top| reader.resolve(top, path));
-            let states = states.buffer_unordered(VERSIONS_AT_ONCE);
-            Ok::<_, Error>(states.any(|state| ready(state.is_ok_and(|it| it == *link))).await)
+            let tops =
+                links.into_values().flatten().map(|top| (top, path.to_owned(), link.clone()));
+            walk(tops.collect(), &look).await
         };
-        if timeout(SEARCH, search).await.unwrap_or(Ok(false))? {
-            self.beside(Some(link)).save_pages(publisher).await?;
+        timeout(within, search).await.unwrap_or(Ok(()))?;
+        let found = HashSet::<Link>::from_iter(lock(&found).drain(..));
+        for folder in found {
+            match self.beside(Some(&folder)).save_pages(publisher).await {
+                Err(Error::TakenDown(_)) => {}
+                saved => saved?,
+            }
         }
         Ok(())
     }

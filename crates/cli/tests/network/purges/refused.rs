@@ -61,3 +61,20 @@ fn adding_a_batch_again_mends_the_earlier_version_that_had_it_alone() -> Result<
     archive.edit("put one --into letters/box --add")?;
     archive.has("letters@1/box/one", "one/one")
 }
+
+#[test]
+fn so_it_does_if_it_publishes_and_if_that_version_had_only_a_folder_of_the_batch() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    archive.scan("one/sub/index", 100)?;
+    for (batch, file) in [("zero", "zero"), ("one", "sub/one"), ("two", "sub/two")] {
+        archive.scan(&format!("{batch}/{file}"), 3000)?;
+        archive.edit(&format!("put {batch} --into letters/box --add"))?;
+    }
+    archive.edit("rm letters/box/sub/index")?;
+    let got = archive.shell.json("get letters@2/box/sub -o got")?;
+    let page =
+        serde_json::from_value::<String>(got["link"].clone())?.parse::<super::Link>()?.top()[0];
+    crate::transfer::destroy(&archive.network, &[page.to_string().parse()?].into())?;
+    archive.edit("put one --into letters/box --add")?;
+    archive.has("letters@2/box/sub/one", "one/sub/one")
+}
