@@ -324,7 +324,10 @@ impl<'a> DenyFollower<'a> {
             Vec::from_iter(self.lines.iter_mut().map(|line| resolve(line, reader, listed)));
         let hidden: Vec<_> =
             stream::iter(resolving).buffer_unordered(RESOLVED_AT_ONCE).collect().await;
-        self.note_walked(hidden.into_iter().flatten());
+        let blocked: HashMap<_, _> = hidden.into_iter().flatten().collect();
+        let walk = |page: &Address| Walk { reach: Reach::Whole, hidden: vec![*page] };
+        self.note_walked(blocked.iter().map(|(url, page)| (url.clone(), walk(page))));
+        self.list.denied_mut().blocked = blocked;
         let is_listed = |line: &TakedownLine| self.listed.contains_key(&place(line));
         let is_found = |line: &TakedownLine| matches!(line.target, Target::Found(_));
         let lost = self.lines.iter().filter(|line| is_listed(line) && !is_found(line));
@@ -496,12 +499,12 @@ impl<'a> DenyFollower<'a> {
     }
 }
 
-/// If a withdrawn manifest is in the way, the line has been followed as far as anyone can, and this says so.
+/// If a withdrawn manifest is in the way, the line has been followed as far as anyone can, and this gives that manifest.
 async fn resolve(
     line: &mut TakedownLine,
     reader: &Reader,
     listed: &HashMap<Location, usize>,
-) -> Option<(String, Walk)> {
+) -> Option<(String, Address)> {
     let (resolved, name) = (line.resolve(reader).await, name(line, listed));
     if let Err(cause) = &resolved {
         error!("{name} cannot be followed yet, and no line is lifted until it can: {cause}");
@@ -509,7 +512,7 @@ async fn resolve(
         error!("{name} names a path that its folder does not have; no line is lifted");
     }
     let Err(Error::TakenDown(chunk)) = resolved else { return None };
-    Some((place(line).url(), Walk { reach: Reach::Whole, hidden: vec![chunk] }))
+    Some((place(line).url(), chunk))
 }
 
 /// Logs what a line covers and spares. Says whether that is what its author can have meant.

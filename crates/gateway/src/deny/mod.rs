@@ -25,7 +25,7 @@ use std::path::PathBuf;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
-use sectionstore_client::cover::{Paths, TakedownLine};
+use sectionstore_client::cover::{Paths, TakedownLine, Target};
 use sectionstore_client::{Error, Link, Name, Reader, Reference, Root};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::names::Head;
@@ -102,6 +102,8 @@ struct Denied {
     /// Those that start with a link and may lead to a folder, by their URLs.
     linked: HashMap<String, TakedownLine>,
     sightings: Sightings,
+    /// The lines that could not be resolved, by their URLs, each with the withdrawn page that was in its way.
+    blocked: HashMap<String, Address>,
     /// The collection's paths that may turn out to spare nothing.
     unsighted: Vec<String>,
     /// What `lines` cover, given `collection`.
@@ -141,7 +143,11 @@ struct Denied {
 
 impl Denied {
     fn find_paths(&mut self) {
-        self.paths = Paths::new(&self.lines, self.collection.as_slice());
+        let mut lines = self.lines.clone();
+        for line in lines.iter_mut().filter(|line| self.is_foreign(line)) {
+            line.target = Target::Absent;
+        }
+        self.paths = Paths::new(&lines, self.collection.as_slice());
         self.paths_edition += 1;
         self.find_unwalked();
     }
@@ -339,7 +345,7 @@ impl DenyList {
             let mut denied = self.denied_mut();
             denied.takedowns = takedowns;
             denied.edition += 1;
-            denied.find_unwalked();
+            denied.find_paths();
             self.covered_anew.notify_one();
             self.taken_down_anew.notify_one();
         }

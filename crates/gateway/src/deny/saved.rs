@@ -3,15 +3,17 @@
 //! Finding them again takes a walk of all manifests, and some may be unavailable by then. Meanwhile
 //! nothing but the collection could be served.
 
+use std::collections::HashMap;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use sectionstore_client::Link;
-use sectionstore_client::cover::TakedownLine;
+use sectionstore_client::cover::{TakedownLine, Target};
 use sectionstore_protocol::{Address, codec};
 use tracing::error;
 
 use super::Walked;
+use super::follow::place;
 use super::linked::Sightings;
 
 type SavedLine = (Link, String, Vec<Address>, Vec<Address>);
@@ -27,10 +29,14 @@ pub fn load(file: &Path) -> (Vec<TakedownLine>, Walked, Option<Link>) {
         }
         Saved::default()
     });
-    let line = |(root, path, known, known_spared)| TakedownLine {
-        known,
-        known_spared,
-        ..TakedownLine::new(root, path)
+    let targets = std::fs::read(file.with_extension("targets")).unwrap_or_default();
+    let mut targets: HashMap<String, Link> = codec::decode(&targets).unwrap_or_default();
+    let line = |(root, path, known, known_spared)| {
+        let mut line = TakedownLine { known, known_spared, ..TakedownLine::new(root, path) };
+        if let Some(link) = targets.remove(&place(&line).url()) {
+            line.target = Target::Found(link);
+        }
+        line
     };
     (lines.into_iter().map(line).collect(), walked, sparing)
 }
@@ -41,6 +47,13 @@ pub async fn save(
     walked: &Walked,
     sparing: Option<&Link>,
 ) -> io::Result<()> {
+    // Once a folder on its way is withdrawn, a line cannot be resolved again.
+    let targets = lines.iter().filter_map(|line| match &line.target {
+        Target::Found(link) => Some((place(line).url(), link)),
+        Target::Unknown | Target::Absent => None,
+    });
+    let targets = codec::encode(&targets.collect::<HashMap<_, _>>());
+    replace(file.with_extension("targets"), targets).await?;
     let lines = Vec::from_iter(
         lines.iter().map(|line| (&line.root, &line.path, &line.known, &line.known_spared)),
     );
