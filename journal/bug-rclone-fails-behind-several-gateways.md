@@ -1,9 +1,13 @@
 # rclone fails behind several gateways
 
-**Open.** Found by an independent test of the mends. No fix has been tried yet.
+**Fixed.** Found by an independent test of the mends.
 
 **How it showed.** Behind several gateways, rclone gets 412 for a large file of a name that has had over 64 versions in a day.
 
-**Cause,** by reading. Beyond that many, any file counts as replaced, and only one gateway has seen the `HEAD`. 0.4.0 does not have it.
+**Cause.** Beyond that many, any file counts as replaced, and only one gateway has seen the `HEAD`. 0.4.0 does not have it.
 
-**Test.** `testing/known-bugs/gateway/rclone-fails-behind-several-gateways.py`.
+**Fix.** All of the day's versions are read, side by side. The gateway remembers how far it has got, so the next request goes on from there. A `HEAD` of an earlier file also no longer counts against a part by itself: it may be weeks old, and today's may have gone to another gateway.
+
+**Test.** `all_of_a_days_versions_are_looked_at_and_only_once`.
+
+**Cost.** The first part of a file waits for that, and gets 503 if it takes over 20 s. A file that did change that day still gets 412 from gateways that have not seen the `HEAD`.

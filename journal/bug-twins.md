@@ -4,8 +4,8 @@
 
 **Cause.** Once one twin is gone, its path matches the other.
 
-**Fix.** If the path of an `rm` or `mv` is not spelt as it is stored, the last 100 versions are searched. If it meant another entry in any, the command refuses. Demanding the exact spelling was rejected, as nobody can type a Mac's.
+**Fix.** If the path of an `rm` or `mv` is not spelt as it is stored, all versions are searched. If it meant another entry in any, or one cannot be read, the command refuses. Demanding the exact spelling was rejected, as nobody can type a Mac's.
 
 **Test.** `a_removal_that_is_run_twice_leaves_the_other_twin`, now on the real commands, as an edit alone has no history.
 
-**Cost.** Such a command reads up to 100 versions. A repeat after more still takes the twin.
+**Cost.** Such a command reads the whole history. Where a version is lost or withdrawn, the name must be copied from `ls`. The first fix read only 100 versions, and a repeat after more still took the twin.

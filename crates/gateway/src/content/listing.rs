@@ -60,6 +60,7 @@ pub(crate) struct Listing {
     base: String,
     /// The same for further links to each row, which only rclone follows.
     dotted: Vec<String>,
+    inspect: Box<dyn Fn(&FolderEntry) + Send>,
     /// The URL of the page of copies.
     copies: String,
     /// What comes before the rows, until it has been sent.
@@ -106,6 +107,7 @@ impl Listing {
             budget,
             base,
             dotted: Vec::new(),
+            inspect: Box::new(|_| {}),
             copies,
             top,
             after,
@@ -121,6 +123,11 @@ impl Listing {
         if self.base.is_empty() {
             self.dotted = rests.take(MOST_DOTTED).map(dotted).collect();
         }
+    }
+
+    /// Has `inspect` called with each entry whose length is shown.
+    pub fn inspect(&mut self, inspect: impl Fn(&FolderEntry) + Send + 'static) {
+        self.inspect = Box::new(inspect);
     }
 
     fn piece(&mut self, text: &str, is_last: bool) -> Bytes {
@@ -160,6 +167,9 @@ impl Pieces for Listing {
         let mut text = std::mem::take(&mut self.top);
         while let Some(entry) = entries.try_next().await? {
             text += &self.row(&entry, after.is_empty());
+            if let ListedRow::Served(entry) = &entry {
+                (self.inspect)(entry);
+            }
             let (ListedRow::Served(FolderEntry { name, .. }) | ListedRow::Denied(name)) = entry;
             after = name;
             if text.len() >= PIECE_BYTES {

@@ -7,8 +7,11 @@ use axum::body::{Body, Bytes};
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
-use sectionstore_client::{FileLink, Reference, escape};
+use quick_cache::sync::Cache;
+use sectionstore_client::{FileLink, FolderEntry, Link, Reference, escape};
 use sectionstore_protocol::Hash;
+use sectionstore_protocol::io::Source;
+use tokio::time::Instant;
 
 use super::text;
 use crate::problem::Problem;
@@ -16,6 +19,10 @@ use crate::proxy::url;
 
 /// 2 January 1980. A FAT disk and a ZIP file keep no earlier year.
 const FIRST_DATE: Duration = Duration::from_secs(315_619_200);
+/// These take about 12 MB.
+const LISTED_FILES: usize = 100_000;
+/// A `HEAD` that comes later is taken to follow another gateway's listing.
+const LISTED_FOR: Duration = Duration::from_secs(3600);
 
 fn is_from(request: &HeaderMap, program: &str) -> bool {
     text(request, header::USER_AGENT).is_some_and(|agent| agent.starts_with(program))
@@ -24,6 +31,10 @@ fn is_from(request: &HeaderMap, program: &str) -> bool {
 /// wget resumes a cut download by itself, with no validator, at the URL that it was last sent to.
 pub(super) fn is_wget(request: &HeaderMap) -> bool {
     is_from(request, "Wget/1.")
+}
+
+pub(super) fn is_curl(request: &HeaderMap) -> bool {
+    is_from(request, "curl/")
 }
 
 /// rclone asks `HEAD` of each file in a listing, and silently leaves out those for which that fails.
@@ -36,10 +47,37 @@ pub(super) fn any_type() -> [(HeaderName, &'static str); 1] {
     [(header::CONTENT_TYPE, "application/octet-stream")]
 }
 
-/// In place of a `HEAD`'s 503. Without a length or a date, rclone goes on to `GET` the file, and reports that failure.
-pub(super) fn unknown_to_rclone() -> Response {
+/// The lengths that rclone's listings have had, and when. To repeat one tells that address nothing new.
+pub(super) struct Listed(Cache<(Source, Hash), (u64, Instant)>);
+
+impl Listed {
+    pub fn new() -> Self {
+        Self(Cache::with_weighter(1024, LISTED_FILES as u64, quick_cache::UnitWeighter))
+    }
+
+    pub fn note(&self, to: Source, folder: &str, FolderEntry { name, link }: &FolderEntry) {
+        if let Link::File(file) = link {
+            let key = (to, Self::key(&format!("{folder}/{name}")));
+            self.0.insert(key, (file.bytes(), Instant::now()));
+        }
+    }
+
+    pub fn length(&self, to: Source, path: &str) -> Option<u64> {
+        let (length, at) = self.0.get(&(to, Self::key(path)))?;
+        (at.elapsed() < LISTED_FOR).then_some(length)
+    }
+
+    fn key(path: &str) -> Hash {
+        Hash::of("listed", &Vec::from_iter(path.split('/').filter(|it| !matches!(*it, "" | "."))))
+    }
+}
+
+/// In place of a `HEAD`'s 503. Without a date, rclone goes on to `GET` the file, and reports that failure.
+/// `rclone check` takes a missing `length` for the right one.
+pub(super) fn unknown_to_rclone(length: Option<u64>) -> Response {
+    let length = length.map(|length| [(header::CONTENT_LENGTH, length)]);
     let of_no_length = Body::from_stream(stream::empty::<std::io::Result<Bytes>>());
-    ([(header::CACHE_CONTROL, "no-store")], any_type(), of_no_length).into_response()
+    ([(header::CACHE_CONTROL, "no-store")], any_type(), length, of_no_length).into_response()
 }
 
 /// Without a final slash, rclone knows a folder only by a redirect of its `HEAD`. It would save a listing as a file.

@@ -16,6 +16,7 @@ mod misses;
 mod plain;
 mod popularity;
 mod range;
+mod replaced;
 mod resuming;
 mod zip;
 
@@ -32,9 +33,7 @@ use axum::routing::get;
 use axum::{Extension, Router};
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
-use sectionstore_client::{
-    CollectionVersion, Error, FileLink, FolderLink, Link, Reader, Reference, Root,
-};
+use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Reference, Root};
 use sectionstore_protocol::{Hash, io};
 use tokio::time::{Instant, timeout};
 use tracing::warn;
@@ -48,10 +47,11 @@ use self::fairness::Fairness;
 pub(crate) use self::fairness::LEAST_GREEDY;
 use self::listing::{Listing, ListingFormat};
 use self::media::{Labels, SNIFF_BYTES};
+use self::mirrors::Listed;
 use self::misses::Misses;
 pub(crate) use self::plain::stream;
 use self::popularity::Popularity;
-use self::resuming::Told;
+use self::resuming::Resuming;
 use crate::deny::{Admitted, unless_withdrawn};
 use crate::gzip::{self, Gzip};
 use crate::html;
@@ -85,7 +85,8 @@ struct Content {
     sizes: Sizes,
     misses: Arc<Misses>,
     popularity: Popularity,
-    told: Told,
+    resuming: Resuming,
+    listed: Arc<Listed>,
 }
 
 pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
@@ -107,7 +108,8 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
         sizes: Sizes::new(),
         misses: Arc::new(Misses::new()),
         popularity: Popularity::new(),
-        told: Told::new(),
+        resuming: Resuming::new(),
+        listed: Arc::new(Listed::new()),
     }))
 }
 
@@ -134,7 +136,7 @@ async fn respond(
     if answer.as_ref().is_err_and(|problem| problem.status().is_server_error()) {
         metrics.observe_read(None);
         if request.method == Method::HEAD && mirrors::is_rclone(&request.headers) {
-            return Ok(mirrors::unknown_to_rclone());
+            return Ok(mirrors::unknown_to_rclone(content.listed.length(source(&request), &path)));
         }
     }
     answer
@@ -155,11 +157,17 @@ impl Content {
         let Start::At { place, version } = deny.start(names, asked).await? else {
             return Ok(false);
         };
-        let _lease = budget.lease(0).await?;
-        match deny.admit(version.as_ref(), &place, &self.reader).await {
-            Err(Problem::Client(Error::NoSuchPath(_))) => Ok(true),
-            admitted => admitted.map(|it| is_mirror && matches!(it.link, Link::Folder(_))),
+        let lease = budget.lease(0).await?;
+        let link = match deny.admit(version.as_ref(), &place, &self.reader).await {
+            Err(Problem::Client(Error::NoSuchPath(_))) => return Ok(true),
+            admitted => admitted?.link,
+        };
+        drop(lease);
+        if let Some(version) = version.filter(|_| Resuming::concerns(request, &link)) {
+            let reader = unless_withdrawn(&self.reader, deny.takedowns());
+            self.resuming.check(request, (&reader, &version), (&place.path, &link)).await?;
         }
+        Ok(is_mirror && matches!(link, Link::Folder(_)))
     }
 
     async fn answer(&self, whole_path: &str, request: &Parts) -> Result<Response, Problem> {
@@ -209,6 +217,11 @@ impl Content {
         }
         let headers = &request.headers;
         let numbered = newest.map(|version| Reference::new(version.root(), &asked.path));
+        let resumable = newest.filter(|_| Resuming::concerns(request, &link));
+        if let Some(newest) = resumable {
+            let reader = unless_withdrawn(&self.reader, deny.takedowns());
+            Box::pin(self.resuming.check(request, (&reader, newest), (&place.path, &link))).await?;
+        }
         if let (Some(numbered), Link::File(_)) = (&numbered, &link)
             && mirrors::is_wget(headers)
         {
@@ -221,13 +234,28 @@ impl Content {
         if matches!(link, Link::Folder(_))
             && mirrors::is_rclone(headers)
             && !request.uri.path().ends_with('/')
+            && request.uri.query().is_none()
         {
             return mirrors::folder_for_rclone(&asked, &request.method);
         }
-        if let Some(newest) = newest.filter(|_| mirrors::is_rclone(headers)) {
-            Box::pin(self.ensure_resumable(request, whole_path, newest, (&place.path, &link)))
-                .await?;
-        }
+        let response =
+            self.record(request, admitted, &place, (whole_path, numbered), began).await?;
+        Ok(match resumable.filter(|_| request.method == Method::GET) {
+            Some(_) => self.resuming.note_sent(request, &link, response),
+            None => response,
+        })
+    }
+
+    /// A file's bytes or a folder's listing. If the request's name has no number, `numbered` has it.
+    async fn record(
+        &self,
+        request: &Parts,
+        admitted: Admitted,
+        place: &Location,
+        (whole_path, numbered): (&str, Option<Reference>),
+        began: Instant,
+    ) -> Result<Response, Problem> {
+        let (headers, link, deny) = (&request.headers, admitted.link.clone(), &self.shared.deny);
         let format = matches!(link, Link::Folder(_))
             .then(|| (ListingFormat::accepted(headers).mime(), Gzip::accepted(headers).is_some()));
         let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format)));
@@ -239,25 +267,24 @@ impl Content {
             // What a listing leaves out changes with the deny list, so it has no lasting tag.
             Link::Folder(folder) if !is_tagged => {
                 let listing =
-                    self.folder(folder, admitted, (whole_path, numbered.as_ref()), headers).await?;
+                    self.folder(folder, admitted, (whole_path, numbered.as_ref()), request).await?;
                 return Ok(([(header::CACHE_CONTROL, "no-store")], listing).into_response());
             }
             _ if has_tag(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
             Link::File(file) if request.method == Method::HEAD && mirrors::is_rclone(headers) => {
-                self.told.note(source(request), whole_path, &link);
                 let known = ([(header::CONTENT_LENGTH, file.bytes())], mirrors::any_type());
                 (known, mirrors::date_for_rclone(file, headers), ()).into_response()
             }
-            Link::File(file) => self.file(file, &admitted, &place, &etag, request, began).await?,
+            Link::File(file) => self.file(file, &admitted, place, &etag, request, began).await?,
             Link::Folder(folder) => {
-                self.folder(folder, admitted, (whole_path, numbered.as_ref()), headers).await?
+                self.folder(folder, admitted, (whole_path, numbered.as_ref()), request).await?
             }
         };
         // Only a fetch shows that there is a record for this to match.
         if has_tag(&request.headers, "*") {
             response = StatusCode::NOT_MODIFIED.into_response();
         }
-        let lifetime = match (newest, &link) {
+        let lifetime = match (&numbered, &link) {
             (Some(_), _) => REVALIDATE,
             (None, Link::File(_)) => IMMUTABLE,
             (None, Link::Folder(_)) => IMMUTABLE_LISTING,
@@ -265,25 +292,6 @@ impl Content {
         let caching = [(header::ETAG, &*etag), (header::CACHE_CONTROL, lifetime)];
         let numbered = numbered.map(|it| [(header::CONTENT_LOCATION, url(&it.url()))]);
         Ok((caching, numbered, format.map(|_| gzip::VARY), response).into_response())
-    }
-
-    /// Fails if rclone's range may be meant to continue another file than `link`: see [`resuming`].
-    async fn ensure_resumable(
-        &self,
-        request: &Parts,
-        whole_path: &str,
-        newest: &CollectionVersion,
-        (path, link): (&str, &Link),
-    ) -> Result<(), Problem> {
-        if text(&request.headers, header::RANGE).is_none_or(|it| it.starts_with("bytes=0-")) {
-            return Ok(());
-        }
-        let reader = unless_withdrawn(&self.reader, self.shared.deny.takedowns());
-        let is_replaced = match self.told.is(source(request), whole_path, link) {
-            Some(is_same) => !is_same,
-            None => resuming::has_replaced(&reader, newest, path, link).await?,
-        };
-        if is_replaced { Err(Problem::Replaced) } else { Ok(()) }
     }
 
     /// The longest start of the path that leads to a folder which is served.
@@ -390,8 +398,9 @@ impl Content {
         folder: &FolderLink,
         admitted: Admitted,
         at: (&str, Option<&Reference>),
-        request: &HeaderMap,
+        request: &Parts,
     ) -> Result<Response, Problem> {
+        let (source, request) = (source(request), &request.headers);
         // It would follow only the links of the second part.
         if mirrors::is_wget(request) {
             refuse_resuming(request)?;
@@ -403,6 +412,8 @@ impl Content {
         let mut listing = Listing::new(admitted, *folder, format, gzip, at, budget.clone());
         if mirrors::is_rclone(request) {
             listing.add_dotted_links(at.0);
+            let (listed, path) = (self.listed.clone(), at.0.to_owned());
+            listing.inspect(move |entry| listed.note(source, &path, entry));
         }
         let first = listing.next().await?.unwrap_or_default();
         let headers = [

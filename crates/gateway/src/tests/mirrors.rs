@@ -122,3 +122,26 @@ async fn rclone_is_always_told_a_type_of_a_file() {
     drop(site.shared.deny.follow_notices(&site.monitor.client));
     assert!(site.ask(&line, &rclone, b"").await.headers().contains_key("content-type"));
 }
+
+const RCLONE: (&str, &str) = ("user-agent", "rclone/v1.60");
+
+#[tokio::test]
+async fn rclone_gets_a_listing_whose_url_has_a_query() {
+    let site = Site::new(0, 64).await;
+    let url = format!("/a/{}/box?json", site.folder(&[("box/a", "scan")]).await);
+    let listing = text(site.get(&url, &[]).await).await;
+    assert_eq!(text(site.get(&url, &[RCLONE]).await).await, listing);
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_an_outage_rclone_gets_the_length_that_its_listing_had() {
+    let site = Site::new(0, 64).await;
+    let url = format!("/a/{}/", site.folder(&[("a", "scan"), ("b:c", "ab")]).await);
+    body(site.get(&url, &[RCLONE]).await).await;
+    drop(site.shared.deny.follow_notices(&site.monitor.client));
+    let head = async |name| site.ask(&format!("HEAD {url}{name}"), &[RCLONE], b"").await;
+    assert_eq!(header(&head("a").await, "content-length"), "4");
+    assert_eq!(header(&head("./b:c").await, "content-length"), "2");
+    sleep(Duration::from_secs(3600)).await;
+    assert!(!head("a").await.headers().contains_key("content-length"));
+}

@@ -10,6 +10,7 @@ mod mirrors;
 mod names;
 mod pages;
 mod read_ahead;
+mod resuming;
 mod search;
 mod slow;
 mod stop;
