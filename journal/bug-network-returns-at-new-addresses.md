@@ -1,6 +1,4 @@
-# Sections stay apart when all their nodes return at new addresses
-
-**Partly fixed.** Members now find each other. Sections may still take minutes to find other sections.
+# Sections stayed apart when all their nodes returned at new addresses
 
 **Who found it.** An independent test of agreement.
 
@@ -16,8 +14,22 @@ Its twin with two large sections passes without the introductions too. The scrip
 
 **Cost.** One short note for each outsider's answer while such a node is cut off, and up to 200 KB of memory. Whoever names a section falsely can spoil its introductions.
 
-**What is left.** The routing tables have only dead addresses too, and a node asks a caller the way only once in 15 s. With 60 simulated nodes, a client that knew only the founder could not read every chunk after 90 s.
-Expected to fail: `sections_that_return_at_new_addresses_soon_find_each_other`. It takes the script's place, as that no longer fails reliably.
+## The routing tables
 
-Two ways were rejected unbuilt. If outsiders named those callers to lookups, or took them into their tables, one liar could put itself on every path to a section.
-Untried: such a note makes the outsider refresh that bucket at once, and have the caller prove its section if the bucket is dead.
+Members then found each other, but sections took minutes to find other sections.
+
+**Cause.** Stored routes were trusted until their turn came, which is minutes. And a node asked the way only of a caller, though nobody could call it.
+
+**Fix.** Without relays, a node that has other sockets trusts none of its routes. It looks lost buckets up by itself, and leaves its contact with those who answer. They test their routes to its part,
+and if one is silent, have it prove its section. As before, only proved members and their answers get into a table, so a liar cannot put itself on every path.
+
+**Test.** `sections_that_return_at_new_addresses_soon_find_each_other`, which was an expected failure. In these runs, three new clients that each knew one node read 20 chunks each, from 90 s after the return:
+
+| nodes, sections | runs | runs with a failed read: before | now |
+|---|---|---|---|
+| 60, about 6 | 20 | 6 | 0 |
+| 200, about 20 | 6 | 6 | 0 |
+
+This part was run only in the simulator.
+
+**Cost.** A node that moves alone makes about two calls for each route at once. A stranger's note can have a live route refreshed every 15 s, within the table's pace of one in 5 s, and cause one lookup in 5 s for a silent route.

@@ -23,6 +23,10 @@
 //! A whole section can still lose a bucket, if every node that it knew there goes at once. The
 //! bucket's new nodes then still call *us*. So the node asks such a caller to prove a section in
 //! the bucket ([`RoutingTable::lost`]), and turns to the proved members and not to the caller.
+//!
+//! Without relays, a power cut can give nearly all nodes new addresses, and then nobody calls. So a node that has
+//! moved trusts none of its routes, and looks lost buckets up by itself ([`RoutingTable::astray`]). It tells those
+//! who answer that it has moved, and they then test their own routes to its part ([`RoutingTable::doubt`]).
 
 use std::time::Duration;
 
@@ -68,6 +72,8 @@ struct Route {
     /// Refreshes since the route was last live.
     failures: u32,
     due: Time,
+    /// When a stranger's word may next put it in doubt.
+    next_doubt: Time,
     call: Option<(CallId, NodeInfo)>,
 }
 
@@ -83,14 +89,16 @@ pub struct RoutingTable {
     next_call: Time,
     /// When a caller may next be asked the way.
     next_lookup: Time,
+    /// When the node moved, and when it last looked a bucket up. None once every bucket has a live route again.
+    moved: Option<(Time, Time)>,
     rng: fastrand::Rng,
 }
 
 impl RoutingTable {
     /// Without any bucket, until [`Self::resize`].
     pub fn new(rng: fastrand::Rng) -> Self {
-        let (routes, due, next_refresh, next_call, next_lookup) = Default::default();
-        Self { routes, due, next_refresh, next_call, next_lookup, rng }
+        let (routes, due, next_refresh, next_call, next_lookup, moved) = Default::default();
+        Self { routes, due, next_refresh, next_call, next_lookup, moved, rng }
     }
 
     /// Follows splits and merges. The members of `before` that a split has taken away fill the
@@ -134,6 +142,7 @@ impl RoutingTable {
                 survivor,
                 failures,
                 due,
+                next_doubt: cx.now,
                 call,
             };
             self.routes.push(route);
@@ -176,11 +185,52 @@ impl RoutingTable {
         if now < self.next_lookup {
             return None;
         }
-        let buckets = self.routes.chunks(BUCKET_SIZE);
-        let lost = buckets.filter(|bucket| bucket.iter().all(|route| route.failures > 1));
-        let target = self.rng.choice(lost.collect::<Vec<_>>())?[0].target;
+        let target = self.in_a_lost_bucket()?;
         self.next_lookup = now + REFRESH_EVERY;
         Some(target)
+    }
+
+    fn in_a_lost_bucket(&mut self) -> Option<Address> {
+        let buckets = self.routes.chunks(BUCKET_SIZE);
+        let lost = buckets.filter(|bucket| bucket.iter().all(|route| route.failures > 1));
+        Some(self.rng.choice(lost.collect::<Vec<_>>())?[0].target)
+    }
+
+    /// The node has other sockets. Whatever has caused that may have moved the nodes of its routes too.
+    pub fn handle_move(&mut self, cx: &Context) {
+        if cx.notices.steward().relays.is_empty() && !self.routes.is_empty() {
+            self.moved = Some((cx.now, cx.now));
+            self.routes.iter_mut().for_each(|route| (route.live, route.due) = (false, cx.now));
+            self.schedule();
+        }
+    }
+
+    /// Whether some bucket has had no live route since the node moved.
+    pub fn is_astray(&self) -> bool {
+        self.moved.is_some()
+    }
+
+    /// An address that such a node should look up now. The pauses grow, as the bucket may be dark.
+    pub fn astray(&mut self, now: Time) -> Option<Address> {
+        let (moved, last) = self.moved?;
+        let is_due = now - last >= REFRESH_AT_MOST_EVERY.max((last - moved) / 16);
+        let target = is_due.then(|| self.in_a_lost_bucket())??;
+        self.moved = Some((moved, now));
+        Some(target)
+    }
+
+    /// A stranger says that it has moved, and is in `section`. Brings forward the refreshes of that
+    /// bucket. Says whether a route there is silent, so that the stranger should prove its section.
+    pub fn doubt(&mut self, now: Time, section: Prefix) -> bool {
+        let mut is_needy = false;
+        let in_doubt = |r: &&mut Route| r.bucket.contains(section) && r.next_doubt <= now;
+        for route in self.routes.iter_mut().filter(in_doubt) {
+            route.next_doubt = now + if route.live { REFRESH_EVERY } else { REFRESH_AT_MOST_EVERY };
+            route.due = route.due.min(now);
+            is_needy |= !route.live;
+        }
+        self.schedule();
+        is_needy
     }
 
     /// Has the routes that are not live try the members of a section that a lookup has just proved.
@@ -223,6 +273,8 @@ impl RoutingTable {
         let pause =
             if route.live { turn } else { back_off((RETRY_AFTER, turn), route.failures / 2) };
         route.due = cx.now + pause.mul_f32(0.9 + self.rng.f32() / 5.0);
+        let mut buckets = self.routes.chunks(BUCKET_SIZE);
+        self.moved.take_if(|_| buckets.all(|bucket| bucket.iter().any(|route| route.live)));
         self.schedule();
     }
 

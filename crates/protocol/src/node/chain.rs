@@ -337,6 +337,14 @@ impl Chain {
         }
     }
 
+    /// Looks up a part of the network that the node has not found since it moved.
+    pub fn seek_the_way(&mut self, now: Time, routes: &mut RoutingTable) {
+        if let Some(address) = routes.astray(now) {
+            let outsiders = routes.live().cloned().collect();
+            self.resolver.refresh(now, &mut self.out, address, 0, outsiders);
+        }
+    }
+
     /// The entries that conflict with the section. A re-founding that conflicts is in a proof of its own.
     pub fn conflicts(&self) -> impl Iterator<Item = &Arc<Certified>> {
         let forks =

@@ -85,7 +85,7 @@ impl Node {
                     if chain.identity.invite.ticket.peers.iter().any(|it| it.key == peer.key) {
                         self.contacts.set_awaits_outsider(false);
                     }
-                    if self.liveness.is_cut_off() {
+                    if self.liveness.is_cut_off() || self.routes.is_astray() {
                         self.directory.seek_introduction(&mut chain.cx(now), &peer);
                     }
                     chain.show_refounding(peer, tip);
@@ -103,6 +103,7 @@ impl Node {
             Part::RollCall => return self.roll_call.as_mut()?.handle_reply(id, result),
             Part::Routes => {
                 self.routes.handle_reply(cx, id, result);
+                chain.seek_the_way(now, &mut self.routes);
                 if tip.is_some() {
                     self.hear(now, None);
                 }

@@ -215,6 +215,10 @@ impl Node {
             if let Some(fellow) = self.introductions.exchange(theirs, contact) {
                 self.chain.cx(now).notify(from, NoteBody::Moved(fellow));
             }
+            if self.routes.doubt(now, theirs) {
+                let caller = vec![self.chain.resolver.book().peer(from)];
+                self.chain.resolver.refresh(now, &mut self.chain.out, theirs.first(), 0, caller);
+            }
         } else if self.chain.learn(vec![contact]) {
             self.publish_contacts(now);
             // That member may not know where this one is, and neither need be among those that the other probes.

@@ -357,9 +357,7 @@ fn small_sections_whose_members_all_return_at_new_addresses_resume() {
     return_at_new_addresses(Setup::new(0).sections(4, 7, 7), 60);
 }
 
-/// Open: journal/bug-network-returns-at-new-addresses.md.
 #[test]
-#[should_panic(expected = "no route leads to")]
 fn sections_that_return_at_new_addresses_soon_find_each_other() {
     for seed in 0..6 {
         let (mut world, chunks) = return_at_new_addresses(Setup::new(seed).sections(4, 7, 7), 60);
