@@ -69,7 +69,7 @@ It takes a section that loses its quorum in the middle of a decision, and then h
 and a copy that its section needs then votes unlocked, which can fork that slot. That is the forgotten vote that only liars hold, as before the second fix, but here the copy has a sign of it. It takes a liar among those whom the copy echoes. To wait whenever an elder has precommitted would stall a section after a power cut with false alarms.
 Those elders [now show the copy their polka](#the-polka).
 
-A disk that keeps no numbers for its files, as FAT on Windows, cannot show a restore that keeps every time. Such a folder is bit for bit the old one, as after a snapshot.
+A disk that keeps no numbers for its files, as FAT on Windows, cannot show a restore that keeps every time. Such a folder is bit for bit the old one, as after a snapshot. [A count outside it](bug-copies-on-fat.md) now shows most such restores.
 
 ## Why no fix is possible
 

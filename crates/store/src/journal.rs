@@ -10,12 +10,12 @@ use sectionstore_os::FileId;
 use sectionstore_protocol::disk::{Identity, Journal, Position, Record, VoucherId};
 use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::voucher::Voucher;
-use sectionstore_protocol::{Hash, codec};
+use sectionstore_protocol::{Hash, PublicKey, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
 
-use crate::mark::{Mark, Recorded, Tally};
+use crate::mark::{Mark, OuterCount, Recorded, Tally};
 use crate::watched::{self, WatchedFile};
 use crate::word::{self, Word};
 use crate::{StoreError, files, folder, format};
@@ -59,6 +59,9 @@ pub struct JournalFile {
     /// opening finds the same.
     mark: Option<Mark>,
     tally: Tally,
+    outer_count: Option<OuterCount>,
+    /// Whether this opening has found the owner's word that the folder is no backup.
+    has_word: bool,
     pub(crate) is_vouched: bool,
     _lock: Arc<File>,
 }
@@ -107,6 +110,8 @@ impl JournalFile {
             next: 0,
             mark: None,
             tally: Tally::default(),
+            outer_count: None,
+            has_word: false,
             is_vouched: false,
             _lock: lock,
         };
@@ -130,10 +135,23 @@ impl JournalFile {
         }
         let word = word::take(dir).map_err(StoreError::at(dir))?;
         journal.is_vouched = word == Word::Whole;
-        if word != Word::Absent && journal.mark.is_none() {
-            journal.append(&[Record::Trusted])?;
-        }
+        journal.has_word = word != Word::Absent;
+        journal.heed_word()?;
         Ok(journal)
+    }
+
+    fn heed_word(&mut self) -> Result<(), StoreError> {
+        if self.has_word && self.mark.is_none() { self.append(&[Record::Trusted]) } else { Ok(()) }
+    }
+
+    /// Keeps the count of the `node`'s writes in `notes` too, and takes the journal for a copy if it is
+    /// behind that. Call it before [`Self::load`].
+    pub fn count_in(&mut self, notes: PathBuf, node: PublicKey) -> Result<(), StoreError> {
+        let count = self.outer_count.insert(OuterCount { notes, node });
+        if self.mark.take_if(|mark| count.is_ahead_of(mark)).is_some() {
+            folder::sync_copy(folder_of(&self.path))?;
+        }
+        self.heed_word()
     }
 
     pub(crate) fn identity(&mut self) -> Result<Identity, StoreError> {
@@ -212,7 +230,10 @@ impl JournalFile {
             return Err(StoreError::Io(self.path.clone(), why));
         }
         self.mark = self.mark.take().or(fresh);
-        self.mark.iter_mut().filter(|_| recorded.is_some()).for_each(Mark::advance);
+        if let Some(mark) = self.mark.as_mut().filter(|_| recorded.is_some()) {
+            mark.advance();
+            self.outer_count.iter().for_each(|count| count.follow(mark));
+        }
         self.mark.iter().for_each(|mark| self.tally.follow(mark));
         self.next += records.len() as u64;
         self.keep_reserve();

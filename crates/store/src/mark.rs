@@ -9,6 +9,9 @@
 //!   count than the journal's.
 //! - A crash can only leave the mark behind the journal, so the renaming needs no sync.
 //!
+//! Where files have no numbers, as on FAT under Windows, a restore that keeps every time gives the same mark.
+//! There the count is also kept [outside](OuterCount) the folder.
+//!
 //! No mark can show that the file system itself has gone back, as with a snapshot: that is bit for bit a
 //! folder whose node was switched off then. Only a process that has run throughout can tell, by its [`Tally`].
 
@@ -18,6 +21,7 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use sectionstore_os::{FileId, durable, file_id};
+use sectionstore_protocol::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -74,6 +78,35 @@ impl Mark {
         if fs::rename(&self.path, &path).is_ok() {
             self.path = path;
         }
+    }
+}
+
+/// A copy of each mark's count, on the system's disk. It is written after the journal and never synced,
+/// so it can be behind or missing, which shows nothing.
+#[derive(Debug)]
+pub struct OuterCount {
+    pub notes: PathBuf,
+    pub node: PublicKey,
+}
+
+impl OuterCount {
+    /// Whether `mark` has once counted further than it does now.
+    pub fn is_ahead_of(&self, mark: &Mark) -> bool {
+        let noted = fs::read_to_string(self.path(mark)).ok().and_then(|it| it.parse().ok());
+        noted > Some(mark.recorded.writes)
+    }
+
+    /// A service often has no home to write in, so a failure stops nothing.
+    pub fn follow(&self, mark: &Mark) {
+        let noted = sectionstore_os::create_private_dir(&self.notes)
+            .and_then(|()| fs::write(self.path(mark), mark.recorded.writes.to_string()));
+        if let Err(error) = noted {
+            tracing::debug!("cannot note the journal's count: {error}");
+        }
+    }
+
+    fn path(&self, mark: &Mark) -> PathBuf {
+        self.notes.join(Hash::of("mark's count", &(self.node, mark.recorded.file)).to_string())
     }
 }
 

@@ -642,6 +642,38 @@ fn vote_in(dir: &Path) {
     store.journal.append(&[Record::Vote(Logged::Abstained)]).unwrap();
 }
 
+/// As on FAT under Windows, the restored mark cannot be told from the old one.
+#[test]
+fn a_restore_that_leaves_no_trace_in_the_folder_is_a_copy_by_the_count_outside() {
+    let scratch = tempfile::tempdir().unwrap();
+    let [dir, notes] = ["node", "notes"].map(|name| scratch.path().join(name));
+    let open = || {
+        let mut store = Store::open(&dir, Some(&cast().invite(1, None))).unwrap();
+        store.journal.count_in(notes.clone(), store.identity.key.public()).unwrap();
+        store.journal
+    };
+    let vote = || open().append(&[Record::Vote(Logged::Abstained)]).unwrap();
+    let find = |start: &str| {
+        let mut files = fs::read_dir(&dir).unwrap().map(Result::unwrap);
+        files.find(|it| it.file_name().to_str().unwrap().starts_with(start)).unwrap().path()
+    };
+    vote();
+    let (mark, journal) = (find("mark-"), fs::read(find("journal")).unwrap());
+    vote();
+    assert!(!open().load().unwrap().is_copy);
+
+    fs::write(find("journal"), journal).unwrap();
+    fs::rename(find("mark-"), mark).unwrap();
+    assert!(!is_copy(&dir), "the folder alone shows the restore");
+    for _ in 0..2 {
+        assert!(open().load().unwrap().is_copy, "the restore goes unnoticed");
+    }
+    Store::vouch(&dir).unwrap();
+    for _ in 0..2 {
+        assert!(!open().load().unwrap().is_copy, "the owner's word does not count");
+    }
+}
+
 #[test]
 fn a_journal_that_is_put_back_in_any_way_is_a_copy_until_it_is_trusted() {
     for restore in [
