@@ -81,4 +81,5 @@ pub use quic::buffer::small_buffer_warning;
 pub use quic::endpoint::BindError;
 pub use stats::{BytesByPriority, Stats};
 pub use tasks::gossip::Answered;
+pub use tls::is_before_1970;
 pub use transport::{Incoming, Transport};

@@ -21,6 +21,9 @@ pub struct Stats {
     pub relayed: u64,
     /// Connections that others have made to us.
     pub accepted: u64,
+    /// Those of them that are from outside our section.
+    #[serde(default)]
+    pub strangers: u64,
     /// Dials begun.
     pub dials: u64,
     /// Calls made.

@@ -20,3 +20,9 @@ pub fn trusting_nobody() -> rustls::ClientConfig {
         .with_root_certificates(rustls::RootCertStore::empty())
         .with_no_client_auth()
 }
+
+/// Whether the machine's date is one at which no handshake may begin. The library's clock would
+/// panic, and iroh lets us name no other.
+pub fn is_before_1970() -> bool {
+    std::time::UNIX_EPOCH.elapsed().is_err()
+}

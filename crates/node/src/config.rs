@@ -16,7 +16,7 @@ pub struct Config {
     pub dir: PathBuf,
     /// Needed only the first time.
     pub invite: Option<Invite>,
-    /// A folder outside its own, for a note that keeps the invite from being set up again while its disk is away.
+    /// A folder outside its own, for notes that show when its disk is away, or has gone back.
     pub notes: Option<PathBuf>,
     /// Names other nodes to ask, for one whose own have all gone. It is remembered.
     pub ticket: Option<Ticket>,

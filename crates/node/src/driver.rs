@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
-use sectionstore_net::{Incoming, Meter, Transport};
+use sectionstore_net::{Incoming, Meter, Transport, is_before_1970};
 use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::custody::Limits;
@@ -26,7 +26,8 @@ use crate::capacity::Ceiling;
 use crate::controls::Controls;
 use crate::disk::{Disk, blocking};
 use crate::errands::Runner;
-use crate::sockets::{bind, reach};
+use crate::port_check::PortCheck;
+use crate::sockets::{bind, listen, reach};
 use crate::status::{self, Rest, Status, Traffic};
 use crate::tap::Tap;
 use crate::{Config, Error, memory};
@@ -68,6 +69,9 @@ pub struct Driver<T> {
     /// Whether the state machine has been told to leave, for whichever reason.
     is_leaving: bool,
     advertise: Vec<SocketAddr>,
+    /// Whether it listens on loopback, and so sends nothing elsewhere.
+    is_local: bool,
+    port_check: PortCheck,
     /// The zero of the machine's clock.
     epoch: Instant,
 }
@@ -96,6 +100,7 @@ impl<T: Tap> Driver<T> {
         let (mut store, port) = (store, transport.port());
         let store = blocking(move || store.remember_port(port).map(|()| store)).await?;
 
+        let is_local = listen(config, &store).ip().is_loopback();
         let Store { network, identity, .. } = store;
         let is_first_start =
             journal.head.is_none() && identity.key.public() != network.genesis().founder;
@@ -158,6 +163,8 @@ impl<T: Tap> Driver<T> {
             meter,
             is_leaving: false,
             advertise: config.advertise.clone(),
+            is_local,
+            port_check: PortCheck::default(),
             epoch: Instant::now(),
         };
         if config.ticket.is_some() {
@@ -256,7 +263,7 @@ impl<T: Tap> Driver<T> {
         // Only a fresh start takes back a wish to leave, or changes a transport's rates.
         let starts_afresh =
             self.is_leaving && !must_leave || controls.rates != self.status.borrow().rates;
-        let is_broken = controls.folder != Condition::Whole;
+        let is_broken = controls.folder != Condition::Whole || is_before_1970();
         if starts_afresh || is_broken || Rest::due(&controls, level, false).is_some() {
             return Some(Exit::ForNow);
         }
@@ -387,6 +394,7 @@ impl<T: Tap> Driver<T> {
             );
         }
         self.follow_reach();
+        self.follow_port();
         if let Some(directions) = &self.directions {
             directions.send_modify(|(_, answer)| *answer = codec::encode(&self.node.directions()));
         }
@@ -477,6 +485,18 @@ impl<T: Tap> Driver<T> {
             info!(sockets = ?reach.sockets, relay = ?reach.relay, "the node has moved");
             self.node.handle_reach(self.now(), reach.clone());
             self.report(|status| (status.sockets, status.relay) = (reach.sockets, reach.relay));
+        }
+    }
+
+    fn follow_port(&mut self) {
+        let mut sockets = self.status.borrow().sockets.clone();
+        let has_relays = !self.node.notices().steward().relays.is_empty();
+        sockets.retain(|socket| !has_relays && (!self.is_local || socket.ip().is_loopback()));
+        self.port_check.follow(sockets, self.transport.stats().strangers);
+        let is_closed = self.port_check.is_closed();
+        if is_closed != self.status.borrow().is_port_closed {
+            warn!(is_closed, "the node's port has closed to new callers, or opened again");
+            self.report(|status| status.is_port_closed = is_closed);
         }
     }
 

@@ -241,6 +241,18 @@ mod tests {
         assert_eq!(used_at("2101-02-01T00:00", 5).await, 5);
     }
 
+    /// Open: journal/allowance.md. No hour has passed between the two dates.
+    #[tokio::test]
+    #[should_panic(expected = "it has a new allowance")]
+    async fn a_clock_that_jumps_to_a_later_month_gives_no_new_allowance() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut ledger = TrafficLedger::open(dir.path().into(), LIMIT).await.unwrap();
+        ledger.follow(at("2101-01-09T12:00"), LIMIT).await;
+        ledger.meter.update(|books| books.allowance.count(None, 700));
+        ledger.follow(at("2101-03-09T12:00"), LIMIT).await;
+        assert_eq!(ledger.meter.look(Month::of).used, 700, "it has a new allowance");
+    }
+
     #[tokio::test]
     async fn a_first_date_in_the_future_does_not_hold_the_allowance_until_then() {
         let dir = tempfile::tempdir().unwrap();

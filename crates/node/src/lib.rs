@@ -17,6 +17,7 @@ mod failures;
 mod ledger;
 mod life;
 mod memory;
+mod port_check;
 mod sockets;
 mod status;
 mod tap;

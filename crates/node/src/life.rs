@@ -10,7 +10,7 @@ use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
-use sectionstore_net::{BindError, Meter};
+use sectionstore_net::{BindError, Meter, is_before_1970};
 use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::node::{Boot, Standing};
 use sectionstore_store::{Condition, Store, StoreError, Tally, Whereabouts};
@@ -136,13 +136,18 @@ async fn open(config: &Config) -> Result<Store, StoreError> {
     let notes = config.notes.clone();
     blocking(move || {
         // Only an invite can set a second node up. One that is started without leaves nothing behind.
-        let whereabouts = notes.zip(invite.as_ref());
-        let whereabouts = whereabouts.map(|(notes, invite)| Whereabouts::new(&notes, &dir, invite));
+        let whereabouts = notes.as_ref().zip(invite.as_ref());
+        let whereabouts = whereabouts.map(|(notes, invite)| Whereabouts::new(notes, &dir, invite));
         whereabouts.iter().try_for_each(Whereabouts::ensure_disk_is_there)?;
         let mut store = Store::open(&dir, invite.as_ref())?;
         // A service often has no home to write in.
         if let Some(Err(error)) = whereabouts.map(|it| it.remember()) {
             debug!("cannot note where the node's folder is: {error}");
+        }
+        let lacks_numbers =
+            sectionstore_os::file_id(&dir).is_ok_and(|(number, _)| number.is_none());
+        if let Some(notes) = notes.filter(|_| lacks_numbers) {
+            store.journal.count_in(notes, store.identity.key.public())?;
         }
         ticket.map_or(Ok(()), |ticket| store.take_ticket(&dir, ticket))?;
         Ok(store)
@@ -171,6 +176,7 @@ impl Life<'_> {
         // If that has been lost, a node that had stepped aside joins and does so again.
         let mut last = blocking(move || Status::read(&dir)).await.unwrap_or_default();
         while let (Exit::ForNow, has_rested) = self.rest(&last, &mut store).await {
+            let has_rested = has_rested || self.await_date(&mut store).await;
             // During a rest the folder may have been moved, or a backup written over it.
             if has_rested || self.controls.borrow().folder != Condition::Whole {
                 drop(store);
@@ -205,6 +211,22 @@ impl Life<'_> {
             sleep(BETWEEN_RUNS).await;
         }
         Ok(())
+    }
+
+    /// Waits for a date at which handshakes can be made, or for a stop. Says whether it had to.
+    async fn await_date(&mut self, store: &mut Store) -> bool {
+        if !is_before_1970() {
+            return false;
+        }
+        warn!("the node keeps off the network while this machine's date is before 1970");
+        store.journal.close();
+        status::amend(&self.config.dir, |status| {
+            (status.pid, status.is_before_1970) = (std::process::id(), true);
+            status.health.is_cut_off = true;
+        })
+        .await;
+        let is_over = self.controls.wait_for(|controls| controls.stop || !is_before_1970());
+        is_over.await.is_ok()
     }
 
     /// Waits until the folder can be opened, and has been seen whole. None if the node is stopped first.
@@ -288,6 +310,7 @@ impl Life<'_> {
                 (status.capacity, status.traffic) = (controls.space.allowed(), traffic);
                 (status.leaving, status.trouble, status.is_superseded) =
                     (controls.leave, None, false);
+                status.is_before_1970 = false;
                 // It has only stepped aside. To leave for good takes fresh proofs.
                 if controls.leave && has_left {
                     status.standing = Standing::Starting;

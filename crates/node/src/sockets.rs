@@ -12,6 +12,11 @@ use crate::Config;
 /// More would not fit a contact.
 const MAX_SOCKETS: usize = 6;
 
+/// Where the node is to listen.
+pub fn listen(config: &Config, store: &Store) -> SocketAddr {
+    config.listen.unwrap_or_else(|| listen_near(&store.identity.invite.ticket.peers))
+}
+
 /// Binds the port that was asked for; or else the `remembered` one, or any.
 pub async fn bind(
     config: &Config,
@@ -21,7 +26,7 @@ pub async fn bind(
     ([upload, download], meter): ([Option<u64>; 2], &Meter),
 ) -> Result<Transport, BindError> {
     let Store { network, identity, .. } = store;
-    let listen = config.listen.unwrap_or_else(|| listen_near(&identity.invite.ticket.peers));
+    let listen = listen(config, store);
     let notices = Notices::newest(network, [stored, &identity.invite.ticket.notices]);
     let at = |port| {
         let mut listen = listen;

@@ -58,6 +58,10 @@ pub struct Status {
     pub trouble: Option<String>,
     /// Whether a later process has the folder, and has not yet said how it is.
     pub is_superseded: bool,
+    /// Whether it keeps off the network until its machine's date is put right.
+    pub is_before_1970: bool,
+    /// Whether new callers seem not to get through to its sockets.
+    pub is_port_closed: bool,
     /// Whether it hears from those that it needs.
     pub health: Health,
     /// While it has a seat: why it does not vote, or why its votes decide nothing.

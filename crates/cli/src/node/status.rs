@@ -66,6 +66,9 @@ pub fn show(dir: &Path, console: Console) -> Result<()> {
 fn problems(dir: &Path, status: &Status, running: bool) -> Result<Vec<NodeProblem>> {
     Ok(if !running {
         vec![stopped(status, dir)]
+    } else if status.is_before_1970 {
+        let what = "The node keeps off the network, as this machine's date is before 1970.";
+        vec![problem(what, "Set the clock, and it carries on by itself.")]
     } else if status.is_superseded && status.trouble.is_none() {
         vec![problem("The node is starting, so these figures are old.", "Ask again in a moment.")]
     } else if let Some(rest) = status.rest {
@@ -197,7 +200,7 @@ fn of_seat(status: &Status) -> Option<NodeProblem> {
 }
 
 fn is_reachable(status: &Status) -> bool {
-    status.relay.is_some() || status.net.accepted > 0
+    status.relay.is_some() || status.net.accepted > 0 && !status.is_port_closed
 }
 
 fn of_reach(status: &Status) -> Option<NodeProblem> {
@@ -208,13 +211,17 @@ fn of_reach(status: &Status) -> Option<NodeProblem> {
         let advice =
             format!("Let it connect to {relays}. If nothing blocks that, tell the steward.");
         Some(problem("No relay answers, so readers may not reach the node.", advice))
-    } else if !is_reachable(status) && status.net.dials > 0 {
+    } else if status.is_port_closed || !is_reachable(status) && status.net.dials > 0 {
         let port = status.sockets.first().map_or(0, |socket| socket.port());
         let advice = format!(
             "If it is behind a router, forward UDP port {port} and name it with --advertise, \
              or ask the steward for a relay."
         );
-        Some(problem("Nobody has been able to dial the node.", advice))
+        let what = match status.net.accepted {
+            0 => "Nobody has been able to dial the node.",
+            _ => "New callers no longer seem to reach the node.",
+        };
+        Some(problem(what, advice))
     } else {
         None
     }
@@ -315,6 +322,9 @@ impl StatusReport {
     pub fn reach(&self) -> String {
         let Status { relay, net, .. } = &self.status;
         let how = match relay {
+            _ if !self.reachable && self.healthy => {
+                return "not known yet, as nobody has dialled it".into();
+            }
             _ if !self.reachable => return "not at the moment".into(),
             Some(relay) => format!("with the help of the relay at {relay}"),
             None => "directly".into(),

@@ -14,6 +14,7 @@ mod guide;
 mod internet;
 mod joining;
 mod mirrors;
+mod mishaps;
 mod nat;
 mod own_page;
 mod reading;

@@ -72,6 +72,23 @@ fn a_volunteer_uses_the_page_and_another_site_cannot_even_with_its_address() -> 
 }
 
 #[test]
+fn the_keyboards_focus_outlasts_news_on_the_page_and_the_news_ends_with_the_node() -> Result<()> {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    let node = shell.spawn("node --dir founder", "log");
+    let browser = Browser::new(900, 560)?;
+    browser.open(&wait_for("the page", || shell.run("node page --dir founder"))?)?;
+    browser.eval("document.querySelector('button').focus()")?;
+    shell.run("node limit monthly-traffic 500GB --dir founder")?;
+    shell.write("founder/upload-limit", "a lot");
+    browser.shows("of 500.0 GB")?;
+    browser.shows("The node keeps its last limit")?;
+    assert_eq!(browser.eval("document.activeElement.localName")?, "button");
+    node.end(Signal::TERM)?;
+    browser.until("!document.body.innerText.includes('Change limits')")
+}
+
+#[test]
 fn the_months_count_is_no_less_than_what_has_crossed_the_network_card() -> Result<()> {
     for nat in [Nat::Preserving, Nat::Random] {
         let village = Village::found(nat)?;

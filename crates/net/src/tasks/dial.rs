@@ -15,7 +15,7 @@ use iroh::{EndpointAddr, EndpointId, RelayUrl, TransportAddr};
 use sectionstore_protocol::{PublicKey, Reach};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tracing::debug;
+use tracing::{debug, warn};
 
 use super::{gossip, serve};
 use crate::config::PartyRole;
@@ -90,6 +90,9 @@ pub async fn watch(
 
 /// Tries to give `session` a new connection.
 async fn dial(shared: &Arc<Shared>, session: &Session, reach: &Reach) {
+    if crate::is_before_1970() {
+        return warn!("not dialling while this machine's date is before 1970");
+    }
     let key = session.key;
     let local = shared.config.listen.ip().is_loopback();
     let sockets = reach.sockets.iter().filter(|socket| !local || socket.ip().is_loopback());

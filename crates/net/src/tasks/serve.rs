@@ -55,7 +55,9 @@ pub fn adopt(
         conn.widen();
     }
     if !dialled {
+        let is_stranger = !shared.peers.is_member(&session.key);
         lock(&shared.counted).accepted += 1;
+        lock(&shared.counted).strangers += u64::from(is_stranger);
         shared.peers.make_way();
     }
     if is_node {

@@ -13,6 +13,7 @@
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
+use axum::http::header::CONTENT_SECURITY_POLICY;
 use axum::http::{HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -24,6 +25,9 @@ use crate::metrics::PAGE_HEADERS;
 /// The one path that may be opened from elsewhere, as a file on the disk counts as another site. It needs
 /// the secret too, shows nothing, and leads to the front page.
 pub const ENTRANCE: &str = "open";
+/// That of our other pages, and leave for the script that keeps this one current.
+const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; \
+                      frame-ancestors 'none'; script-src 'self'; connect-src 'self'";
 const REFUSAL: &str = "To open this node's page, run: sectionstore node page --dir FOLDER\n";
 
 pub async fn guard(State(url): State<Arc<Url>>, request: Request, next: Next) -> Response {
@@ -34,6 +38,7 @@ pub async fn guard(State(url): State<Arc<Url>>, request: Request, next: Next) ->
     for (name, value) in PAGE_HEADERS {
         response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
+    response.headers_mut().insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY));
     response
 }
 

@@ -17,6 +17,7 @@ use std::{fmt, fs};
 use anyhow::{Context, Result};
 use axum::extract::{DefaultBodyLimit, Form, State};
 use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use axum::{Router, middleware};
@@ -34,6 +35,7 @@ use crate::{limits, secret, signals};
 const FILE: &str = "page";
 /// What the browser is given. Every user can read its arguments, so they must not have the secret.
 const LINK_FILE: &str = "page.html";
+const SCRIPT: &str = include_str!("refresh.js");
 const SECRET_BYTES: usize = 16;
 /// A browser opens up to six before it has anything to ask.
 const CONNECTIONS: usize = 8;
@@ -151,6 +153,7 @@ async fn listen(site: NodeSite) -> Result<()> {
     let routes = Router::new()
         .route("/{secret}/", get(|site| page(site, view::front)))
         .route(&format!("/{{secret}}/{}", guard::ENTRANCE), get(async || leads_to("./")))
+        .route("/{secret}/refresh.js", get(([(CONTENT_TYPE, "text/javascript")], SCRIPT)))
         .route("/{secret}/limits", get(|site| page(site, view::limits)).post(set_limits))
         .route("/{secret}/pause", post(|site| set_control(site, |dir| Ok(set_paused(dir, true)?))))
         .route(

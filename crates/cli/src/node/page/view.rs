@@ -1,4 +1,4 @@
-//! What the page says. It has no scripts, and loads nothing.
+//! What the page says. It works without its one script, and loads nothing from elsewhere.
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
@@ -40,7 +40,10 @@ fn frame(title: &str, refreshes: bool, body: &Markup) -> Markup {
         html lang="en" {
             meta charset="utf-8";
             meta name="viewport" content="width=device-width, initial-scale=1";
-            @if refreshes { meta http-equiv="refresh" content=(REFRESH); }
+            @if refreshes {
+                script src="refresh.js" defer {}
+                noscript { meta http-equiv="refresh" content=(REFRESH); }
+            }
             title { (title) " · Sectionstore" }
             style { (PreEscaped(include_str!("style.css"))) }
             main { h1 { (title) } (body) }
@@ -54,7 +57,7 @@ pub fn front(site: &NodeSite) -> Result<Markup> {
         Status::read(&site.dir).context("Cannot read the node's folder. Is its disk there?")?;
     let report = StatusReport::new(&site.dir, status, true)?;
     let (status, paused) = (&report.status, is_paused(&site.dir));
-    let body = html! {
+    let verdict = html! {
         // The button has been pressed, and the node has yet to see it.
         @if paused && status.rest.is_none() {
             p role="status" { strong { "Pausing…" } }
@@ -71,6 +74,9 @@ pub fn front(site: &NodeSite) -> Result<Markup> {
                 p role="alert" { strong { (problem.what) } " " (with_commands(&problem.advice)) }
             }
         }
+    };
+    let body = html! {
+        div { (verdict) }
         (figures(&report))
         nav {
             a.button href="limits" { "Change limits" }
@@ -252,6 +258,22 @@ mod tests {
             std::fs::write(dir.path().join("status.json"), status).unwrap();
             let page = front(&NodeSite { dir: dir.path().into(), given: Vec::new() }).unwrap().0;
             assert_eq!(page.contains("All is well"), standing == Standing::Adult, "{page}");
+        }
+    }
+
+    #[test]
+    fn all_is_never_well_with_a_node_that_is_called_unreachable() {
+        let dir = tempfile::tempdir().unwrap();
+        for (seconds_up, accepted, is_port_closed) in [(5, 0, false), (99, 0, false), (99, 1, true)]
+        {
+            let standing = Standing::Adult;
+            let mut status = Status { standing, seconds_up, is_port_closed, ..Status::default() };
+            status.net.accepted = accepted;
+            let status = serde_json::to_vec(&status).unwrap();
+            std::fs::write(dir.path().join("status.json"), status).unwrap();
+            let page = front(&NodeSite { dir: dir.path().into(), given: Vec::new() }).unwrap().0;
+            assert_eq!(page.contains("not at the moment"), is_port_closed, "{page}");
+            assert_eq!(page.contains("All is well"), !is_port_closed, "{page}");
         }
     }
 
