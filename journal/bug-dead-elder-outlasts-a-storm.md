@@ -101,3 +101,14 @@ While a split is due, so can each of its new elders that is not ready. No verdic
 
 An elder that sees over half of the seats accuse a member now needs only two misses of its own, if it has not heard that member since its start. So the last few that a quorum needs may keep restarting (`a_dead_elder_is_unseated_although_the_others_keep_restarting`).
 More than f accusers would have covered more restarts. But then f liars and one honest elder with a bad link could have a member removed for a pause of two seconds. Among 43, they now need eight honest verdicts for that.
+
+## Two more attempts
+
+Both were built, and run against the 29 scenarios of `seats::` and `detection::`. Neither was kept.
+
+| change | gain | why not |
+|---|---|---|
+| A verdict on an elder after two misses, in place of five | A dead elder goes although half of the others restart every 4 s. | Three deaths two seconds apart still cost the quorum. By reading, an elder would be removed for a pause of some three seconds. |
+| Counts begin anew at the first loss of a quorum, and are kept only from the second | An elder that returns 3 s after the quorum stays, in ten seeds of ten. | `a_section_outlives_three_elders_that_are_wiped_in_a_minute_of_cuts_and_restarts` fails. A lost quorum needs the root key, while a removed elder joins again by itself. |
+
+Expected to fail: `a_dead_elder_is_unseated_although_half_of_the_others_keep_restarting` and `an_elder_that_returns_three_seconds_after_the_quorum_is_not_removed`.

@@ -45,6 +45,9 @@ None got under the test's 30 s, and small changes of a constant brought the coll
 succeed in the end, where a real dial gives up after 4 s. So none of it was kept, as it would slow the joins of healthy networks whenever a lookup meets a few dead nodes. The next thing to try is to let a lookup
 take answers that come after its 5 s, and to slow down the lookups of newcomers too.
 
+Both were then tried on the test's seed, where the first stall of over 30 s now lasts 45 s. With 20 s for a late node's ping it lasted 106 s. With that, and 2 s more before a hedge for each question that is open, it lasted 72 s. Neither was kept.
+In that model the joiners' 780 handshakes with the elders alone take 29 s of the machine.
+
 Two runs of the [outside check](outside-checks.md), both at seed 303, met other stalls. Both are traced and fixed: [H20](bug-dead-elder-after-a-restart.md) in `clocks`, and [H21](bug-leavers-starve-their-proofs.md) in `slow-wild`.
 
 ## The abort

@@ -18,6 +18,8 @@ Whatever that time is, a machine that is a little fuller holds its packets back 
 Only the threshold can move. A longer wait leaves each dead elder in its seat for as long, and that is what [costs sections their quorum](../docs/known-issues.md#limits). For plain adults it would delay the
 stand-ins' becoming holders, and with that the writes that share two dead ones. Neither was changed. The checker now [fails a run](bug-judges-excuse-too-much.md) in which a healthy node is removed.
 
+Longer waits were then tried. The test's first removal came after 16 s with today's probes, after 23 s with twice as many, and after 76 s with four times as many. [The elder beside 32 leavers](bug-leavers-overload-a-starved-elder.md) was removed each time too.
+
 ## Limits
 
 Probes and votes of the node's own section never wait for the pacer, so that a full link gets no node removed ([turns.md](turns.md)). Nothing bounded how many a member could send, and as their bytes are

@@ -64,3 +64,8 @@ An elder that hears nobody sends eight probes at a time, in turns. But turns wer
 - **The cap on a zone's seats holds only while other candidates exist.** When a fifth of 9,900 nodes was cut off, two of some 400 small
   sections had no quorum until it was back, probably for that reason ([fleets](fleets.md#9900-on-34-machines)). A zone at the cap leaves one seat to spare,
   and none where two zones have most of a section's adults. A section with 13 to 28 adults outside one zone seats fewer than 43, so that they are a quorum. It then bears fewer liars and deaths ([why](bug-zone-and-one-more.md)).
+
+## Tried again with 43 elders
+
+With f - 1 seats for every zone, both expected failures pass, also that with 42 of 66 adults in one zone, and so do the three other scenarios with one more dead elder. It was not kept.
+The odds of a capture are those of the table above. And every node works the seats out for itself, so 0.4.0 would refuse such a handover: the rule needs [another protocol](protocol-6.md).

@@ -399,7 +399,10 @@ fn a_false_checkpoint_misleads_no_new_party() {
     let twins = Twins::grow().unwrap();
     twins.plant_false_checkpoint(&Shell::new()).unwrap();
     let status = Shell::new().run(&format!("status --ticket {}", twins.tickets[0]));
-    assert!(status.is_ok(), "a new party does not find the true network");
+    let is_misled =
+        status.as_ref().is_err_and(|it| format!("{it:#}").contains("give no valid proof"));
+    assert!(!is_misled, "a new party does not find the true network");
+    status.unwrap();
 }
 
 #[test]

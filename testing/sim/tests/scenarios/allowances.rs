@@ -8,6 +8,8 @@ use sectionstore_protocol::wire::{Forwarded, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Hash};
 use sectionstore_sim::{HostId, Op, Setup, World, millis, secs};
 
+use crate::words::{adults, entries, is_removal, one_section};
+
 const BUSY: Response = Response::Refused(Refusal::Busy);
 const LIMIT: u64 = 50_000_000_000;
 /// Each chunk weighs 1 MiB on a link.
@@ -219,4 +221,17 @@ fn nor_can_it_by_having_members_pass_its_requests_on() {
         }
     }
     assert_eq!(receipts.count(), stored);
+}
+
+/// Open: journal/allowance.md. A hand-over would pass the limit further.
+#[test]
+#[should_panic(expected = "it has stopped without handing over")]
+fn a_node_whose_allowance_is_lowered_below_what_it_has_used_hands_over() {
+    let mut world = one_section(0, 4, 14);
+    world.stock(40, 64);
+    let (start, node) = (world.now(), adults(&world)[0]);
+    world.set_allowance(node, LIMIT, LIMIT + 1);
+    world.run_until("it is gone", secs(120), |w| !w.is_member(node));
+    let removals = entries(&world, start, is_removal);
+    assert!(removals.is_empty(), "it has stopped without handing over");
 }

@@ -90,7 +90,7 @@ fn the_founders_key_alone_stops_no_writes_once_the_root_has_retired_it() {
 
 /// Open for a trial, and for a network of 0.3.0 whose staff do nothing: journal/bug-retired-founder.md.
 #[test]
-#[should_panic(expected = "writes to /0 and /1")]
+#[should_panic(expected = "the alarm stops writes")]
 fn the_founders_key_alone_stops_no_writes_in_a_network_that_need_not_retire_it() {
     show_the_founders_other_past(false);
 }
@@ -130,6 +130,7 @@ fn show_the_founders_other_past(is_retired: bool) {
     }
     show_other_past(&mut world, publisher);
     let writes = write_to_both_sides(&mut world, publisher);
+    assert_ne!(writes, [Err(WriteError::Fork); 2], "the alarm stops writes");
     assert_eq!(writes, [Ok(()), Ok(())], "writes to /0 and /1");
 }
 

@@ -1,5 +1,7 @@
 //! A dead elder loses its seat although other faults keep interrupting its section.
 
+use std::time::Duration;
+
 use sectionstore_protocol::PublicKey;
 use sectionstore_protocol::history::State;
 use sectionstore_sim::{Direction, HostId, World, millis, secs};
@@ -128,19 +130,23 @@ fn nobody_is_removed_when_a_cut_heals_that_had_left_no_quorum() {
 #[test]
 fn adults_that_return_three_seconds_after_the_quorum_are_not_removed() {
     for seed in 0..10 {
-        let mut world = one_section(seed, 7, 17);
-        let (start, sitting, late) = (world.now(), elders(&world), adults(&world));
-        world.partition(&late[..4], Direction::Both);
-        world.run_for(secs(7));
-        world.partition(&sitting[1..4], Direction::Both);
-        world.run_for(secs(10));
-        world.heal();
-        world.partition(&late[..4], Direction::Both);
-        world.run_for(secs(3));
-        world.heal();
-        world.run_for(secs(25));
-        assert!(entries(&world, start, is_removal).is_empty(), "seed {seed}");
+        return_after_the_quorum(seed, |world| adults(world)[..4].to_vec(), secs(7));
     }
+}
+
+fn return_after_the_quorum(seed: u32, late: fn(&World) -> Vec<HostId>, head_start: Duration) {
+    let mut world = one_section(seed, 7, 17);
+    let (start, sitting, late) = (world.now(), elders(&world), late(&world));
+    world.partition(&late, Direction::Both);
+    world.run_for(head_start);
+    world.partition(&sitting[1..4], Direction::Both);
+    world.run_for(secs(10));
+    world.heal();
+    world.partition(&late, Direction::Both);
+    world.run_for(secs(3));
+    world.heal();
+    world.run_for(secs(25));
+    assert!(entries(&world, start, is_removal).is_empty(), "one is removed, with seed {seed}");
 }
 
 /// The quorum comes back to find a dead elder, and that the next in rank has died too.
@@ -165,12 +171,16 @@ fn a_dead_successor_does_not_hold_up_the_handover_once_a_lost_quorum_is_back() {
 
 #[test]
 fn a_dead_elder_is_unseated_although_the_others_keep_restarting() {
+    unseat_a_dead_elder_beside_restarts_of(2);
+}
+
+fn unseat_a_dead_elder_beside_restarts_of(others: usize) {
     let mut world = one_section(0, 7, 17);
     let sitting = elders(&world);
     world.kill(sitting[0]);
     for _ in 0..15 {
         world.run_for(secs(4));
-        sitting[1..3].iter().for_each(|elder| world.restart(*elder));
+        sitting[1..=others].iter().for_each(|elder| world.restart(*elder));
     }
     assert!(!world.is_elder(sitting[0]), "it still sits");
 }
@@ -186,4 +196,20 @@ fn a_section_outlives_three_of_its_seven_elders_that_die_two_seconds_apart() {
         world.run_for(secs(2));
     }
     await_removal(&mut world, &dead);
+}
+
+/// Open: journal/bug-dead-elder-outlasts-a-storm.md.
+#[test]
+#[should_panic(expected = "it still sits")]
+fn a_dead_elder_is_unseated_although_half_of_the_others_keep_restarting() {
+    unseat_a_dead_elder_beside_restarts_of(3);
+}
+
+/// Open: journal/bug-dead-elder-outlasts-a-storm.md. An outage spreads from one elder to three more.
+#[test]
+#[should_panic(expected = "one is removed")]
+fn an_elder_that_returns_three_seconds_after_the_quorum_is_not_removed() {
+    for seed in 0..10 {
+        return_after_the_quorum(seed, |world| elders(world)[..1].to_vec(), secs(4));
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -160,13 +161,33 @@ fn crowded_machines_calm_down_after_a_fifth_of_the_nodes_has_been_cut_off() {
     assert!(waits[2] < secs(1) && world.nodes().into_iter().all(|node| world.is_adult(node)));
 }
 
-/// Open: journal/bug-starved-machines-and-owners-limits.md. The simulator itself finds the removal.
+/// Lets `time` pass, with the `clock` of a filter following. The simulator itself fails the run if a healthy
+/// node is removed. That gets a message of its own only for one of the `starved`, after a verdict's seven probes.
+fn run_starved(world: &mut World, clock: &Cell<Time>, starved: &[HostId], time: Duration) {
+    let start = world.now();
+    let run = || {
+        while world.now() - start < time {
+            world.run_for(millis(10));
+            clock.set(world.now());
+        }
+    };
+    let Err(failure) = catch_unwind(AssertUnwindSafe(run)) else { return };
+    let said = failure.downcast_ref::<String>().cloned().unwrap_or_default();
+    let is_named =
+        |node: &HostId| said.contains(&format!("healthy {node:?} was found Unreachable"));
+    let is_the_bug = starved.iter().any(is_named) && clock.get() - start >= secs(7);
+    assert!(!is_the_bug, "a starved node is removed");
+    resume_unwind(failure)
+}
+
+/// Open: journal/bug-starved-machines-and-owners-limits.md.
 #[test]
-#[should_panic(expected = "was found Unreachable")]
+#[should_panic(expected = "a starved node is removed")]
 fn no_healthy_node_is_removed_from_a_machine_that_is_far_too_crowded() {
     let mut world = World::grown(Setup { zones: 5, ..Setup::new(1).one_section(13) }, 60);
     world.run_for(secs(60));
-    let crowded = BTreeSet::from_iter(adults(&world).into_iter().take(15));
+    let starved = &adults(&world)[..15];
+    let crowded = starved.to_vec();
     // As in `crowd`, but for these alone, with a thousandth of a core each.
     let (start, clock) = (world.now(), Rc::new(Cell::new(world.now())));
     let (now, mut idle_at, mut connections) = (clock.clone(), start, BTreeSet::new());
@@ -178,14 +199,11 @@ fn no_healthy_node_is_removed_from_a_machine_that_is_far_too_crowded() {
         idle_at = idle_at.max(now.get()) + Duration::from_micros(micros) * 1000 / 15;
         Fate::Delay(idle_at - now.get())
     });
-    while world.now() - start < secs(180) {
-        world.run_for(millis(10));
-        clock.set(world.now());
-    }
+    run_starved(&mut world, &clock, starved, secs(180));
 }
 
 /// Gives one elder of 44 nodes a hundredth of a core for two minutes, while so many others leave. A message
-/// takes it 0.3 ms of a core. No link is slow. The simulator itself checks that no healthy node is removed.
+/// takes it 0.3 ms of a core. No link is slow.
 fn starve_an_elder_beside(leavers: usize) {
     let mut world = one_section(0, 7, 44);
     world.stock(1200, 1024);
@@ -202,10 +220,7 @@ fn starve_an_elder_beside(leavers: usize) {
     });
     let others = world.nodes().into_iter().filter(|node| *node != elder);
     others.take(leavers).for_each(|node| world.leave(node));
-    while world.now() - start < secs(120) {
-        world.run_for(millis(10));
-        clock.set(world.now());
-    }
+    run_starved(&mut world, &clock, &[elder], secs(120));
     assert!(world.is_adult(elder));
 }
 
@@ -216,7 +231,7 @@ fn an_elder_with_a_hundredth_of_a_core_is_not_removed() {
 
 /// Open: journal/bug-leavers-overload-a-starved-elder.md.
 #[test]
-#[should_panic(expected = "was found Unreachable")]
+#[should_panic(expected = "a starved node is removed")]
 fn nor_is_it_while_most_of_its_section_leaves() {
     starve_an_elder_beside(32);
 }
