@@ -19,9 +19,10 @@ With [this patch](patches/short-stops.patch), while exactly one adult is silent 
 | the script, on real processes: chunks copied | 177 of 177 | none, in three runs |
 | simulated stops of 5, 45 and 120 s, among 16 and 40 nodes | not run | none |
 
-It was not kept. Of about a hundred scenarios that were run, three fail, as they demand the spares soon after a single death:
+It was not kept. Of about a hundred scenarios that were run, three fail, as they demand the spares soon after a death:
 
 - `a_written_chunk_reaches_its_spares_within_seconds`. A new chunk lacks the absent node's copy too. That could be mended, as its copy must be made anyway.
-- `newcomers_that_never_finish_cost_no_spares` allows 60 s, and `a_spare_that_is_late_causes_no_challenge` 120 s. Nothing tells a death from a short stop until it is over, so no fix can meet both these bounds and the two minutes.
+- `newcomers_that_never_finish_cost_no_spares` allows 60 s after three deaths. It was not traced. Probably a node that has joined meanwhile has seen only one.
+- `a_spare_that_is_late_causes_no_challenge` wants spares fetched within 120 s. Nothing tells a death from a short stop until it is over, so that conflicts with the wait.
 
-Whoever takes the patch must replace those two, and run the other scenarios. After a single death, that node's chunks would have ten copies, and not eleven, for up to 160 s longer. Two nodes that stop together would still move data.
+Whoever takes the patch must mend the first two, replace the third, and run the other scenarios. After a single death, that node's chunks would have ten copies, and not eleven, for up to 160 s longer. Two nodes that stop together would still move data.
