@@ -1,5 +1,6 @@
 """Clients of one S3 bucket, by boto3 and without its retries. They write down each call and its answer."""
 import hashlib
+import json
 import random
 from collections.abc import Callable
 from typing import Any
@@ -95,6 +96,18 @@ class Bucket:
         result, _ = self.call(None, lambda s3: s3.copy_object(Bucket=NAME, Key=key, CopySource={'Bucket': NAME, 'Key': source['key']}))
         self.keep(self.net.note('s3 write', key=key, file=source['file'], value=source['value'], etag=source['etag'], **result))
 
+    def copy_hot(self) -> None:
+        """A copy reads its source as a `get` does."""
+        source, key = random.choice(HOT), self.new_key('copies')
+        result, answer = self.call(None, lambda s3: s3.copy_object(Bucket=NAME, Key=key, CopySource={'Bucket': NAME, 'Key': source}))
+        if result['status'] != 200:
+            self.net.note('s3 unknown', key=key)
+            return
+        value = answer['CopyObjectResult']['ETag'].strip('"')
+        self.net.note('s3 copy', key=source, value=value, **result)
+        self.net.note('s3 write', key=key, value=value, etag=value, **result)
+        self.get(key)
+
     def fight(self) -> None:
         """Overwrites or deletes a hot key, or replaces what it has just read there."""
         key, draw = random.choice(HOT), random.random()
@@ -112,7 +125,8 @@ class Bucket:
     def get(self, key: str, gateway: Party | None = None, must: bool = False) -> Event:
         def fetch(s3: Any) -> Event:
             answer = s3.get_object(Bucket=NAME, Key=key)
-            return {'value': md5(answer['Body'].read()), 'etag': answer['ETag'].strip('"'), 'metadata': answer['Metadata'].get('value')}
+            return {'value': md5(answer['Body'].read()), 'etag': answer['ETag'].strip('"'), 'metadata': answer['Metadata'].get('value'),
+                    'time': answer['LastModified'].timestamp()}
         result, found = self.call(gateway, fetch)
         return dict(self.net.note('s3 read', key=key, must=must, **result, **(found or {})))
 
@@ -134,10 +148,22 @@ class Bucket:
         writers: list[Act] = [(1, lambda: self.get(self.put_new()['key'])), (0.5, self.fight)]
         readers: list[Act] = [(0.2, lambda: self.get(random.choice(HOT))), (0.4, lambda: self.get(random.choice(self.lasting)['key']))]
         return [*writers * 4, *readers * 2, (1, lambda: self.claim(self.gateways[0])), (1, lambda: self.claim(self.gateways[1])),
-                (3, self.copy), (5, self.put_by_command), (0.3, self.get_in_public), (1, lambda: self.listing(random.choice(['hot/', 'hot/', 'box0/'])))]
+                (3, self.copy), (1, self.copy_hot), (5, self.put_by_command), (0.3, self.get_in_public),
+                (1, lambda: self.listing(random.choice(['hot/', 'hot/', 'box0/'])))]
+
+    def read_history(self) -> None:
+        """What the hot keys hold in each version."""
+        net, gateway = self.net, self.gateways[0]
+        values: dict[str, list[str | None]] = {key: [] for key in HOT}
+        for version in sorted(v['version'] for v in json.loads(net.must('log', NAME, '--json'))['versions']):
+            for key, held in values.items():
+                status, body, _, is_cut = net.http(gateway, f'/c/{NAME}@{version}/{key}')
+                held.append(md5(body) if status == 200 and not is_cut else None)
+        net.note('s3 history', values=values)
 
     def read_back(self) -> None:
         """With all faults over."""
+        self.read_history()
         for gateway in self.gateways:
             self.net.note('trial write', ok=self.put_new(gateway)['status'] == 200)
             self.listing('', gateway, must=True)

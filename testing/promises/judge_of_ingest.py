@@ -25,7 +25,7 @@ class Span:
 def sightings(judge: 'Judge', writes: dict[str, list[Event]]) -> dict[str, list[Event]]:
     """What each key was seen to hold. A listing reads every key under its prefix, and None is for a key that is not there."""
     seen = defaultdict(list)
-    for read in judge.of['s3 read'] + [w for w in judge.of['s3 write'] if w['status'] == 404]:
+    for read in judge.of['s3 read'] + judge.of['s3 copy'] + [w for w in judge.of['s3 write'] if w['status'] == 404]:
         if read['status'] in (200, 404):
             seen[read['key']].append({**read, 'value': read['value'] if read['status'] == 200 else None})
     for listing in judge.of['s3 listing']:
@@ -84,7 +84,7 @@ def buckets(judge: 'Judge') -> None:
     for write in judge.of['s3 write']:
         writes[write['key']].append(write)
     seen = sightings(judge, writes)
-    for key in sorted({*writes, *seen}):
+    for key in sorted({*writes, *seen} - {e['key'] for e in judge.of['s3 unknown']}):
         conditions(judge, key, writes[key], register(judge, key, writes[key], seen[key]))
     for kind, answers in (('s3 write', (200,)), ('s3 read', (200, 404)), ('s3 listing', (200,))):
         for call in judge.of[kind]:
@@ -95,6 +95,26 @@ def buckets(judge: 'Judge') -> None:
                 judge.check('D40 nothing hangs', status != -1, call, what)
             if call.get('must'):
                 judge.check('D141 parts outlast a restart' if kind == 's3 write' else 'B14 D5 readable once the faults allow', status in answers, call, what)
+
+
+def versions(judge: 'Judge') -> None:
+    for history in judge.of['s3 history']:
+        for key, held in history['values'].items():
+            writes = [w for w in judge.of['s3 write'] if w['key'] == key and w['status'] == 200 and w['value']]
+            for write in writes:
+                judge.check('E8 every acknowledged object is in a version', write['value'] in held, write, key)
+            for one, other in combinations([w for w in writes if w['value'] in held], 2):
+                if one['b'] < other['a']:
+                    judge.check('E8 versions are in the order of the writes', held.index(one['value']) < held.index(other['value']), other, key)
+
+
+def times(judge: 'Judge') -> None:
+    last: dict[str, Event] = {}
+    for read in [r for r in judge.of['s3 read'] if 'time' in r]:
+        before = last.get(read['key'])
+        if before and before['b'] < read['a'] and before['value'] != read['value']:
+            judge.check('D141 changed bytes never get an older time', read['time'] >= before['time'], read, f"{read['key']}: {read['time']} after {before['time']}")
+        last[read['key']] = read
 
 
 def publishers(judge: 'Judge') -> None:
@@ -110,4 +130,4 @@ def publishers(judge: 'Judge') -> None:
         judge.notes[f"a file was rewritten {e['how']}: {e['said'] or ('it had been read' if e['saved'] == e['listed'] else 'saved')}"] += 1
 
 
-RULES = [buckets, publishers]
+RULES = [buckets, versions, times, publishers]

@@ -27,8 +27,8 @@ def blackouts(judge: 'Judge') -> None:
         times = sorted(r['t'] - r['a'] for r in reads if r not in failed) or [0]
         judge.notes[f"{e['percent']}% dark: {len(failed)} of {len(reads)} reads failed, and the others' p99 was {1000 * times[len(times) * 99 // 100]:.0f} ms; "
                     f'writes waited until {max(late, default=0):.0f} s after the return'] += 1
-        if fresh:
-            judge.notes[f"{len(fresh)} of those were of records saved up to {max(ages[r['file'][0]] for r in fresh):.1f} s before it"] += 1
+        judge.check('D148 so do those of what was saved just before', not fresh or e['percent'] > 55 and len(failed) < len(reads) / 1000, e,
+                    f"{len(fresh)} failed, of records saved up to {max((ages[r['file'][0]] for r in fresh), default=0):.1f} s before it")
 
 
 def listings(judge: 'Judge') -> None:

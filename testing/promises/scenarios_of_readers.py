@@ -42,7 +42,8 @@ def blackout(net: Network, percent: int, params: str, seconds_to_return: float) 
         return [(0.3, lambda: net.read(named, gateway, path='/c/alpha')), (0.1, lambda: net.read(random.choice(records), gateway))]
     net.load(writes=1, reads=12, folders=False, audits=False)
     with net.meanwhile(*reads(None)):
-        time.sleep(30)
+        with net.meanwhile((3, lambda: net.put('alpha0', {'': net.new_file(2000)}, 'alpha/news', 'alpha0'))):
+            time.sleep(30)
         net.phase(f'{len(home)} of {len(net.nodes)} go dark')
         began = net.now()
         net.kill(*home, kind='blackout')
