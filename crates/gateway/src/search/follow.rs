@@ -9,7 +9,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::home::Home;
-use super::index::{Change, Index, Item, State};
+use super::index::{Change, Index, Item, State, View};
 use super::text::Format;
 use super::{blocking, in_background};
 use crate::budget::Budget;
@@ -74,10 +74,9 @@ impl Follower {
         {
             self.erased = None;
         }
-        let old = self.index.view().link;
-        if old.as_ref() != Some(link) {
+        if self.index.view().link.as_ref() != Some(link) {
             let _turn = feed.batches.acquire().await;
-            self.commit(feed.differences(old.as_ref(), link).await?, link).await?;
+            self.commit(feed.differences(self.index.view(), link).await?, link).await?;
         }
         self.obey_takedowns(feed, link).await?;
         loop {
@@ -169,9 +168,9 @@ impl Feed {
         }
     }
 
-    async fn differences(&self, old: Option<&Link>, new: &Link) -> Result<Vec<Change>, Error> {
+    async fn differences(&self, view: View, new: &Link) -> Result<Vec<Change>, Problem> {
         let anew = || vec![Change::Remove(String::new()), new_item(String::new(), new.clone())];
-        let (Some(old), changes) = (old, Mutex::new(Vec::new())) else { return Ok(anew()) };
+        let (Some(old), changes) = (&view.link, Mutex::new(Vec::new())) else { return Ok(anew()) };
         let found = |Difference { path, new, .. }| {
             let mut changes = changes.lock().expect("nothing panics under this lock");
             changes.push(Change::Remove(path.clone()));
@@ -180,11 +179,27 @@ impl Feed {
         let deny = self.deny.clone();
         // It must not wait for the deny list's search of the collection. What it passes over is listed anew.
         let reader = self.unfiltered.clone().with_filter(move |chunk| deny.check(chunk));
-        match reader.diff_past_takedowns(old, new, MOST_DIFFERENCES, &found).await {
-            Ok(()) => Ok(changes.into_inner().expect("nothing panics under this lock")),
-            Err(Error::TooDifferent(_) | Error::Flawed(..)) => Ok(anew()),
-            Err(cause) => Err(cause),
+        let changes = match reader.diff_past_takedowns(old, new, MOST_DIFFERENCES, &found).await {
+            Ok(()) => changes.into_inner().expect("nothing panics under this lock"),
+            Err(Error::TooDifferent(_) | Error::Flawed(..)) => return Ok(anew()),
+            Err(cause) => return Err(cause.into()),
+        };
+        let (unlisted, changes) = blocking(move || {
+            let paths = changes.iter().filter_map(|change| match change {
+                Change::Remove(path) => Some(path.as_str()),
+                Change::Put(..) => None,
+            });
+            Ok((view.unlisted_above(paths)?, changes))
+        })
+        .await?;
+        // Listing on by their old links would undo the changes.
+        let mut renewed = Vec::new();
+        for item in unlisted {
+            let link = self.unfiltered.resolve(new, &item.path).await?;
+            renewed.push(Change::Put(Item { link, ..item }, State::Due(0)));
         }
+        renewed.extend(changes);
+        Ok(renewed)
     }
 
     /// Reads as many of the `due` items as make a batch.
@@ -256,5 +271,65 @@ impl Feed {
         let chunks = self.reader.chunks(&Link::File(file.clone())).await?.into_iter().collect();
         let bytes = if file.bytes() <= SMALL_BYTES { first } else { start(u64::MAX).await? };
         Ok(State::Read { format, bytes, chunks })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use sectionstore_client::testing::Memory;
+
+    use super::super::words::Phrases;
+    use super::*;
+
+    #[tokio::test]
+    async fn equal_hits_have_one_order_however_they_were_read() {
+        let link = Memory::new(1 << 16).save_folder([]);
+        let hits = |numbers: Vec<u8>| {
+            let index = Index::in_memory().unwrap();
+            let cards = numbers.iter().map(|it| new_item(format!("card {it}"), link.clone()));
+            index.commit(cards.collect(), &link).unwrap();
+            let view = index.view();
+            let (hits, _) = view.find("", &Phrases::parse("card").unwrap(), 50).unwrap();
+            Vec::from_iter(hits.iter().map(|at| view.item(*at).unwrap().0.path))
+        };
+        let first = hits((0..150).collect());
+        assert_eq!((first.len(), &first), (50, &hits((0..150).rev().collect())));
+    }
+
+    #[tokio::test]
+    async fn a_version_may_come_at_any_step_of_indexing_the_last() {
+        let (memory, dir) = (Memory::new(1 << 16), tempfile::tempdir().unwrap());
+        let save = async || memory.publisher().put(dir.path(), |_| {}).await.unwrap();
+        let [corrected, removed, kept] = ["a/b/corrected.txt", "a/b/removed.txt", "a/kept.txt"];
+        fs::create_dir_all(dir.path().join("a/b")).unwrap();
+        for path in [corrected, removed, kept] {
+            fs::write(dir.path().join(path), "former").unwrap();
+        }
+        let old = save().await;
+        fs::write(dir.path().join(corrected), "latter").unwrap();
+        fs::remove_file(dir.path().join(removed)).unwrap();
+        let new = save().await;
+
+        let feed = Feed::new(memory.reader(), Arc::default(), Budget::new(64).into());
+        for batches in 0..5 {
+            let index = Arc::new(Index::in_memory().unwrap());
+            let mut follower =
+                Follower { index: index.clone(), home: None, most_bytes: u64::MAX, erased: None };
+            follower.follow(&feed, &old, Instant::now()).await.unwrap();
+            for _ in 0..batches {
+                let due = index.view().due_by(second(), BATCH.0).unwrap();
+                follower.commit(feed.read(due).await, &old).await.unwrap();
+            }
+            let until = Instant::now() + Duration::from_secs(3600);
+            assert!(!follower.follow(&feed, &new, until).await.unwrap());
+            let view = index.view();
+            for (word, path) in [("former", kept), ("latter", corrected)] {
+                let (hits, _) = view.find("", &Phrases::parse(word).unwrap(), 10).unwrap();
+                let paths = Vec::from_iter(hits.iter().map(|at| view.item(*at).unwrap().0.path));
+                assert_eq!(paths, [path], "after {batches} batches");
+            }
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! So any commit can be searched, copied to another gateway, or continued after a crash.
 //! Everything here blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -17,9 +17,12 @@ use tantivy::query::{
     BooleanQuery, ConstScoreQuery, DisjunctionMaxQuery, Occur, PhraseQuery, Query, RangeQuery,
     TermQuery, TermSetQuery,
 };
-use tantivy::schema::{Field, INDEXED, IndexRecordOption, STORED, Schema, TEXT, Value};
+use tantivy::schema::{FAST, Field, INDEXED, IndexRecordOption, STORED, Schema, TEXT, Value};
 use tantivy::snippet::SnippetGenerator;
-use tantivy::{DocAddress, IndexWriter, ReloadPolicy, Result, Searcher, TantivyDocument, Term};
+use tantivy::{
+    DocAddress, DocId, IndexWriter, ReloadPolicy, Result, Score, Searcher, SegmentReader,
+    TantivyDocument, Term,
+};
 use tracing::warn;
 
 use super::checked::{Checked, Held};
@@ -35,6 +38,8 @@ const KEY: Field = Field::from_field_id(4);
 const DUE: Field = Field::from_field_id(5);
 const JOINED: Field = Field::from_field_id(6);
 const UNSURE: Field = Field::from_field_id(7);
+/// Orders the hits of equal score, alike in every index.
+const TIE: Field = Field::from_field_id(8);
 /// Of the texts in guessed encodings that a search misses, it looks at so many, and at so many bytes.
 const MOST_UNSURE: (usize, usize) = (1000, 16 << 20);
 /// When a text is due that cannot be read whole.
@@ -53,6 +58,7 @@ fn schema() -> Schema {
     schema.add_u64_field("due", INDEXED);
     schema.add_text_field("joined", TEXT);
     schema.add_text_field("unsure", STORED);
+    schema.add_u64_field("tie", FAST);
     schema.build()
 }
 
@@ -182,12 +188,18 @@ fn key(kind: &'static str, what: &(impl serde::Serialize + ?Sized)) -> Term {
     Term::from_field_bytes(KEY, &Hash::of(kind, what).0[..12])
 }
 
+fn folders_above(path: &str) -> impl Iterator<Item = &str> {
+    path.match_indices('/').map(|(at, _)| &path[..at]).chain([""])
+}
+
 fn document(Item { path, link, after }: &Item, state: State) -> TantivyDocument {
     let (mut document, mut keys) = (TantivyDocument::new(), vec![key("at", path)]);
     document.add_text(PATH, path);
     document.add_text(LINK, link.to_string());
     document.add_text(AFTER, after);
-    for above in path.match_indices('/').map(|(at, _)| &path[..at]).chain([""]) {
+    let tie = Hash::of("tie", path).0;
+    document.add_u64(TIE, u64::from_be_bytes(*tie.first_chunk().expect("a hash is longer")));
+    for above in folders_above(path) {
         // A reader may spell a folder in any way, but two that differ only so are removed apart.
         keys.extend([key("under", above), key("within", &spelling::canonical(above))]);
     }
@@ -302,6 +314,14 @@ impl View {
         self.items(self.best(&due(0, second), most)?)
     }
 
+    /// The folders above `paths` that are not yet listed to their ends.
+    pub fn unlisted_above<'a>(&self, paths: impl Iterator<Item = &'a str>) -> Result<Vec<Item>> {
+        let folders =
+            BTreeSet::from_iter(paths.filter(|it| !it.is_empty()).flat_map(folders_above));
+        let query = TermSetQuery::new(folders.iter().map(|it| key("is", &spelling::canonical(it))));
+        self.items(self.searcher.search(&query, &DocSetCollector)?)
+    }
+
     pub fn taken_down(&self) -> Result<Vec<Item>> {
         self.items(self.searcher.search(&due(NEVER, NEVER), &DocSetCollector)?)
     }
@@ -314,7 +334,7 @@ impl View {
 
     /// Whether all in `folder` has been read, but for what is taken down in `edition`.
     pub fn has_read(&self, folder: &str, edition: u64) -> Result<bool> {
-        let above = folder.match_indices('/').map(|(at, _)| &folder[..at]).chain(["", folder]);
+        let above = folders_above(folder).chain([folder]);
         let keys = above.map(|path| key("is", &spelling::canonical(path)));
         let keys = keys.chain([key("within", &spelling::canonical(folder))]);
         let unread: Vec<Box<dyn Query>> = vec![
@@ -332,7 +352,12 @@ impl View {
         most: usize,
     ) -> Result<(Vec<DocAddress>, SnippetGenerator)> {
         let query = within(folder, phrases.iter().map(|it| anywhere(it)).collect());
-        Ok((self.best(&query, most)?, SnippetGenerator::create(&self.searcher, &query, WORDS)?))
+        let order = TopDocs::with_limit(most).tweak_score(|segment: &SegmentReader| {
+            let ties = segment.fast_fields().u64("tie").ok();
+            move |doc: DocId, score: Score| (score, ties.as_ref().and_then(|it| it.first(doc)))
+        });
+        let best = self.searcher.search(&query, &order)?.into_iter().map(|(_, at)| at).collect();
+        Ok((best, SnippetGenerator::create(&self.searcher, &query, WORDS)?))
     }
 
     /// Whether a text in `folder` that does not match might do so in another encoding than was guessed.

@@ -244,3 +244,26 @@ async fn zeros_at_the_end_of_a_text_take_no_memory() {
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
     assert!(peak.unwrap().trim().parse::<usize>().unwrap() < 480 << 10, "{peak:?}");
 }
+
+#[tokio::test]
+async fn a_word_is_found_beside_any_break() {
+    let part = |kind, content, whole| {
+        format!(
+            "<alto><String CONTENT='{content}' SUBS_TYPE='{kind}' SUBS_CONTENT='{whole}'/><HYP/><String CONTENT='x'/></alto>"
+        )
+    };
+    let files = [
+        (
+            "first.xml",
+            part("HypPart1", "Müller", "Müllerin").replace(
+                "CONTENT='x'",
+                "CONTENT='in' SUBS_TYPE='HypPart2' SUBS_CONTENT='Müllerin'",
+            ),
+        ),
+        ("second.xml", part("HypPart2", "müller", "Windmüller").replace("<HYP/>", "")),
+        ("footnote.txt", "Herr Müller¹ kam".into()),
+        ("spoken.xml", "<TEI><u>Müller</u><u>ja</u></TEI>".into()),
+        ("decomposed.txt", "Mu\u{308}-\nller".into()),
+    ];
+    finds_all(&files, "müller").await;
+}

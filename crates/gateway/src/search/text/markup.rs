@@ -11,11 +11,11 @@ use html5gum::{Emitter, ForwardingEmitter, Span, State, Tokenizer};
 use super::Words;
 
 /// Elements that end no word.
-const WITHIN_WORDS: &str = "b i u em strong sub font small wbr hi ex supplied unclear charparams";
+const WITHIN_WORDS: &str = "b i em strong sub font small wbr hi ex supplied unclear charparams";
 /// Elements of HTML, TEI and EAD that stand within a word in some files, and between words in others.
 const MAYBE_WITHIN: &str = "a abbr acronym add am bdi bdo big c choice cite code corr damage del dfn emph expan g \
     gap ins kbd mark milestone anchor name nobr orig pc persname placename q ref reg restore rs s samp seg sic span \
-    strike style subst sup surplus time tspan tt var";
+    strike style subst sup surplus time tspan tt u var";
 /// Within TEI's `choice`, what stands beside the word as it is to be read.
 const AS_WRITTEN: &str = "abbr am orig sic";
 const ATTRIBUTES: &str = "break class content id subs_content subs_type";
@@ -158,11 +158,15 @@ impl Reader<'_> {
             }
             ("string", _) => {
                 self.words.push(" ");
-                // Of a word that is broken over two lines, the first part gives the whole.
+                // Of a word that is broken over two lines, one reading has the whole, and the other the parts.
+                let content = get("content").unwrap_or_default();
                 match (get("subs_type"), get("subs_content")) {
-                    (Some("HypPart1"), Some(whole)) => self.words.push(whole),
-                    (Some("HypPart2"), Some(_)) => self.words.joined.end_word(),
-                    _ => self.words.push(get("content").unwrap_or_default()),
+                    (Some(part @ ("HypPart1" | "HypPart2")), Some(whole)) => {
+                        self.words.shown.push(if part == "HypPart1" { whole } else { "" });
+                        self.words.joined.end_word();
+                        self.words.joined.push(content);
+                    }
+                    _ => self.words.push(content),
                 }
             }
             _ => self.edge(name, is_word),

@@ -6,6 +6,8 @@
 mod markup;
 pub(super) mod unsure;
 
+use unicode_normalization::char::is_combining_mark;
+
 use crate::content::media;
 
 /// Extensions that have no media type.
@@ -55,13 +57,17 @@ impl Reading {
     fn push(&mut self, text: &str) {
         for c in text.chars() {
             if !(c.is_whitespace() || c.is_control()) {
+                if self.joins_lines && "⁰¹²³⁴⁵⁶⁷⁸⁹".contains(c) {
+                    self.edge();
+                }
                 let is_apart = match std::mem::take(&mut self.gap) {
                     Gap::Edge => c.is_numeric() && self.text.ends_with(char::is_alphabetic),
                     gap => gap == Gap::Space && !self.text.is_empty(),
                 };
                 let start =
                     self.text.strip_suffix(HYPHENS).filter(|_| is_apart && self.joins_lines);
-                match start.filter(|it| it.ends_with(char::is_alphabetic) && c.is_alphabetic()) {
+                let is_letter = |c: char| c.is_alphabetic() || is_combining_mark(c);
+                match start.filter(|it| it.ends_with(is_letter) && c.is_alphabetic()) {
                     Some(start) => self.text.truncate(start.len()),
                     None => self.text.extend(is_apart.then_some(' ')),
                 }
