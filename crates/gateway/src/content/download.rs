@@ -20,6 +20,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
 use sectionstore_client::{Error, FileLink, Link, Span};
+use sectionstore_protocol::Address;
 use sectionstore_protocol::io::Source;
 
 use super::body::{PIECE_BYTES, Pieces};
@@ -62,6 +63,8 @@ pub(crate) struct Download {
     spans: Vec<Span>,
     /// They follow each other without a gap, and the first has `at`.
     fetches: VecDeque<RangeFetch>,
+    /// The chunk that the last piece came from.
+    last: Option<Address>,
     window_bytes: u64,
     /// For how long the reader has kept us waiting, in all.
     waited: Duration,
@@ -91,6 +94,7 @@ impl Download {
             window_bytes: if is_without_network() { 0 } else { WINDOW_BYTES },
             at: range.start,
             spans: Vec::new(),
+            last: None,
             fetches: VecDeque::new(),
             waited: Duration::ZERO,
             admitted,
@@ -99,6 +103,17 @@ impl Download {
             file,
             range,
         }
+    }
+
+    /// For a piece that has waited since it was taken.
+    pub async fn is_last_piece_still_served(&mut self) -> Result<bool, Error> {
+        for chunk in Link::File(self.file.clone()).top().iter().copied().chain(self.last) {
+            match self.admitted.until_served(chunk).await {
+                Err(Error::TakenDown(_)) => return Ok(false),
+                verdict => verdict?,
+            }
+        }
+        Ok(true)
     }
 
     /// Starts fetches until the window is full, or no more memory can be borrowed.
@@ -199,6 +214,7 @@ impl Pieces for Download {
         (&mut first.bytes).await;
         // It may have been read ahead before a takedown.
         self.admitted.until_served(first.span.address).await?;
+        self.last = Some(first.span.address);
         let fetched = std::pin::Pin::new(&mut first.bytes).output_mut().expect("it has ended");
         let rest = fetched.clone()?.slice((self.at - first.range.start) as usize..);
         let piece = rest.slice(..rest.len().min(PIECE_BYTES));

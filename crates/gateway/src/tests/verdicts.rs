@@ -244,3 +244,23 @@ async fn a_line_behind_a_withdrawn_page_closes_only_what_is_known_to_be_its_own(
         assert_eq!(site.get("/c/box@2/same", &[]).await.status(), 451);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_zip_leaves_out_a_file_that_is_denied_after_it_was_read_ahead() {
+    let dir = tempfile::tempdir().unwrap();
+    let site = site_of_box(&Memory::new(CHUNK), dir.path(), "").await;
+    site.publish("box", &site.folder(&[("a", vec![7; 3 * MIB]), ("b", b"secret".into())]).await);
+    let _following = site.follow_deny_list();
+    let mut pieces = site.get("/c/box@1/?zip", &[]).await.into_body().into_data_stream();
+    let mut zip = Vec::new();
+    while zip.len() < MIB {
+        zip.extend(pieces.next().await.unwrap().unwrap());
+    }
+    deny(&dir, "box/b").await;
+    while let Some(piece) = pieces.next().await {
+        zip.extend(piece.unwrap());
+    }
+    assert!(!zip.windows(6).any(|it| it == b"secret"));
+    let names = Vec::from_iter(volumes::unzip(zip).into_iter().map(|it| it.0));
+    assert_eq!(names, ["LEFT OUT.txt", "a"]);
+}

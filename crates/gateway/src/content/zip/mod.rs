@@ -254,13 +254,15 @@ impl Zip {
         self.list().await?;
         if let Some(Waiting { path, bytes, mut opened }) = self.waiting.pop_front() {
             beside(&mut self.waiting, self.width, &mut opened).await;
-            match Pin::new(&mut opened).take_output().expect("it has ended")? {
-                Some((first, rest)) => {
-                    self.writer.begin(entry_name(&path), bytes).await.map_err(failed)?;
-                    self.writer.write(&first);
-                    self.current = Some(rest);
-                }
-                None => self.leave_out(&path).await?,
+            let opened = Pin::new(&mut opened).take_output().expect("it has ended")?;
+            if let Some((first, mut rest)) = opened
+                && rest.is_last_piece_still_served().await?
+            {
+                self.writer.begin(entry_name(&path), bytes).await.map_err(failed)?;
+                self.writer.write(&first);
+                self.current = Some(rest);
+            } else {
+                self.leave_out(&path).await?;
             }
             (self.width, self.waited) = (AHEAD.0.min(self.width + 1), Duration::ZERO);
         } else if self.folders.is_empty() {
