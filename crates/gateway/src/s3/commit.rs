@@ -101,8 +101,9 @@ impl Writer {
     }
 
     /// Succeeds once a version with `change` is decided, and gives its object's time.
-    pub async fn commit(&self, change: Change) -> Answer<u64> {
-        self.commit_until(change, Instant::now() + PATIENCE).await
+    /// The wait counts from when the request was `sent` in full.
+    pub async fn commit(&self, change: Change, sent: Instant) -> Answer<u64> {
+        self.commit_until(change, deadline(sent)).await
     }
 
     /// For a request that gets its 200 once it has been [`SILENT_FOR`] since it `came`. If the version has kept it
@@ -275,4 +276,22 @@ fn outwait<'a>(times: impl Iterator<Item = (&'a mut u64, &'a Outcome)>) -> Sleep
         }
     }
     sleep(Duration::from_millis(ahead.min(1000)))
+}
+
+fn deadline(sent: Instant) -> Instant {
+    (sent + PATIENCE).max(Instant::now() + LEAST_PATIENCE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_that_has_waited_for_its_chunks_waits_less_for_its_version() {
+        for (waited, in_all) in [(0, 50), (35, 50), (49, 54)] {
+            let sent = Instant::now();
+            tokio::time::sleep(Duration::from_secs(waited)).await;
+            assert_eq!((deadline(sent) - sent).as_secs(), in_all);
+        }
+    }
 }

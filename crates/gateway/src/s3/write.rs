@@ -1,9 +1,11 @@
 //! Putting, copying and deleting whole objects.
 
 use axum::http::{HeaderMap, HeaderName, header};
+use futures_util::StreamExt;
 use futures_util::future::join_all;
 use s3s::dto::*;
 use s3s::{S3ErrorCode, S3Request, S3Response};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::Store;
@@ -33,21 +35,17 @@ impl Store {
         let publisher = publisher.with_window(WINDOW_CHUNKS * self.chunk_bytes());
         // Even chunks that wait for their section stay within the window, as only that is leased.
         let publisher = publisher.borrowing(0, |_| None::<()>);
-        let mut intake = self.intake(claims, intake::pieces(body)).await?;
+        let (arrival, last_arrival) = watch::channel(Instant::now());
+        let pieces = intake::pieces(body).inspect(move |_| _ = arrival.send(Instant::now()));
+        let mut intake = self.intake(claims, pieces.boxed()).await?;
         let link = publisher.put_stream(&mut intake.input).await?;
         let summary = intake.summary();
         let record =
             Record { time, ..Record::new(summary.etag(), headers, summary.checksum.clone()) };
         let output = PutObjectOutput { e_tag: record.e_tag(), ..Default::default() };
-        writer
-            .commit(Change {
-                key,
-                object: Some((link, record)),
-                if_match,
-                if_none_match,
-                basis: Basis::None,
-            })
-            .await?;
+        let (object, sent) = (Some((link, record)), *last_arrival.borrow());
+        let change = Change { key, object, if_match, if_none_match, basis: Basis::None };
+        writer.commit(change, sent).await?;
         self.shared.metrics.uploaded_bytes.inc_by(summary.bytes);
         Ok(S3Response::with_headers(output, Checksum::headers(summary.checksum.as_ref())))
     }
@@ -196,7 +194,10 @@ async fn delete(writer: &Writer, key: &str, if_match: Option<ETagCondition>) -> 
     // A key that cannot be a path is gone already.
     let Ok(key) = Key::new(key) else { return Ok(()) };
     writer
-        .commit(Change { key, object: None, if_match, if_none_match: None, basis: Basis::None })
+        .commit(
+            Change { key, object: None, if_match, if_none_match: None, basis: Basis::None },
+            Instant::now(),
+        )
         .await
         .map(drop)
 }
