@@ -157,7 +157,7 @@ pub(crate) trait Sections: Send + Sync + 'static {
     /// The section of `chunk`, if it does not answer now.
     fn silent(&self, chunk: Address) -> impl Future<Output = Result<Option<Prefix>, Error>> + Send;
 
-    /// The section of `chunk`, if all its holders are silent, counting those that have lately been removed.
+    /// The section of `chunk`, if four of its holders are silent, counting those that have lately been removed.
     fn holders_away(&self, chunk: Address) -> impl Future<Output = Option<Prefix>> + Send;
 
     fn is_taken_down(&self, chunk: Address) -> impl Future<Output = Result<bool, Error>> + Send;
@@ -187,10 +187,14 @@ impl Sections for AskingClient {
         let section = self.client.look(move |it| it.machine.map().section(&chunk).cloned());
         let section = section.await.ok()??;
         let gone = section.departures.iter().map(|it| (it.address, it.key));
-        let all = gone.chain(section.adults().map(|(at, member)| (*at, member.key)));
+        let all = gone.chain(section.holders(&chunk));
         let nearest = BTreeMap::from_iter(all.map(|(at, key)| (at.distance(&chunk), key)));
-        let keys = nearest.into_values().take(HOLDERS).collect();
-        (!any_serves(&self.client, &section, keys, chunk).await).then(|| section.prefix())
+        let keys = nearest.into_values().take(HOLDERS);
+        let serve =
+            join_all(keys.map(|key| any_serves(&self.client, &section, vec![key], chunk))).await;
+        // A write is saved without one of them, so that one's word settles nothing.
+        let away = serve.iter().filter(|serves| !**serves).count();
+        (away >= serve.len().min(HOLDERS - 1)).then(|| section.prefix())
     }
 
     async fn is_taken_down(&self, chunk: Address) -> Result<bool, Error> {

@@ -298,3 +298,41 @@ fn get_waits_for_a_section_whose_last_node_answers_lookups_and_no_reads() -> Res
     nodes[1..].iter().try_for_each(|node| network.resume(node))?;
     get.says("scan").map(drop)
 }
+
+#[test]
+fn get_waits_for_holders_although_the_one_that_answers_lacks_the_chunk() -> Result<()> {
+    let network = start("--nodes 20 --elders 19 --spares 0 --gateways 0");
+    let shell = Shell::of(&network);
+    let link = shell.script("echo scan | sectionstore put -")?;
+    let chunk: Address = link.parse::<sectionstore_client::Link>()?.top()[0].to_string().parse()?;
+    let chunks = [chunk].into();
+    network.await_copies(&chunks, HOLDERS)?;
+    let holders = network.map()?.holders(&chunk);
+    let away = Result::<Vec<_>>::from_iter(holders[1..].iter().map(|it| network.node(it)))?;
+    away.iter().try_for_each(|node| network.pause(node))?;
+    destroy(&network, &chunks)?;
+    let get = shell.spawn(&format!("get {link} -o -"), "log");
+    assert!(get.says("")?.contains("waiting up to 10 minutes"), "{}", get.says("")?);
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn put_waits_for_nodes_that_are_behind_its_map() -> Result<()> {
+    let network = start("--nodes 7 --elders 1 --gateways 0");
+    let (shell, nodes) = (Shell::of(&network), network.nodes()?);
+    let elder = network.node(network.map()?.elders().first().context("there is one")?)?;
+    let late = nodes.iter().find(|it| it.index != elder.index).context("there is one")?;
+    shell.run("status")?;
+    network.kill(late)?;
+    network.settle()?;
+    shell.run("status")?;
+    let others = nodes.iter().filter(|it| it.index != late.index);
+    others.clone().try_for_each(|node| network.pause(node))?;
+    network.restart(std::slice::from_ref(late))?;
+    shell.write("file", "a record");
+    let put = shell.spawn("put file", "log");
+    assert!(put.says("")?.contains("aiting"), "{}", put.says("")?);
+    others.clone().try_for_each(|node| network.resume(node))?;
+    put.says("link1").map(drop)
+}

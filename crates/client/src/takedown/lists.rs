@@ -120,6 +120,20 @@ impl Client {
 
     /// What has been taken down, by the lists of nodes that serve readers now. Fails if it cannot get those.
     pub async fn fresh_takedowns(&self) -> Result<Takedowns, Error> {
+        let mut waiting = self.begin_wait();
+        loop {
+            match self.search_for_takedowns().await {
+                Err(cause @ Error::Lookup(LookupError::Behind)) => {
+                    if !waiting.outlasts(Address([0; 32]), &cause).await {
+                        return Err(cause);
+                    }
+                }
+                found => return found,
+            }
+        }
+    }
+
+    async fn search_for_takedowns(&self) -> Result<Takedowns, Error> {
         let deadline = Instant::now() + SEARCH;
         loop {
             let (place, sources) = self.search_for_sources(deadline).await?;
