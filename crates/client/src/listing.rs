@@ -216,9 +216,13 @@ impl Walk<'_> {
         let mut is_excluded = false;
         for (exclusion, used) in &mut self.uses {
             let matches = |start: &Path| exclusion.matches(&slashed(&start.join(inner)), is_folder);
+            // Nobody has meant to leave out every file.
+            let is_meant = |start: &PathBuf| {
+                matches(start) && !exclusion.matches(&(slashed(start) + "/"), false)
+            };
             if matches(Path::new("")) {
                 (*used, is_excluded) = (Use::Some, true);
-            } else if *used == Use::None && self.names_of_top.iter().any(|it| matches(it)) {
+            } else if *used == Use::None && self.names_of_top.iter().any(is_meant) {
                 *used = Use::Meant(path.to_owned());
             }
         }

@@ -112,6 +112,15 @@ async fn a_pattern_that_begins_at_the_root_does_not_let_its_file_out_of_a_relati
 }
 
 #[tokio::test]
+async fn a_pattern_that_matches_a_folder_above_the_top_is_no_obstacle() {
+    let dir = folder_of(["work/box/1.txt"]);
+    for top in ["work/box", "work"] {
+        assert_eq!(obstacles(&dir.path().join(top), &["**/work/**"]).await, [] as [PathBuf; 0]);
+    }
+    assert_eq!(obstacles(&dir.path().join("work/box"), &["**/box/*.txt"]).await.len(), 1);
+}
+
+#[tokio::test]
 async fn a_name_with_brackets_excludes_the_file_of_that_name() {
     let dir = folder_of(["box [2]/will [closed].pdf", "fine"]);
     for pattern in ["will [closed].pdf", "box [2]/will [closed].pdf", "box [2]/"] {
