@@ -163,6 +163,24 @@ fn adults_that_have_gone_just_before_a_release_count_as_away() -> Result<()> {
 }
 
 #[test]
+fn they_still_do_after_a_restart() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --chunk-kib 64");
+    let (shell, nodes) = (Shell::of(&network), network.nodes()?);
+    order(&shell, &nodes[1], "updates on")?;
+    let count = nodes[1].dir.join("update-peak");
+    wait_until("it has counted", || Ok(fs::read(&count).is_ok_and(|it| it == b"7")))?;
+    order(&shell, &nodes[6], "leave")?;
+    network.restart(&nodes[1..2])?;
+    make(&shell, ("9.0.0", "9.0.0"), "exit 3")?;
+    publish(&network, &shell, "9.0.0")?;
+    await_news(&shell, &nodes[1], "9.0.0 waits: its section cannot spare it yet")?;
+    // Two more tries, as the first may have come before it was at work.
+    sleep(Duration::from_secs(4));
+    assert_eq!(starts(&shell, "9.0.0"), 0);
+    Ok(())
+}
+
+#[test]
 fn a_bad_release_is_refused_or_undone_and_a_node_that_is_needed_waits() -> Result<()> {
     let network = start("--nodes 6 --elders 4 --chunk-kib 64");
     let (shell, nodes) = (Shell::of(&network), network.nodes()?);

@@ -23,7 +23,6 @@ use std::{env, fmt, thread};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::FutureExt;
-use sectionstore_node::Store;
 use sectionstore_protocol::release::ReleaseNumber;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -143,7 +142,7 @@ impl Launcher<'_> {
                 End::Exited(code) => return Ok(exit_code(code)),
                 End::LostDisk => {
                     warn!("the node waits for its folder {}: plug its disk in", self.dir.display());
-                    while !Store::is_set_up(self.dir) {
+                    while Shelf::of(self.dir).is_unplugged() {
                         if timeout(LOOK_EVERY, stops.next()).await.is_ok() {
                             return Ok(ExitCode::SUCCESS);
                         }
@@ -183,7 +182,7 @@ async fn watch_with_disk(child: &mut Child, program: Option<&Program>, dir: &Pat
     let (mut ending, mut was_away) = (pin!(watch(child, program, TRIAL)), false);
     loop {
         let end = timeout(LOOK_EVERY, &mut ending).await.ok().transpose()?;
-        was_away |= program.is_some() && !Store::is_set_up(dir);
+        was_away |= program.is_some() && Shelf::of(dir).is_unplugged();
         match end {
             Some(End::Exited(None) | End::FailedTrial(_)) if was_away => return Ok(End::LostDisk),
             Some(end) => return Ok(end),

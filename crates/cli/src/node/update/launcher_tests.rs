@@ -142,9 +142,11 @@ async fn a_program_is_not_blamed_for_its_death_if_its_disk_is_gone() {
         let mut child = Command::new("sh").args(["-c", "kill -KILL $$"]).spawn().unwrap();
         watch_with_disk(&mut child, Some(&program), dir.path()).await.unwrap()
     };
-    assert_eq!(end().await, End::LostDisk);
+    assert!(matches!(end().await, End::FailedTrial(_)), "a lost journal is no lost disk");
     fs::write(dir.path().join("journal.redb"), "").unwrap();
     assert!(matches!(end().await, End::FailedTrial(_)));
+    fs::remove_dir_all(dir.path()).unwrap();
+    assert_eq!(end().await, End::LostDisk);
 }
 
 #[test]

@@ -68,10 +68,11 @@ pub struct Updater {
 impl Updater {
     /// Ends when the node is to stop for a newer program. Keep the result until it has.
     pub async fn run(&self) -> Excuse {
-        let peak = Peak::default();
+        let dir = self.dir.clone();
+        let peak = blocking(move || Peak::saved_in(&dir)).await;
         tokio::select! {
             never = self.note_start() => never,
-            never = peak.follow(&self.errands) => never,
+            never = peak.follow(&self.errands, &self.dir) => never,
             excuse = self.follow(&peak) => excuse,
         }
     }

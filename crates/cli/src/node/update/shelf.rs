@@ -63,10 +63,14 @@ impl Shelf {
         programs.find(|it| self.is_safe() && it.is_chosen() && it.is_sound())
     }
 
+    pub fn is_unplugged(&self) -> bool {
+        !self.node.join("format").exists()
+    }
+
     /// Makes the shelf, and clears it of all but the releases to `keep`.
     pub fn prepare(&self, keep: [ReleaseNumber; 2]) -> Result<()> {
         // An unplugged disk's folder must not be made anew.
-        ensure!(self.node.join("format").exists(), "the node's folder is gone");
+        ensure!(!self.is_unplugged(), "the node's folder is gone");
         durable::create_dir(&self.path())?;
         ensure!(
             self.is_safe(),

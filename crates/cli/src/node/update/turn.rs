@@ -10,39 +10,55 @@
 //! One that hangs in a bad release is soon removed, and must not make way for the next. So the adults are
 //! counted against the most that there have [lately](Peak) been.
 
+use std::fs;
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use sectionstore_node::{Errands, Excuse, Surroundings};
+use sectionstore_node::{Errands, Excuse, Surroundings, updates_allowed};
 use sectionstore_protocol::Notices;
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::notice::Versions;
 use sectionstore_protocol::wire::{Request, Response};
 use tokio::time::{Instant, sleep};
 
-use super::{CALL_TIMEOUT, LOOK_EVERY};
+use super::{CALL_TIMEOUT, LOOK_EVERY, blocking};
 
+const PEAK: &str = "update-peak";
 /// By then a node has gone back from a release that hangs or freezes, and is an adult again.
 const PEAK_LASTS: Duration = Duration::from_secs(15 * 60);
 /// Of so many adults, most must know of no later notice. So one liar can neither hide a halt nor feign one.
 const WITNESSES: usize = 3;
 
 /// The most adults that the node's section has lately had.
-#[derive(Default)]
 pub struct Peak(AtomicUsize);
 
 impl Peak {
-    /// Keeps it up to date.
-    pub async fn follow(&self, errands: &Errands) -> ! {
-        let mut seen_at = Instant::now();
+    /// As of the node's last run. It cannot know when those who are missing have gone.
+    pub fn saved_in(dir: &Path) -> Self {
+        let saved = fs::read_to_string(dir.join(PEAK)).ok().and_then(|it| it.parse().ok());
+        Self(AtomicUsize::new(saved.unwrap_or(0)))
+    }
+
+    /// Keeps it up to date, and saved in `dir` if the node updates itself.
+    pub async fn follow(&self, errands: &Errands, dir: &Path) -> ! {
+        let (mut seen_at, mut saved) = (Instant::now(), self.0.load(SeqCst));
         loop {
             if let Some(adults) = errands.look().await.map(|node| node.others.len() + 1)
                 && (adults >= self.0.load(SeqCst) || seen_at.elapsed() >= PEAK_LASTS)
             {
                 self.0.store(adults, SeqCst);
                 seen_at = Instant::now();
+            }
+            let (peak, dir) = (self.0.load(SeqCst), dir.to_owned());
+            let save = move || {
+                updates_allowed(&dir) == Some(true)
+                    && fs::write(dir.join(PEAK), peak.to_string()).is_ok()
+            };
+            if peak != saved && blocking(save).await {
+                saved = peak;
             }
             sleep(LOOK_EVERY).await;
         }
