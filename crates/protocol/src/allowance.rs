@@ -766,21 +766,26 @@ mod tests {
 
     #[test]
     fn a_publisher_who_sends_what_it_is_offered_sends_no_rubbish() {
-        let mut allowance = Allowance::new(Some(100 * GB), 0, HOURS);
-        let (budget, mut sent) = (allowance.budget(), 0);
-        allowance.count(None, GB);
-        while let invited @ 1.. =
-            (0..8).filter(|_| allowance.offer(source(1), CHUNK) >= CHUNK).count()
-        {
-            for _ in 0..invited {
-                assert!(allowance.room_for_work(source(1)) >= CHUNK, "an invited chunk is refused");
-                allowance.count(Some(source(1)), CHUNK + CHUNK / 10);
-                allowance.accept(source(1), CHUNK);
-                sent += CHUNK;
+        for bytes in [CHUNK, CHUNK / 8] {
+            let mut allowance = Allowance::new(Some(100 * GB), 0, HOURS);
+            let (budget, mut sent) = (allowance.budget(), 0);
+            allowance.count(None, GB);
+            while let invited @ 1.. =
+                (0..8).filter(|_| allowance.offer(source(1), CHUNK) >= bytes).count()
+            {
+                for _ in 0..invited {
+                    assert!(
+                        allowance.room_for_work(source(1)) >= bytes,
+                        "an invited chunk is refused"
+                    );
+                    allowance.count(Some(source(1)), bytes + bytes / 10);
+                    allowance.accept(source(1), bytes);
+                    sent += bytes;
+                }
             }
+            assert!((budget / 4..budget / 2).contains(&sent), "{sent} of {budget}");
+            assert_eq!(allowance.hour.rubbish, 0);
         }
-        assert!((budget / 4..budget / 2).contains(&sent), "{sent} of {budget}");
-        assert_eq!(allowance.hour.rubbish, 0);
     }
 
     #[test]

@@ -85,7 +85,7 @@ fn seeds_that_once_failed() {
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn a_proof_counts_across_a_merge_and_a_split_that_leave_its_prover_ahead() {
-    sweep([1041000730]);
+    sweep([1041000730, 1041000528]);
 }
 
 /// The simulator once checked it against the new key.
