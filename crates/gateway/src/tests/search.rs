@@ -86,6 +86,7 @@ async fn words_are_found_in_every_kind_of_text_however_they_are_spelt() {
         for (words, paths) in [
             ("featherstonehaugh", &["book/alto/7.xml"][..]),
             ("muller", &["ansi.txt", "book/8.hocr", "mac.md", "wide.txt"]),
+            ("stonehaugh", &["book/alto/7.xml"]),
             ("MÜLLER zoe", &["ansi.txt", "wide.txt"]),
             ("O'Brien", &["book/8.hocr", "mac.md"]),
             ("Oʼbrien rate", &["book/8.hocr"]),
@@ -97,17 +98,8 @@ async fn words_are_found_in_every_kind_of_text_however_they_are_spelt() {
         ] {
             assert_eq!(site.paths(&top, words).await, paths, "{words}");
         }
-        for unseen in [
-            "tesseract",
-            "bbox",
-            "ocrx",
-            "dunmore",
-            "stonehaugh",
-            "\"Aldous Ada\"",
-            "京東",
-            "",
-            "*",
-        ] {
+        for unseen in ["tesseract", "bbox", "ocrx", "dunmore", "\"Aldous Ada\"", "京東", "", "*"]
+        {
             assert_eq!(site.paths(&top, unseen).await, [""; 0], "{unseen}");
         }
         assert_eq!(site.paths(&format!("{top}book/"), "muller").await, ["8.hocr"]);
