@@ -34,6 +34,8 @@ use crate::{ChunkSource, Client, Error, Reader};
 pub const PATIENCE: Duration = Duration::from_secs(600);
 /// Without any link, a lookup fails at once.
 pub(crate) const PAUSE: Duration = Duration::from_secs(2);
+/// Holders that have been removed answer before they are members again, and a read asks only members.
+const READMISSION: Duration = Duration::from_secs(60);
 /// Once a section has been waited for in vain, one read in so long sees whether it is back. The others fail at once.
 const LOOK_AGAIN: Duration = Duration::from_secs(60);
 /// So many members are asked whether they serve, a few at a time. With 55% dark, all of them are one time in 150,000.
@@ -268,9 +270,18 @@ impl<S: Sections> Patient<S> {
         Err(Error::Unavailable(chunk))
     }
 
-    /// Whether to try again as the holders of `chunk` are away. If so, it has paused.
-    async fn awaits_holders(&self, chunk: Address) -> bool {
-        let Some(section) = self.sections.holders_away(chunk).await else { return false };
+    /// Whether to try again as the holders of `chunk` are away, or lately were. If so, it has paused.
+    async fn awaits_holders(
+        &self,
+        chunk: Address,
+        last_away: &mut Option<(Prefix, Instant)>,
+    ) -> bool {
+        if let Some(section) = self.sections.holders_away(chunk).await {
+            *last_away = Some((section, Instant::now()));
+        }
+        let Some((section, _)) = last_away.filter(|(_, at)| at.elapsed() < READMISSION) else {
+            return false;
+        };
         let since = *lock(&self.state).away_since.entry(section).or_insert_with(|| {
             (self.patience.tell)(section);
             Instant::now()
@@ -312,14 +323,14 @@ impl<S: Sections> ChunkSource for Patient<S> {
         Box::pin(async move {
             // Before the first chunk the link may be wrong, and one failed read in a section that answers is enough.
             let mut has_answered = lock(&self.state).last_read.is_none();
-            let mut was_away = false;
+            let mut last_away = None;
             loop {
                 if self.is_given_up(&chunk) {
                     return Err(Error::Unavailable(chunk));
                 }
                 let read = self.source.read(chunk, range.clone(), len).await;
                 let Err(Error::Unavailable(_)) = read else {
-                    if was_away {
+                    if last_away.is_some() {
                         lock(&self.state).away_since.retain(|section, _| !section.covers(&chunk));
                     }
                     return read.inspect(|_| self.note_read(chunk));
@@ -333,8 +344,8 @@ impl<S: Sections> ChunkSource for Patient<S> {
                     self.wait(chunk, section, last_read).await?;
                 } else if self.sections.is_taken_down(chunk).await? {
                     return Err(Error::TakenDown(chunk));
-                } else if self.awaits_holders(chunk).await {
-                    (was_away, has_answered) = (true, false);
+                } else if self.awaits_holders(chunk, &mut last_away).await {
+                    has_answered = false;
                     continue;
                 } else if has_answered {
                     return read;
