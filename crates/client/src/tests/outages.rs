@@ -21,7 +21,8 @@ impl Sections for Arc<Memory> {
     async fn holders_away(&self, chunk: Address) -> Option<Prefix> {
         let is_away =
             chunk == Address::of_chunk(b"away") && !self.state().chunks.contains_key(&chunk);
-        is_away.then_some(Prefix::ROOT)
+        let they_answer = self.state().chunks.contains_key(&Address::of_chunk(b"they answer"));
+        (is_away && !they_answer).then_some(Prefix::ROOT)
     }
 
     async fn is_taken_down(&self, _: Address) -> Result<bool, Error> {
@@ -141,6 +142,19 @@ async fn holders_that_are_away_are_waited_for_and_cost_no_other_chunk() {
         tokio::join!(read, outage);
         memory.state().chunks.remove(&chunk);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn holders_that_answer_again_get_time_to_be_admitted() {
+    let (memory, _, reader, _) = book().await;
+    let outage = async {
+        sleep(Duration::from_secs(70)).await;
+        save(&memory, b"they answer").await;
+        sleep(Duration::from_secs(30)).await;
+        save(&memory, b"away").await;
+    };
+    let (read, ()) = tokio::join!(reader.source.read(Address::of_chunk(b"away"), None, 0), outage);
+    assert_eq!(read.unwrap(), &b"away"[..]);
 }
 
 #[tokio::test(start_paused = true)]
