@@ -890,11 +890,11 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_purge_waits_for_the_note_of_a_small_upload` | It had become laxer, as the bookmark spared the upload. It now has a file without one, and is stricter. |
 | The scripts of ten S3 bugs, and the two of killed takedowns | Laxer: unit tests follow runs on real processes. Most of the S3 cases have since got a system test. |
 | The simulator's judge of deletions | It took another section's stamp for a proof of any chunk, and now only of one that is taken down. Nobody else has read that. |
-| Seed 1041000528 of old proofs | **Laxer:** it was deleted when it stopped failing, and only a unit test follows it. Not mended. |
+| Seed 1041000528 of old proofs | **Laxer:** it was deleted when it stopped failing, and only a unit test followed it. It is back. |
 | `a_start_clears_what_a_crash_left` | Laxer on purpose: a half draft of 0.4.0 cannot be told from an owner's file, and stays. |
 | The lost joiner, `old_disk.rs`, the ledger's dates, the judge's census | As strict. |
 | `a_volunteer_uses_the_page…` | It enters 2 GB in place of 100 MB, which the page now refuses. Nobody else has read that. |
-| `a_publisher_who_sends_what_it_is_offered_sends_no_rubbish` | **An easier workload** with the same bounds: an offer covers one chunk, not eight. Smaller chunks are untested. |
+| `a_publisher_who_sends_what_it_is_offered_sends_no_rubbish` | **An easier workload** with the same bounds: an offer covers one chunk, not eight. It now also runs with chunks of an eighth. |
 | Purges' tests that now give `--stolen-since`, or demand that a wholly spared withdrawal fails | As strict. |
 | The tests of signing, the desk, zones and the ledger | As strict, or stricter. |
 | `two_puts_of_a_file_within_a_second_have_different_seconds` | **Laxer:** this expected failure became a test that no condition is met wrongly. Programs that compare listings still need different seconds. |

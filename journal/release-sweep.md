@@ -11,7 +11,7 @@ A seed took 2.3 s of one core, where we had reckoned with one, so time ran out a
 
 | seed | message | whose fault |
 |---|---|---|
-| 1041000528 | a copy "was deleted after proofs from only 4 adults ahead of it" | the protocol's: open |
+| 1041000528 | a copy "was deleted after proofs from only 4 adults ahead of it" | the protocol's: fixed since |
 | 41001988 | "healthy h29 was found Unreachable" | the protocol's: open |
 | 1041004189 | "h8 is still leaving" | a stated limit |
 | 1041000730, 1041003794, 41005043 | as 1041000528 | the simulator's: mended |
