@@ -60,6 +60,9 @@ const HEAD_START: Duration = Duration::from_secs(1);
 const MAX_OWED: Duration = Duration::from_secs(10);
 /// With more than this owed, the other direction waits too.
 const MUCH_OWED: Duration = Duration::from_millis(500);
+/// A piece then takes turns there for one byte in so many. They pay off twice that, which is more than its
+/// acknowledgments cause. An elder on a slow uplink always owes much, and must still be able to receive.
+const ACKNOWLEDGED: usize = 8;
 /// Packet headers add about a twentieth, which is paid in advance.
 const OVERHEAD: f64 = 1.05;
 
@@ -68,10 +71,18 @@ pub fn is_prompt(priority: Priority, len: usize) -> bool {
     priority == Priority::Agreement || len <= TINY_BYTES
 }
 
-/// What a byte costs: a busy priority gets a share in inverse proportion.
-fn cost(priority: Priority) -> u64 {
+/// A priority, and whether it is for [members' lists](Initiator::Lister).
+type ClassKey = (Priority, bool);
+
+fn class_key(priority: Priority, by: Initiator) -> ClassKey {
+    (priority, matches!(by, Initiator::Lister(_)))
+}
+
+/// What a byte costs: a busy class gets a share in inverse proportion.
+fn cost((priority, are_lists): ClassKey) -> u64 {
     match priority {
         Priority::Agreement | Priority::Reader => 1,
+        Priority::Urgent if are_lists => 6,
         // A quarter of a link that readers would fill.
         Priority::Urgent => 3,
         // A trickle, so that a challenge still gets an answer.
@@ -261,7 +272,7 @@ impl<'a> Transfer<'a> {
         let limits = pacer.limits.iter().filter(|limit| class(limit).is_some());
         let bytes = limits.map(|limit| limit.rate.piece_bytes()).fold(wanted, usize::min);
         if let Some(opposite) = pacer.opposite.as_ref().filter(|_| !is_prompt(priority, len)) {
-            opposite.pay_off(priority, by, bytes).await;
+            opposite.pay_off(priority, by, bytes / ACKNOWLEDGED).await;
         }
         for limit in &pacer.limits {
             if let Some(class) = class(limit) {
@@ -327,7 +338,7 @@ struct Schedule {
     rate: Rate,
     /// When all that has been granted will have gone.
     free_at: Instant,
-    classes: BTreeMap<Priority, Class>,
+    classes: BTreeMap<ClassKey, Class>,
     /// The most that a class had spent when it went. An idle class cannot save up beyond it.
     level: u64,
     arrivals: u64,
@@ -371,12 +382,13 @@ impl Schedule {
         let (arrival, most) = (self.arrivals, self.rate.bytes_in(MAX_DEBT));
         match (ask, &self.rate) {
             (PacerMessage::Wait(class, piece, grant), _) => {
-                self.wake(class).waiting.push(Waiter { piece, arrival, grant: Some(grant) });
+                let waiter = Waiter { piece, arrival, grant: Some(grant) };
+                self.wake(class_key(class, piece.by)).waiting.push(waiter);
             }
             // Charged at once, they would let one stranger stop everybody with nine bytes a time.
             (PacerMessage::Unread(class, by, mut left), rate) => {
                 let (piece_bytes, most) = (rate.piece_bytes(), rate.bytes_in(MAX_UNREAD));
-                let class = self.wake(class);
+                let class = self.wake(class_key(class, by));
                 while left > 0 && class.unread < most {
                     let bytes = left.min(piece_bytes);
                     let piece = TransferPiece { by, bytes, left: bytes, len: bytes };
@@ -392,7 +404,7 @@ impl Schedule {
                 self.charge(0);
             }
             (PacerMessage::Gone(bytes), Rate::Estimated(_)) => {
-                let readers = self.wake(Priority::Reader);
+                let readers = self.wake((Priority::Reader, false));
                 readers.gone = most.min(readers.gone + bytes);
             }
             (PacerMessage::Gone(bytes), Rate::Set(_)) => {
@@ -403,10 +415,10 @@ impl Schedule {
         }
     }
 
-    /// The class of `priority`, which may have been idle.
-    fn wake(&mut self, priority: Priority) -> &mut Class {
-        let saved = if priority <= Priority::Reader { self.rate.bytes_in(HEAD_START) } else { 0 };
-        let class = self.classes.entry(priority).or_default();
+    /// A class, which may have been idle.
+    fn wake(&mut self, key: ClassKey) -> &mut Class {
+        let saved = if key.0 <= Priority::Reader { self.rate.bytes_in(HEAD_START) } else { 0 };
+        let class = self.classes.entry(key).or_default();
         class.spent = class.spent.max(self.level.saturating_sub(saved as u64));
         class
     }
@@ -415,11 +427,11 @@ impl Schedule {
         let is_awaited = self.classes.values().any(|class| !class.waiting.is_empty());
         let piece_bytes = self.rate.piece_bytes() * if is_awaited { 1 } else { IDLE_PIECES };
         let busy = self.classes.iter_mut().filter(|(_, class)| class.is_busy());
-        let Some((priority, class)) = busy.min_by_key(|(_, class)| class.spent) else { return };
+        let Some((key, class)) = busy.min_by_key(|(_, class)| class.spent) else { return };
         if let Some(bytes) = class.take_turn(piece_bytes) {
             self.level = self.level.max(class.spent);
-            class.spent += cost(*priority) * bytes as u64;
-            let most_extra = if *priority == Priority::Agreement { 0 } else { bytes };
+            class.spent += cost(*key) * bytes as u64;
+            let most_extra = if key.0 == Priority::Agreement { 0 } else { bytes };
             self.charge(bytes);
             self.charge(self.owed().min(most_extra));
         }
@@ -514,7 +526,7 @@ mod tests {
         sleep(Duration::from_secs(1)).await;
         let start = Instant::now();
         pass(&pacer, Priority::Urgent, 16_000).await;
-        assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+        assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
     }
 
     #[tokio::test(start_paused = true)]
@@ -629,6 +641,23 @@ mod tests {
             }
         };
         assert!(millis(read).await < 4000);
+    }
+
+    /// Once it could receive only as fast as its share of that uplink, and its copies timed out.
+    #[tokio::test(start_paused = true)]
+    async fn a_node_whose_uplink_is_full_of_small_packets_receives_a_copy_in_seconds() {
+        let (upload, download) = Pacer::both(Some(10_000), None);
+        let busy = upload.clone();
+        tokio::spawn(async move { pass(&busy, Priority::Reader, usize::MAX).await });
+        tokio::spawn(async move {
+            loop {
+                upload.count_packets(1200);
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+        sleep(Duration::from_secs(20)).await;
+        let took = millis(pass(&download, Priority::Urgent, 16_000)).await;
+        assert!(took < 3000, "{took} ms");
     }
 
     const RATE: usize = 100_000;
