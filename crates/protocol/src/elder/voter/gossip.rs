@@ -39,7 +39,7 @@ const LONELY_TICKS: u32 = 40;
 
 /// The bytes a second that the elders' links are taken to carry. Probes are too small to show that, but failed
 /// rounds do: each halves it, and each entry doubles it again.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Uplink(usize);
 
 impl Uplink {
@@ -47,6 +47,12 @@ impl Uplink {
     pub const MOST: Self = Self(1_250_000);
     /// No node on a slower link keeps up with its section.
     const LEAST: usize = 10_000;
+
+    /// What the owner's `limit` allows. Notes do not wait for that limit, so their repeats must fit it.
+    pub fn allowed(limit: Option<u64>) -> Self {
+        let limit = limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX);
+        Self(limit.clamp(Self::LEAST, Self::MOST.0))
+    }
 
     /// After so many more failed `rounds`.
     pub fn after(self, rounds: u32) -> Self {
@@ -108,11 +114,12 @@ pub struct Gossip {
     turn: usize,
     /// In this round.
     uplink: Uplink,
+    allowed: Uplink,
 }
 
 impl Gossip {
     /// Nothing is sent again before a `pause` and a tick.
-    pub fn new(now: Time, pause: Duration, uplink: Uplink) -> Self {
+    pub fn new(now: Time, pause: Duration, uplink: Uplink, allowed: Uplink) -> Self {
         let (published, opening, ticks, turn) = Default::default();
         Self {
             published,
@@ -121,13 +128,14 @@ impl Gossip {
             ticks,
             next_tick: now + pause + TICK,
             turn,
-            uplink,
+            uplink: uplink.min(allowed),
+            allowed,
         }
     }
 
     /// The same for a later round.
     pub fn start_round(&mut self, from: Time, uplink: Uplink) {
-        (self.uplink, self.opening, self.round_began) = (uplink, None, from);
+        (self.uplink, self.opening, self.round_began) = (uplink.min(self.allowed), None, from);
         self.published.clear();
         self.hurry(from);
     }
@@ -220,9 +228,10 @@ impl Gossip {
         let cast = Vec::from_iter(votes.iter().filter(|signed| signed.voter == own).copied());
         if !votes.is_empty() {
             let few = self.pass_on(cx, log, Message::Votes(votes));
-            log.send(cx, Message::Votes(cast.clone()), |key| {
-                !cast.is_empty() && !few.contains(key)
-            });
+            let bytes = codec::encoded_len(&cast) * cx.section.authority.seats.len();
+            let is_due =
+                !cast.is_empty() && self.turn.is_multiple_of(self.allowed.ticks_for(bytes));
+            log.send(cx, Message::Votes(cast), |key| is_due && !few.contains(key));
         }
     }
 

@@ -37,6 +37,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use confirm::Confirmations;
+use gossip::Uplink;
 use height::Height;
 use log::Log;
 use missed_votes::MissedVotes;
@@ -116,6 +117,12 @@ impl Voter {
         voter
     }
 
+    /// Keeps its repeats within the owner's `limit`, in bytes a second.
+    pub fn with_limit(mut self, limit: Option<u64>) -> Self {
+        self.height.allowed = Uplink::allowed(limit);
+        self
+    }
+
     /// Moves on to the slot after the new `cx.section`, whose head is on its way to the disk.
     pub fn handle_section(&mut self, cx: &mut Context) {
         if cx.section.slot() == self.height.slot() {
@@ -125,6 +132,7 @@ impl Voter {
         let mut next = Height::new(cx, &mut self.log, Vec::new());
         let failed = cx.section.certified.as_ref().map_or(0, |last| last.certificate.round);
         (next.lag, next.uplink) = (self.height.lag, self.height.uplink.next(failed));
+        next.allowed = self.height.allowed;
         let ended = std::mem::replace(&mut self.height, next);
         let attended = ended.was_attended();
         let mut missing = self.recent_votes.close(cx, &mut self.log, ended.into_ballots());
