@@ -98,7 +98,7 @@ impl Custody {
     pub fn new(limits: Limits, chunks: Vec<(Address, u32)>, mut nonces: Nonces) -> Self {
         Self {
             limits,
-            release: Release::new(Nonces::new(nonces.draw().0)),
+            release: Release::new(Nonces::new(nonces.draw().0), limits.upload),
             nonces,
             storage: Storage::new(limits.capacity, chunks),
             server: Server::new(limits.upload),
@@ -569,6 +569,7 @@ impl Custody {
             // Leaving can take long. Meanwhile the node is still a holder, so it goes on fetching
             // until it stops taking writes.
             let fetches = self.release.leave.is_none() || repair.neighbours.is_adult() && is_open;
+            repair.give_way(cx.now, self.server.pressed_until());
             repair_at = repair.drive(cx, storage, fetches);
         }
         let place = self.repair.as_ref().map(|repair| &repair.neighbours);

@@ -10,7 +10,7 @@ use super::verdict::LONGEST_ROUND_TRIP;
 pub use super::verdict::Neighbour;
 use crate::abroad::{Abroad, COPIES_ABROAD};
 use crate::history::{Generation, Role, State};
-use crate::io::Context;
+use crate::io::{Context, time_under};
 use crate::network::HOLDERS;
 use crate::share::{Place, Share, overlapping_adults};
 use crate::wire::custody::Suspicion;
@@ -100,8 +100,13 @@ impl Neighbours {
     pub fn with_limit(self, rate: Option<u64>) -> Self {
         /// A short message from each member of a section.
         const QUEUED_BYTES: u64 = 32_000;
-        let millis = rate.map_or(0, |rate| QUEUED_BYTES * 1000 / rate.max(1));
-        Self { least_round_trip: LONGEST_ROUND_TRIP.min(Duration::from_millis(millis)), ..self }
+        Self { least_round_trip: time_under(rate, (QUEUED_BYTES, LONGEST_ROUND_TRIP)), ..self }
+    }
+
+    /// What a list or a new chunk may take to arrive under the owner's limit. A node that gave its neighbours
+    /// less would look into each delay, and that takes the links for longer still.
+    pub fn transfer_time(&self) -> Duration {
+        self.least_round_trip * 20
     }
 
     pub fn get(&self, address: &Address) -> Option<&Neighbour> {

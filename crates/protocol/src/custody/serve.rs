@@ -82,6 +82,11 @@ impl Server {
         earliest(self.uplinks.iter().map(|uplink| uplink.poll_timeout(now)))
     }
 
+    /// Until when the owner's limit is taken by copies for the section's holders.
+    pub fn pressed_until(&self) -> Time {
+        self.uplinks[0].pressed_until
+    }
+
     /// None if the chunk is needed and not here.
     fn work_for(
         &self,

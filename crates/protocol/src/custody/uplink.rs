@@ -25,6 +25,10 @@ const IN_TURN: [u32; 2] = [4, 16];
 const MEMORY: Duration = Duration::from_secs(600);
 /// Requests that may wait, whoever asks, and what each party may have waiting beyond those.
 const PLACES: (usize, usize) = (128, 2);
+/// Beside readers, holders' copies may get only a quarter of the limit.
+const SLOWDOWN: u32 = 4;
+/// The link counts as taken by holders' copies for at most so long after the last of them.
+const PRESSED_FOR: Duration = Duration::from_secs(20);
 
 /// The least goes first. With a newcomer's need come its admission and its address.
 pub type Rank = (Need, Option<(Generation, Address)>);
@@ -63,6 +67,8 @@ pub struct Uplink {
     sent: Vec<Sent>,
     /// When the limit will have let through the holders' copies so far, and all copies.
     backlog_ends: [Time; 2],
+    /// Until when the holders' copies so far may take all that the limit leaves them.
+    pub pressed_until: Time,
     /// The copies sent since the last turn of each kind in [`IN_TURN`].
     since_turn: [u32; 2],
     served: BTreeMap<PublicKey, Time>,
@@ -114,6 +120,10 @@ impl Uplink {
         if self.limit.is_some() {
             for ends in &mut self.backlog_ends[usize::from(is_spare)..] {
                 *ends = now.max(*ends).min(now + WINDOW + takes) + takes;
+            }
+            if !is_spare {
+                let from = self.pressed_until.clamp(now, now + PRESSED_FOR);
+                self.pressed_until = from + takes * SLOWDOWN;
             }
         }
         // Only a newcomer is likely to ask again, so only its word is waited for if the link is slower.

@@ -45,6 +45,7 @@ mod seats;
 mod signature_checks;
 mod sizes;
 mod slow_links;
+mod slow_repair;
 mod splits;
 mod stale;
 mod starved;

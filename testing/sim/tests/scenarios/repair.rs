@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use sectionstore_protocol::custody::Limits;
-use sectionstore_protocol::wire::{Priority, Refusal, Request, Response, custody};
-use sectionstore_protocol::{Address, Params, Prefix};
+use sectionstore_protocol::wire::{Priority, Request, Response, custody};
+use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::{
     Bandwidth, Detail, Envelope, Fate, HostId, Kind, Setup, Storm, World, millis, secs,
 };
@@ -439,29 +439,6 @@ fn a_holder_whose_fetches_were_lost_for_long_has_its_chunks_soon_after_that_ends
     }
 }
 
-/// A drop of 5% can take six neighbours.
-#[test]
-fn repair_is_in_time_after_six_neighbours_have_gone_at_once() {
-    lose_neighbours(6, 24);
-}
-
-/// The few that are left of their neighbourhood must send gigabytes over home links.
-#[test]
-#[should_panic(expected = "is still missing on")]
-fn repair_is_in_time_after_eight_neighbours_have_gone_at_once() {
-    lose_neighbours(8, 48);
-}
-
-fn lose_neighbours(count: usize, nodes: usize) {
-    let spares = Params::default().spares;
-    let (mut world, chunks) =
-        Storm { nodes, chunks_each: 3000, elders: 19, spares, ..STORM }.world(26, Detail::Nothing);
-    let lost = nearest(&world, &chunks[0], count);
-    assert!(lost.iter().filter(|node| world.is_elder(**node)).count() <= 6, "no quorum is left");
-    lost.into_iter().for_each(|node| world.kill(node));
-    world.await_repair();
-}
-
 /// On a busy uplink that is no fault of the source, and the challenges would go ahead of holders' copies.
 #[test]
 fn a_spare_that_is_late_causes_no_challenge() {
@@ -486,56 +463,6 @@ fn a_spare_that_is_late_causes_no_challenge() {
         }
     }
     assert!(spares.count() > 10 && rounds.len() == 11);
-}
-
-/// A section with the default spares and chunks of 16 KiB, in which every uplink carries 10 KB/s.
-fn on_slow_uplinks(seed: u32, elders: u8, chunks: usize) -> (World, Vec<Address>) {
-    let mut setup = Setup::new(seed).one_section(elders);
-    (setup.params.spares, setup.params.chunk_kib) = (Params::default().spares, 16);
-    setup.limits.upload = Some(10_000);
-    let mut world = World::grown(setup, 32);
-    let chunks = world.stock(chunks, 16 << 10);
-    world.run_for(secs(30));
-    for node in world.nodes() {
-        world.set_bandwidth(node, Bandwidth { up: 10_000, ..Bandwidth::HOME });
-    }
-    (world, chunks)
-}
-
-/// Those who wanted spares were once refused some 25,000 times in this minute.
-#[test]
-fn a_busy_source_is_asked_for_spares_less_and_less_often() {
-    let (mut world, chunks) = on_slow_uplinks(26, 4, 1000);
-    nearest(&world, &chunks[0], 7).into_iter().for_each(|node| world.kill(node));
-    world.run_for(secs(30));
-    let busy = Response::Refused(Refusal::Busy);
-    let refusals =
-        world.record(move |e| e.priority == Priority::Spare && e.message.response() == Some(&busy));
-    world.run_for(secs(60));
-    assert!((1..5000).contains(&refusals.count()), "{} spares are refused", refusals.count());
-}
-
-/// The sources also send lists and maps, and if they are elders, reports and votes.
-#[test]
-#[should_panic(expected = "is still missing on")]
-fn repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes() {
-    for seed in 0..16 {
-        let (mut world, chunks) = on_slow_uplinks(seed, 19, 1200);
-        let lost = nearest(&world, &chunks[0], 7);
-        let mut sent = BTreeMap::<HostId, usize>::new();
-        for chunk in &chunks {
-            let mut sources = world.keepers(chunk);
-            sources.retain(|node| !lost.contains(node));
-            if sources.len() < 5 {
-                let idlest = sources.into_iter().min_by_key(|node| sent.get(node).copied());
-                *sent.entry(idlest.expect("four are left")).or_default() += 1;
-            }
-        }
-        if sent.into_values().all(|copies| copies * (16 << 10) <= 120 * 10_000) {
-            lost.into_iter().for_each(|node| world.kill(node));
-            world.await_repair();
-        }
-    }
 }
 
 /// The lone adult of one half is a holder of all of that half's chunks. Their other keepers are

@@ -1,5 +1,6 @@
 //! On full links, an answer that is late must not cause more load.
 
+use sectionstore_protocol::history::VoteKind;
 use sectionstore_protocol::wire::{NoteBody, Response, custody};
 use sectionstore_protocol::{Address, Params};
 use sectionstore_sim::{Bandwidth, Fate, HostId, Kind, Setup, World, secs};
@@ -155,4 +156,36 @@ fn an_elder_repeats_its_report_less_often_under_a_low_limit() {
     reports.take();
     world.run_for(secs(12));
     assert!((2 * 18..=6 * 18).contains(&reports.count()), "{}", reports.count());
+}
+
+/// Each copy that was given up had taken its part of the source's link, so that hardly any arrived.
+#[test]
+fn a_holder_under_a_low_limit_waits_for_a_copy_that_is_queued_behind_others() {
+    let mut setup = Setup::new(1).one_section(4);
+    (setup.params.spares, setup.params.chunk_kib, setup.limits.upload) = (0, 16, Some(10_000));
+    let mut world = World::grown(setup, 12);
+    let chunk = world.stock(1, 16 << 10)[0];
+    world.filter(|e| if e.is_copy() { Fate::Delay(secs(50)) } else { Fate::Deliver });
+    let fetches = world.record(|e| e.is_fetch());
+    world.kill(world.holders(&chunk)[0]);
+    world.await_repair();
+    assert_eq!(fetches.count(), 1);
+}
+
+/// Votes wait for no limit either. While a round lasted, their repeats alone passed it.
+#[test]
+fn an_elders_repeated_votes_take_under_half_of_a_low_limit() {
+    let mut setup = Setup::new(1).one_section(19);
+    setup.limits.upload = Some(10_000);
+    let mut world = World::grown(setup, 22);
+    let (elder, dead) = (elders(&world)[0], adults(&world)[0]);
+    let sent = world.record(move |e| e.from == elder && !votes(e).is_empty());
+    world.drop_messages(|e| votes(e).iter().any(|it| it.vote.kind == VoteKind::Precommit));
+    world.kill(dead);
+    world.step_until("it votes", secs(60), |_| sent.count() > 0);
+    world.run_for(secs(1));
+    sent.take();
+    world.run_for(secs(9));
+    let bytes: usize = sent.take().iter().map(|e| e.message.encoded_len()).sum();
+    assert!((1..9 * 5_000).contains(&bytes), "{bytes}");
 }

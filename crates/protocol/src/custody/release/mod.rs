@@ -71,9 +71,16 @@ pub struct Release {
 }
 
 impl Release {
-    pub fn new(nonces: Nonces) -> Self {
+    pub fn new(nonces: Nonces, upload: Option<u64>) -> Self {
         let (courier, evictor, handoff) = Default::default();
-        Self { peers: Peers::new(nonces), courier, evictor, handoff, leave: None, section: None }
+        Self {
+            peers: Peers::new(nonces, upload),
+            courier,
+            evictor,
+            handoff,
+            leave: None,
+            section: None,
+        }
     }
 
     /// Step 1. The answer to a request for a proof of `chunk`, if nobody may rely on this node's copy.
@@ -139,6 +146,7 @@ impl Release {
         let Self { peers, courier, .. } = self;
         let leave = self.leave.as_mut().zip(place);
         let wake = earliest([
+            peers.end_rest(cx.now, leave.is_some() || place.is_none()),
             leave.and_then(|(leave, place)| leave.drive(cx, storage, place, (peers, courier))),
             self.evictor.drive(cx, storage, place, peers),
             self.handoff.drive(cx, storage, place, (peers, courier)),

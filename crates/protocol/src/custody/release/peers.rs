@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::crypto::Nonces;
 use crate::history::{Generation, Section, Tip};
-use crate::io::{CallId, CallResult, Context, Part};
+use crate::io::{CallId, CallResult, Context, Part, time_under};
 use crate::network::HOLDERS;
 use crate::wire::{Reply, Request, Response};
 use crate::{Address, Peer, PublicKey, Time};
@@ -13,6 +13,9 @@ use crate::{Address, Peer, PublicKey, Time};
 /// How long one that has failed a call is passed over, so that it costs one timeout and not one for
 /// each chunk. Another section is looked up again after the same time.
 const MEMORY: Duration = Duration::from_secs(20);
+/// Under a limit, a lookup is followed by the time for so many bytes, which is forty states, but by no more than this.
+/// Each elder has the record of every version to hand over, and their lookups alone would fill slow links.
+const LOOKUP_REST: (u64, Duration) = (800_000, Duration::from_secs(80));
 
 /// The most adults that are asked about one chunk at once.
 pub const MOST_ASKED: usize = 3 * HOLDERS;
@@ -34,6 +37,9 @@ pub struct Peers {
     foreign: Vec<Foreign>,
     wanted: Option<Address>,
     asked: Option<Address>,
+    rest: Duration,
+    /// Until when a lookup that can wait does so.
+    rests_until: Option<Time>,
     /// Replies have shown that these generations have ended. The next lookup there must get further, or
     /// one stale contact could name the same departed holders for ever. How much further is only the
     /// word of whoever replied, and a liar's would drown the others'.
@@ -42,9 +48,16 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(nonces: Nonces) -> Self {
-        let (foreign, ended, avoided) = Default::default();
-        Self { nonces, foreign, wanted: None, asked: None, ended, avoided }
+    pub fn new(nonces: Nonces, upload: Option<u64>) -> Self {
+        let (foreign, wanted, asked, rests_until, ended, avoided) = Default::default();
+        let rest = time_under(upload, LOOKUP_REST);
+        Self { nonces, foreign, wanted, asked, rest, rests_until, ended, avoided }
+    }
+
+    /// Ends the rest after a lookup when it is over, or if the node is `in_a_hurry`. Says when to come back.
+    pub fn end_rest(&mut self, now: Time, in_a_hurry: bool) -> Option<Time> {
+        self.rests_until.take_if(|until| in_a_hurry || *until <= now);
+        self.rests_until
     }
 
     /// The section of `chunk`. None if it must be looked up first, which this sets going.
@@ -115,7 +128,8 @@ impl Peers {
 
     /// An address to look up, and the least generation that will do.
     pub fn poll_lookup(&mut self) -> Option<(Address, Generation)> {
-        let address = self.wanted.take_if(|_| self.asked.is_none())?;
+        let address =
+            self.wanted.take_if(|_| self.asked.is_none() && self.rests_until.is_none())?;
         self.asked = Some(address);
         let ended = self.ended.extract_if(.., |tip| tip.prefix.covers(&address)).next();
         Some((address, ended.map_or(0, |tip| tip.generation.saturating_add(1))))
@@ -123,9 +137,11 @@ impl Peers {
 
     /// Takes the end of a lookup, and says whether it has brought a section that was waited for.
     pub fn handle_located(&mut self, cx: &Context, at: Address, found: Option<&Section>) -> bool {
-        let Some(section) = self.asked.take_if(|asked| *asked == at).and(found) else {
+        if self.asked.take_if(|asked| *asked == at).is_none() {
             return false;
-        };
+        }
+        self.rests_until = Some(cx.now + self.rest);
+        let Some(section) = found else { return false };
         let peers = section.adults().map(|(_, adult)| (adult.key, cx.book.peer(adult.key)));
         let (section, until) = (section.clone(), cx.now + MEMORY);
         self.wanted.take_if(|wanted| section.prefix().covers(wanted));
@@ -142,6 +158,26 @@ mod tests {
     use crate::{Params, Prefix};
 
     #[test]
+    fn under_a_low_limit_only_a_node_in_a_hurry_makes_one_lookup_after_another() {
+        let cast = Cast::new(Params::default());
+        let (network, address, key) = (&cast.network, cast.address(1), &key("node", 1));
+        let (section, book) = (&Section::genesis(network), &Default::default());
+        let (now, out, notices) = (Time::default(), &mut Default::default(), &Default::default());
+        let cx = &Context { now, network, key, address, section, book, notices, out };
+        let looks_again = |upload, seconds, in_a_hurry| {
+            let mut peers = Peers::new(Nonces::new([0; 32]), upload);
+            peers.asked = Some(address);
+            peers.handle_located(cx, address, Some(section));
+            peers.wanted = Some(address);
+            peers.end_rest(now + Duration::from_secs(seconds), in_a_hurry);
+            peers.poll_lookup().is_some()
+        };
+        assert!(!looks_again(Some(10_000), 79, false));
+        assert!(looks_again(Some(10_000), 80, false));
+        assert!(looks_again(Some(10_000), 0, true) && looks_again(None, 0, false));
+    }
+
+    #[test]
     fn a_false_generation_does_not_keep_the_next_lookup_from_finding_the_true_one() {
         let cast = Cast::new(Params::default());
         let (network, address) = (&cast.network, cast.address(1));
@@ -152,7 +188,7 @@ mod tests {
         let [here, elsewhere] = [address, address.flip(0)].map(|it| Prefix::of(&it, 1));
         let tip = |prefix, generation| Tip { prefix, generation };
         for lie in [tip(here, 1000), tip(Prefix::of(&address.flip(1), 2), 8)] {
-            let mut peers = Peers::new(Nonces::new([0; 32]));
+            let mut peers = Peers::new(Nonces::new([0; 32]), None);
             let replies = [(here, tip(here, 8)), (here, lie), (elsewhere, tip(elsewhere, 1000))];
             for (asked, shown) in replies {
                 let reply = Reply { tip: shown, response: Response::Noted };

@@ -21,7 +21,7 @@ use crate::custody::catalog::{Catalog, Known};
 use crate::custody::flags::Flags;
 use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::custody::storage::{Purpose, Storage, Work};
-use crate::io::{CallError, CallId, CallResult, Context, Part, said};
+use crate::io::{CallError, CallId, CallResult, Context, Part, said, time_under};
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::custody::{LONGEST_HOLD, Need, Request, Response};
 use crate::wire::{self, Refusal};
@@ -38,6 +38,11 @@ const TIMEOUT: (Duration, Duration) = (Duration::from_secs(20), Duration::from_s
 /// Giving up on a small chunk wastes little, and each lost request costs this much of the time to
 /// repair. So the least timeout falls with the length, down to this.
 const BRIEFEST: Duration = Duration::from_secs(5);
+/// A source as slow as this node may owe a full window to each holder, and give repair a quarter of its link. So a
+/// holder's copy gets so many times as long as the node's own limit would need for it. Otherwise nearly all are given up half sent.
+const QUEUED: u64 = (HOLDERS * WINDOW * 4) as u64;
+/// A shorter copy still waits behind lists and states of about this length.
+const LEAST_QUEUED_BYTES: u64 = 20_000;
 /// How long a source is left alone at least, after it was busy, and after it failed.
 const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(3));
 /// After a large drop, many nodes want spares from the few sources that are busy with holders' copies, and
@@ -129,6 +134,8 @@ pub struct Fetcher {
     takes_spares: bool,
     /// How long a transfer takes, smoothed.
     usual: Duration,
+    /// The lower of the owner's limits, in bytes a second.
+    rate: Option<u64>,
     sources: BTreeMap<Address, Source>,
     /// The sources that were stalled at the last [`Self::prune`].
     stalled: Flags,
@@ -151,14 +158,15 @@ pub struct Fetcher {
 impl Fetcher {
     pub fn new(params: &Params, rate: Option<u64>) -> Self {
         // Until there is a measurement, take the sources to be as slow as this node.
-        let rate = rate.unwrap_or(u64::MAX);
+        let usual = time_under(rate, ((params.chunk_bytes() * WINDOW) as u64, TIMEOUT.1));
         Self {
             shortfall: Shortfall::default(),
             queue: BTreeMap::new(),
             transfers: BTreeMap::new(),
             storing: BTreeSet::new(),
             max_transfers: (IN_FLIGHT.0 / params.chunk_bytes()).clamp(IN_FLIGHT.1, IN_FLIGHT.2),
-            usual: Duration::from_secs((params.chunk_bytes() * WINDOW) as u64 / rate.max(1)),
+            usual,
+            rate,
             takes_spares: false,
             sources: BTreeMap::new(),
             stalled: Flags::default(),
@@ -228,10 +236,12 @@ impl Fetcher {
             let is_unbacked = sources.count() < RECEIPTS
                 && sources.without(&self.stalled).is_empty()
                 || sources.without(&denying).is_empty();
+            // Honest sources that are busy with holders' copies look stalled to a keeper of spares.
+            let is_only_late = spare && copies > 0 && neighbours.is_adult();
             let copies = if is_unbacked { 0 } else { copies };
             self.shortfall.owed += u64::from(copies > 0 && fits);
             self.shortfall.in_doubt +=
-                u64::from((copies == 0 || are_few && known.was_held) && fits);
+                u64::from((copies == 0 && !is_only_late || are_few && known.was_held) && fits);
             if sources.is_empty() {
                 continue;
             } else if !fits {
@@ -316,7 +326,10 @@ impl Fetcher {
             if !self.takes(storage, &group, &address) {
                 continue;
             }
-            let (began, timeout) = (cx.now, self.timeout(self.len_of(storage, &address)));
+            let len = self.len_of(storage, &address);
+            let queued = if group.spare { 0 } else { len.max(LEAST_QUEUED_BYTES) * QUEUED };
+            let timeout = time_under(self.rate, (queued, TIMEOUT.1)).max(self.timeout(len));
+            let began = cx.now;
             let fetch =
                 ChunkFetch { chunk: address, group, source, began, timeout, is_hedge: false };
             self.send(cx, neighbours, neighbour, fetch);

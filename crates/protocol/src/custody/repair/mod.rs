@@ -68,6 +68,9 @@ const REJOIN_GRACE: Duration = Duration::from_secs(20);
 /// spares is wasted. So each adult that goes delays the fetching of spares by the first value, up
 /// to the second in all.
 const SPARE_DELAY: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(20));
+/// For so long after an adult has gone, a source of holders' copies keeps its link for those. That is the
+/// time to repair. Need is only the asker's word, and must not put the spares off for ever.
+const WAY_FOR_HOLDERS: Duration = Duration::from_secs(180);
 /// A purge's list says what to delete within seconds, and what not to fetch. So while that is missing it has
 /// the link to itself, but only for this long, as it may be nowhere.
 const WAY_FOR_PURGES: Duration = Duration::from_secs(20);
@@ -107,6 +110,8 @@ pub struct Repair {
     /// The section's adults at its last entry, and until when their going puts off the spares.
     adults: usize,
     spare_delay: Option<Time>,
+    /// How far [`Self::give_way`] may extend that.
+    longest_delay: Time,
     /// While a purge's list is missing, until when nothing is compared or fetched.
     way_for_purges: Option<Time>,
     demoted: bool,
@@ -138,6 +143,7 @@ impl Repair {
             rejoin_grace: returned.then_some(cx.now + REJOIN_GRACE),
             adults: 0,
             spare_delay: None,
+            longest_delay: cx.now,
             way_for_purges: None,
             demoted: false,
         }
@@ -197,8 +203,18 @@ impl Repair {
             let until =
                 self.spare_delay.unwrap_or(cx.now) + SPARE_DELAY.0 * (before - self.adults) as u32;
             self.spare_delay = Some(until.min(cx.now + SPARE_DELAY.1));
+            self.longest_delay = cx.now + WAY_FOR_HOLDERS;
         }
         self.refresh(cx, storage);
+    }
+
+    /// Holders' copies take the node's uplink `until` then, so it fetches no spares. Each would change
+    /// what it has, and every neighbour that compares would then need a list.
+    pub fn give_way(&mut self, now: Time, until: Time) {
+        let until = until.min(self.longest_delay);
+        if self.spare_delay.unwrap_or(now) < until && self.spare_delay.replace(until).is_none() {
+            self.set_dirty(now);
+        }
     }
 
     fn refresh(&mut self, cx: &mut Context, storage: &mut Storage) {
@@ -244,7 +260,7 @@ impl Repair {
             && !self.neighbours.is_leaving()
             && !self.census.is_outage(cx.now);
         self.fetcher.plan(storage, &self.neighbours, spares, &mut self.nonces.rng());
-        self.search.update(cx.now, self.fetcher.shortfall.in_doubt);
+        self.search.update(cx.now, self.shortfall().in_doubt, self.neighbours.transfer_time());
     }
 
     /// Takes every adult into view for a while, and asks what it has.
@@ -411,6 +427,9 @@ impl Repair {
                     storage.catalog.claim(neighbours.flag(&callee)?, (chunk, len));
                     self.examiner.challenge(cx.now, callee, Some(chunk), 1);
                 }
+                // It may be among the dead, or be waiting for this very node. A complaint costs a handshake
+                // with each elder, and the next write brings another check.
+                Checked::Refuses(_) if self.spare_delay.is_some() => {}
                 Checked::Refuses(chunk) => return Some(Refused { holder: callee, chunk }),
             }
         } else if self.reconciliations.callee(id).is_some() {

@@ -157,7 +157,8 @@ impl Offers {
                 return Some(Checked::Claims(chunk));
             }
             (CallKind::Check(chunk, false), _) => {
-                self.rechecks.entry(callee).or_insert((cx.now + CHECK_AFTER, chunk));
+                let at = cx.now + CHECK_AFTER + neighbours.transfer_time();
+                self.rechecks.entry(callee).or_insert((at, chunk));
             }
             (CallKind::Check(chunk, true), _) => return Some(Checked::Refuses(chunk)),
         }

@@ -26,12 +26,12 @@ pub struct Search {
 }
 
 impl Search {
-    /// So many chunks have no source that can be relied on.
-    pub fn update(&mut self, now: Time, missed: u64) {
+    /// So many chunks have no source that can be relied on. The neighbours' lists may take `to_list`.
+    pub fn update(&mut self, now: Time, missed: u64, to_list: Duration) {
         if missed == 0 {
             self.next_at = None;
         } else if missed > self.missed {
-            let soonest = self.not_before.max(now + FIRST_AFTER);
+            let soonest = self.not_before.max(now + FIRST_AFTER) + to_list;
             (self.next_at, self.searches) = (earliest([self.next_at, Some(soonest)]), 0);
         }
         self.missed = missed;

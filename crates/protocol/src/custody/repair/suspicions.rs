@@ -163,7 +163,7 @@ impl Suspicions {
         neighbours.note(&holder, |neighbour| neighbour.shirked = shirked);
         if !lacking.is_empty() {
             let chunks = nonces.rng().choose_multiple(lacking, SAMPLE);
-            self.lacks.insert(holder, (cx.now + PATIENCE, chunks));
+            self.lacks.insert(holder, (cx.now + PATIENCE + neighbours.transfer_time(), chunks));
         }
     }
 
