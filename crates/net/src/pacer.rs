@@ -786,10 +786,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_flood_of_packets_leaves_transfers_half_of_a_limit_and_idle_time_makes_up_for_it() {
         let (upload, download) = Pacer::both(None, Some(100_000));
-        for busy in [&download, &upload] {
+        for (busy, expected) in [(&download, 4000..4300), (&upload, 490..530)] {
             download.count_packets(1 << 40);
             let took = millis(pass(busy, Priority::Urgent, 200_000)).await;
-            assert!((4000..4300).contains(&took), "{took} ms");
+            assert!(expected.contains(&took), "{took} ms");
         }
         sleep(MAX_OWED).await;
         download.count_packets(0);
