@@ -14,4 +14,5 @@ Found by a reading of the journal and the manual, at 71c9db53.
 
 **Cost.** After a move to another disk, or a new mount of a file system that makes up its files' numbers, staff must move the stock back.
 
-**The attack.** An independent test of this fix restored the files into the existing folder, whose id had been noted. The mark is now a file that has its own id, and is made anew for each invite. A copy from before the desk's first start still looks like a new desk (`testing/known-bugs/steward/desk-from-an-unstarted-copy-gives-a-key-twice.py`).
+**The attack.** An independent test of this fix restored the files into the existing folder, whose id had been noted. The mark is now a file that has its own id, and is made anew for each invite. A copy from before the desk's first start still looks like a new desk. It now skips the seats whose departure a section remembers, and its first visitor waits up to 25 s for that news (`a_copy_from_before_the_desks_first_start_skips_the_seat_of_a_node_that_is_off`).
+Sections remember only 32 generations, so `a_copy_from_before_the_first_start_gives_no_key_of_a_node_that_its_section_has_forgotten` is expected to fail.

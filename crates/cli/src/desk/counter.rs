@@ -19,6 +19,7 @@ use super::news::{News, Standing};
 use super::repeats::Repeats;
 use super::stock::{self, Seat};
 use super::{DAY, Time};
+use crate::console::{note, quoted};
 use crate::secret;
 
 /// Has a file for each invite that was handed out, named after its address.
@@ -138,7 +139,8 @@ impl Counter {
         secret::create_dir(&dir.join(ISSUED))?;
         let lock = File::create(dir.join("lock")).context("cannot lock the desk's folder")?;
         lock.try_lock().map_err(|_| anyhow!("another desk is using {}: stop it", dir.display()))?;
-        stock::set_aside_if_copied(dir)?;
+        set_aside_if_copied(dir)?;
+        stock::mark(dir)?;
         let visits = load(&dir.join(VISITS))?.unwrap_or_default();
         Ok(Self { dir: dir.into(), network, rules, visits, lock, repeats: Repeats::default() })
     }
@@ -186,16 +188,18 @@ impl Counter {
         is_done: bool,
         now: Time,
     ) -> Result<Half> {
+        set_aside_if_copied(&self.dir)?;
         let mut issued = self.issued(address, proof)?;
         ensure!(issued.machine.is_some() || now < issued.expires, Refusal::Expired);
         ensure!(*issued.machine.get_or_insert(machine) == machine, Refusal::Used);
         let half = issued.half.ok_or(Refusal::Used)?;
+        stock::mark(&self.dir)?;
         issued.half.take_if(|_| is_done);
         store(&self.path(address), &issued).map(|()| half)
     }
 
     fn issue(&self, Visit { now, url, news, .. }: &Visit, reissue_from: Time) -> Result<Outcome> {
-        stock::set_aside_if_copied(&self.dir)?;
+        set_aside_if_copied(&self.dir)?;
         let address = |invite: &Invite| invite.invitation().address(&self.network);
         // A file of stock may have been copied here twice, or restored. Two nodes must never share a key.
         let is_good = |Seat { invite, .. }: &Seat| {
@@ -249,6 +253,30 @@ impl Counter {
     fn path(&self, address: Address) -> PathBuf {
         self.dir.join(ISSUED).join(address.to_string())
     }
+}
+
+/// Puts all keys out of reach if `dir` is a copy. The original may have given them out since, and two nodes with one
+/// key get each other banned. An invite whose key is set aside counts as used, and so can be replaced.
+fn set_aside_if_copied(dir: &Path) -> Result<()> {
+    if !stock::is_copy(dir)? {
+        return Ok(());
+    }
+    let [seats, halves] = ["doubtful-stock", "doubtful-issued"].map(|it| dir.join(it));
+    stock::set_aside(dir, &seats)?;
+    secret::create_dir(&halves)?;
+    for file in stock::list(&dir.join(ISSUED))? {
+        if let Ok(Some(issued @ Issued { half: Some(_), .. })) = load(&file) {
+            store(&halves.join(file.file_name().unwrap_or_default()), &issued)?;
+            store(&file, &Issued { half: None, machine: Some(Hash([0; 32])), ..issued })?;
+        }
+    }
+    note(format_args!(
+        "warning: this folder is a copy, so its keys may have been handed out, and are now in {} and {}. \
+         Restock the desk. Only if the original has not run since it was copied, move those files back",
+        quoted(&seats),
+        quoted(&halves)
+    ));
+    stock::mark(dir)
 }
 
 /// The JSON in the file at `path`, if there is such a file.

@@ -39,6 +39,7 @@ pub struct News {
     /// For new invites.
     pub ticket: Ticket,
     pub notices: Notices,
+    /// Today's, and those whose departure a section still remembers.
     pub members: BTreeSet<Address>,
 }
 
@@ -86,7 +87,10 @@ impl Watcher {
         let mut latest = self.latest.clone();
         if latest.borrow_and_update().1 <= Instant::now() {
             self.wanted.notify_one();
-            timeout(PATIENCE, latest.changed()).await.ok();
+            // Without any news, it could not tell which seats another copy of its folder has given out.
+            let patience =
+                if latest.borrow().0.members.is_empty() { STANDING_PATIENCE } else { PATIENCE };
+            timeout(patience, latest.changed()).await.ok();
         }
         latest.borrow().0.clone()
     }
@@ -139,7 +143,9 @@ async fn look(access: &Access, last: &News) -> Result<News> {
         let notices =
             Notices::newest(client.network(), [&last.notices, &client.notices_of_network().await?]);
         let sections = client.scan_network().await?.sections;
-        let members = sections.iter().flat_map(|section| section.members.keys()).copied().collect();
+        let gone = sections.iter().flat_map(|section| &section.departures).map(|it| it.address);
+        let members =
+            sections.iter().flat_map(|it| it.members.keys()).copied().chain(gone).collect();
         Ok(News {
             ticket: Ticket { notices: notices.brief(), ..client.ticket().await? },
             notices,

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use sectionstore_os::{FileId, file_id};
 use sectionstore_protocol::{Hash, Invite, codec};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,6 @@ use crate::console::note;
 use crate::{secret, words};
 
 pub const FOLDER: &str = "stock";
-const DOUBTFUL_FOLDER: &str = "doubtful-stock";
 /// Has what tells the desk's folder from its copies.
 const PLACE_FILE: &str = "place";
 const WORD: &str = "stock";
@@ -42,37 +42,29 @@ pub fn add(dir: &Path, seats: &[Seat]) -> Result<()> {
     })
 }
 
-/// Moves the stock out of the way if `dir` is a copy of a desk's folder that has been in use. The original may
-/// have handed those seats out since, and two nodes with one key get each other banned.
-pub fn set_aside_if_copied(dir: &Path) -> Result<()> {
+/// Whether `dir` is a copy of a desk's folder that has been in use.
+pub fn is_copy(dir: &Path) -> Result<bool> {
     let path = dir.join(PLACE_FILE);
-    match load::<sectionstore_os::FileId>(&path)? {
-        Some(there) if there == sectionstore_os::file_id(&path)? => return Ok(()),
-        Some(_) => {
-            let aside = dir.join(DOUBTFUL_FOLDER);
-            secret::create_dir(&aside)?;
-            for file in list(&dir.join(FOLDER))? {
-                sectionstore_os::rename(&file, &aside.join(file.file_name().unwrap_or_default()))
-                    .and_then(|()| sectionstore_os::sync_parent(&file))
-                    .with_context(|| format!("cannot move {}", file.display()))?;
-            }
-            note(format_args!(
-                "warning: this folder is a copy, so its stock may have been handed out, and is now in {}. \
-                 Restock the desk. Only if the original has not run since it was copied, move those files back",
-                aside.display()
-            ));
-        }
-        None => {}
-    }
-    mark(dir)
+    let Some(there) = load::<[FileId; 2]>(&path)? else { return Ok(false) };
+    Ok(there != [file_id(&path)?, file_id(dir)?])
 }
 
-/// Makes a new file that has its own id. No copy of an earlier one matches, even if it is written over this.
+/// Moves the stock of `dir` into the folder `aside`.
+pub fn set_aside(dir: &Path, aside: &Path) -> Result<()> {
+    secret::create_dir(aside)?;
+    list(&dir.join(FOLDER))?.iter().try_for_each(|file| {
+        sectionstore_os::rename(file, &aside.join(file.file_name().unwrap_or_default()))
+            .and_then(|()| sectionstore_os::sync_parent(file))
+            .with_context(|| format!("cannot move {}", file.display()))
+    })
+}
+
+/// Makes a new file that has its own id, and the folder's, which no hard link keeps. No copy of an earlier one matches, even if it is written over this.
 pub fn mark(dir: &Path) -> Result<()> {
     let path = dir.join(PLACE_FILE);
     let write = || {
         let draft = tempfile::NamedTempFile::new_in(dir)?;
-        serde_json::to_writer(&draft, &sectionstore_os::file_id(draft.path())?)?;
+        serde_json::to_writer(&draft, &[file_id(draft.path())?, file_id(dir)?])?;
         draft.as_file().sync_all()?;
         sectionstore_os::rename(&draft.into_temp_path(), &path)?;
         sectionstore_os::sync_parent(&path)

@@ -233,3 +233,36 @@ fn a_thief_of_the_stock_cannot_vote_as_a_volunteer_who_enrols_later() {
     let is_known = desk.seats.iter().any(|seat| Some(node_key(&seat.halves).public()) == node);
     assert!(!is_known, "the stock has the key");
 }
+
+/// A copy of the desk's folder, by `cp` with these `flags`.
+fn copy_of(desk: &Desk, flags: &str) -> TempDir {
+    let (copy, mut cp) = (TempDir::new().unwrap(), std::process::Command::new("cp"));
+    assert!(cp.arg(flags).args([desk.dir.path(), copy.path()]).status().unwrap().success());
+    copy
+}
+
+#[test]
+fn a_copy_gives_no_key_that_the_original_may_have_given_and_replaces_that_invite() {
+    for flags in ["-aT", "-alT"] {
+        let mut desk = Desk::new(false);
+        let word = desk.enrol("192.0.2.1").unwrap();
+        let copy = copy_of(&desk, flags);
+        desk.claim(&word, 1, true).unwrap();
+        desk.dir = copy;
+        assert_eq!(desk.claim(&word, 2, false), Err(Refusal::Used), "cp {flags}");
+        assert_eq!(desk.enrol("192.0.2.2").err(), Some(Refusal::Closed), "cp {flags}");
+        stock::add(desk.dir.path(), &desk.seats[..1]).unwrap();
+        desk.reissue(&word).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "two volunteers have one key")]
+fn a_copy_from_before_the_first_start_gives_no_key_of_a_node_that_its_section_has_forgotten() {
+    let mut desk = Desk::new(false);
+    let copy = copy_of(&desk, "-aT");
+    let first = desk.claim(&desk.enrol("192.0.2.1").unwrap(), 1, true);
+    desk.dir = copy;
+    let second = desk.enrol("192.0.2.2").and_then(|word| desk.claim(&word, 2, true));
+    assert_ne!(first, second, "two volunteers have one key");
+}

@@ -171,3 +171,19 @@ fn a_desk_that_is_restored_from_a_backup_gives_no_invite_twice() -> Result<()> {
     shell.run("steward desk backup --quota 1")?;
     invite(&shell, &url, "").map(drop)
 }
+
+#[test]
+fn a_copy_from_before_the_desks_first_start_skips_the_seat_of_a_node_that_is_off() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, ticket) = (Shell::of(&network), network.dev()?.ticket);
+    shell.run(&format!("steward desk desk --quota 1 --dir {}/steward", network.dir().display()))?;
+    shell.script("cp -a desk backup")?;
+    let desk = shell.spawn("desk --dir desk --listen 127.0.0.1:0", "desk.log");
+    let ada = join(&shell, "ada", &invite(&shell, &desk.says("http://")?, "")?);
+    await_adults(&shell, &ticket, 6)?;
+    drop((ada, desk));
+    await_adults(&shell, &ticket, 5)?;
+    let restored = shell.spawn("desk --dir backup --listen 127.0.0.1:0", "restored.log");
+    assert_eq!(post(&shell, &restored.says("http://")?, "")?.0, 503);
+    Ok(())
+}
