@@ -8,6 +8,6 @@
 
 **Test.** `a_purge_stops_while_a_chunk_of_any_known_file_is_on_no_member`
 
-**What is left.** In a nearly empty network, the absent nodes may have had no known chunk to themselves. What remains then looks the same as if the record had never been saved. Refusing after any four recent departures was rejected: under ordinary churn no purge would ever run.
+**What is left.** In a nearly empty network, the absent nodes may have had no known chunk to themselves. What remains then looks the same as if the record had never been saved. Refusing after any four recent departures was rejected: under ordinary churn no purge would ever run. `a_purge_spares_an_unlisted_record_whose_top_page_alone_is_away` is expected to fail.
 
 **Cost.** A file that is lost for good stops purges until it is withdrawn, or named with `--give-up`.

@@ -8,4 +8,8 @@
 
 **Test.** `a_stolen_grants_records_are_purged_only_from_the_time_that_the_steward_gives`
 
-**What is left.** A record that an earlier release or the library left unlisted has no bookmark, and goes if it is listed after that time.
+**Without a bookmark.** 0.4.0 leaves none, and the next `put` lists its record beside that `put`'s own. So a page's time now dates a link without a bookmark only if it is the only such link there (`a_page_dates_no_link_of_several_that_have_no_bookmark`).
+That keeps a thief's records withdrawn and undeleted if he has listed several at once, until the steward gives their links or `always`.
+
+**What is left.** Such a record still goes if it is listed late and alone, which looks the same as saving it then. To demand a bookmark would leave `--stolen-since` nothing to delete, as a `put` that is listed at once leaves none.
+`an_old_record_without_a_bookmark_is_kept_although_it_is_listed_late_and_alone` is expected to fail.

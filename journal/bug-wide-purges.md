@@ -25,3 +25,4 @@ The guide's answer to a theft, `withdraw --written-by` and a purge, deleted ever
 **Cost.** A file that was renamed within the folder stays withdrawn until its old path is withdrawn too. So do those pages of a long listing that an earlier state shares.
 
 **What is left.** Citations of the purged files break in every version, as that is what deleting them means. Without the option, a purge still deletes little of a folder that has filled over many versions, and says so. We did not make it the default: an honest folder to which a thief has added has the same history, under the same grant.
+`a_purge_with_earlier_states_spares_the_honest_files_of_a_folder_to_which_a_thief_has_added` is expected to fail.

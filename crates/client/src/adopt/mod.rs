@@ -17,7 +17,7 @@ pub(crate) mod strays;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -87,8 +87,8 @@ pub(crate) struct Nameless {
     listed: BTreeMap<Name, Vec<Link>>,
     /// The registers whose newest version is withdrawn. What they list may be made up, and spares if it is stored.
     given_up: BTreeSet<Name>,
-    /// The links that have been listed by a grant's thief.
-    stolen: HashSet<Link>,
+    /// The links that have been listed by a grant's thief, page by page.
+    stolen: Vec<Vec<Link>>,
     pub strays: Vec<Stray>,
     /// How many chunks are loose, or have been adopted as files by themselves. Only a thorough search counts them.
     pub pieces: usize,
@@ -147,7 +147,7 @@ impl Nameless {
             is_stock_whole,
             listed,
             given_up,
-            stolen: HashSet::new(),
+            stolen: Vec::new(),
             strays,
             pieces,
             needed,
@@ -224,7 +224,7 @@ impl Nameless {
             let is_stolen = is_stolen(&page);
             match page.links {
                 Err(Error::Closed) => return Err(Error::Closed),
-                links if is_stolen => self.stolen.extend(links.unwrap_or_default()),
+                links if is_stolen => self.stolen.push(links.unwrap_or_default()),
                 Ok(links) => self.listed.entry(page.register).or_default().extend(links),
                 Err(Error::Unavailable(chunk)) if !self.given_up.contains(&page.register) => {
                     unread.push(chunk)
@@ -246,11 +246,8 @@ impl Nameless {
         let (mut named, mut pieces, Self { stock, stolen, strays, .. }) =
             (known(true), known(false), &mut *self);
         named.extend(&seeking.stolen);
-        // A link can wait long to be listed, and a thief can list any.
-        let older = strays
-            .iter()
-            .filter(|it| it.bookmarked_at.is_some_and(|at| at < seeking.honest_before));
-        older.for_each(|it| _ = stolen.remove(&it.link));
+        leave_out_older(stolen, strays, seeking.honest_before);
+        let stolen = HashSet::<&Link>::from_iter(stolen.iter().flatten());
         strays.retain(|Stray { manifest, link, .. }| {
             let is_stolen = seeking.honest_before == 0 || stolen.contains(link);
             let is_meant = named.contains(manifest) || pieces.contains(manifest) && is_stolen;
@@ -289,7 +286,7 @@ impl Nameless {
     /// so the rest may be an unlisted small file, or its bookmark.
     async fn keep_undated(&mut self, mut written: HashSet<Address>) {
         let stolen = Vec::from_iter(
-            self.stolen.iter().map(|it| TakedownLine::new(it.clone(), String::new())),
+            self.stolen.iter().flatten().map(|it| TakedownLine::new(it.clone(), String::new())),
         );
         let reader = stored_only(&self.reader, &self.stock);
         let found = cover::compute(&reader, &stolen, &[], &|_, _| {}).await.unwrap_or_default();
@@ -373,6 +370,21 @@ impl Nameless {
         found.loose = links.try_buffered(CHECKS_AT_ONCE).try_collect().await?;
         found.has_more = loose.next().is_some();
         Ok(found)
+    }
+}
+
+/// Leaves on the `pages` only the links that were saved `since` that second.
+///
+/// A link can wait long to be listed. So a page's time is that of one record only, whose `put` has written the page.
+/// Bookmarks date those that have waited. If several have none, as from 0.4.0, any of them may be old.
+fn leave_out_older(pages: &mut [Vec<Link>], strays: &[Stray], since: u64) {
+    let mut first = HashMap::new();
+    for (link, time) in strays.iter().filter_map(|it| Some((&it.link, it.bookmarked_at?))) {
+        first.entry(link).and_modify(|it| *it = time.min(*it)).or_insert(time);
+    }
+    for page in pages {
+        let undated = page.iter().filter(|link| !first.contains_key(link)).count();
+        page.retain(|link| first.get(link).map_or(undated == 1, |time| *time >= since));
     }
 }
 

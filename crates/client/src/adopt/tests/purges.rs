@@ -48,3 +48,53 @@ async fn a_purge_stops_while_a_chunk_of_any_known_file_is_on_no_member() {
         assert_eq!(store.covered(whole(&doomed), &sparing).await, store.chunks(&doomed).await);
     }
 }
+
+#[test]
+fn a_page_dates_no_link_of_several_that_have_no_bookmark() {
+    let [one, other, old, new] = [1, 2, 3, 4].map(|it| piece(Address([it; 32]), 1));
+    let bookmarks = [(&old, 20), (&old, 9), (&new, 10)].map(|(link, time)| Stray {
+        manifest: Address([0; 32]),
+        link: link.clone(),
+        draft_of: None,
+        is_leftover: false,
+        bookmarked_at: Some(time),
+    });
+    let mut pages = [vec![old, new.clone(), one.clone()], vec![one.clone(), other, new.clone()]];
+    leave_out_older(&mut pages, &bookmarks, 10);
+    assert_eq!(pages, [vec![new.clone(), one], vec![new]]);
+}
+
+#[test]
+#[should_panic(expected = "it passes for the thief's")]
+fn an_old_record_without_a_bookmark_is_kept_although_it_is_listed_late_and_alone() {
+    let mut pages = [vec![piece(Address([1; 32]), 1)]];
+    leave_out_older(&mut pages, &[], 10);
+    assert!(pages[0].is_empty(), "it passes for the thief's");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the absent record loses a file")]
+async fn a_purge_spares_an_unlisted_record_whose_top_page_alone_is_away() {
+    let mut store = Store::new();
+    let shared = store.file(10).await;
+    let [doomed, absent] = ["a", "b"].map(|name| store.folder(&[(name, &shared)]));
+    store.memory.state().chunks.remove(&absent.top()[0]);
+    let purged = store.covered(whole(&doomed), &purging(false)).await;
+    assert!(!purged.contains(&shared.top()[0]), "the absent record loses a file");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the honest version loses its file")]
+async fn a_purge_with_earlier_states_spares_the_honest_files_of_a_folder_to_which_a_thief_has_added()
+ {
+    let mut store = Store::new();
+    let (deed, junk) = (store.file(10).await, store.file(11).await);
+    let mut newest = None;
+    for files in [&[("deed", &deed)][..], &[("deed", &deed), ("junk", &junk)]] {
+        let top = store.folder(&[("box", &store.folder(files))]);
+        newest = Some(store.decide(store.memory.save_version("maps", newest.as_ref(), &top)));
+    }
+    let line = named(&store, newest.as_ref().unwrap(), "box").await;
+    let purged = store.covered(line, &purging(true)).await;
+    assert!(!purged.contains(&deed.top()[0]), "the honest version loses its file");
+}
