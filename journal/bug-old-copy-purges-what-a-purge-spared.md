@@ -9,3 +9,15 @@
 **Test.** `a_backup_cannot_purge_what_a_later_purge_has_spared`
 
 **Cost.** If such a purge is killed between signing and delivering, `withdraw --again` must come before the next try.
+
+## Three more ways to pass for the newest
+
+| way | now | test |
+|---|---|---|
+| `--lift` gave the network the backup's revision. | The folder notes that it may lack spared links, and purges nothing until `withdraw --again`. | `a_backup_that_lifts_purges_nothing_until_it_is_told_what_to_spare` |
+| An earlier release overruled in it, and dropped the revision. | A notice without a revision is a doubt for a record that has one. | `a_folder_in_which_an_earlier_release_has_signed_may_be_a_backup` |
+| A backup of 0.4.0 signed offline. | To sign offline with takedowns and no revision leaves the same note. | `so_may_a_folder_of_an_earlier_release_that_signs_offline` |
+
+Each costs an honest folder one `withdraw --again`.
+
+**What is left.** The folder learns nothing if `announce --lift` runs on another machine, or if a backup of 0.4.0 has signed only with 0.4.0. `a_backup_whose_notice_is_lifted_into_place_on_another_machine_purges_nothing` is expected to fail.

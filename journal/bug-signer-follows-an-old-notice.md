@@ -16,3 +16,6 @@ A thief of the gathering machine can still put its own new key, or other chunks,
 **Cost.** If a notice was stored and then lost before any node had it, the note must be deleted, as the error says.
 
 **The attack.** An independent test of this fix found three gaps with the key at hand. A change of key, a purge and a cleared alarm were never noted, and now are once they are delivered. A key that is replaced offline counts as a signed file. There was no warning about the last file. And a backup's offline notice, once noted, held up the newest folder's change of key, which now goes by the network (`the_root_key_remembers_a_change_of_key_but_no_backup_holds_one_up`).
+
+**An attempt that was undone.** The folder that has dropped a file outranks it with the next, so we had `sign` refuse a file that skips the last one and does not outrank it. That refused the bad file, and also honest work in two tests.
+In one, a copy's offline change of key, which `announce` had refused, held up the newest folder's. That is worse than the warning.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::history::Section;
-use sectionstore_protocol::notice::{List, SecondKey, StewardKey, Versions};
+use sectionstore_protocol::notice::{List, SecondKey, StewardKey, StewardNotice, Versions};
 use sectionstore_protocol::{
     Genesis, Grant, Invite, Name, Network, Notices, Peer, Prefix, PublicKey, Reach, SecretKey,
     Ticket, Zone, codec,
@@ -18,6 +18,7 @@ use sectionstore_protocol::{
 
 use super::descent;
 use super::ledger::{self, Issued};
+use super::steps::Root;
 use super::takedown::Withdrawals;
 use super::undone::Undone;
 use crate::console::note;
@@ -119,6 +120,8 @@ pub struct Steward {
     pub witness: Option<Section>,
     /// What the folder had when it was opened.
     pub stored: Versions,
+    /// The root, if it has yet to note what it has signed here. It does so once that is stored.
+    pub signed_by: Option<Root>,
 }
 
 /// The first node of a new network.
@@ -199,7 +202,20 @@ impl Steward {
         Withdrawals::default().save(dir)?;
         ledger::create(dir, &Issued::of_invite(&network, &invite, Some("founder".into())))?;
         let (seen, witness, stored) = (Versions::default(), None, notices.versions());
-        Ok((Self { dir: dir.into(), key, notices, network, ticket, seen, witness, stored }, invite))
+        Ok((
+            Self {
+                dir: dir.into(),
+                key,
+                notices,
+                network,
+                ticket,
+                seen,
+                witness,
+                stored,
+                signed_by: None,
+            },
+            invite,
+        ))
     }
 
     /// Reads the steward's folder.
@@ -236,7 +252,17 @@ impl Steward {
         let key = StewardKey::new(&network, &key.clone(), 0, key);
         let ticket = Ticket { notices: Notices::newest(&network, [&ticket.notices]), ..ticket };
         let (seen, witness, stored) = (Versions::default(), None, notices.versions());
-        Ok(Self { dir: dir.into(), key, notices, network, ticket, seen, witness, stored })
+        Ok(Self {
+            dir: dir.into(),
+            key,
+            notices,
+            network,
+            ticket,
+            seen,
+            witness,
+            stored,
+            signed_by: None,
+        })
     }
 
     /// Fails if the root has named another key than this folder's.
@@ -307,10 +333,16 @@ impl Steward {
             return Ok(());
         }
         undone.lifted().inspect(|it| note(format_args!("Taken over from the network: {it}.")));
-        let Self { notices, network, key, .. } = self;
+        let Self { dir, notices, network, key, .. } = self;
         let with = |own: &List, more| List::new(notices.items(own).copied().chain(more));
         let revoked = with(&notices.steward().revoked, undone.revoked);
-        let withdrawn = with(notices.withdrawn(), undone.withdrawn);
+        let mut withdrawn = with(notices.withdrawn(), undone.withdrawn);
+        if theirs.steward().revision > notices.steward().revision && theirs.has_takedown_lists() {
+            withdrawn = List::new(theirs.items(theirs.withdrawn()).copied());
+            if let Some(ended) = Withdrawals::load(dir)?.ended_by(theirs) {
+                note(format_args!("Careful: {ended}. `steward withdraw --again` takes that down."));
+            }
+        }
         notices.amend_steward(network, &key.secret, |notice| {
             (notice.revoked, notice.withdrawn) = (revoked.0, withdrawn.0);
             notice.revision = revision;
@@ -332,6 +364,21 @@ impl Steward {
              or add --overrule"
         );
         Ok(self.notices.outbid_steward(&self.network, &self.key.secret, theirs)?)
+    }
+
+    /// Signs a `change` that leaves alone what is revoked and withdrawn. If this command has seen the network's
+    /// notices, no old copy's ticket can undo it.
+    pub fn change_settings(&mut self, change: impl FnOnce(&mut StewardNotice)) -> Result<()> {
+        let amend = match self.has_looked() {
+            true => Notices::amend_steward_settings,
+            false => Notices::amend_steward_slightly,
+        };
+        Ok(amend(&mut self.notices, &self.network, &self.key.secret, change)?)
+    }
+
+    /// Whether this command has seen the network's notices.
+    pub fn has_looked(&self) -> bool {
+        self.seen != Versions::default()
     }
 
     /// See [`descent::ensure_follows`].
@@ -361,6 +408,7 @@ impl Steward {
             ticket.notices = notices.brief();
         }
         secret::replace(&dir.join(NOTICE_FILE), &notice_text(notices))?;
+        self.signed_by.take().inspect(|root| root.note(notices, true));
         secret::replace(&dir.join(TICKET_FILE), &ticket.to_string())
     }
 
@@ -409,22 +457,41 @@ impl Steward {
 }
 
 /// Tells the steward's folder that the notices of its `file` are `delivered`. A file that lies elsewhere has none.
-pub fn note_delivery(file: &Path, delivered: &Notices) -> Result<()> {
+pub fn note_delivery(file: &Path, delivered: &Notices, has_lifted: bool) -> Result<()> {
     let dir = sectionstore_os::folder_of(file);
     if !file.ends_with(NOTICE_FILE) || Steward::open(dir).is_err() {
         return Ok(());
     }
-    let _lock = lock(dir)?;
+    let _lock = await_lock(dir)?;
+    if has_lifted {
+        let mut withdrawals = Withdrawals::load(dir)?;
+        withdrawals.may_lack_spares = true;
+        withdrawals.save(dir)?;
+    }
     Steward::open(dir)?.save(delivered)
 }
 
 /// Keeps other commands from signing a notice with the same number, until it is dropped.
 pub fn lock(dir: &Path) -> Result<File> {
-    let file = File::open(dir.join(TICKET_FILE)).and_then(|_| File::create(dir.join("lock")));
-    let file = file.with_context(|| no_folder(dir))?;
+    let file = lock_file(dir)?;
     file.try_lock().map_err(|_| anyhow!("another command is signing a notice: wait for it"))?;
     Withdrawals::close_to_old_releases(dir)?;
     Ok(file)
+}
+
+/// The same for a command that signs nothing, but writes the notices back. It waits for its turn.
+pub fn await_lock(dir: &Path) -> Result<File> {
+    let file = lock_file(dir)?;
+    if file.try_lock().is_err() {
+        note("Waiting for another command in the steward's folder.");
+        file.lock().context("cannot lock the steward's folder")?;
+    }
+    Ok(file)
+}
+
+fn lock_file(dir: &Path) -> Result<File> {
+    let file = File::open(dir.join(TICKET_FILE)).and_then(|_| File::create(dir.join("lock")));
+    file.with_context(|| no_folder(dir))
 }
 
 /// Keeps invites and grants out of the ledger, and so from being printed, until it is dropped.

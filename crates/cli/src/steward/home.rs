@@ -55,8 +55,7 @@ impl Args {
         }
         let (labels, mut ranges) = (outermost(self.abroad), 0);
         let signed = self.announcement.sign(|steward| {
-            let (network, key, notices) =
-                (&steward.network, &steward.key.secret, &mut steward.notices);
+            let (network, notices) = (&steward.network, &steward.notices);
             ensure!(
                 self.none || abroad::goes_with(network.params().copies()),
                 "copies abroad are spares, and this network was founded with none"
@@ -72,10 +71,8 @@ impl Args {
                 "nothing in the table is outside that region: give the whole world's rows"
             );
             let (list, pieces) = List::new(labels.iter().cloned().chain(blocks).map(abroad::item));
-            notices
-                .amend_steward_slightly(network, key, |notice| notice.abroad = list)
-                .context("cannot sign the region")?;
-            notices.add_pieces(&pieces);
+            steward.change_settings(|it| it.abroad = list).context("cannot sign the region")?;
+            steward.notices.add_pieces(&pieces);
             Ok(())
         });
         let signed = signed.await?;

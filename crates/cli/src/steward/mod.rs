@@ -299,8 +299,13 @@ impl Invites {
             let ticket: Ticket = words::parse("ticket", given)?;
             steward.ensure_own(&ticket)?;
             steward.take_roots(&ticket.notices);
-            steward.ticket.peers = ticket.peers;
-            steward.save(&Notices::newest(&steward.network, [&ticket.notices]))?;
+            // Another command may have signed since the folder was opened.
+            let _lock = folder::await_lock(&steward.dir)?;
+            let mut now = Steward::open(&steward.dir)?;
+            now.take_roots(&ticket.notices);
+            now.ticket.peers = ticket.peers;
+            now.save(&Notices::newest(&steward.network, [&ticket.notices]))?;
+            steward.ticket = now.ticket;
         }
         let terms = Terms {
             label: self.label,
@@ -329,8 +334,8 @@ impl NameRelays {
     async fn run(self, console: Console) -> Result<()> {
         let list = self.relays.iter().map(|given| words::parse("relay", given));
         let list: Vec<Relay> = list.collect::<Result<_>>()?;
-        let sign = |Steward { key, network, notices, .. }: &mut Steward| {
-            Ok(notices.amend_steward_slightly(network, &key.secret, |notice| {
+        let sign = |steward: &mut Steward| {
+            steward.change_settings(|notice| {
                 for old in notice.relays.iter().filter(|old| !list.contains(old)) {
                     note(format_args!(
                         "The relay at {} is dropped, as it is not named.",
@@ -341,7 +346,7 @@ impl NameRelays {
                 if list.is_empty() || list != notice.relays {
                     notice.name_relays(list);
                 }
-            })?)
+            })
         };
         let steward = self.announcement.sign(sign).await?.steward;
         console.word("ticket", &steward.ticket)?;

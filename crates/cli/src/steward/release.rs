@@ -56,14 +56,14 @@ impl Args {
             None => None,
         };
         let mut done = String::new();
-        let sign = |Steward { dir, network, notices, .. }: &mut Steward| {
-            let release = successor(notices.root().release.clone(), new)?;
+        let sign = |steward: &mut Steward| {
+            let release = successor(steward.notices.root().release.clone(), new)?;
             let (number, hours) = (release.number, self.spread_hours);
             done = match release.is_halted {
                 true => format!("No further node takes release {number}"),
                 false => format!("Nodes that allow updates take {number} over {hours} hours"),
             };
-            self.root.open(dir, network)?.amend(notices, |root| root.release = Some(release))
+            self.root.amend(steward, |root| root.release = Some(release))
         };
         self.announcement.sign(sign).await?.report(console, done)
     }

@@ -214,6 +214,9 @@ impl ReplaceKey {
         if self.announcement.overrule {
             withdrawn.extend(theirs.items(theirs.withdrawn()));
         }
+        // A damaged record must not hold up the cure for a theft.
+        let again = Withdrawals::load(&steward.dir).ok().and_then(|it| it.taken_down_again(theirs));
+        again.inspect(|it| note(format_args!("Careful: {it}")));
         steward.take_roots(theirs);
         name_next_steward(
             steward,
@@ -245,6 +248,7 @@ impl ReplaceKey {
             "nothing is replaced yet: check that this is the newest ledger, and add --yes"
         );
         undone.iter().try_for_each(|undone| undone.refuse(self.announcement.lift))?;
+        Withdrawals::note_doubt(&steward.dir, &own, theirs)?;
         // The key first: a notice that names a key which was never stored would need another replacement.
         secret::replace(&steward.dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &steward.key))
     }

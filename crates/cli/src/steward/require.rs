@@ -25,8 +25,8 @@ impl Args {
             "this program knows the protocols from {FIRST_PROTOCOL} to {PROTOCOL}: name one of \
              those, or run this command with the release that you require"
         );
-        let sign = |Steward { dir, network, notices, .. }: &mut Steward| {
-            self.root.open(dir, network)?.amend(notices, |root| root.least_protocol = self.protocol)
+        let sign = |steward: &mut Steward| {
+            self.root.amend(steward, |root| root.least_protocol = self.protocol)
         };
         let steward = self.announcement.sign(sign).await?.steward;
         console.word("ticket", &steward.ticket)?;

@@ -25,14 +25,15 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
-        let sign = |Steward { dir, network, notices, .. }: &mut Steward| {
+        let sign = |steward: &mut Steward| {
+            let network = &steward.network;
             // Its lone elders' keys are never retired, so more elders would only seem safer.
             ensure!(
                 network.params().elders > 1,
                 "a network with one elder in each section is a trial: found another for more"
             );
             let seating = Sizes::seated(*network.params(), self.elders, self.split_at)?.noticed();
-            self.root.open(dir, network)?.amend(notices, |root| root.seating = seating)
+            self.root.amend(steward, |root| root.seating = seating)
         };
         let signed = self.announcement.sign(sign).await?;
         let Steward { network, notices, .. } = &signed.steward;

@@ -37,8 +37,8 @@ pub fn contact(given: &str) -> Result<String, &'static str> {
 impl Contacts {
     pub async fn run(self, console: Console) -> Result<()> {
         let what = format!("named {}", count(self.contacts.len(), "stable contact"));
-        let sign = |Steward { dir, network, notices, .. }: &mut Steward| {
-            self.root.open(dir, network)?.amend(notices, |notice| notice.contacts = self.contacts)
+        let sign = |steward: &mut Steward| {
+            self.root.amend(steward, |notice| notice.contacts = self.contacts)
         };
         self.announcement.sign(sign).await?.report(console, what)?;
         note("Older tickets know only the contacts of their day, so keep one of those answering.");

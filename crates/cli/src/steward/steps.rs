@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::descent;
-use super::folder::RootKey;
+use super::folder::{RootKey, Steward};
 use super::signer::Signer;
 use crate::console::{Console, note, program, quoted};
 use crate::{secret, words};
@@ -105,6 +105,17 @@ impl RootSteps {
         Ok(Root { network: network.clone(), dir: dir.into(), step })
     }
 
+    /// Gives the `steward` the root's next notice: the last one, with `change`. The caller stores it.
+    pub fn amend(&self, steward: &mut Steward, change: impl FnOnce(&mut RootNotice)) -> Result<()> {
+        let mut root = self.open(&steward.dir, &steward.network)?;
+        if steward.has_looked() {
+            root.trust(&steward.notices);
+        }
+        root.sign(root.draft(&steward.notices, change)?, &mut steward.notices)?;
+        steward.signed_by = Some(root);
+        Ok(())
+    }
+
     /// Whether the signing is a step of its own, which then is the one that asks for consent.
     pub fn are_apart(&self) -> bool {
         self.gather.is_some() || self.deliver.is_some()
@@ -112,13 +123,6 @@ impl RootSteps {
 }
 
 impl Root {
-    /// Puts the root's next notice into `notices`: the last one, with `change`. The caller stores it.
-    pub fn amend(&self, notices: &mut Notices, change: impl FnOnce(&mut RootNotice)) -> Result<()> {
-        self.sign(self.draft(notices, change)?, notices)?;
-        self.note(notices, true);
-        Ok(())
-    }
-
     /// See [`Signer::note`]. It follows [`Self::sign`], once the command can no longer refuse.
     pub fn note(&self, notices: &Notices, is_final: bool) {
         if let Step::All(signer) = &self.step {
@@ -133,7 +137,7 @@ impl Root {
         }
     }
 
-    /// The first half of [`Self::amend`], for a caller that adds lists or keys, or may yet refuse.
+    /// The first half of [`RootSteps::amend`], for a caller that adds lists or keys, or may yet refuse.
     pub fn draft(&self, notices: &Notices, change: impl FnOnce(&mut RootNotice)) -> Result<Draft> {
         let (last, mut next) = (notices.root_alone(), notices.root().clone());
         change(&mut next);

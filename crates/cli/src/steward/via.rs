@@ -26,9 +26,7 @@ impl Args {
             true => "`put` writes directly.".to_owned(),
             false => format!("`put` sends its chunks through {url}."),
         };
-        let sign = |Steward { key, network, notices, .. }: &mut Steward| {
-            Ok(notices.amend_steward_slightly(network, &key.secret, |it| it.put_via = url)?)
-        };
+        let sign = |steward: &mut Steward| steward.change_settings(|it| it.put_via = url);
         self.announcement.sign(sign).await?.report(console, done)
     }
 }

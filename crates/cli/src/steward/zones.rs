@@ -63,8 +63,7 @@ impl Args {
         let fits = zones.pieces().len() <= List::MAX_PIECES;
         ensure!(fits, "{} ranges are too many: raise --least-addresses", blocks.len());
         let signed = self.announcement.sign(|steward| {
-            let (network, key) = (&steward.network, &steward.key.secret);
-            steward.notices.amend_steward_slightly(network, key, |notice| notice.zones = zones)?;
+            steward.change_settings(|notice| notice.zones = zones)?;
             steward.notices.add_pieces(&pieces);
             Ok(())
         });

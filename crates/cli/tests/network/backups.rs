@@ -446,3 +446,15 @@ fn init_leaves_root_key() -> Result<()> {
     shell.refuses("steward contacts --none --dir backup", "needs the root key");
     shell.run("steward contacts --none --dir steward/").map(drop)
 }
+
+#[test]
+fn an_invite_that_waits_for_its_ticket_undoes_no_notice_that_is_signed_meanwhile() -> Result<()> {
+    let shell = Shell::new();
+    shell.run("steward init --address 127.0.0.1:9")?;
+    // The pipe opens once the invite reads from it.
+    let script = "sectionstore steward grant --label Ben; cp steward/ticket fresh; mkfifo pipe
+        sectionstore steward invite --ticket pipe &
+        { sectionstore steward revoke Ben --yes >&2; cp steward/notice signed; cat fresh; } > pipe
+        wait $!; cmp signed steward/notice";
+    shell.script(script).map(drop)
+}

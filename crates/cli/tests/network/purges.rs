@@ -8,6 +8,7 @@ mod old_copies;
 mod refused;
 mod repeated;
 mod stolen;
+mod undone;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -179,10 +179,11 @@ impl Client {
         reached.map(Error::TakenDown).or(found.unread).map_or(Ok(()), Err)
     }
 
-    /// The chunks under `line` that are known or can be found, whoever else has them.
-    pub async fn chunks_under(&self, line: TakedownLine) -> Result<Vec<Address>, Error> {
+    /// The chunks under the `lines` that are known or can be found, whoever else has them.
+    pub async fn chunks_under(&self, lines: &[TakedownLine]) -> Result<Vec<Address>, Error> {
         let reader = self.unpurged_reader().await?;
-        Ok(cover::compute(&reader, &[line], &[], &|_, _| {}).await?.lines.remove(0).covered)
+        let found = cover::compute(&reader, lines, &[], &|_, _| {}).await?;
+        Ok(found.lines.into_iter().flat_map(|line| line.covered).collect())
     }
 
     /// Reads the start of each of `chunks`, for as long as `patience` lasts.

@@ -37,7 +37,7 @@ impl Args {
         let _lock = lock(&self.folder.dir)?;
         let mut steward = Steward::open(&self.folder.dir)?;
         steward.ensure_own(&self.access.ticket()?)?;
-        let root = self.root.open(&self.folder.dir, &steward.network)?;
+        let mut root = self.root.open(&self.folder.dir, &steward.network)?;
         let clear = async |client: &Client| {
             let NetworkScan { sections, unreached, unconfirmed } =
                 client.scan_and_confirm().await?;
@@ -65,6 +65,7 @@ impl Args {
             }
             let theirs = follow_root(client, &mut steward).await?;
             steward.ensure_follows(&theirs.root_alone(), false)?;
+            root.trust(&theirs);
             let RootNotice { founding: said, cleared, .. } = steward.notices.root();
             // With a wrong ticket, 0.4.0 has retired another network's terms.
             let first = Section::genesis(client.network()).authority.id();

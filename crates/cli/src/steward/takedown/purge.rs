@@ -102,7 +102,8 @@ impl Purge {
         console: Console,
     ) -> Result<()> {
         let dir = &self.common.folder.dir;
-        let root = self.root.open(dir, &steward.network)?;
+        let mut root = self.root.open(dir, &steward.network)?;
+        root.trust(&steward.notices);
         let chosen = self.chosen(&withdrawals)?;
         ensure_in_step(&steward, &withdrawals, &client.notices_of_network().await?)?;
         // Publishers keep away only from what is withdrawn, and may publish after the last look.
@@ -176,12 +177,13 @@ impl Purge {
         sparing.looked_at = found.heads;
         self.look_again(client, &lines, sparing, &goes).await?;
 
+        Withdrawals::store_spares(dir, &self.spare)?;
         purged.extend(withdrawals.purged());
         let (list, pieces) = List::new(purged.iter().map(|chunk| chunk.0));
         let draft = root.draft(notices, |notice| notice.purged = list)?;
         root.sign(Draft { pieces, ..draft }, notices)?;
         let mut given: fn(&Notices) -> Notices = Notices::root_alone;
-        if !self.spare.is_empty() {
+        if !self.spare.is_empty() || withdrawals.has_unsigned_spares {
             // From now on, a copy of the folder that lacks these links is known to be old.
             let withdrawn = notices.withdrawn().clone();
             withdrawals.sign(&mut steward, withdrawn)?;
@@ -353,7 +355,7 @@ fn ensure_in_step(steward: &Steward, withdrawals: &Withdrawals, theirs: &Notices
              newest copy. If that is lost, run `steward withdraw --again --overrule`, and give each --spare again"
     );
     ensure!(
-        !withdrawals.is_behind(theirs) && !withdrawals.may_lack_spares,
+        !withdrawals.may_be_behind(theirs) && !withdrawals.may_lack_spares,
         "nothing is purged, as this folder's withdrawals.json lacks a later withdrawal, undo or --spare: use the \
              newest copy. If that is lost, run `steward withdraw --again` with each --spare that it may lack"
     );
@@ -408,7 +410,7 @@ fn kept_as_honest(withdrawal: &Withdrawal, stolen_since: Option<u64>) -> Option<
     let Withdrawal { number, written_by, withdrawn, .. } = withdrawal;
     (written_by.is_some() && !withdrawn.is_empty() && stolen_since != Some(0)).then(|| {
         format!(
-            "withdrawal {number} keeps what the grant may have saved before it was stolen, unless that was listed later. \
+            "withdrawal {number} keeps what the grant may have saved before it was stolen, as nothing shows that to be later. \
              --stolen-since DATE deletes the records that it has listed since, and --stolen-since always deletes all."
         )
     })

@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
+use futures_util::StreamExt;
 use sectionstore_client::adopt::Seeking;
 use sectionstore_client::cover::{Cover, KeptManifests, LineOutcome, TakedownLine};
 use sectionstore_client::{Client, Error, Link, NetworkCover, Reference, Root, Sparing, audit};
@@ -94,13 +95,14 @@ impl Withdraw {
         steward.catch_up(&theirs, self.overrule)?;
         withdrawals.may_lack_spares = !self.action.again
             && (withdrawals.may_lack_spares
-                || withdrawals.is_behind(&theirs)
+                || withdrawals.may_be_behind(&theirs)
                 || withdrawals.is_behind(&steward.notices));
         let recorded = withdrawals.withdrawn();
         let kept = self.kept_manifests(client, &takedowns);
         let client = &kept.clone().map_or_else(|| client.clone(), |it| client.reading_from(it));
         let undone = self.action.undo.map(|number| withdrawals.index(number)).transpose()?;
         let undone = undone.map(|index| withdrawals.all.remove(index));
+        let mut of_others = Vec::from_iter(withdrawals.taken_down_again(&theirs));
         let new = self.asked_for(client).await?;
         let new = Vec::from_iter(new.into_iter().map(|new| withdrawals.add(new)));
         withdrawals.ask_for(&new);
@@ -135,9 +137,9 @@ impl Withdraw {
         }
         withdrawals.take(&found);
         let NetworkCover { cover, doubt, .. } = found;
-        let mut of_others = Vec::new();
         if let Some(undone) = &undone {
-            let under = BTreeSet::from_iter(client.chunks_under(undone.line(false)).await?);
+            let under =
+                BTreeSet::from_iter(client.chunks_under(&lines_of(client, undone).await?).await?);
             of_others = withdrawals.release(undone, &under, &cover);
         }
 
@@ -228,7 +230,7 @@ impl Withdraw {
         let mut warnings = Vec::new();
         for link in &self.spare {
             let mut under =
-                client.chunks_under(TakedownLine::new(link.clone(), String::new())).await?;
+                client.chunks_under(&[TakedownLine::new(link.clone(), String::new())]).await?;
             under.retain(|chunk| takedowns.of(chunk).is_some());
             let holders =
                 withdrawals.all.iter().filter(|it| under.iter().any(|c| it.withdrawn.contains(c)));
@@ -355,6 +357,23 @@ impl Withdraw {
         }
         Ok(all)
     }
+}
+
+/// All that has spared nothing because of `withdrawal`. For a grant, that includes the records in its register.
+async fn lines_of(client: &Client, withdrawal: &Withdrawal) -> Result<Vec<TakedownLine>> {
+    let mut lines = vec![withdrawal.line(false)];
+    let Some(register) = withdrawal.written_by.as_ref().map(Name::register) else {
+        return Ok(lines);
+    };
+    let section = client.locate(register.address(client.network())).await?;
+    if let Some(head) = section.names.get(&register) {
+        let mut pages = client.reader().pages(&register, head, None);
+        while let Some(page) = pages.next().await {
+            let links = page.links.unwrap_or_default().into_iter();
+            lines.extend(links.map(|link| TakedownLine::new(link, String::new())));
+        }
+    }
+    Ok(lines)
 }
 
 fn say_what_is_next() {

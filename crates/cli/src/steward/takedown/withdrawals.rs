@@ -45,6 +45,9 @@ pub struct Withdrawals {
     /// Every link that a command has been asked to spare, and that has not been withdrawn by itself since.
     #[serde(default)]
     pub spare: Vec<Link>,
+    /// Whether `spare` has grown since the last revision.
+    #[serde(default)]
+    pub has_unsigned_spares: bool,
     pub all: Vec<Withdrawal>,
 }
 
@@ -158,6 +161,10 @@ impl Withdrawals {
             read => serde_json::from_str(&read.with_context(cannot)?).with_context(cannot)?,
         };
         loaded.take_over_old_spares();
+        // Releases up to 0.4.0 have not noted this.
+        for old in loaded.all.iter_mut().filter(|it| it.asked_after == 0) {
+            old.asked_after = loaded.numbered;
+        }
         Ok(loaded)
     }
 
@@ -180,13 +187,35 @@ impl Withdrawals {
         self.revision < theirs.steward().revision
     }
 
+    /// The same, or an earlier release has signed since. That drops the revision, even one that it overrules.
+    pub fn may_be_behind(&self, theirs: &Notices) -> bool {
+        self.is_behind(theirs)
+            || self.revision > 0 && theirs.steward().revision == 0 && has_takedowns(theirs)
+    }
+
+    /// Notes in `dir` that it [may lack spares](Self::may_lack_spares), if a notice that follows its `own` is about to
+    /// hide that. `theirs` are the network's, or blank if it signs offline.
+    pub fn note_doubt(dir: &Path, own: &Notices, theirs: &Notices) -> Result<()> {
+        let [revision, later] = [own, theirs].map(|it| it.steward().revision);
+        let is_in_doubt = if *theirs == Notices::default() {
+            revision == 0 && has_takedowns(own)
+        } else {
+            let is_overruled = theirs.versions().steward > own.versions().steward;
+            Self::revision_over(own, theirs) > revision || is_overruled && later != revision
+        };
+        // A record that cannot be read purges nothing.
+        match is_in_doubt.then(|| Self::load(dir)) {
+            Some(Ok(stored)) => Self { may_lack_spares: true, ..stored }.save(dir),
+            _ => Ok(()),
+        }
+    }
+
     /// The revision of a notice that overrules `theirs`, from a folder that has `own`.
     pub fn revision_over(own: &Notices, theirs: &Notices) -> u64 {
-        let has_takedowns = [theirs.withdrawn(), &theirs.root().purged] != [&List::default(); 2];
         let is_later = theirs.versions().steward > own.versions().steward;
         match (own.steward().revision, theirs.steward().revision) {
             // An earlier release has signed that, and has not counted what it changed.
-            (own, 0) if is_later && has_takedowns => own.saturating_add(1),
+            (own, 0) if is_later && has_takedowns(theirs) => own.saturating_add(1),
             (own, theirs) => own.max(theirs),
         }
     }
@@ -195,6 +224,7 @@ impl Withdrawals {
     pub fn sign(&mut self, steward: &mut Steward, withdrawn: List) -> Result<()> {
         let Steward { key, network, notices, .. } = steward;
         self.revision = self.revision.max(notices.steward().revision).saturating_add(1);
+        self.has_unsigned_spares = false;
         Ok(notices.amend_steward(network, &key.secret, |notice| {
             (notice.withdrawn, notice.revision) = (withdrawn, self.revision)
         })?)
@@ -268,6 +298,14 @@ impl Withdrawals {
         }
     }
 
+    /// Stores only these `links` in the record in `dir`, for a command that may end before it signs.
+    pub fn store_spares(dir: &Path, links: &[Link]) -> Result<()> {
+        let mut stored = Self::load(dir)?;
+        stored.keep_sparing(links);
+        stored.has_unsigned_spares = true;
+        if links.is_empty() { Ok(()) } else { stored.save(dir) }
+    }
+
     /// Ends the sparing of what an earlier release has spared, and has then withdrawn as one of the `purged`.
     pub fn end_old_spares(&mut self, purged: &BTreeSet<usize>) {
         for it in purged.iter().map(|at| &self.all[*at]).filter(|it| it.follows_old_spare) {
@@ -285,6 +323,25 @@ impl Withdrawals {
 
     pub fn withdrawn(&self) -> BTreeSet<Address> {
         self.all.iter().flat_map(|it| it.withdrawn.iter().chain(&it.register)).copied().collect()
+    }
+
+    /// Names the withdrawals of which nodes serve any chunk, if there are some, and their notices are `theirs`.
+    pub fn ended_by(&self, theirs: &Notices) -> Option<String> {
+        let lists = [theirs.withdrawn(), &theirs.root().purged];
+        let is_served =
+            |chunk: &Address| lists.iter().all(|it| theirs.contains(it, &chunk.0) == Some(false));
+        let ended = self.all.iter().filter(|it| it.withdrawn.iter().any(is_served));
+        let ended =
+            Vec::from_iter(ended.map(|it| format!("withdrawal {} ({})", it.number, it.what)));
+        (self.is_behind(theirs) && !ended.is_empty()).then(|| {
+            format!("another copy of this folder, or a thief, has undone {}", ended.join(", "))
+        })
+    }
+
+    /// The warning for a command that withdraws all of this record, although `theirs` have ended a part.
+    pub fn taken_down_again(&self, theirs: &Notices) -> Option<String> {
+        let ended = self.ended_by(theirs)?;
+        Some(format!("{ended}. This takes that down again, until `steward withdraw --undo`."))
     }
 
     pub fn lost(&self) -> BTreeSet<Address> {
@@ -315,11 +372,12 @@ impl Withdrawals {
         cover: &Cover,
     ) -> Vec<String> {
         let mut said = Vec::new();
+        let has_records = |it: &Withdrawal| it.place.is_some() || it.written_by.is_some();
         for (other, outcome) in self.all.iter_mut().zip(&cover.lines) {
             let shared = &other.withdrawn & under;
             let mut freed = &shared - &BTreeSet::from_iter(outcome.covered.iter().copied());
-            let has_relied_on_it = undone.place.is_some()
-                && (other.place.is_some() || other.written_by.is_some())
+            let has_relied_on_it = has_records(undone)
+                && has_records(other)
                 && other.asked_after.max(other.number) >= undone.number;
             // To free its top would end it, and nobody has asked for that.
             if !has_relied_on_it || other.top().iter().any(|top| freed.contains(top)) {
@@ -342,6 +400,10 @@ impl Withdrawals {
         }
         said
     }
+}
+
+fn has_takedowns(notices: &Notices) -> bool {
+    [notices.withdrawn(), &notices.root().purged] != [&List::default(); 2]
 }
 
 #[cfg(test)]

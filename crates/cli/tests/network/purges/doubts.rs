@@ -161,3 +161,19 @@ fn earlier_releases_cannot_read_the_withdrawals_of_a_folder_that_this_one_has_ma
     assert_eq!((&new["spare"], &new["all"][0]["number"]), (&json!([link]), &json!(7)));
     Ok(())
 }
+
+#[test]
+fn a_link_that_was_spared_in_gathering_stays_spared_if_that_file_is_dropped() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    archive.scan("box/deed", 3000)?;
+    let deed = archive.save_unlisted("box/deed")?;
+    archive.steward(&format!("withdraw {}", archive.shell.run("put box")?))?;
+    archive.shell.script("cp -aL steward backup")?;
+    archive.steward(&format!("purge 1 --spare {deed} --gather file"))?;
+    for step in ["purge 1 --gather file", "sign file", "purge 1 --deliver file"] {
+        archive.steward(step)?;
+    }
+    assert_eq!(archive.chunks(1, "withdrawn")?, [archive.address("box/deed")?].into());
+    archive.shell.refuses("steward purge 1 --yes --dir backup", "not signed in this folder");
+    Ok(())
+}

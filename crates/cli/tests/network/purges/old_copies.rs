@@ -72,3 +72,92 @@ fn a_backup_that_has_overruled_by_another_command_ends_no_later_withdrawal() -> 
     archive.steward("withdraw --undo 2 --dir backup")?;
     archive.has("letters/box/private", "box/private")
 }
+
+#[test]
+fn a_backup_that_lifts_purges_nothing_until_it_is_told_what_to_spare() -> Result<()> {
+    for action in ["revoke other.grant", "replace-key steward"] {
+        let archive = Archive::new(&["other"])?;
+        let put = |text: &str| archive.shell.script(&format!("echo {text} | sectionstore put -"));
+        archive.steward(&format!("withdraw {}", put("junk")?))?;
+        archive.shell.script("cp -aL steward backup")?;
+        let again = format!("withdraw --again --spare {}", put("deed")?);
+        archive.steward(&again)?;
+        archive.steward(&format!("{action} --lift --dir backup"))?;
+        archive.shell.refuses("steward purge 1 --yes --dir backup", "with each --spare");
+        archive.steward(&format!("{again} --dir backup"))?;
+        archive.steward("purge 1 --dir backup")?;
+    }
+    Ok(())
+}
+
+/// An archive with one withdrawal, whose folder has then signed and delivered a notice as 0.4.0 does.
+fn signed_by_an_earlier_release() -> Result<Archive> {
+    let archive = Archive::new(&["other"])?;
+    let Archive { network, shell } = &archive;
+    archive.steward(&format!("withdraw {}", shell.script("echo junk | sectionstore put -")?))?;
+    let id = Network::new(network.dev()?.ticket.parse::<Ticket>()?.genesis)?;
+    let key: StewardKey = codec::from_word("stewardkey", &shell.script("cat steward/key")?)?;
+    let mut notices: Notices = codec::from_word("notice", &shell.script("cat steward/notice")?)?;
+    notices.amend_steward(&id, &key.secret, |notice| notice.revision = 0)?;
+    shell.write("notice", codec::to_word("notice", &notices));
+    shell.script("sectionstore steward announce notice --lift; cp notice steward/")?;
+    Ok(archive)
+}
+
+#[test]
+fn a_folder_in_which_an_earlier_release_has_signed_may_be_a_backup() -> Result<()> {
+    let archive = signed_by_an_earlier_release()?;
+    archive.shell.refuses("steward purge 1 --yes", "with each --spare");
+    archive.steward("withdraw --again")?;
+    assert_eq!(archive.purge(1, "")?.len(), 1);
+    Ok(())
+}
+
+/// Leaves the record of withdrawals as 0.4.0 has it.
+const UNCOUNT: &str = r#"sed -i 's/"revision":1,//' steward/withdrawals.json"#;
+
+#[test]
+fn so_may_a_folder_of_an_earlier_release_that_signs_offline() -> Result<()> {
+    let Archive { shell, network: _network } = signed_by_an_earlier_release()?;
+    shell.script(UNCOUNT)?;
+    shell.script(
+        "env -u SECTIONSTORE_TICKET sectionstore steward revoke other.grant --yes
+         cp steward/notice .; sectionstore steward announce notice",
+    )?;
+    shell.refuses("steward purge 1 --yes", "with each --spare");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the backup passes for the newest")]
+fn a_backup_whose_notice_is_lifted_into_place_on_another_machine_purges_nothing() {
+    let archive = Archive::new(&["one", "two"]).unwrap();
+    let script = "sectionstore steward withdraw $(echo junk | sectionstore put -) --yes
+        cp -aL steward backup
+        sectionstore steward withdraw --again --spare $(echo deed | sectionstore put -) --yes
+        for it in one two; do
+            env -u SECTIONSTORE_TICKET sectionstore steward revoke $it.grant --yes --dir backup
+        done
+        cp backup/notice .; sectionstore steward announce notice --lift";
+    archive.shell.script(script).unwrap();
+    assert!(archive.steward("purge 1 --dir backup").is_err(), "the backup passes for the newest");
+}
+
+#[test]
+fn a_backup_that_overrules_withdraws_nothing_again_unless_it_names_that() -> Result<()> {
+    let archive = Archive::new(&["letters", "other"])?;
+    archive.scan("box/deed", 3000)?;
+    archive.add("letters", "box")?;
+    archive.steward("withdraw letters/box")?;
+    archive.shell.script("cp -aL steward backup; cp -aL steward rekeyed")?;
+    archive.steward("withdraw --undo 1")?;
+    archive.steward("revoke other.grant --overrule --dir backup")?;
+    let notices: Notices = codec::from_word("notice", &archive.shell.script("cat backup/notice")?)?;
+    assert_eq!(notices.withdrawn().pieces(), []);
+    archive.has("letters/box/deed", "box/deed")?;
+    for line in ["withdraw --again --dir backup", "replace-key steward --overrule --dir rekeyed"] {
+        let asked = archive.shell.script(&format!("! sectionstore steward {line} 2>&1"))?;
+        assert!(asked.contains("/box). This takes that down again"), "{asked}");
+    }
+    Ok(())
+}

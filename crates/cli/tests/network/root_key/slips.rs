@@ -38,12 +38,13 @@ fn nobody_is_counted_as_unused_on_the_word_of_a_minority() -> Result<()> {
     staff.network.settle()?;
     let before = staff.office.script("cat steward/notice")?;
     staff.network.nodes()?[2..].iter().try_for_each(|node| staff.network.kill(node))?;
-    staff.office.script("cp -a steward backup")?;
+    staff.office.script("cp -a steward backup; cp -a steward overruling")?;
     std::thread::scope(|scope| {
         for action in [
             "revoke desk --unused --yes --patience 1",
             "replace-key steward --overrule --dir rebuilt --gather one",
             "replace-key steward --dir backup --gather other",
+            "replace-key steward --overrule --dir overruling --gather third",
         ] {
             let office = &staff.office;
             scope.spawn(move || {
@@ -152,6 +153,9 @@ fn no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_netw
         assert!(said.contains("this folder's settings replace"), "{said}");
         office.script("rm -r steward; mv old steward")?;
     }
+    office.script("cp -a steward old; sectionstore steward require-protocol 5")?;
+    offline("resize --elders 7 --split-at 30 --dir old")?;
+    staff.fails("steward announce old/notice", "(the least protocol,");
     Ok(())
 }
 
@@ -238,4 +242,35 @@ fn the_root_key_remembers_a_change_of_key_but_no_backup_holds_one_up() -> Result
     )?;
     staff.fails("steward sign draft --yes", "would undo its later notice");
     Ok(())
+}
+
+#[test]
+fn no_backups_ticket_undoes_a_setting_of_the_stewards_that_was_signed_with_a_ticket() -> Result<()>
+{
+    let Staff { office, network: _network, .. } = Staff::new()?;
+    office.script(
+        "cp -a steward old; sectionstore steward put-via http://127.0.0.1:9
+         unset SECTIONSTORE_TICKET; for _ in 1 2 3; do sectionstore steward relays --none --dir old; done",
+    )?;
+    let serial = |dir: &str| {
+        let ticket: sectionstore_protocol::Ticket =
+            office.script(&format!("cat {dir}/ticket"))?.parse()?;
+        anyhow::Ok(ticket.notices.versions().steward)
+    };
+    assert!(serial("old")? < serial("steward")?);
+    Ok(())
+}
+
+#[test]
+fn a_notice_that_the_folder_could_not_store_holds_up_no_other() -> Result<()> {
+    let shell = founded()?;
+    // With a long list, only the folder's files pass the limit of 1 KiB.
+    shell.script("sectionstore steward contacts --none; cp steward.root-key.newest before")?;
+    let cut = "trap '' XFSZ; ulimit -f 1; sectionstore steward contacts --none";
+    shell.script("sectionstore steward home --abroad=far{10..60}")?;
+    let error = shell.script(cut).unwrap_err().to_string();
+    assert!(error.contains("File too large"), "{error}");
+    shell
+        .script("cmp before steward.root-key.newest; sectionstore steward contacts --none")
+        .map(drop)
 }
