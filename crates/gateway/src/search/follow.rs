@@ -195,7 +195,14 @@ impl Feed {
         // Listing on by their old links would undo the changes.
         let mut renewed = Vec::new();
         for item in unlisted {
-            let link = self.unfiltered.resolve(new, &item.path).await?;
+            let link = match self.unfiltered.resolve(new, &item.path).await {
+                Ok(link @ Link::Folder(_)) => link,
+                // It was spelt like a folder that is still there.
+                Ok(Link::File(_)) | Err(Error::NoSuchPath(_) | Error::Flawed(..)) => {
+                    return Ok(anew());
+                }
+                Err(cause) => return Err(cause.into()),
+            };
             renewed.push(Change::Put(Item { link, ..item }, State::Due(0)));
         }
         renewed.extend(changes);
@@ -300,16 +307,31 @@ mod tests {
 
     #[tokio::test]
     async fn a_version_may_come_at_any_step_of_indexing_the_last() {
+        change_while_indexing(["a/b/corrected.txt", "a/b/removed.txt", "a/kept.txt"]).await;
+    }
+
+    #[tokio::test]
+    async fn it_may_remove_a_folder_whose_twin_changes() {
+        change_while_indexing([
+            "\u{fc}/b/corrected.txt",
+            "u\u{308}/b/removed.txt",
+            "u\u{308}/kept.txt",
+        ])
+        .await;
+    }
+
+    async fn change_while_indexing([corrected, removed, kept]: [&str; 3]) {
         let (memory, dir) = (Memory::new(1 << 16), tempfile::tempdir().unwrap());
         let save = async || memory.publisher().put(dir.path(), |_| {}).await.unwrap();
-        let [corrected, removed, kept] = ["a/b/corrected.txt", "a/b/removed.txt", "a/kept.txt"];
-        fs::create_dir_all(dir.path().join("a/b")).unwrap();
-        for path in [corrected, removed, kept] {
-            fs::write(dir.path().join(path), "former").unwrap();
+        for path in [corrected, removed, kept].map(|it| dir.path().join(it)) {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, "former").unwrap();
         }
         let old = save().await;
         fs::write(dir.path().join(corrected), "latter").unwrap();
         fs::remove_file(dir.path().join(removed)).unwrap();
+        // Only if that has emptied it.
+        fs::remove_dir(dir.path().join(removed).parent().unwrap()).ok();
         let new = save().await;
 
         let feed = Feed::new(memory.reader(), Arc::default(), Budget::new(64).into());
