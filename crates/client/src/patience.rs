@@ -68,8 +68,7 @@ impl Client {
         limit: Duration,
         tell: impl Fn(Prefix) + Send + Sync + 'static,
     ) -> Self {
-        let (patience, mut client) = (Patience::new(limit, tell), self.clone());
-        client.patience = None;
+        let (patience, client) = (Patience::new(limit, tell), self.without_patience());
         let sections = AskingClient { client: client.clone(), takedowns: OnceCell::new() };
         let mut patient = self.reading_from(source(Arc::new(client), sections, patience.clone()));
         patient.patience = Some(patience);
@@ -79,6 +78,12 @@ impl Client {
     /// A reader for long transfers, which has [ten minutes](PATIENCE) of that [patience](Self::with_patience).
     pub fn patient_reader(&self, tell: impl Fn(Prefix) + Send + Sync + 'static) -> Reader {
         self.with_patience(PATIENCE, tell).reader()
+    }
+
+    pub(crate) fn without_patience(&self) -> Self {
+        let mut client = self.clone();
+        client.patience = None;
+        client
     }
 
     pub(crate) fn begin_wait(&self) -> Waiting<'_> {

@@ -55,6 +55,7 @@ impl Publishing {
     pub async fn publisher(&self, client: &Client, grant: Grant) -> Result<Publisher> {
         let tell = |wait| console::above_progress(|| note(wait));
         let (publisher, began) = (client.publisher(grant)?, Instant::now());
+        let client = patient(client, Duration::from_secs(self.patience));
         let takedowns = loop {
             match client.fresh_takedowns().await {
                 // If no node answers at all, the ticket or the connection is more likely at fault.

@@ -319,20 +319,26 @@ fn get_waits_for_holders_although_the_one_that_answers_lacks_the_chunk() -> Resu
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn put_waits_for_nodes_that_are_behind_its_map() -> Result<()> {
-    let network = start("--nodes 7 --elders 1 --gateways 0");
+    let network = start("--nodes 6 --elders 4 --gateways 0");
     let (shell, nodes) = (Shell::of(&network), network.nodes()?);
-    let elder = network.node(network.map()?.elders().first().context("there is one")?)?;
-    let late = nodes.iter().find(|it| it.index != elder.index).context("there is one")?;
-    shell.run("status")?;
-    network.kill(late)?;
+    for node in &nodes {
+        network.pause(node)?;
+        shell.script(&format!("cp -a {} old-{}", node.dir.display(), node.index))?;
+        network.resume(node)?;
+    }
+    network.add(1)?;
     network.settle()?;
     shell.run("status")?;
-    let others = nodes.iter().filter(|it| it.index != late.index);
-    others.clone().try_for_each(|node| network.pause(node))?;
-    network.restart(std::slice::from_ref(late))?;
+    network.nodes()?.iter().try_for_each(|node| network.kill(node))?;
+    wait_until("their end", || Ok(network.dev()?.nodes.iter().all(|it| it.state == "killed")))?;
+    // Too few for a quorum, which would go on from the old state.
+    for node in &nodes[..2] {
+        shell.script(&format!("rm -r {0}; mv old-{1} {0}", node.dir.display(), node.index))?;
+    }
+    network.restart(&nodes[..2])?;
     shell.write("file", "a record");
-    let put = shell.spawn("put file", "log");
-    assert!(put.says("")?.contains("aiting"), "{}", put.says("")?);
-    others.clone().try_for_each(|node| network.resume(node))?;
-    put.says("link1").map(drop)
+    let began = std::time::Instant::now();
+    let said = shell.run("put file --patience 40").unwrap_err().to_string();
+    assert!(said.contains("are behind") && began.elapsed().as_secs() >= 40, "{said}");
+    Ok(())
 }

@@ -120,9 +120,10 @@ impl Client {
 
     /// What has been taken down, by the lists of nodes that serve readers now. Fails if it cannot get those.
     pub async fn fresh_takedowns(&self) -> Result<Takedowns, Error> {
-        let mut waiting = self.begin_wait();
+        // A lookup that waited would hide why the search has failed.
+        let (mut waiting, hasty) = (self.begin_wait(), self.without_patience());
         loop {
-            match self.search_for_takedowns().await {
+            match hasty.search_for_takedowns().await {
                 Err(cause @ Error::Lookup(LookupError::Behind)) => {
                     if !waiting.outlasts(Address([0; 32]), &cause).await {
                         return Err(cause);
