@@ -156,6 +156,12 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it goes")]
+    fn a_node_that_has_joined_again_waits_for_them_too() {
+        assert!(!can_spare(&node(Standing::Newcomer, 10, 7), 12, 9, 7), "it goes");
+    }
+
+    #[test]
     fn a_restart_takes_at_most_half_of_what_a_quorum_or_a_roll_call_can_do_without() {
         let fewest_elders = |seats| {
             (0..seats).find(|elders| can_spare(&node(Standing::Elder, 100, seats), 0, 99, *elders))
