@@ -208,6 +208,7 @@ mod tests {
         let looks = 3.0 * LOOKS_AN_HOUR as f64 / f64::from(archive.sections);
         let part = |seed| chances::chance(&outage.run(seed), &name, looks)[1] / 100.0;
         let chance: f64 = (0..3).map(part).product();
+        assert!(chance >= 0.997, "it is worse than is known: {chance:.4}");
         assert!(chance >= 0.999, "repair is in time after {chance:.4} of the drops");
     }
 

@@ -1,7 +1,7 @@
 //! On full links, an answer that is late must not cause more load.
 
 use sectionstore_protocol::history::VoteKind;
-use sectionstore_protocol::wire::{NoteBody, Response, custody};
+use sectionstore_protocol::wire::{NoteBody, Priority, Response, custody};
 use sectionstore_protocol::{Address, Params};
 use sectionstore_sim::{Bandwidth, Fate, HostId, Kind, Setup, World, secs};
 
@@ -188,4 +188,27 @@ fn an_elders_repeated_votes_take_under_half_of_a_low_limit() {
     world.run_for(secs(9));
     let bytes: usize = sent.take().iter().map(|e| e.message.encoded_len()).sum();
     assert!((1..9 * 5_000).contains(&bytes), "{bytes}");
+}
+
+/// Open: journal/bug-drops.md. Proposals, first votes and entries wait for no limit.
+#[test]
+#[should_panic(expected = "an elder passes its limit")]
+fn an_elder_keeps_to_a_low_limit_while_members_die() {
+    let mut setup = Setup::new(1).one_section(19);
+    setup.limits.upload = Some(10_000);
+    let mut world = World::grown(setup, 75);
+    let (sent, mut most) = (world.record(|e| e.priority == Priority::Agreement), 0);
+    for lost in adults(&world)[..15].chunks(3) {
+        for node in lost {
+            world.kill(*node);
+            world.run_for(secs(4));
+        }
+        let sent = sent.take();
+        for elder in elders(&world) {
+            let its = sent.iter().filter(|e| e.from == elder);
+            most = most.max(its.map(|e| e.message.encoded_len()).sum::<usize>() / 12);
+        }
+    }
+    assert!(most <= 30_000, "it is worse than is known: {most} bytes a second");
+    assert!(most <= 10_000, "an elder passes its limit: {most} bytes a second");
 }
