@@ -1,6 +1,6 @@
 //! Repair after so many neighbours have gone that the uplinks of the few who are left are full.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sectionstore_protocol::wire::{Priority, Refusal, Response, custody};
@@ -100,23 +100,25 @@ fn repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes() {
 /// Each spare changed what the source had, so that every comparison with it led to a list.
 #[test]
 fn a_source_that_is_busy_with_holders_copies_fetches_its_own_spares_afterwards() {
-    let (mut world, chunks) = on_slow_uplinks(26, 4, 1000);
-    let mut lost = nearest(&world, &chunks[0], 32);
-    lost.retain(|node| !world.is_elder(*node));
-    remove(&mut world, &lost[..9]);
-    let copies = world.record(|e| e.is_copy() && e.priority == Priority::Urgent);
-    let spares = world.record(|e| e.is_fetch() && e.priority == Priority::Spare);
-    let mut busy = BTreeSet::from_iter(world.nodes());
-    for _ in 0..4 {
-        spares.take();
-        world.run_for(secs(12));
-        let copies = copies.take();
-        busy.retain(|node| copies.iter().filter(|e| e.from == *node).count() >= 3);
-    }
-    assert!(!busy.is_empty(), "no source is busy");
-    let by_busy = || spares.take().iter().filter(|e| busy.contains(&e.from)).count();
-    assert_eq!(by_busy(), 0, "a busy source asks for spares");
-    world.run_until("the sources go back to their spares", secs(180), |_| by_busy() > 0);
+    let (mut world, chunks) = on_slow_uplinks(26, 4, 100);
+    let near = nearest(&world, &chunks[0], 12);
+    let lost = *near.iter().find(|node| !world.is_elder(**node)).unwrap();
+    // The source becomes a keeper of a spare.
+    let (asker, source) = (near[10], near[11]);
+    let address = *chunks.iter().find(|chunk| world.disk(source).has(chunk)).unwrap();
+    remove(&mut world, &[lost]);
+    let spares = world.record(move |e| e.from == source && e.is_fetch());
+    let mut keep_busy = |seconds| {
+        for _ in 0..seconds / 4 {
+            let need = custody::Need::Urgent { copies: 4 };
+            world.inject_call(asker, source, custody::Request::Fetch { address, need }.into());
+            world.run_for(secs(4));
+        }
+    };
+    keep_busy(160);
+    assert_eq!(spares.count(), 0, "a busy source asks for spares");
+    keep_busy(40);
+    assert!(spares.count() > 0, "an asker's word puts the spares off for ever");
 }
 
 fn is_complaint(envelope: &Envelope) -> bool {
@@ -175,7 +177,7 @@ fn a_holder_under_a_low_limit_has_time_to_fetch_a_new_chunk_before_the_elders_he
 #[test]
 fn a_holder_under_a_low_limit_has_longer_before_it_is_named_for_lacking_a_chunk() {
     let mut world = without_spares(Some(10_000));
-    world.drop_messages(is_complaint);
+    world.drop_messages(|e| is_complaint(e) || e.is_fetch());
     let names = world.record(|e| match e.message.custody() {
         Some(custody::Request::Compare { suspicions, .. }) => !suspicions.is_empty(),
         _ => false,
