@@ -12,3 +12,5 @@ A list that the ticket names and the folder no longer has is no doubt, as the fo
 **Tests.** `a_re_founding_keeps_a_halt`, `a_re_founding_keeps_a_service_key_that_was_replaced_offline` and `a_re_founding_keeps_revocations_that_follow_an_undone_withdrawal`.
 
 **Cost.** A setting that was signed offline and never announced comes with the order, as it does with any other command that has a ticket.
+
+**The attack.** An independent test of this fix found that a backup of 0.4.0, which had replaced a key offline, undid a halt. The comparison lacked one of `announce`'s checks, and now has it (`a_backup_that_has_replaced_a_key_offline_undoes_no_later_notice_by_re_founding`).

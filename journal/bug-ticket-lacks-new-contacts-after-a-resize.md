@@ -12,3 +12,6 @@ Found by an independent test of the mends.
 
 **Cost.** A folder whose notice was carried to another machine cannot know of the delivery. It still needs `steward invite --ticket` with a fresh ticket, as after an offline revocation, and says so.
 To let tickets carry undelivered sizes again would be worse, as a backup's would undo the network's without a word.
+The same holds after a carried `require-protocol`, and for new relays.
+
+**The attack.** An independent test of this fix found that `sudo steward announce` left files that the folder's owner could not read. It now leaves another user's folder alone, and warns (`announcing_another_users_notice_leaves_that_users_files_alone`).

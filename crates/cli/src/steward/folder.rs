@@ -462,6 +462,13 @@ pub fn note_delivery(file: &Path, delivered: &Notices, has_lifted: bool) -> Resu
     if !file.ends_with(NOTICE_FILE) || Steward::open(dir).is_err() {
         return Ok(());
     }
+    #[cfg(unix)]
+    {
+        // Its owner could not read what another user writes.
+        use std::os::unix::fs::MetadataExt;
+        let writer = tempfile::tempfile_in(dir)?.metadata()?.uid();
+        ensure!(file.metadata()?.uid() == writer, "the folder is another user's");
+    }
     let _lock = await_lock(dir)?;
     if has_lifted {
         let mut withdrawals = Withdrawals::load(dir)?;

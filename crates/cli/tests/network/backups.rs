@@ -458,3 +458,14 @@ fn an_invite_that_waits_for_its_ticket_undoes_no_notice_that_is_signed_meanwhile
         wait $!; cmp signed steward/notice";
     shell.script(script).map(drop)
 }
+
+/// It needs root.
+#[cfg(feature = "system-tests")]
+#[test]
+fn announcing_another_users_notice_leaves_that_users_files_alone() -> Result<()> {
+    let (_network, shell) = backed_up()?;
+    offline(&shell, "steward revoke ben --dir backup --yes")?;
+    shell.script("chown -R 12345 backup; sectionstore steward announce backup/notice")?;
+    assert_eq!(shell.script("find backup ! -uid 12345")?, "");
+    Ok(())
+}

@@ -7,7 +7,7 @@ use sectionstore_protocol::notice::{List, Serial, Versions};
 use crate::console::{note, program, quoted};
 use crate::steward::descent;
 use crate::steward::folder::{NOTICE_FILE, Steward};
-use crate::steward::undone::Undone;
+use crate::steward::undone::{Undone, ensure_not_late};
 
 /// What to hand to members that have `theirs`. It is blank if they lack nothing.
 ///
@@ -50,6 +50,7 @@ fn compare(steward: &Steward, next: &Notices, delivered: &Notices) -> Result<()>
         new.kept == old.kept || new.kept.pieces().len() < List::MAX_PIECES,
         "a new key's list is full, and may leave members out: run `steward announce` afterwards"
     );
+    ensure_not_late(next, delivered, false)?;
     descent::ensure_follows(&steward.dir.join(NOTICE_FILE), next, delivered, false)?;
     // The folder keeps only its newest lists, but it has made those from the ones that its ticket names.
     let is_own = delivered.versions().steward == steward.ticket.notices.versions().steward;

@@ -14,11 +14,12 @@ const CARRIED: &str = r#"carried() {
     cp steward/notice steward/notice.past .; sectionstore steward announce notice
 }"#;
 
-/// Runs the script `seen` with all nodes, and `missed` without those that are left in the end.
+/// Runs the script `seen` with all nodes, and `missed` without those that are left in the end. The folder
+/// `signer` re-founds, which is `steward` unless a script replaces it.
 fn assert_handed_over(seen: &str, missed: &str) -> Result<()> {
     let network = start("--nodes 11 --elders 4 --gateways 0 --refound-after 2");
     let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
-    shell.script(&format!("ln -s {} steward; {seen}", steward.display()))?;
+    shell.script(&format!("ln -s {} steward; ln -s steward signer; {seen}", steward.display()))?;
     let old: Ticket = shell.script("cat steward/ticket")?.parse()?;
     let side = network.settle_seats()?.sections.remove(0);
     let plain = side.adults.iter().filter(|adult| !side.elders.contains(adult));
@@ -31,7 +32,9 @@ fn assert_handed_over(seen: &str, missed: &str) -> Result<()> {
     await_ticket_of(&network, &few)?;
 
     let ticket = Ticket { notices: old.notices, ..network.dev()?.ticket.parse()? };
-    wait_for("consent", || shell.run(&format!("steward refound / --yes --ticket {ticket}")))?;
+    wait_for("consent", || {
+        shell.run(&format!("steward refound / --dir signer --yes --ticket {ticket}"))
+    })?;
     let own: Notices = codec::from_word("notice", &shell.script("cat steward/notice")?)?;
     wait_until("the folder's notices", || {
         let fresh = shell.run(&format!("status --fresh-ticket --ticket {ticket} --map-dir new"))?;
@@ -60,5 +63,16 @@ fn a_re_founding_keeps_a_halt() -> Result<()> {
         "mkdir faulty; echo faulty > faulty/linux-x86_64; sectionstore put faulty
          sectionstore steward release 9.0.0 faulty --yes",
         "sectionstore steward release --halt --yes",
+    )
+}
+
+/// An earlier release keeps no `notice.past`.
+#[test]
+fn a_backup_that_has_replaced_a_key_offline_undoes_no_later_notice_by_re_founding() -> Result<()> {
+    assert_handed_over(
+        "rm signer; cp -aL steward signer; sectionstore steward require-protocol 4
+         env -u SECTIONSTORE_TICKET sectionstore steward replace-key service --yes --dir signer
+         rm signer/notice.past",
+        "true",
     )
 }
