@@ -262,6 +262,8 @@ async fn a_word_is_found_beside_any_break() {
         ),
         ("second.xml", part("HypPart2", "müller", "Windmüller").replace("<HYP/>", "")),
         ("footnote.txt", "Herr Müller¹ kam".into()),
+        ("note.txt", "¹Müller".into()),
+        ("underlined.html", "<html><u>M</u>üller<sup>a</sup>".into()),
         ("spoken.xml", "<TEI><u>Müller</u><u>ja</u></TEI>".into()),
         ("decomposed.txt", "Mu\u{308}-\nller".into()),
     ];

@@ -194,7 +194,9 @@ impl Reader<'_> {
 
     /// At the start or the end of an element.
     fn edge(&mut self, name: &str, is_word: bool) {
-        if is_word || !(self.state.word.is_in() || has(WITHIN_WORDS, name)) {
+        // In TEI it is an utterance.
+        let is_underlining = self.is_html && name == "u";
+        if is_word || !(self.state.word.is_in() || has(WITHIN_WORDS, name) || is_underlining) {
             self.words.shown.push(" ");
             if is_word || !has(MAYBE_WITHIN, name) {
                 self.words.joined.push(" ");

@@ -57,8 +57,9 @@ impl Reading {
     fn push(&mut self, text: &str) {
         for c in text.chars() {
             if !(c.is_whitespace() || c.is_control()) {
-                if self.joins_lines && "⁰¹²³⁴⁵⁶⁷⁸⁹".contains(c) {
-                    self.edge();
+                let is_raised = |c: char| "⁰¹²³⁴⁵⁶⁷⁸⁹".contains(c);
+                if self.joins_lines && is_raised(c) != self.text.ends_with(is_raised) {
+                    self.end_word();
                 }
                 let is_apart = match std::mem::take(&mut self.gap) {
                     Gap::Edge => c.is_numeric() && self.text.ends_with(char::is_alphabetic),
