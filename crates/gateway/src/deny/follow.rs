@@ -215,10 +215,18 @@ impl<'a> DenyFollower<'a> {
             let (list, names, reader) = (self.list, self.names, &self.reader());
             let named = self.named.iter().map(|(line, (_, found))| (line.clone(), found.clone()));
             let mut named = Vec::from_iter(named);
+            let search = async {
+                // Other records wait for this, so a sighting must not have it begin again.
+                self.hold_back_new_lines().await;
+                tokio::select! {
+                    biased;
+                    () = list.sighted_anew.notified() => {}
+                    () = self.search_and_rest(began, unresolved, &mut moved) => {}
+                }
+            };
             tokio::select! {
                 biased;
-                () = list.sighted_anew.notified() => {}
-                () = self.search_and_rest(began, unresolved, &mut moved) => {}
+                () = search => {}
                 // The search begins again, as nothing else is served until the new chunks are held back.
                 () = list.until_a_line_grows(&mut named, names, reader) => {}
                 () = list.keep_sparing(names, reader) => {}
@@ -381,7 +389,9 @@ impl<'a> DenyFollower<'a> {
             .buffer_unordered(EXPLORED_AT_ONCE)
             .count()
             .await;
-        list.denied_mut().find_unwalked();
+        let mut denied = list.denied_mut();
+        denied.has_held_back = true;
+        denied.find_unwalked();
     }
 
     /// Finds the chunks that the lines cover, and has them refused. Gives the number of mistakes, and
@@ -389,7 +399,6 @@ impl<'a> DenyFollower<'a> {
     async fn cover(&mut self) -> Result<(usize, bool), Error> {
         let room = |line| if self.followed.contains(&place(line)) { 0 } else { MOST_UNDECIDED };
         let room = Vec::from_iter(self.lines.iter().map(room).map(AtomicUsize::new));
-        self.hold_back_new_lines().await;
         let (list, hidden) = (self.list, Mutex::new(vec![HashSet::new(); self.lines.len()]));
         let hold_back = |line: usize, chunk| {
             if self.takedowns.of(&chunk).is_some() {

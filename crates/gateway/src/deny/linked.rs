@@ -2,6 +2,7 @@
 //!
 //! A folder that changes gets another link, which no line has. So this finds each path at which a version of the
 //! collection has had such a folder. Like that of a line with a version's number, the path then spares nothing.
+//! A collection that is given by a link has no versions to tell by. It is taken to have had the folder at the line's path.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
@@ -70,6 +71,14 @@ impl Denied {
                 && !self.sightings.get(*url).is_some_and(|it| it.was_resolved)
         });
         due.map(|(_, line)| line.path.clone()).collect()
+    }
+
+    /// The URLs of such lines that give a folder by its own link. Any path may have had that.
+    pub(super) fn unplaced_folders(&self) -> impl Iterator<Item = &String> {
+        let due = self.linked.iter().filter(|(url, line)| {
+            self.version.is_some() && line.path.is_empty() && !self.sightings.contains_key(*url)
+        });
+        due.map(|(url, _)| url)
     }
 }
 
@@ -146,7 +155,14 @@ impl Look<'_> {
         version: Option<CollectionVersion>,
     ) -> Result<(), Error> {
         let (first, known) = since.map_or((1, None), |(number, link)| (number + 1, Some(link)));
-        let result = self.at(newest, known.as_ref()).await;
+        let mut result = self.at(newest, known.as_ref()).await;
+        for line in self.lines.iter().filter(|it| version.is_none() && !it.path.is_empty()) {
+            let there = unless_closed(self.reader.resolve(newest, &line.path).await);
+            if line.target != Target::Unknown && matches!(there, Ok(Some(Link::Folder(_)))) {
+                self.note(line, line.path.clone()).await;
+            }
+            result = result.and(there.map(drop));
+        }
         let pairs = stream::try_unfold(version, move |later| async move {
             let is_due = self
                 .lines
@@ -221,10 +237,14 @@ impl Look<'_> {
                 false if is_target && canonical(path) == canonical(&line.path) => path.to_owned(),
                 false => continue,
             };
-            if !path.is_empty() && self.list.note_sighted(place(line).url(), path) {
-                self.list.sighted_anew.notify_one();
-                self.list.save_sightings().await;
-            }
+            self.note(line, path).await;
+        }
+    }
+
+    async fn note(&self, line: &TakedownLine, path: String) {
+        if !path.is_empty() && self.list.note_sighted(place(line).url(), path) {
+            self.list.sighted_anew.notify_one();
+            self.list.save_sightings().await;
         }
     }
 }

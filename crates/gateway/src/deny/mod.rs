@@ -106,6 +106,11 @@ struct Denied {
     blocked: HashMap<String, Address>,
     /// The collection's paths that may turn out to spare nothing.
     unsighted: Vec<String>,
+    /// Whether any path may. Then the chunks under the lines are undecided in the collection too.
+    has_unplaced: bool,
+    /// Whether all of it is, as the gateway has only just started, and has not tried to find those chunks.
+    awaits_unplaced: bool,
+    has_held_back: bool,
     /// What `lines` cover, given `collection`.
     paths: Paths,
     /// Counts the changes of `named` and `paths`.
@@ -154,6 +159,10 @@ impl Denied {
 
     fn find_unwalked(&mut self) {
         self.unsighted = self.unsighted_paths();
+        let walked =
+            Vec::from_iter(self.unplaced_folders().map(|it| self.is_walked(it, Reach::Whole)));
+        self.has_unplaced = !walked.is_empty();
+        self.awaits_unplaced = !self.has_held_back && walked.contains(&false);
         let places = self.lines.iter().map(|line| (follow::place(line).url(), &line.path));
         let named = self.named.iter().filter(|(line, _)| !self.is_up_to_date(line));
         let unwalked = Vec::from_iter(
@@ -236,6 +245,12 @@ impl Denied {
     fn is_undecided(&self, chunk: &Address) -> bool {
         self.undecided.contains(chunk)
             || self.sparing != self.collection && self.spared.binary_search(chunk).is_ok()
+    }
+
+    fn is_under_a_line(&self, chunk: &Address) -> bool {
+        self.is_covered(chunk)
+            || self.undecided.contains(chunk)
+            || self.spared.binary_search(chunk).is_ok()
     }
 
     /// Those of all lines in force.

@@ -5,7 +5,8 @@
 //!
 //! A covered path is refused. Any other path in the collection is served without a look at its chunks, as a chunk
 //! that such a path reaches is never covered. So neither a failure of the network nor a line for a stranger's folder
-//! can take the collection down. On all other paths, covered chunks are refused. Until all under some line have been
+//! can take the collection down, except that what a folder shares with it waits once for [`linked`](super::linked).
+//! On all other paths, covered chunks are refused. Until all under some line have been
 //! found, any chunk may be one, so those paths are undecided.
 
 use std::sync::Arc;
@@ -102,12 +103,14 @@ impl Way {
             denied.takedowns.of(chunk).is_some() || !is_spared && denied.is_covered(chunk)
         };
         let is_undecided = |chunk: &&Address| match was_spared {
+            true if denied.has_unplaced => denied.is_under_a_line(chunk),
             true => !is_spared && denied.undecided.contains(chunk),
             false => denied.is_undecided(chunk),
         };
         let awaits_a_line = match is_collection || self.began_in_collection {
             true if may_spare => {
-                denied.unsighted.iter().any(|it| leads_through(&self.place.path, it))
+                denied.awaits_unplaced
+                    || denied.unsighted.iter().any(|it| leads_through(&self.place.path, it))
             }
             true => denied.has_unwalked_folder,
             false => denied.has_unwalked,

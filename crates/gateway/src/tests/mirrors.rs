@@ -145,3 +145,15 @@ async fn in_an_outage_rclone_gets_the_length_that_its_listing_had() {
     sleep(Duration::from_secs(3600)).await;
     assert!(!head("a").await.headers().contains_key("content-length"));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "any length passes")]
+async fn so_it_does_if_another_gateway_has_sent_the_listing() {
+    let site = Site::new(0, 64).await;
+    let other = Site::with(Config::default(), site.memory.clone()).await;
+    let url = format!("/a/{}/", site.folder(&[("a", "scan")]).await);
+    body(other.get(&url, &[RCLONE]).await).await;
+    drop(site.shared.deny.follow_notices(&site.monitor.client));
+    let head = site.ask(&format!("HEAD {url}a"), &[RCLONE], b"").await;
+    assert!(head.headers().contains_key("content-length"), "any length passes");
+}

@@ -266,3 +266,11 @@ async fn a_gateway_that_was_suspended_passes_no_version_off_as_the_newest() {
     let response = site.get("/c/maps/a", &[]).await;
     assert!(response.status().is_redirection(), "{}", response.status());
 }
+
+/// 0.3.0 let a collection have such a name.
+#[test]
+#[should_panic(expected = "it has no URL")]
+fn a_collection_that_is_named_like_a_register_can_be_asked_for() {
+    let name = format!("register.{}", "0".repeat(30));
+    sectionstore_client::Reference::by_name(&name).expect("it has no URL");
+}

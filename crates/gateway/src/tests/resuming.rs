@@ -109,3 +109,27 @@ async fn nor_is_a_later_part_of_a_corrected_file_redirected_while_its_name_is_un
     site.ask("HEAD /c/rolls/a", &[("user-agent", RCLONE)], b"").await;
     assert_eq!(site.part(RCLONE, "a", "2-").await.status(), 307);
 }
+
+/// A reader of `rclone mount` that has the old file open sends the same as a new one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two versions are joined")]
+async fn rclone_cannot_seek_into_another_file_after_a_listing() {
+    let site = Site::new(0, 64).await;
+    site.correct(&[("a", b"1884")]).await;
+    body(site.part(RCLONE, "a", "0-1").await).await;
+    site.correct(&[("a", b"1905")]).await;
+    site.tell_rclone().await;
+    assert_ne!(text(site.part(RCLONE, "a", "3-").await).await, "5", "two versions are joined");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the part is refused")]
+async fn rclone_gets_a_part_of_a_corrected_file_that_another_gateway_has_told_it_of() {
+    let sites = [Site::new(0, 64).await, Site::new(0, 64).await];
+    for site in &sites {
+        site.correct(&[("a", b"1884")]).await;
+        site.correct(&[("a", b"1905")]).await;
+    }
+    sites[0].tell_rclone().await;
+    assert_eq!(sites[1].part(RCLONE, "a", "2-3").await.status(), 206, "the part is refused");
+}

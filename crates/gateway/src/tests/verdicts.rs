@@ -264,3 +264,37 @@ async fn a_zip_leaves_out_a_file_that_is_denied_after_it_was_read_ahead() {
     let names = Vec::from_iter(volumes::unzip(zip).into_iter().map(|it| it.0));
     assert_eq!(names, ["LEFT OUT.txt", "a"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_changed_folder_that_is_denied_by_its_own_link_is_not_served_while_the_history_is_read() {
+    for is_new in [true, false] {
+        let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+        let own = Site::new(0, 64).await.folder(&[("letter", "secret")]).await.to_string();
+        let site = site_of_box(&memory, dir.path(), if is_new { &own } else { "" }).await;
+        site.publish("box", &site.folder(&[("a/letter", "secret")]).await);
+        for note in (2..=99).map(|number| number.to_string()) {
+            site.publish("box", &site.folder(&[("a/letter", "secret"), ("a/note", &note)]).await);
+        }
+        memory.state().delay = Duration::from_millis(200);
+        let _following = site.follow_deny_list();
+        if !is_new {
+            sleep(Duration::from_secs(1)).await;
+            deny(&dir, &own).await;
+        }
+        for _ in 0..30 {
+            assert_ne!(site.get("/c/box@99/a/letter", &[]).await.status(), 200);
+            assert_eq!(site.get("/c/box@99/a/note", &[]).await.status(), 200);
+        }
+        assert_eq!(site.get("/c/box@99/a/letter", &[]).await.status(), 451);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "never gave 200")]
+async fn one_unreadable_version_under_a_named_line_closes_no_other_record() {
+    let dir = tempfile::tempdir().unwrap();
+    let site = site_of_box(&Memory::new(CHUNK), dir.path(), "other/private").await;
+    site.publish("other", &Memory::new(CHUNK).save_repetitive(&[3]));
+    let _following = site.follow_deny_list();
+    until(&site, &site.save(b"harmless").await, 200).await;
+}
