@@ -11,3 +11,5 @@
 **Test.** `unknown` in `s3_calls.py`. Expected to fail: `testing/known-bugs/s3/valid-calls-are-refused.py`.
 
 **Cost.** hyper allocates room for the headers of each request.
+
+`s3s` 0.17.0 has the same two checks built in, by its source, so an upgrade does not help.

@@ -7,7 +7,6 @@
 //! Clocks may be wrong, and a header has only whole seconds. So new bytes whose version is no later than the
 //! bytes that they replace count as from the second after those.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -25,12 +24,13 @@ use tracing::warn;
 use unicode_normalization::UnicodeNormalization;
 
 use super::deletions;
+use super::marks::{Batches, MOST_MARKS, Marks};
 use super::object::Record;
 
 const NAMES: usize = 1024;
-/// So many take about 60 MB. The version that brings more counts as a change of every file.
-const MOST_MARKS: usize = 250_000;
-/// The same for the rows that `restore` has replaced.
+/// A version with more differences counts as a change of every file.
+const MOST_DIFFERENCES: u64 = 16 * MOST_MARKS as u64;
+/// So does one that brings the rows which `restore` has replaced over this.
 const MOST_DROPPED_BYTES: usize = 32 << 20;
 const VERSIONS_AT_ONCE: usize = 32;
 /// What cannot be read for so long counts as changed, so that old damage does not close a bucket.
@@ -42,21 +42,10 @@ const REDO_AFTER: Duration = Duration::from_secs(600);
 /// What a name's undated versions have changed, up to some version.
 #[derive(Clone, Default)]
 pub(super) struct Dates {
-    /// By path, with composed accents.
-    marks: HashMap<String, Mark>,
+    marks: Marks,
     /// `restore` can give a file an older row and leave its bytes. It keeps the later time, as it may have had
     /// other bytes between the two.
     pub dropped: DroppedRows,
-}
-
-#[derive(Clone, Default)]
-struct Mark {
-    /// The last version that has changed this path as a whole, its time, and what it has put there.
-    change: Option<(u64, u64, Option<Link>)>,
-    /// The latest time of any change at this path or under it.
-    latest: u64,
-    /// The latest time of anything that has been removed here.
-    gone: u64,
 }
 
 /// The first time that a header can tell from `time`.
@@ -82,16 +71,15 @@ impl Dates {
         let dropped = self.dropped.get(path, link).into_iter();
         let dropped = dropped.filter_map(|row| Some(codec::decode::<Record>(&row).ok()?.time));
         let (row, path) = (row.max(dropped.max()), String::from_iter(path.nfc()));
-        let changes =
-            way_to(&path).filter_map(|at| Some((at, self.marks.get(at)?.change.as_ref()?)));
-        match (changes.max_by_key(|(_, (number, time, _))| (number, time)), row) {
-            (Some((_, (_, time, _))), None) => Some(*time),
-            (Some((at, (_, time, Some(top)))), Some(row)) if *time > row => {
-                let was_brought = match reader.resolve(top, &path[at.len()..]).await {
+        let changes = way_to(&path).filter_map(|at| Some((at, self.marks.get(at)?.change?)));
+        match (changes.max_by_key(|(_, (number, time, _))| (*number, *time)), row) {
+            (Some((_, (_, time, _))), None) => Some(time),
+            (Some((at, (_, time, Some(top)))), Some(row)) if time > row => {
+                let was_brought = match reader.resolve(&top, &path[at.len()..]).await {
                     Ok(found) => found == *link,
                     Err(cause) => !matches!(cause, Error::NoSuchPath(_)),
                 };
-                Some(if was_brought { *time } else { row })
+                Some(if was_brought { time } else { row })
             }
             _ => row,
         }
@@ -130,11 +118,12 @@ impl Dates {
         version: &CollectionVersion,
         (mut changes, dropped): Changes,
     ) {
-        if self.marks.len() + changes.len() > MOST_MARKS
-            || !self.dropped.add(dropped, MOST_DROPPED_BYTES)
-        {
+        let room = self.marks.reserve(changes.len()).await;
+        let room =
+            room.inspect_err(|cause| warn!("S3 dates all of {} anew: {cause}", version.root()));
+        if room.is_err() || !self.dropped.add(dropped, MOST_DROPPED_BYTES) {
             self.dropped = DroppedRows::default();
-            self.marks.retain(|path, _| path.is_empty());
+            self.marks.clear();
             changes = everything(version).0;
         }
         for (Difference { path, old, new }, row) in changes {
@@ -144,13 +133,39 @@ impl Dates {
             let time = Some(version.time_ms()).filter(|it| *it > seen).unwrap_or(after);
             let path = String::from_iter(path.nfc());
             for at in way_to(&path) {
-                let mark = self.marks.entry(at.to_owned()).or_default();
+                let mark = self.marks.entry(at);
                 mark.latest = mark.latest.max(time);
             }
-            let mark = self.marks.entry(path).or_default();
+            let mark = self.marks.entry(&path);
             (mark.change, mark.gone) = (Some((version.number(), time, new)), seen);
             tokio::task::consume_budget().await;
         }
+    }
+
+    /// Notes a `version` whose differences from the one `before` do not fit in memory.
+    async fn note_many(
+        &mut self,
+        reader: &Reader,
+        before: &CollectionVersion,
+        version: &CollectionVersion,
+    ) -> Result<(), Error> {
+        let gather = || async {
+            let (all, held) = (std::sync::Mutex::new(Batches::new()), "nothing panics under it");
+            let push = |it| all.lock().expect(held).push(it);
+            reader
+                .diff_past_takedowns(before.link(), version.link(), MOST_DIFFERENCES, &push)
+                .await?;
+            Ok(all.into_inner().expect(held))
+        };
+        let temporary = |cause| Error::Io { path: std::env::temp_dir(), cause: Arc::new(cause) };
+        for batch in patiently(gather).await?.finish().map_err(temporary)? {
+            let batch = batch.map_err(temporary)?;
+            let changes = patiently(|| with_rows(reader, before, version, batch.clone())).await?;
+            self.note(reader, version, (changes, DroppedRows::default())).await;
+        }
+        let dropped = patiently(|| dropped_rows(reader, before, version)).await?;
+        self.note(reader, version, (Vec::new(), dropped)).await;
+        Ok(())
     }
 }
 
@@ -215,11 +230,15 @@ impl Known {
         let start = self.go_back(reader, last, &mut steps).await;
         let mut dates = self.unless_unread(start).unwrap_or_default();
         let compare = |(previous, version): Step| async move {
-            (patiently(|| changes(reader, previous.as_ref(), &version)).await, version)
+            (patiently(|| changes(reader, previous.as_ref(), &version)).await, previous, version)
         };
         let mut compared =
             stream::iter(steps.into_iter().rev()).map(compare).buffered(VERSIONS_AT_ONCE);
-        while let Some((changes, version)) = compared.next().await {
+        while let Some((mut changes, previous, version)) = compared.next().await {
+            if let (Err(Error::TooDifferent(_)), Some(before)) = (&changes, previous) {
+                changes =
+                    dates.note_many(reader, &before, &version).await.map(|()| Changes::default());
+            }
             let changes = self.unless_unread(changes).unwrap_or_else(|| everything(&version));
             dates.note(reader, &version, changes).await;
         }
@@ -280,12 +299,24 @@ async fn changes(
     version: &CollectionVersion,
 ) -> Result<Changes, Error> {
     let Some(before) = previous else { return Ok(everything(version)) };
-    let (old, time) = (before.link(), version.time_ms());
-    let ((found, all), attributes) = (mpsc::channel(), Attributes::of(reader, previous));
-    reader
-        .diff_past_takedowns(old, version.link(), MOST_MARKS as u64, &|it| drop(found.send(it)))
-        .await?;
-    let mut changes = Vec::from_iter(all.try_iter().map(|difference| (difference, None)));
+    let (found, all) = mpsc::channel();
+    let note = |it| drop(found.send(it));
+    reader.diff_past_takedowns(before.link(), version.link(), MOST_MARKS as u64, &note).await?;
+    let all = Vec::from_iter(all.try_iter());
+    Ok((
+        with_rows(reader, before, version, all).await?,
+        dropped_rows(reader, before, version).await?,
+    ))
+}
+
+async fn with_rows(
+    reader: &Reader,
+    before: &CollectionVersion,
+    version: &CollectionVersion,
+    differences: Vec<Difference>,
+) -> Result<Vec<(Difference, Option<u64>)>, Error> {
+    let (attributes, time) = (Attributes::of(reader, Some(before)), version.time_ms());
+    let mut changes = Vec::from_iter(differences.into_iter().map(|difference| (difference, None)));
     for (Difference { path, old, .. }, row) in &mut changes {
         let Some(old) = old else {
             *row = Some(
@@ -304,12 +335,15 @@ async fn changes(
             *row = (*row).max(Some(before.time_ms().min(time)));
         }
     }
-    Ok((
-        changes,
-        Attributes::of(reader, Some(version))
-            .dropped_since(previous.and_then(CollectionVersion::attributes))
-            .await?,
-    ))
+    Ok(changes)
+}
+
+async fn dropped_rows(
+    reader: &Reader,
+    before: &CollectionVersion,
+    version: &CollectionVersion,
+) -> Result<DroppedRows, Error> {
+    Attributes::of(reader, Some(version)).dropped_since(before.attributes()).await
 }
 
 fn may_pass(cause: &Error) -> bool {

@@ -19,6 +19,7 @@ mod digest;
 mod intake;
 mod keys;
 mod list;
+mod marks;
 mod multipart;
 mod object;
 mod read;

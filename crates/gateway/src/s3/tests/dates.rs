@@ -301,3 +301,24 @@ async fn a_put_knows_that_it_shares_its_second_with_a_deleted_object() {
     let dates = bucket.calendar.at(&bucket.memory.reader(), bucket.versions.last()).await;
     assert_eq!(["a", "b"].map(|key| dates.is_shared(key, 5_900)), [true, false]);
 }
+
+#[tokio::test]
+async fn any_number_of_changes_leaves_other_files_their_times() {
+    let mut bucket = Bucket::new();
+    bucket.put("note", "note", 5_000).await;
+    bucket.send("letter", "letter", 10_000).await;
+    // One version with more changes than are kept in memory, and then several that have as many together.
+    let batches = [(1, 20_000), (1200, 30_000), (1500, 40_000), (1800, 50_000), (2100, 60_000)];
+    for (files, time) in batches {
+        let mut edit =
+            Edit::new(&bucket.memory.reader(), bucket.versions.last().map(|it| it.link()));
+        edit.set("census", Some(bucket.memory.save_repetitive(&[files]))).await.unwrap();
+        bucket.publish(&edit, time);
+        assert_eq!([bucket.time("note").await, bucket.time("letter").await], [5_000, 10_000]);
+    }
+    for (files, time) in batches {
+        assert_eq!(bucket.time(&format!("census/{:04}", files - 1)).await, time);
+    }
+    bucket.put("census/0007", "by a clock that is behind", 1_000).await;
+    assert_eq!(bucket.time("census/0007").await, 31_000);
+}

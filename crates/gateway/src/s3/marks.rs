@@ -1,0 +1,157 @@
+//! The table of [dates](super::dates), and the differences of one version. Each overflows into temporary files.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::sync::Arc;
+
+use sectionstore_client::{Difference, Link};
+use sectionstore_os::FileExt;
+use sectionstore_protocol::{Hash, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tracing::warn;
+
+/// So many take about 60 MB of memory. In a file they take 30 MB, and 3 MB of memory.
+pub(super) const MOST_MARKS: usize = if cfg!(test) { 500 } else { 250_000 };
+const MOST_FILES: usize = 64;
+const DIFFERENCES_AT_ONCE: usize = MOST_MARKS / 10;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Mark {
+    /// The last version that has changed this path as a whole, its time, and what it has put there.
+    pub change: Option<(u64, u64, Option<Link>)>,
+    /// The latest time of any change at this path or under it.
+    pub latest: u64,
+    /// The latest time of anything that has been removed here.
+    pub gone: u64,
+}
+
+/// By path, with composed accents.
+#[derive(Clone, Default)]
+pub(super) struct Marks {
+    recent: HashMap<String, Mark>,
+    /// The oldest first.
+    files: Vec<Arc<MarkFile>>,
+}
+
+struct MarkFile {
+    file: File,
+    /// The start of each path's hash, and its mark's offset and length, sorted.
+    index: Vec<([u8; 4], u32, u32)>,
+}
+
+fn key(path: &str) -> (Hash, [u8; 4]) {
+    let hash @ Hash([a, b, c, d, ..]) = Hash::of("mark", path);
+    (hash, [a, b, c, d])
+}
+
+fn read<T: DeserializeOwned>(file: &File, offset: u64, len: usize) -> io::Result<T> {
+    let mut bytes = vec![0; len];
+    file.read_exact_at(&mut bytes, offset)?;
+    codec::decode(&bytes).map_err(io::Error::other)
+}
+
+impl Marks {
+    pub fn get(&self, path: &str) -> Option<Mark> {
+        self.recent.get(path).cloned().or_else(|| {
+            let found = self.files.iter().rev().find_map(|file| file.get(path).transpose())?;
+            Some(found.unwrap_or_else(|cause| {
+                warn!("S3 dates a file too late, as a temporary file cannot be read: {cause}");
+                let latest = self.recent.get("").map_or(0, |top| top.latest);
+                Mark { change: Some((u64::MAX, latest, None)), latest, gone: latest }
+            }))
+        })
+    }
+
+    pub fn entry(&mut self, path: &str) -> &mut Mark {
+        let known = self.get(path).unwrap_or_default();
+        self.recent.entry(path.to_owned()).or_insert(known)
+    }
+
+    /// Forgets all but the top's.
+    pub fn clear(&mut self) {
+        self.recent.retain(|path, _| path.is_empty());
+        self.files.clear();
+    }
+
+    /// Makes room for so many `more`.
+    pub async fn reserve(&mut self, more: usize) -> io::Result<()> {
+        if self.recent.len() + more <= MOST_MARKS {
+            return Ok(());
+        } else if self.files.len() >= MOST_FILES {
+            return Err(io::Error::other("too many paths have changed"));
+        }
+        let top = HashMap::from([(String::new(), self.get("").unwrap_or_default())]);
+        let marks = std::mem::replace(&mut self.recent, top);
+        self.files.push(tokio::task::spawn_blocking(|| MarkFile::write(marks)).await??.into());
+        Ok(())
+    }
+}
+
+impl MarkFile {
+    fn write(marks: HashMap<String, Mark>) -> io::Result<Self> {
+        let (mut out, mut offset) = (BufWriter::new(tempfile::tempfile()?), 0);
+        let mut index = Vec::with_capacity(marks.len());
+        for (path, mark) in marks {
+            let (hash, start) = key(&path);
+            let row = codec::encode(&(hash, mark));
+            out.write_all(&row)?;
+            index.push((start, offset, row.len() as u32));
+            offset += row.len() as u32;
+        }
+        index.sort_unstable();
+        Ok(Self { file: out.into_inner()?, index })
+    }
+
+    fn get(&self, path: &str) -> io::Result<Option<Mark>> {
+        let (hash, start) = key(path);
+        let rest = &self.index[self.index.partition_point(|row| row.0 < start)..];
+        for (_, offset, len) in rest.iter().take_while(|row| row.0 == start) {
+            let (own, mark): (Hash, Mark) = read(&self.file, (*offset).into(), *len as usize)?;
+            if own == hash {
+                return Ok(Some(mark));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Differences in their order.
+pub(super) struct Batches {
+    /// Or why it lacks a batch.
+    file: io::Result<File>,
+    lens: Vec<usize>,
+    last: Vec<(String, Option<Link>, Option<Link>)>,
+}
+
+impl Batches {
+    pub fn new() -> Self {
+        Self { file: tempfile::tempfile(), lens: Vec::new(), last: Vec::new() }
+    }
+
+    pub fn push(&mut self, Difference { path, old, new }: Difference) {
+        self.last.push((path, old, new));
+        if self.last.len() >= DIFFERENCES_AT_ONCE {
+            self.flush();
+        }
+    }
+
+    fn flush(&mut self) {
+        let batch = codec::encode(&std::mem::take(&mut self.last));
+        self.lens.push(batch.len());
+        if let Ok(Err(cause)) = self.file.as_mut().map(|file| file.write_all(&batch)) {
+            self.file = Err(cause);
+        }
+    }
+
+    pub fn finish(mut self) -> io::Result<impl Iterator<Item = io::Result<Vec<Difference>>>> {
+        self.flush();
+        let (file, mut offset) = (self.file?, 0);
+        Ok(self.lens.into_iter().map(move |len| {
+            let rows: Vec<_> = read(&file, offset, len)?;
+            offset += len as u64;
+            Ok(rows.into_iter().map(|(path, old, new)| Difference { path, old, new }).collect())
+        }))
+    }
+}
