@@ -20,6 +20,8 @@ use crate::{
 
 /// For a record of a few hundred bytes, over a new connection.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// For all the entries that a section keeps, which take some 15 MB.
+const RECALL_WITHIN: Duration = Duration::from_secs(300);
 
 /// A gateway passes a version off as the newest for at most this long after it has asked a quorum.
 /// So one that was decided this long ago is known to every gateway that says what is newest.
@@ -280,6 +282,27 @@ impl Client {
         }
     }
 
+    /// The version at the `head` of `name`. No other can follow it without its record. So if no node gives that, this takes it
+    /// from the section's history, and saves it again with `publisher`.
+    pub async fn read_or_mend(
+        &self,
+        (name, head): (&Name, &Head),
+        publisher: &Publisher,
+    ) -> Result<CollectionVersion, Error> {
+        let lost = match self.reader().version(head.record).await {
+            Err(lost @ (Error::Unavailable(_) | Error::TakenDown(_))) => lost,
+            read => return read,
+        };
+        let address = name.address(self.network());
+        let section = self.locate(address).await?;
+        let recall =
+            crate::audit::decided_version(self, self.network(), (&section, address), head.record);
+        let found = tokio::time::timeout(RECALL_WITHIN, Box::pin(recall)).await;
+        let version = found.ok().flatten().ok_or(lost)?;
+        publisher.put_chunks([version.encode()]).await?;
+        Ok(CollectionVersion::new(version))
+    }
+
     /// The version with this number, or the newest. One that has been seen by number needs no quorum.
     pub async fn version(
         &self,
@@ -334,7 +357,9 @@ impl Client {
         let closed = self.locate(name.address(network)).await?.closed_numbers(network, name);
         let stamped = grant.version_above(network, closed, previous, link, now());
         let stamped = stamped.ok_or(Error::NamelessGrant)?;
+        let new = [vec![stamped.version.encode()], edit.unsaved()].concat();
         edit.save_under(stamped.version.encode(), publisher).await?;
+        self.send_abroad(grant, new).await;
         Ok(stamped)
     }
 

@@ -103,8 +103,12 @@ impl Publishing {
             let publisher = self.publisher(client, grant.clone()).await?;
             let client = &patient(client, Duration::from_secs(self.patience));
             // This need not be confirmed: one that is out of date can only raise a false alarm.
-            let base =
-                kept.or(start.base(&client.reader(), client.standing(name).await?.head).await?);
+            let head = client.standing(name).await?.head;
+            if let Some(head) = &head {
+                // Even if it has been given up as lost, or the name would stay closed.
+                client.read_or_mend((name, head), &client.publisher(grant.clone())?).await?;
+            }
+            let base = kept.or(start.base(&client.reader(), head).await?);
             let change = prepare(client, &publisher).await?;
             let (version, summary, applied) =
                 self.publish(client, (&grant, &publisher), (name, base, &kept), &change).await?;

@@ -125,3 +125,18 @@ fn dev_refuses_nodes_abroad_that_it_cannot_have() {
     shell.refuses("dev --abroad 4 --spares 0", "raise --spares");
     assert!(!shell.path("sectionstore-dev").exists());
 }
+
+#[test]
+fn a_versions_record_and_top_page_are_abroad_once_it_is_published() -> Result<()> {
+    let network = start("--nodes 12 --abroad 1 --elders 4 --gateways 0");
+    let (shell, (abroad, _)) = (Shell::of(&network), regions(&network)?);
+    for number in 0..10 {
+        shell.write("note", number.to_string());
+        let put = shell.json("put note --into sample/note --no-wait")?;
+        let link: sectionstore_client::Link = put["link"].as_str().unwrap().parse()?;
+        for chunk in [put["record"].as_str().unwrap(), &link.top()[0].to_string()] {
+            assert!(abroad[0].dir.join("chunks").join(chunk).exists(), "{chunk} is only at home");
+        }
+    }
+    Ok(())
+}

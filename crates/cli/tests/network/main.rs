@@ -26,6 +26,7 @@ mod formats;
 mod gateway;
 mod history;
 mod keeping;
+mod lost;
 mod names;
 mod notices;
 mod old_disk;

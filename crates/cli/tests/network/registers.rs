@@ -17,7 +17,10 @@ use crate::transfer::destroy;
 
 const SMALL: &str = "--nodes 5 --elders 4 --split-at 7 --gateways 0";
 
-fn with_client<T>(network: &Network, work: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+pub fn with_client<T>(
+    network: &Network,
+    work: impl AsyncFnOnce(&Client) -> Result<T>,
+) -> Result<T> {
     let ticket = network.dev()?.ticket.parse()?;
     tokio::runtime::Runtime::new()?.block_on(async {
         let client = Client::connect(&ticket, None).await?;
@@ -176,13 +179,18 @@ fn a_link_that_a_broken_register_cannot_take_goes_with_the_next_grant() -> Resul
     await_listed(&network, &[link], || put("one").map(drop))?;
     let heads = with_client(&network, async |client| Ok(client.registers().await?))?;
     let newest = heads.values().map(|head| Address::try_from(head.record.to_string()));
-    destroy(&network, &newest.collect::<Result<_, _>>()?)?;
+    let newest: BTreeSet<_> = newest.collect::<Result<_, _>>()?;
+    destroy(&network, &newest)?;
+    shell.run("audit").unwrap_err();
+    let (steward, record) = (network.dir().join("steward"), newest.first().context("no register")?);
+    shell.run(&format!(
+        "steward withdraw --chunks {record} --force --yes --dir {}",
+        steward.display()
+    ))?;
     let link = shell.script("echo two | sectionstore put -")?;
     let said = put("two")?;
     assert!(said.contains("ask the steward for a new grant"), "{said}");
-    shell.run("audit").unwrap_err();
 
-    let steward = network.dir().join("steward");
     let grant = shell.run(&format!("steward grant --dir {}", steward.display()))?;
     wait_for("the link to be listed", || {
         shell.script(&format!("echo three | SECTIONSTORE_GRANT={grant} sectionstore put -"))?;
@@ -190,4 +198,17 @@ fn a_link_that_a_broken_register_cannot_take_goes_with_the_next_grant() -> Resul
         ensure!(all.iter().flatten().any(|listed| listed.to_string() == link));
         Ok(())
     })
+}
+
+#[test]
+fn a_register_whose_newest_record_is_lost_goes_on() -> Result<()> {
+    let network = start(SMALL);
+    let shell = Shell::of(&network);
+    let put = |text: &str| shell.script(&format!("echo {text} | sectionstore put -"));
+    let first = put("one")?;
+    await_listed(&network, std::slice::from_ref(&first), || put("one").map(drop))?;
+    for head in with_client(&network, async |client| Ok(client.registers().await?))?.values() {
+        crate::lost::lose(&network, &shell, &head.record.to_string())?;
+    }
+    await_listed(&network, &[first, put("two")?], || put("two").map(drop))
 }

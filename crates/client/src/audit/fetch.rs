@@ -11,9 +11,10 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use sectionstore_protocol::history::{Certified, Change, Entry, Header, Member, Outcome, Section};
+use sectionstore_protocol::names::Version;
 use sectionstore_protocol::notice::{Checkpoint, Point};
 use sectionstore_protocol::wire::{Request, Response};
-use sectionstore_protocol::{Hash, Network, Notices, Prefix, PublicKey};
+use sectionstore_protocol::{Address, Hash, Network, Notices, Prefix, PublicKey};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -169,6 +170,33 @@ pub(super) async fn adopted_since(
         }
     }
     Some(adopted)
+}
+
+/// The version with this `record`, from the entry that has decided it for the name at `address`.
+pub(crate) async fn decided_version(
+    nodes: &impl Nodes,
+    network: &Network,
+    (section, address): (&Section, Address),
+    record: Address,
+) -> Option<Version> {
+    let (heads, mut want) = (std::slice::from_ref(section), last_of(section, 0));
+    loop {
+        let (source, max_bytes, page) =
+            page(nodes, network, heads, (want, &Turns::default()), &|_| false).await.ok()?;
+        (want.ask_first, want.max_bytes) = (Some(source), max_bytes);
+        for entry in page {
+            // A page leaves our way at a merge that has absorbed the name.
+            if entry.header().hash() != want.hash {
+                break;
+            }
+            if let Change::Batch(batch) = &*entry.change
+                && let Some(found) = batch.versions.iter().find(|it| it.version.address() == record)
+            {
+                return Some(found.version.clone());
+            }
+            want.hash = parents(&entry).find(|(_, scope)| scope.covers(&address))?.0;
+        }
+    }
 }
 
 /// Whether the section of `prefix` has stood at `point`, at most `within` entries before `section`, and

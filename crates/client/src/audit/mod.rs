@@ -26,6 +26,7 @@ use std::time::Duration;
 
 pub use abroad::LackingAbroad;
 pub use copies::{Copies, CountScope, UnderReplicated};
+pub(crate) use fetch::decided_version;
 pub use fixity::{Fixity, Inventory, InventoryItem};
 pub use histories::check_histories;
 pub(crate) use member::read_list;

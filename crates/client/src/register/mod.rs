@@ -100,8 +100,10 @@ impl Client {
         if !section.takes_registers() {
             return Err(Error::NoRegisters);
         }
+        // A register that the steward has given up stays so.
+        let mender = self.publisher(grant.clone())?.refusing(self.takedowns().await?);
         let previous = match section.names.get(&register) {
-            Some(head) => match self.reader().version(head.record).await {
+            Some(head) => match self.read_or_mend((&register, head), &mender).await {
                 Err(Error::Unavailable(_) | Error::TakenDown(_)) => {
                     return Err(Error::BrokenRegister);
                 }

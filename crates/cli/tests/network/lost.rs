@@ -1,0 +1,75 @@
+//! Publishing under a name that has lost a chunk.
+
+use anyhow::{Context, Result};
+use sectionstore_client::{Edit, Grant, Link};
+use sectionstore_lab::Network;
+
+use crate::registers::with_client;
+use crate::shell::Shell;
+use crate::start;
+
+const SMALL: &str = "--nodes 5 --elders 1 --gateways 0";
+
+/// No node runs meanwhile, so none repairs it.
+pub fn lose(network: &Network, shell: &Shell, chunk: &str) -> Result<()> {
+    let nodes = network.nodes()?;
+    nodes.iter().try_for_each(|node| network.kill(node))?;
+    shell.script(&format!("find {}/ -name {chunk} -delete", network.dir().display()))?;
+    network.restart(&nodes)?;
+    network.settle().map(drop)
+}
+
+fn steward(network: &Network, shell: &Shell, words: &str) -> Result<String> {
+    shell.run(&format!("steward {words} --dir {}", network.dir().join("steward").display()))
+}
+
+#[test]
+fn an_edit_brings_back_the_newest_versions_record_even_if_that_has_been_given_up() -> Result<()> {
+    let network = start(SMALL);
+    let shell = Shell::of(&network);
+    shell.write("page", "1884");
+    for (number, is_given_up) in [(2, false), (4, true)] {
+        let put = shell.json("put page --into sample/page --no-wait")?;
+        let record = put["record"].as_str().context("no record")?;
+        lose(&network, &shell, record)?;
+        if is_given_up {
+            steward(&network, &shell, &format!("withdraw --chunks {record} --force --yes"))?;
+        }
+        shell.run("rm sample/page --no-wait")?;
+        assert_eq!(shell.run(&format!("get sample@{number}/page -o -"))?, "1884");
+    }
+    network.await_repair("an audit that passes", || shell.run("audit")).map(drop)
+}
+
+#[test]
+#[should_panic(expected = "the page stays lost")]
+fn adding_all_batches_again_mends_a_page_that_lists_two_of_them() {
+    let network = start(SMALL);
+    let shell = Shell::of(&network);
+    shell.script("for n in 1 2 3; do mkdir $n; echo $n > $n/$n; done").unwrap();
+    let add = |batch| shell.run(&format!("put {batch} --into sample/box --add --no-wait")).unwrap();
+    (1..=3).map(add).for_each(drop);
+    let got = shell.json("get sample@3/box -o before").unwrap();
+    let page = got["link"].as_str().unwrap().parse::<Link>().unwrap().top()[0];
+    lose(&network, &shell, &page.to_string()).unwrap();
+    (1..=3).map(add).for_each(drop);
+    shell.run("ls sample@3/box").expect("the page stays lost");
+}
+
+/// Nodes never look into a version's link. The commands do, but a publisher's own program need not.
+#[test]
+#[should_panic(expected = "it is published")]
+fn no_version_names_a_purged_chunk() {
+    let network = start(SMALL);
+    let shell = Shell::of(&network);
+    let link = shell.script("echo libel | sectionstore put -").unwrap();
+    steward(&network, &shell, &format!("withdraw {link} --yes")).unwrap();
+    steward(&network, &shell, "purge 1 --yes").unwrap();
+    let grant: Grant = steward(&network, &shell, "grant --name own").unwrap().parse().unwrap();
+    let published = with_client(&network, async |client| {
+        let mut edit = Edit::new(&client.reader(), None);
+        edit.set("libel", Some(link.parse()?)).await?;
+        Ok(client.publish((&grant, &client.publisher(grant.clone())?), None, &edit).await)
+    });
+    published.unwrap().expect_err("it is published");
+}
