@@ -116,6 +116,16 @@ impl KeptBase {
     }
 }
 
+/// As far as `path` exists. A run may fail because its disk is not plugged in.
+pub fn canonical(path: &Path) -> Option<PathBuf> {
+    let path = std::path::absolute(path).ok()?;
+    path.ancestors().find_map(|start| {
+        let mut found = start.canonicalize().ok()?;
+        found.extend(path.strip_prefix(start).ok()?);
+        Some(found)
+    })
+}
+
 fn keep(path: &Path, bytes: &[u8]) {
     let made = durable::create_plain_dir(sectionstore_os::folder_of(path));
     if let Err(cause) = made.and_then(|()| durable::replace(path, bytes)) {

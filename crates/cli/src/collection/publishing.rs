@@ -21,7 +21,7 @@ use sectionstore_protocol::names::Head;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::base::{KeptBase, Start};
+use super::base::{KeptBase, Start, canonical};
 use super::change::{Applied, warn_of_twins};
 use super::summary::Summary;
 use super::{CollectionChange, EditTarget};
@@ -95,7 +95,7 @@ impl Publishing {
             "this grant is not for the name {name}: ask the steward for one (`steward grant --name {name}`)"
         );
         let publish = async |client: &Client| {
-            let from = from.and_then(|path| path.canonicalize().ok()).map(|it| it.into_os_string());
+            let from = from.and_then(canonical).map(|it| it.into_os_string());
             let id =
                 from.map(|from| Hash::of("put", &(client.network().id(), name, &to.path, from)));
             let kept = KeptBase::new(self.access.map_dir().as_deref(), id);

@@ -392,7 +392,13 @@ fn a_put_that_has_reached_no_node_counts_from_that_run() -> Result<()> {
     nodes.iter().try_for_each(|node| network.resume(node))?;
     shell.run("put page --into sample/box/page --no-wait")?;
     shell.refuses(put, "has changed the same part");
-    shell.run(put).map(drop)
+    shell.run(put)?;
+
+    // So does one whose disk was not plugged in.
+    shell.script(&format!("mv box away; ! sectionstore {put}; mv away box"))?;
+    shell.run("put page --into sample/box/page --no-wait")?;
+    shell.refuses(put, "has changed the same part");
+    Ok(())
 }
 
 /// Signatures are deterministic, so with the time in whole seconds both signed the same record, and both won.

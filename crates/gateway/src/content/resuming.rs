@@ -137,6 +137,7 @@ impl Resuming {
                 it.parts.clear();
                 it.was_refused = false;
             }
+            it.told.take_if(|told| *told != file);
             it.parts.truncate(PARTS - 1);
             it.parts.push_front(Part { file, range, sent_up_to: sent.clone() });
         });

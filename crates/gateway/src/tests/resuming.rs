@@ -133,3 +133,14 @@ async fn rclone_gets_a_part_of_a_corrected_file_that_another_gateway_has_told_it
     sites[0].tell_rclone().await;
     assert_eq!(sites[1].part(RCLONE, "a", "2-3").await.status(), 206, "the part is refused");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_head_vouches_for_nothing_once_another_file_has_been_sent() {
+    let site = Site::new(0, 64).await;
+    site.correct(&[("a", b"1884")]).await;
+    site.tell_rclone().await;
+    site.correct(&[("a", b"1905")]).await;
+    body(site.part(RCLONE, "a", "0-").await).await;
+    site.correct(&[("a", b"1884")]).await;
+    assert_eq!(site.part(RCLONE, "a", "2-").await.status(), 412);
+}

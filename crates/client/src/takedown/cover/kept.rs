@@ -160,4 +160,28 @@ mod tests {
         fs::write(&path, "rubbish").unwrap();
         assert_eq!([fetched().await, fetched().await], [manifests, 0]);
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "a freed page has it")]
+    async fn no_name_in_a_forgotten_folder_stays_in_the_file() {
+        let (memory, dir) = (Memory::new(1024), tempfile::tempdir().unwrap());
+        let path = dir.path().join("manifests");
+        let open = || KeptManifests::open(&path, memory.clone(), &Takedowns::default()).unwrap();
+        let pages = ["Harbour", "Meadows"].map(|name| {
+            Vec::from_iter((0..1000).map(|number| {
+                let (name, link) = (format!("{name}{number}"), memory.save_repetitive(&[]));
+                memory.save_folder([crate::FolderEntry { name, link }]).top()[0]
+            }))
+        });
+        let kept = open();
+        for page in pages.concat() {
+            kept.read_manifest(page).await.unwrap();
+        }
+        drop(kept);
+        open().forget(pages[0].iter().copied());
+        let bytes = fs::read(&path).unwrap();
+        let has = |name: &[u8; 7]| bytes.windows(7).any(|it| it == name);
+        assert!(has(b"Meadows"));
+        assert!(!has(b"Harbour"), "a freed page has it");
+    }
 }

@@ -322,3 +322,17 @@ async fn any_number_of_changes_leaves_other_files_their_times() {
     bucket.put("census/0007", "by a clock that is behind", 1_000).await;
     assert_eq!(bucket.time("census/0007").await, 31_000);
 }
+
+#[tokio::test]
+#[should_panic(expected = "its row is back")]
+async fn a_file_that_is_removed_and_put_again_has_no_metadata() {
+    let mut bucket = Bucket::new();
+    bucket.send("a", "1884", 10_000).await;
+    let reader = bucket.memory.reader();
+    let mut edit = Edit::new(&reader, bucket.versions.last().map(|it| it.link()));
+    edit.set("a", None).await.unwrap();
+    bucket.publish(&edit, 20_000);
+    bucket.put("a", "1884", 30_000).await;
+    let (rows, file) = (Attributes::of(&reader, bucket.versions.last()), bucket.file("1884").await);
+    assert!(Record::read(&rows, "a", &file).await.unwrap().is_none(), "its row is back");
+}
