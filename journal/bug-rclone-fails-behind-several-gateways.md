@@ -6,7 +6,7 @@
 
 **Cause.** Beyond that many, any file counts as replaced, and only one gateway has seen the `HEAD`. 0.4.0 does not have it.
 
-**Fix.** All of the day's versions are read, side by side. The gateway remembers how far it has got, so the next request goes on from there. A `HEAD` of an earlier file also no longer counts against a part by itself: it may be weeks old, and today's may have gone to another gateway.
+**Fix.** All of the day's versions are read, side by side. The gateway remembers how far it has got, so the next request goes on from there. We had also stopped refusing for a `HEAD` of an earlier file. An independent test then joined two versions in two ways, so that refusal is back.
 
 **Test.** `all_of_a_days_versions_are_looked_at_and_only_once`.
 

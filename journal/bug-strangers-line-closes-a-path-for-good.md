@@ -1,13 +1,15 @@
 # A deny line for a stranger's link closes a path for good
 
-**Fixed.** Found by an independent test of the mends.
+**Fixed for restarts.** Found by an independent test of the mends.
 
 **How it showed.** If a deny line gives `LINK/path` and LINK is withdrawn, a restarted gateway refuses that path in its own collection.
 
 **Cause.** A line that is not resolved holds for its path, and one behind a withdrawn page never is.
 
-**Fix.** A gateway keeps on disk what each line leads to, so a restart changes nothing. One that never knew looks whether the line's link was a folder of any version of its collection. If not, a line behind a withdrawn page holds only under that link.
+**Fix.** A gateway keeps on disk what each line leads to, so a restart changes nothing.
 
-**Test.** `a_line_behind_a_withdrawn_page_closes_only_what_is_known_to_be_its_own`.
+**What is left.** A new gateway, or one that is upgraded after the withdrawal, keeps the path closed. We had opened it if no version of the collection had the line's link. An independent test then got a denied letter from the collection, which is worse, so we took that back.
 
-**Cost.** If the stranger had the collection's own file at the same path, a new gateway cannot know, and serves it in the collection. It logs the line as a mistake. A new gateway whose `--collection` is a link has no history, and keeps the path closed.
+**Tests.** `a_line_behind_a_withdrawn_page_closes_no_more_after_a_restart`. `nor_does_it_at_a_new_gateway` is expected to fail.
+
+**Cost.** One more small file.

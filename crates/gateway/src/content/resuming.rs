@@ -1,7 +1,8 @@
 //! Keeping rclone, curl and wget from joining two versions of a file at `/c/NAME/path`.
 //!
 //! They resume with no validator, at the URL that they began with. So a later part is refused if it may continue
-//! another file: if it begins where the same program at the same address has stopped in one. A gateway may have seen
+//! another file: if it begins where the same program at the same address has stopped in one, or its last `HEAD` was of one.
+//! A gateway may have seen
 //! nothing of that. So rclone and wget also get no later part of a file that has lately been [replaced](super::replaced),
 //! unless their last `HEAD` was of the new one. curl's range may as well be a seek, which is promised.
 
@@ -100,11 +101,13 @@ impl Resuming {
             let may_continue = |part: &Part| {
                 it.has_stopped(part.file, offset) || it.was_refused && part.range.contains(&offset)
             };
-            if !continues && it.parts.iter().filter(|part| part.file != file).any(may_continue) {
+            if !is_curl && it.told.is_some_and(|told| told != file)
+                || !continues && it.parts.iter().filter(|part| part.file != file).any(may_continue)
+            {
                 it.was_refused = true;
                 return Err(Problem::Replaced);
             }
-            Ok(continues || it.told == Some(file))
+            Ok(it.told == Some(file))
         })?;
         if is_same || is_curl || !self.replacements.has_any(reader, newest, (path, link)).await? {
             return Ok(());

@@ -335,7 +335,6 @@ impl<'a> DenyFollower<'a> {
         let blocked: HashMap<_, _> = hidden.into_iter().flatten().collect();
         let walk = |page: &Address| Walk { reach: Reach::Whole, hidden: vec![*page] };
         self.note_walked(blocked.iter().map(|(url, page)| (url.clone(), walk(page))));
-        self.list.denied_mut().blocked = blocked;
         let is_listed = |line: &TakedownLine| self.listed.contains_key(&place(line));
         let is_found = |line: &TakedownLine| matches!(line.target, Target::Found(_));
         let lost = self.lines.iter().filter(|line| is_listed(line) && !is_found(line));

@@ -51,24 +51,11 @@ impl Sighting {
 }
 
 impl Denied {
-    /// Whether nobody can resolve `line`, and it starts at a link that no version of the collection has had. Any other
-    /// unresolved line covers its path in the collection too, as that may lead to the same record.
-    pub(super) fn is_foreign(&self, line: &TakedownLine) -> bool {
-        if line.target != Target::Unknown || self.version.is_none() {
-            return false;
-        }
-        let url = place(line).url();
-        self.blocked.get(&url).is_some_and(|page| self.takedowns.of(page).is_some())
-            && self.sightings.get(&url).is_some_and(|it| it.up_to.is_some() && it.paths.is_empty())
-    }
-
     /// The paths of the lines that have yet to be looked for in the collection's versions. One attempt is enough, or
     /// a lost version would let a stranger's folder close a real one.
     pub(super) fn unsighted_paths(&self) -> Vec<String> {
         let due = self.linked.iter().filter(|(url, line)| {
-            !line.path.is_empty()
-                && !self.is_foreign(line)
-                && !self.sightings.get(*url).is_some_and(|it| it.was_resolved)
+            !line.path.is_empty() && !self.sightings.get(*url).is_some_and(|it| it.was_resolved)
         });
         due.map(|(_, line)| line.path.clone()).collect()
     }
@@ -130,7 +117,7 @@ impl DenyList {
                             (up_to.clone(), line.target != Target::Unknown);
                     }
                 }
-                self.denied_mut().find_paths();
+                self.denied_mut().find_unwalked();
                 self.save_sightings().await;
             }
         }

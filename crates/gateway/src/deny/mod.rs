@@ -25,7 +25,7 @@ use std::path::PathBuf;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
-use sectionstore_client::cover::{Paths, TakedownLine, Target};
+use sectionstore_client::cover::{Paths, TakedownLine};
 use sectionstore_client::{Error, Link, Name, Reader, Reference, Root};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::names::Head;
@@ -102,8 +102,6 @@ struct Denied {
     /// Those that start with a link and may lead to a folder, by their URLs.
     linked: HashMap<String, TakedownLine>,
     sightings: Sightings,
-    /// The lines that could not be resolved, by their URLs, each with the withdrawn page that was in its way.
-    blocked: HashMap<String, Address>,
     /// The collection's paths that may turn out to spare nothing.
     unsighted: Vec<String>,
     /// Whether any path may. Then the chunks under the lines are undecided in the collection too.
@@ -148,11 +146,7 @@ struct Denied {
 
 impl Denied {
     fn find_paths(&mut self) {
-        let mut lines = self.lines.clone();
-        for line in lines.iter_mut().filter(|line| self.is_foreign(line)) {
-            line.target = Target::Absent;
-        }
-        self.paths = Paths::new(&lines, self.collection.as_slice());
+        self.paths = Paths::new(&self.lines, self.collection.as_slice());
         self.paths_edition += 1;
         self.find_unwalked();
     }
@@ -360,7 +354,7 @@ impl DenyList {
             let mut denied = self.denied_mut();
             denied.takedowns = takedowns;
             denied.edition += 1;
-            denied.find_paths();
+            denied.find_unwalked();
             self.covered_anew.notify_one();
             self.taken_down_anew.notify_one();
         }
