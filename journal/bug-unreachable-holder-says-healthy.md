@@ -21,3 +21,5 @@ If a socket that used to answer fails three times in a row, and no stranger has 
 **What is left.** Some routers never pass a packet from inside back in. The node cannot tell that from a port that was closed before its start, so in both cases it complains only after an hour without a stranger's call.
 That is late in the second case (`a_port_that_was_closed_before_the_start_is_noticed_within_200_s` is expected to fail), and a false alarm in the first if nobody reads.
 A firewall that lets the machine's own packets pass, or lies beyond the router, goes unnoticed. The section does not remove such a holder.
+
+**A test of the fix** found that `node pause` and `node resume` make the node forget that its port was ever open. It is then healthy again, as if the port had been closed before its start. That is open.
