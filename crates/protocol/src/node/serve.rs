@@ -3,7 +3,7 @@
 use super::Node;
 use super::copy_check::consent_slot;
 use super::directory::contacts_of;
-use crate::history::{Intent, Invalid, MemberRequest};
+use crate::history::{Intent, Invalid, Join, MemberRequest};
 use crate::io::{Origin, RequestId};
 use crate::notice::Swap;
 use crate::wire::{Call, Note, NoteBody, Refusal, Request, Response, custody, fitting};
@@ -29,6 +29,9 @@ impl Node {
     ) -> Option<Response> {
         if let Some(refusal) = self.doubt(now, &from, &request) {
             return Some(Response::Refused(refusal));
+        }
+        if let Request::Join(join) = &request {
+            self.pass_joiner_on(now, &from, join);
         }
         let Self { chain, routes, .. } = self;
         let closest =
@@ -128,6 +131,21 @@ impl Node {
                 }
             },
         })
+    }
+
+    /// A joiner may not have heard that it is admitted, and its section may have split away before its contact had gone
+    /// round. Then it still asks here, and one of its elders is told where it is.
+    fn pass_joiner_on(&mut self, now: Time, from: &Origin, (join, contact): &(Join, Contact)) {
+        let (cx, map) = &mut self.chain.cx_and_map(now);
+        let address = join.invitation.address(cx.network);
+        if contact.peer.key == from.key
+            && !cx.section.prefix().covers(&address)
+            && let Some(section) =
+                map.section(&address).filter(|it| it.is_member(&address, &from.key))
+            && let Some(seat) = self.rng.choice(&section.authority.seats)
+        {
+            cx.notify(seat.key, NoteBody::Moved(contact.clone()));
+        }
     }
 
     /// Why the node may know too little to answer.

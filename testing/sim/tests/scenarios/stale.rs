@@ -375,9 +375,8 @@ fn large_sections_whose_members_all_return_at_new_addresses_resume() {
     return_at_new_addresses(Setup::new(0).sections(7, 40, 20), 110);
 }
 
-/// Open: journal/release-sweep.md. A joiner that knows only the founder asks no other elder, so at first only that one has its contact.
+/// A joiner that knows only the founder asks no other elder, so at first only that one has its contact.
 #[test]
-#[should_panic(expected = "healthy h1 was found Unreachable")]
 fn a_joiner_stays_although_three_lookups_through_its_only_contact_are_lost() {
     let nearly_split = |seed| {
         let mut world = World::new(Setup::new(seed).sections(4, 7, 7));
