@@ -54,3 +54,9 @@ shorter, but a bad sector gives an error for ever. The limits: a node that has n
 We also moved `chunks` away under a running node. It takes that for a deletion, starts again with an empty one, and can then leave at once. So `chunks` must not be on a disk of its own.
 
 **Tests.** `a_leaver_names_a_file_with_a_bad_sector_but_none_while_its_disk_fails_every_read`, `a_leaver_names_its_unreadable_copy_only_once_four_others_have_each_sound_chunk`, and on real processes `node_leave_ends_with_3_and_names_the_file_if_every_copy_of_a_chunk_is_rotten`.
+
+## A second reading
+
+A developer who had not written [the argument](#why-the-node-does-not-go) checked it against `crates/store/src/chunks.rs`, and it stands. No further fix was built.
+The store's index might seem to tell the two cases apart, as a chunk enters it only after its file is synced. But a disk that lies about one sync can lose that line too.
+The expected failure `a_leaver_goes_although_it_has_a_torn_file_of_a_write_that_never_ended` had been turned into its opposite. It is back, beside the test that the file is named.

@@ -49,3 +49,5 @@ Tests: `two_full_holders_do_not_keep`, `a_leaver_that_is_held_up`, `a_leaver_nee
 ## Seen up to 0.4.0, and not mended
 
 A leaver in a small section can wait for minutes for holders that have lately sent wrong bytes (`sim forgery`, seed 702050125 at 850ed2c).
+
+The wait for lost messages has the expected failure `leavers_go_within_a_minute_although_one_message_in_twenty_is_lost`. No fix has been tried for either.

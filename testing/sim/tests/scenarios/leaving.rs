@@ -448,9 +448,9 @@ fn a_leaver_waits_for_a_last_copy_that_reads_wrong_until_others_have_the_chunk()
     world.run_until("it has left", secs(180), |w| has_left(w, leaver));
 }
 
-/// It cannot tell that file from the last copy of a saved chunk.
-#[test]
-fn a_leaver_stays_for_a_torn_file_of_a_write_that_never_ended_and_names_it() {
+/// A power cut tears every copy of a write, as on disks that lie about their syncs. Gives that chunk, and a
+/// holder that has been leaving for fifteen minutes.
+fn leaver_with_a_torn_file() -> (World, Address, HostId) {
     let mut world = one_section(63, 4, 12);
     let (client, chunk) = (world.add_client(), world.new_chunk(1024));
     let torn = chunk.0;
@@ -468,9 +468,42 @@ fn a_leaver_stays_for_a_torn_file_of_a_write_that_never_ended_and_names_it() {
     world.calm_down();
     world.leave(holders[0]);
     world.run_for(secs(900));
-    assert!(!has_left(&world, holders[0]));
-    assert_eq!(world.node(holders[0]).unwrap().held_up(), Some(HeldUp::Unreadable));
-    assert_eq!(unreadable(&world, holders[0]), [torn]);
+    (world, torn, holders[0])
+}
+
+/// Open: journal/bug-leaver-skips-unreadable-copies.md. It cannot tell that file from the last copy of a saved chunk.
+#[test]
+#[should_panic(expected = "a torn file keeps the leaver")]
+fn a_leaver_goes_although_it_has_a_torn_file_of_a_write_that_never_ended() {
+    let (world, _, leaver) = leaver_with_a_torn_file();
+    if !has_left(&world, leaver) {
+        assert_eq!(world.node(leaver).unwrap().held_up(), Some(HeldUp::Unreadable));
+        panic!("a torn file keeps the leaver");
+    }
+}
+
+#[test]
+fn a_leaver_stays_for_a_torn_file_of_a_write_that_never_ended_and_names_it() {
+    let (world, torn, leaver) = leaver_with_a_torn_file();
+    assert!(!has_left(&world, leaver));
+    assert_eq!(world.node(leaver).unwrap().held_up(), Some(HeldUp::Unreadable));
+    assert_eq!(unreadable(&world, leaver), [torn]);
+}
+
+/// Open: journal/leaving.md. Each lost message costs a whole timeout. Without losses they go within seconds.
+#[test]
+#[should_panic(expected = "lost messages hold the leavers up")]
+fn leavers_go_within_a_minute_although_one_message_in_twenty_is_lost() {
+    let mut world = one_section(1, 7, 30);
+    let chunk = world.stock(300, 16)[0];
+    let leavers = nearest(&world, &chunk, 16);
+    world.setup.conditions.loss = 0.05;
+    for &leaver in &leavers {
+        world.leave(leaver);
+        world.run_for(secs(2));
+    }
+    world.run_for(secs(60));
+    assert!(!leavers.iter().any(|it| world.is_member(*it)), "lost messages hold the leavers up");
 }
 
 fn unreadable(world: &World, leaver: HostId) -> Vec<Address> {
