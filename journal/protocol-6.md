@@ -21,7 +21,7 @@ One more entry at a network's start gives every seed another path. Of the 615 sc
 |---|---|
 | `a_leaver_needs_four_proofs_and_needs_them_again_if_a_prover_goes_first` | Luck. Without the step it fails on 10 of 12 other seeds. A leaver waits up to a minute for a dropped proof, and the test gives it 30 s. |
 | `a_read_hedges_past_hung_holders_and_then_avoids_them` | Luck. The one holder that answers was the client's first choice, so it never hedged. |
-| `a_newcomer_with_a_small_disk_is_promoted_with_a_radius_that_fits` | **An older bug,** on 2 of 30 other seeds. In the run that we traced, the newcomer filled its disk before it cut its radius down, and asked for promotion while it was still deleting. It then lacked a copy that it had to hold. No fix was tried. Expected to fail: `a_newcomer_with_a_small_disk_makes_room_before_it_is_promoted`. |
+| `a_newcomer_with_a_small_disk_is_promoted_with_a_radius_that_fits` | **An older bug,** on 2 of 30 other seeds. In the run that we traced, the newcomer filled its disk before it cut its radius down, and asked for promotion while it was still deleting. It then lacked a copy that it had to hold. It has [since been fixed](bug-small-newcomers.md). |
 | Two of `s26_…`, `the_order_at_a_source_…`, `fifty_newcomers_are_adults_…`, `a_section_that_restarts_on_little_processor_time_…`, `holders_without_allowance_do_not_keep_…`, `paused_holders_of_a_withdrawn_chunk_…`, and the expected failure `repair_is_in_time_after_eight_neighbours_…` | Not traced. |
 
 The patch has untested mends for the first two. Whoever takes the step should allow for the rest.

@@ -482,7 +482,12 @@ impl Custody {
 
     /// The radius that the node should ask for: to be promoted with, or in place of its own.
     pub fn intent(&self) -> Option<Intent> {
-        self.repair.as_ref()?.intent()
+        let repair = self.repair.as_ref()?;
+        // A newcomer may have filled its disk before it cut its radius down.
+        let makes_room = !repair.neighbours.is_adult()
+            && repair.shortfall().lacks_room
+            && self.release.evictor.may_make_room(&self.storage);
+        repair.intent().filter(|_| !makes_room)
     }
 
     /// The node's owner wants it to leave.

@@ -231,9 +231,8 @@ fn a_newcomer_with_a_small_disk_is_promoted_with_a_radius_that_fits() {
     assert!((limit / 2..=limit).contains(&world.disk(newcomer).used_bytes()));
 }
 
-/// Open: journal/protocol-6.md. It has filled its disk before it has cut its radius down.
+/// It has filled its disk before it has cut its radius down.
 #[test]
-#[should_panic(expected = "it is promoted without a holder's copy")]
 fn a_newcomer_with_a_small_disk_makes_room_before_it_is_promoted() {
     for seed in 1..=200 {
         let mut world = one_section(seed, 4, 20);

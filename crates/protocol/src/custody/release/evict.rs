@@ -12,7 +12,7 @@ use crate::chunk::footprint;
 use crate::custody::catalog::Known;
 use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::custody::room::Watermark;
-use crate::custody::storage::Storage;
+use crate::custody::storage::{Storage, Work};
 use crate::io::{Context, back_off, earliest};
 use crate::network::HOLDERS;
 use crate::{Address, Radius, Share, Time};
@@ -63,6 +63,13 @@ impl Evictor {
         self.polls.forget();
         self.is_restarted = !self.todo.is_empty();
         (self.todo, self.ranks, self.fruitless, self.rests_until) = Default::default();
+    }
+
+    /// Whether it is deleting, or has yet to try in earnest.
+    pub fn may_make_room(&self, storage: &Storage) -> bool {
+        const PASSES: u32 = 3;
+        storage.is_overfull() && self.fruitless <= PASSES
+            || storage.jobs().any(|job| matches!(job.work, Work::Delete(_)))
     }
 
     /// Ends the rest, as a pass may get further now.
