@@ -11,3 +11,5 @@
 **Test.** `a_list_keeps_the_checksums_of_what_is_taken_down_and_is_never_written_over`.
 
 **Cost.** The list's folder must be writable, and have room for both. A line that is kept cannot be checked, so it is that of whichever version the earlier list was made from.
+
+**The fix caused a smaller fault, which is open.** An independent test of it found that the list is now renamed over its target, so `--sha256 /dev/stdout >> FILE` loses the report. That has no test yet.

@@ -33,7 +33,7 @@ But sources serve the oldest newcomer first, so after 165 s the youngest had 25 
 
 **It is not applied, and is kept as [a patch](patches/crowds-divide-the-fetching.patch).** With it 794 of 796 scenarios passed, and there was no time to trace the other two.
 In `s26_last_copies_go_first_and_few_chunks_are_in_flight`, 73 of 167 copies went before the last ones, where a quarter may. The expected failure `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` did not fail.
-It applies after [two smaller fixes](patches/lost-joiner-and-small-newcomers.patch). The rest of this section describes the patch.
+The rest of this section describes the patch.
 
 [Counting bytes by kind](patches/count-bytes-by-kind.patch) on real processes showed that the first 80 s went to other things than chunks.
 

@@ -906,3 +906,9 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `an_output_without_its_log_is_taken_up_despite_a_purged_folder…` | **Laxer:** its input got one file that matches. The case without is an open bug, and has its script. |
 | `a_lost_versions_record_stays_given_up` | Stricter by an audit, and slightly laxer as it reads by link, not by name. |
 | `a_re_founding_lifts_nothing_that_its_nodes_have_missed`, `nobody_is_counted_as_unused…`, `no_command_brings_back_the_settings_of_a_backup…` | **Narrower:** each lost a case when it got another: the one-step `refound`, `--overrule` in a backup, and the least protocol. |
+| The outside judge's times, calms, versions and blackouts; the expected failures of starved nodes and lone liars; the tests of updates and twins | Stricter. The rules for calms judged nothing in `smoke` and `s3`, whose calms are too short. |
+| The launcher's lost disk, and the search for the part of a broken word | As strict. Each had a wrong expectation. |
+| The scripts of re-founded notices, old tickets, late contacts and 1970 | As strict or stricter, but without the real 0.4.0. |
+| The scripts of rclone, `audit --sha256`, `rescue`'s old output and the unreachable holder | **Narrower:** their successors lack the real rclone, a full disk, 0.4.0's output, and `audit`. |
+| The pacer's `a_flood_of_packets_leaves_transfers_half…`, the expected failures of P9 and P29 | The first pinned a fault: its free direction must now take 0.5 s, not 4. The others got upper bounds. Nobody else has read that. |
+| `a_line_for_an_earlier_version_of_the_collection_still_holds`, `a_link_that_a_broken_register_cannot_take…`, the script of denied links | The first two follow fixes. The script is gone although its mode `top` still fails. Nobody else has read that. |

@@ -74,5 +74,3 @@ probably as each unknown name waits for the network. It passed on a paused one, 
 
 **Not fuzzed:** the lines of `audit --record`, the updater's own files, the desk's stock and journal, the desk's answer to a node, a node's `index`, a re-founding's file, S3's `aws-chunked` bodies,
 and the order of a gateway's answers to `put --via`. Only `sweep` got new seeds, and none of the simulator's other runs.
-
-**Two fixes wait in [a patch](patches/lost-joiner-and-small-newcomers.patch):** for the joiner that never hears of its admission, and for newcomers with small disks. Their tests pass, but the run of all scenarios had not ended in time. The patch also has two expected failures for leavers.
