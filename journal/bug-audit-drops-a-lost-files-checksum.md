@@ -12,4 +12,5 @@
 
 **Cost.** The list's folder must be writable, and have room for both. A line that is kept cannot be checked, so it is that of whichever version the earlier list was made from.
 
-**The fix caused a smaller fault, which is open.** An independent test of it found that the list is now renamed over its target, so `--sha256 /dev/stdout >> FILE` loses the report. That has no test yet.
+**The fix caused two smaller faults, which are fixed.** An independent test of it found that `--sha256 /dev/stdout >> FILE` lost the report, as the list was renamed over that file. A target that is the command's own output is now written through that stream. The test is `checksums_that_go_to_standard_output_join_the_report`.
+Root's run also took a list from its owner, who is now kept. A list that is itself a mount point cannot be renamed over: the command fails and leaves it as it was, so mount its folder.

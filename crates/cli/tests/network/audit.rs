@@ -431,3 +431,20 @@ fn a_list_keeps_the_checksums_of_what_is_taken_down_and_is_never_written_over() 
     // A full disk would have destroyed a list that was written over.
     shell.script("cmp held earlier >&2").map(drop)
 }
+
+#[cfg(unix)]
+#[test]
+fn checksums_that_go_to_standard_output_join_the_report() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script("mkdir box; echo deed > box/deed; echo 'last week' > log")?;
+    shell.run("put box --into sample/box --no-wait")?;
+    network.await_repair("every copy", || shell.run("audit sample@2/box"))?;
+    let sum = shell.script("cd box; sha256sum deed")?;
+    for (output, earlier) in [(">> log", "last week\n"), ("> log", "")] {
+        let audit = format!("sectionstore audit sample@2/box --sha256 /dev/stdout {output}");
+        let log = shell.script(&format!("{audit}; cat log"))?;
+        assert!(log.starts_with(&format!("{earlier}{sum}")) && log.contains("Fixity"), "{log}");
+    }
+    Ok(())
+}
