@@ -312,29 +312,37 @@ async fn ensure_no_lost_twin(
     if inexact.is_empty() {
         return Ok(());
     }
-    let lost_twin = async |version: CollectionVersion| {
-        let then = Edit::new(reader, Some(version.link()));
+    // Gives whether the version has any of the entries, and a path that meant another there.
+    let look = async |version: CollectionVersion| {
+        let (then, mut has_any) = (Edit::new(reader, Some(version.link())), false);
         for (typed, stored) in &inexact {
-            if then.get(stored).await?.is_some()
-                && then.as_stored(typed).await? != then.as_stored(stored).await?
-            {
-                return Ok(Some((*typed, version.root())));
+            if then.get(stored).await?.is_some() {
+                has_any = true;
+                if then.as_stored(typed).await? != then.as_stored(stored).await? {
+                    return Ok((true, Some((*typed, version.root()))));
+                }
             }
         }
-        Ok(None)
+        Ok((has_any, None))
     };
-    let looks = reader.log(version, usize::MAX).map_ok(&lost_twin).try_buffered(VERSIONS_AT_ONCE);
-    let lost = pin!(looks.try_filter_map(async |it| Ok(it))).try_next().await.context(
-        "not published: copy the name from `ls`. Its accents are stored otherwise than you have typed them, \
-         and an earlier version may have had both spellings",
-    )?;
-    if let Some((typed, version)) = lost {
-        bail!(
-            "not published: {typed:?} has gone since {version}, and what is left differs in how its accents are \
-             stored. If you mean that too, copy its name from `ls`"
-        );
+    let looks = reader.log(version, usize::MAX).map_ok(&look).try_buffered(VERSIONS_AT_ONCE);
+    let (mut looks, mut came_later) = (pin!(looks), false);
+    loop {
+        match looks.try_next().await {
+            Ok(None) => return Ok(()),
+            Ok(Some((has_any, None))) => came_later |= !has_any,
+            Ok(Some((_, Some((typed, version))))) => bail!(
+                "not published: {typed:?} has gone since {version}, and what is left differs in how its accents are \
+                 stored. If you mean that too, copy its name from `ls`"
+            ),
+            // The entries were not what the removal of a twin has left.
+            Err(Error::TakenDown(..)) if came_later => return Ok(()),
+            Err(error) => return Err(error).context(
+                "not published: copy the name from `ls`. Its accents are stored otherwise than you have typed them, \
+                 and an earlier version may have had both spellings",
+            ),
+        }
     }
-    Ok(())
 }
 
 /// The steps that give `path` all that `link` has, and remove nothing, in the order of their paths.

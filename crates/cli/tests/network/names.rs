@@ -354,6 +354,22 @@ fn a_removal_that_is_run_twice_leaves_the_other_twin() -> Result<()> {
 }
 
 #[test]
+fn a_withdrawn_version_hides_no_twin_of_a_file_that_came_later() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script("mkdir box; echo 1 > box/\u{fc}; echo 2 > box/u\u{308}; echo 3 > o\u{308}")?;
+    shell.run("put box --into sample/box --no-wait")?;
+    shell.run("rm sample/box/\u{fc} --no-wait")?;
+    shell.run("put o\u{308} --into sample/box --no-wait")?;
+    let steward = network.dir().join("steward");
+    shell.run(&format!("steward withdraw sample@2 --yes --dir {}", steward.display()))?;
+    wait_until("the withdrawal", || Ok(shell.run("ls sample@2").is_err()))?;
+    shell.run("rm sample/box/\u{f6} --no-wait")?;
+    shell.refuses("rm sample/box/\u{fc}", "may have had both spellings");
+    Ok(())
+}
+
+#[test]
 fn an_input_that_cannot_be_read_is_not_saved_as_empty() -> Result<()> {
     let network = start("--nodes 5 --elders 1 --gateways 0");
     let said = Shell::of(&network).script("! sectionstore put - 2>&1 0>input")?;
