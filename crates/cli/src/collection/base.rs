@@ -120,7 +120,13 @@ impl KeptBase {
 pub fn canonical(path: &Path) -> Option<PathBuf> {
     let path = std::path::absolute(path).ok()?;
     path.ancestors().find_map(|start| {
-        let mut found = start.canonicalize().ok()?;
+        let mut found = match start.canonicalize() {
+            // A link that leads nowhere. One that leads in a circle gives another error.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+                canonical(&start.parent()?.join(start.read_link().ok()?))?
+            }
+            found => found.ok()?,
+        };
         found.extend(path.strip_prefix(start).ok()?);
         Some(found)
     })

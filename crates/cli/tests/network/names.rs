@@ -414,6 +414,12 @@ fn a_put_that_has_reached_no_node_counts_from_that_run() -> Result<()> {
     shell.script(&format!("mv box away; ! sectionstore {put}; mv away box"))?;
     shell.run("put page --into sample/box/page --no-wait")?;
     shell.refuses(put, "has changed the same part");
+    shell.run(put)?;
+
+    // Also if a symbolic link leads to that disk.
+    shell.script(&format!("mv box away; ln -s usb box; ! sectionstore {put}; mv away usb"))?;
+    shell.run("put page --into sample/box/page --no-wait")?;
+    shell.refuses(put, "has changed the same part");
     Ok(())
 }
 
