@@ -18,7 +18,7 @@ use super::takedown::Withdrawals;
 use crate::console::{self, Console, count, note};
 
 /// The ledger's label for those grants. It finds the grants of keys that have been replaced.
-const LABEL: &str = "adopted records";
+pub const LABEL: &str = "adopted records";
 /// So many links are listed again if the register has to rest. They fit one of its versions as a rule.
 const LINKS_AT_ONCE: usize = 512;
 /// The elders' pace for a busy register.

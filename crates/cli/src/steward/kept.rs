@@ -14,7 +14,7 @@ use sectionstore_protocol::Notices;
 use sectionstore_protocol::notice::{Item, List};
 
 use super::census::Census;
-use super::ledger;
+use super::{adopt, ledger};
 use crate::console::count;
 
 /// The root's list, as it is made from a ledger.
@@ -42,7 +42,9 @@ impl Kept {
         ledger::scan(dir, |entry| {
             let item = entry.item();
             line += 1;
-            if entry.revoked.is_some() || revoked.contains(&item) {
+            // Whoever has the old key can work out this grant's secret. The new key adopts under its own.
+            let is_adopters = entry.kind == "grant" && entry.label.as_deref() == Some(adopt::LABEL);
+            if is_adopters || entry.revoked.is_some() || revoked.contains(&item) {
                 all.remove(&item);
             } else {
                 let rank = Reverse((entry.kind == "grant", in_use.found.contains_key(&item), line));

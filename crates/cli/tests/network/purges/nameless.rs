@@ -218,6 +218,29 @@ fn adopted_records_spare_even_from_inside_and_can_be_purged_themselves() -> Resu
 }
 
 #[test]
+fn a_replaced_key_adopts_no_more_and_what_it_has_adopted_still_spares() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    let save = |name: &str| {
+        archive.bag(name)?;
+        let link = archive.save_unlisted(name)?;
+        archive.network.await_repair("every copy", || archive.shell.run("audit")).map(|_| link)
+    };
+    let b = save("all/b")?;
+    archive.steward("adopt")?;
+    archive.shell.script("cp -rL steward stolen")?;
+    archive.steward("replace-key steward")?;
+    let c = save("c")?;
+    let said = archive.shell.script("! sectionstore steward adopt --yes --dir stolen 2>&1")?;
+    assert!(said.contains("the grant has been revoked"), "{said}");
+    assert_eq!(archive.shell.json("steward adopt --yes")?["records"], json!([c]));
+
+    archive.scan("all/bad", 3000)?;
+    archive.steward(&format!("withdraw {}", archive.shell.run("put all")?))?;
+    assert_eq!(archive.purge(1, "")?.len(), 2);
+    archive.has_bag(&b, "all/b")
+}
+
+#[test]
 fn what_mv_and_rm_leave_behind_spares_nothing() -> Result<()> {
     let archive = Archive::new(&["letters"])?;
     ["all/a", "all/b", "all/c", "all/d"].into_iter().try_for_each(|name| archive.bag(name))?;
