@@ -13,7 +13,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::ops::Range;
-use std::sync::{Arc, mpsc};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, mpsc};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -28,8 +29,11 @@ use tokio::sync::OnceCell;
 use crate::client::entropy;
 use crate::folder::{Page, Run};
 use crate::manifest::Manifest;
+use crate::reader::walk;
+use crate::sync::lock;
 use crate::{
-    ChunkSource, CollectionVersion, Edit, Error, FileLink, Flaw, FolderEntry, Link, Reader,
+    ChunkSource, CollectionVersion, Difference, Edit, Error, FileLink, Flaw, FolderEntry, Link,
+    Reader,
 };
 
 /// The first shard's name. It comes before every id, and tells the tree from a record.
@@ -46,6 +50,8 @@ const MOST_ASIDE: usize = 8192;
 const SHARDS_AT_ONCE: usize = 32;
 /// So many hold some five million rows, in under 1 GB.
 const MOST_DIFFERING_SHARDS: u64 = 100_000;
+/// Of one version, so many are looked up. A few chunks can stand for billions.
+const MOST_NEW_PATHS: u64 = 2_000_000;
 
 type Id = [u8; 20];
 /// A nonce, and what is encrypted with it.
@@ -209,6 +215,37 @@ impl Attributes {
         self.attach_to(edit).await
     }
 
+    /// Removes the rows that `edit` would bring back to life, by giving a path what it has had before the version
+    /// whose link is `old`. Says whether there are any.
+    pub async fn drop_left_over(&mut self, old: &Link, edit: &Edit) -> Result<bool, Error> {
+        let (reader, left_over) = (edit.reader(), Mutex::new(Vec::new()));
+        let (found, all) = mpsc::channel();
+        let note = |Difference { path, old, new }| match (old, new) {
+            // Nobody can tell what is new in a folder that replaces a withdrawn one.
+            (Some(Link::Folder(_)), Some(Link::Folder(_))) | (_, None) => {}
+            (_, Some(new)) => drop(found.send((path, new))),
+        };
+        reader.diff_past_takedowns(old, edit.link(), MOST_NEW_PATHS, &note).await?;
+        let visits = AtomicU64::new(0);
+        let visit = async |(path, link): (String, Link)| {
+            if self.get(&path, &link).await?.is_some() {
+                lock(&left_over).push((path.clone(), link.clone()));
+            }
+            let Link::Folder(folder) = &link else { return Ok(Vec::new()) };
+            let inner = reader.list(folder).and_then(|it| {
+                let fits = visits.fetch_add(1, Relaxed) < MOST_NEW_PATHS;
+                let inner = fits.then(|| (format!("{path}/{}", it.name), it.link));
+                ready(inner.ok_or(Error::TooDifferent(MOST_NEW_PATHS)))
+            });
+            inner.try_collect().await
+        };
+        let new = Vec::from_iter(all.try_iter());
+        walk(new, &visit).await?;
+        let left_over = std::mem::take(&mut *lock(&left_over));
+        left_over.iter().for_each(|(path, link)| self.set(path, link, None));
+        Ok(!left_over.is_empty())
+    }
+
     /// The rows of an `earlier` tree that this one has replaced or lacks.
     pub async fn dropped_since(&self, earlier: Option<&Link>) -> Result<DroppedRows, Error> {
         if earlier.is_none() {
@@ -239,7 +276,7 @@ impl Attributes {
         let mut links = [Vec::new(), Vec::new()];
         if let Some((then, now)) = earlier.zip(self.tree.as_ref()) {
             let (found, all) = mpsc::channel();
-            let note = |it: crate::Difference| drop(found.send((it.old, it.new)));
+            let note = |it: Difference| drop(found.send((it.old, it.new)));
             self.reader.diff_past_takedowns(then, now, MOST_DIFFERING_SHARDS, &note).await?;
             for (old, new) in all.try_iter() {
                 links[0].extend(old);

@@ -3,6 +3,7 @@
 mod base;
 mod change;
 mod publishing;
+mod rows;
 pub mod show;
 mod summary;
 

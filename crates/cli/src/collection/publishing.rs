@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use super::base::{KeptBase, Start, canonical};
 use super::change::{Applied, warn_of_twins};
+use super::rows::LeftOverRows;
 use super::summary::Summary;
 use super::{CollectionChange, EditTarget};
 use crate::access::{Access, Permission, patient};
@@ -153,7 +154,7 @@ impl Publishing {
     ) -> Result<(CollectionVersion, Option<Summary>, Applied)> {
         let (reader, mut publisher, mut shown) = (client.reader(), publisher.clone(), None);
         let keeping = sectionstore_client::Attributes::keeping(&reader);
-        let (mut last_try, mut first_miss) = (None, None);
+        let (mut last_try, mut first_miss, mut rows) = (None, None, LeftOverRows::of(change));
         loop {
             if last_try.is_some() {
                 ensure!(
@@ -168,6 +169,7 @@ impl Publishing {
             let root = newest.as_ref().map(CollectionVersion::link);
             let mut applied = change.apply_to(&reader, root, last_try.take()).await?;
             change.bring_rows_back((client, &keeping), newest.as_ref(), &mut applied.edit).await?;
+            rows.drop_from((client, &keeping), newest.as_ref(), &mut applied).await?;
             let Applied { edit, old, found, .. } = &applied;
             if let Some(newest) = newest.as_ref().filter(|newest| !newest.is_changed_by(edit)) {
                 if is_new {

@@ -360,6 +360,13 @@ def beside_put() -> None:
     ONE.delete_object(**at("p/b"))
     shell(f"sectionstore restore sample@{version - 1} --no-wait --yes")
     same([TWO.head_object(**at(f"p/{name}"))["Metadata"] for name in "ab"], [{"by": "s3"}] * 2)
+    shell("sectionstore rm sample/p --no-wait --yes; mkdir p; printf 1884 > p/b")
+    shell("sectionstore put p --into sample/p --no-wait")
+    head = TWO.head_object(**at("p/b"))
+    same((head["ETag"][-3:], head["Metadata"]), ('-1"', {}))
+    ONE.put_object(**at("p/b"), Body=b"1884", **kept)
+    shell("sectionstore put p --into sample/p --no-wait; cp a p; sectionstore put p --into sample/p --no-wait")
+    same(TWO.head_object(**at("p/b"))["Metadata"], {"by": "s3"})
 
 
 def restart() -> None:

@@ -5,7 +5,8 @@
 //! version of S3's names the last undated one, so all between are passed over.
 //!
 //! Clocks may be wrong, and a header has only whole seconds. So new bytes whose version is no later than the
-//! bytes that they replace count as from the second after those.
+//! bytes that they replace count as from the second after those. That happens once for each second of the
+//! versions' own clock, so that a file's lead does not grow with the length of a burst.
 
 use std::convert::Infallible;
 use std::sync::{Arc, mpsc};
@@ -128,10 +129,16 @@ impl Dates {
         }
         for (Difference { path, old, new }, row) in changes {
             let seen = self.seen(reader, &path, old.as_ref(), row).await;
-            // Were a time in the same second moved too, a burst of versions would date a file in the future.
-            let after = if new.is_some() { next_second(seen) } else { seen };
-            let time = Some(version.time_ms()).filter(|it| *it > seen).unwrap_or(after);
-            let path = String::from_iter(path.nfc());
+            let (path, own) = (String::from_iter(path.nfc()), version.time_ms());
+            let mark = self.marks.entry(&path);
+            let time = if own > seen || new.is_none() {
+                own.max(seen)
+            } else if own >= mark.may_skip_from {
+                mark.may_skip_from = next_second(own);
+                next_second(seen)
+            } else {
+                seen.saturating_add(1)
+            };
             for at in way_to(&path) {
                 let mark = self.marks.entry(at);
                 mark.latest = mark.latest.max(time);

@@ -25,6 +25,8 @@ pub(super) struct Mark {
     pub latest: u64,
     /// The latest time of anything that has been removed here.
     pub gone: u64,
+    /// A version from before this time has already moved the path on to another second.
+    pub may_skip_from: u64,
 }
 
 /// By path, with composed accents.
@@ -59,7 +61,12 @@ impl Marks {
             Some(found.unwrap_or_else(|cause| {
                 warn!("S3 dates a file too late, as a temporary file cannot be read: {cause}");
                 let latest = self.recent.get("").map_or(0, |top| top.latest);
-                Mark { change: Some((u64::MAX, latest, None)), latest, gone: latest }
+                Mark {
+                    change: Some((u64::MAX, latest, None)),
+                    latest,
+                    gone: latest,
+                    may_skip_from: 0,
+                }
             }))
         })
     }

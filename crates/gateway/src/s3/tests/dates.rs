@@ -109,7 +109,7 @@ async fn new_bytes_have_a_later_second_whatever_the_clock_says_and_no_other_key_
     bucket.put("d/a", "1", 600_100).await;
     for (second, by_put) in (601..).zip([false, false, true, true, false]) {
         match by_put {
-            true => bucket.put("d/a", &second.to_string(), 9_000).await,
+            true => bucket.put("d/a", &second.to_string(), 1000 * (second - 595)).await,
             false => bucket.send("d/a", &second.to_string(), 9_000).await,
         }
         assert_eq!(bucket.time("d/a").await, 1000 * second);
@@ -237,6 +237,26 @@ async fn a_burst_of_versions_dates_no_file_in_the_future() {
 }
 
 #[tokio::test]
+async fn a_burst_of_versions_adds_only_a_second_for_each_clock_to_the_lead_of_a_fast_one() {
+    // The fast clock makes only the first version, or every other one.
+    for (lead, every) in [(1_000, 150), (600_000, 150), (1_000, 2), (600_000, 2)] {
+        let most = lead + if every == 2 { 2_000 } else { 1_000 };
+        let (mut bucket, mut before) = (Bucket::new(), 0);
+        for number in 0..150 {
+            let now = 5_000 + 40 * number;
+            let clock = now + if number % every == 0 { lead } else { 0 };
+            bucket.put("a", &number.to_string(), clock).await;
+            let (reader, link) = (bucket.memory.reader(), bucket.at("a").await.unwrap());
+            let dates = bucket.calendar.at(&reader, bucket.versions.last()).await;
+            let time = dates.of(&reader, "a", &link, None).await.unwrap();
+            assert!(before < time && time <= now + most, "{time} at {now}, after {before}");
+            before = time;
+        }
+        assert_eq!(bucket.time("a").await, before);
+    }
+}
+
+#[tokio::test]
 async fn a_date_that_two_puts_of_a_file_share_meets_no_condition() {
     let mut bucket = Bucket::new();
     bucket.put("a", "1884", 5_100).await;
@@ -324,15 +344,26 @@ async fn any_number_of_changes_leaves_other_files_their_times() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "its row is back")]
 async fn a_file_that_is_removed_and_put_again_has_no_metadata() {
     let mut bucket = Bucket::new();
-    bucket.send("a", "1884", 10_000).await;
-    let reader = bucket.memory.reader();
-    let mut edit = Edit::new(&reader, bucket.versions.last().map(|it| it.link()));
-    edit.set("a", None).await.unwrap();
+    for key in ["a", "box/", "box/deep/b", "kept"] {
+        bucket.send(key, "1884", 10_000).await;
+    }
+    let (reader, all) = (bucket.memory.reader(), bucket.versions[3].link().clone());
+    let mut edit = Edit::new(&reader, Some(&all));
+    edit.set("a", Some(bucket.file("1885").await)).await.unwrap();
+    edit.set("box", None).await.unwrap();
     bucket.publish(&edit, 20_000);
-    bucket.put("a", "1884", 30_000).await;
-    let (rows, file) = (Attributes::of(&reader, bucket.versions.last()), bucket.file("1884").await);
-    assert!(Record::read(&rows, "a", &file).await.unwrap().is_none(), "its row is back");
+
+    let (old, mut edit) = (edit.link(), Edit::new(&reader, Some(&all)));
+    let mut rows = Attributes::of(&reader, bucket.versions.last());
+    assert!(rows.drop_left_over(old, &edit).await.unwrap());
+    rows.attach_to(&mut edit).await.unwrap();
+    bucket.publish(&edit, 30_000);
+    let rows = Attributes::of(&reader, bucket.versions.last());
+    for path in ["a", "box", "box/deep/b", "kept"] {
+        let row = Record::read(&rows, path, &bucket.at(path).await.unwrap()).await.unwrap();
+        let wanted = (path, path == "kept", if path == "kept" { 10_000 } else { 30_000 });
+        assert_eq!((path, row.is_some(), bucket.time(path).await), wanted);
+    }
 }
