@@ -1,6 +1,6 @@
 //! What differs between two folders. Whatever they share is passed over unread.
 //!
-//! A name that has only changed its [spelling](crate::spelling) is the same name.
+//! A name that has only changed its [spelling](crate::spelling) is the same name, except to [`Reader::diff_as_stored`].
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
@@ -57,7 +57,7 @@ impl Reader {
         most: u64,
         found: &(dyn Fn(Difference) + Sync),
     ) -> Result<(), Error> {
-        self.diff_or([old, new], most, found, |_| false).await
+        self.diff_or([old, new], most, found, |_| false, spelling::may_vary).await
     }
 
     /// The same, but two folders that cannot be compared because a page is taken down are one difference.
@@ -69,7 +69,18 @@ impl Reader {
         most: u64,
         found: &(dyn Fn(Difference) + Sync),
     ) -> Result<(), Error> {
-        self.diff_or([old, new], most, found, |cause| matches!(cause, Error::TakenDown(_))).await
+        self.diff_or([old, new], most, found, is_taken_down, spelling::may_vary).await
+    }
+
+    /// Like [`Self::diff_past_takedowns`], but another spelling is another name. So each path is both sides' own.
+    pub async fn diff_as_stored(
+        &self,
+        old: &Link,
+        new: &Link,
+        most: u64,
+        found: &(dyn Fn(Difference) + Sync),
+    ) -> Result<(), Error> {
+        self.diff_or([old, new], most, found, is_taken_down, |_| false).await
     }
 
     async fn diff_or(
@@ -78,11 +89,12 @@ impl Reader {
         most: u64,
         found: &(dyn Fn(Difference) + Sync),
         is_one_difference: fn(&Error) -> bool,
+        may_vary: fn(&str) -> bool,
     ) -> Result<(), Error> {
         let top = compare(String::new(), links.map(|link| Some(link.clone())), 0, found);
         let allowance = &Allowance { most, spent: AtomicU64::new(0) };
         let work = |job: DiffJob| async move {
-            match self.diff_folders(job.clone(), allowance, found).await {
+            match self.diff_folders(job.clone(), allowance, found, may_vary).await {
                 Err(cause) if is_one_difference(&cause) => {
                     let [old, new] = job.1.map(|folder| Some(Link::Folder(folder)));
                     found(Difference { path: job.0, old, new });
@@ -99,6 +111,7 @@ impl Reader {
         (path, folders, nesting): DiffJob,
         allowance: &Allowance,
         found: &(dyn Fn(Difference) + Sync),
+        may_vary: fn(&str) -> bool,
     ) -> Result<Vec<DiffJob>, Error> {
         if nesting == MAX_NESTING {
             return Err(Error::Flawed(folders[1].page, Flaw::TooDeep));
@@ -134,7 +147,7 @@ impl Reader {
                 continue;
             }
             allowance.spend(&inner(name))?;
-            if a.is_some() != b.is_some() && spelling::may_vary(name) {
+            if a.is_some() != b.is_some() && may_vary(name) {
                 let sides = unpaired.entry(spelling::canonical(name).into()).or_default();
                 sides[0].extend(a);
                 sides[1].extend(b);
@@ -149,6 +162,10 @@ impl Reader {
         }
         Ok(jobs)
     }
+}
+
+fn is_taken_down(cause: &Error) -> bool {
+    matches!(cause, Error::TakenDown(_))
 }
 
 fn compare(

@@ -1,10 +1,13 @@
 //! Bringing an index up to a link: noting what differs, and then reading what is due, a batch at a time.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use sectionstore_client::{Difference, Error, FileLink, FolderLink, Link, MAX_NESTING, Reader};
+use sectionstore_client::{
+    Difference, Edit, Error, FileLink, FolderLink, Link, MAX_NESTING, Reader,
+};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -92,26 +95,36 @@ impl Follower {
         }
     }
 
-    /// Erases the words of what has been taken down, and has what is back read again.
+    /// Erases the words and the names in what has been taken down, and has what is back read again.
     async fn obey_takedowns(&mut self, feed: &Feed, link: &Link) -> Result<(), Problem> {
         let (deny, edition) = (feed.deny.clone(), Some(feed.deny.edition()));
         if self.erased == edition {
             return Ok(());
         }
-        let (index, link) = (self.index.clone(), link.clone());
+        let (index, link, list) = (self.index.clone(), link.clone(), deny.clone());
+        let (view, chunks) = (index.view(), blocking(move || Ok(list.covered())).await?);
+        let (folders, chunks) = blocking(move || Ok((view.folders_with(&chunks)?, chunks))).await?;
+        let closed = feed.closed_among(folders, &link).await;
         in_background(move || {
-            let (chunks, view) = (deny.covered(), index.view());
+            let view = index.view();
             let is_gone = |top: &_| matches!(deny.check_every_path(*top), Err(Error::TakenDown(_)));
             let back =
                 view.taken_down()?.into_iter().filter(|it| !it.link.top().iter().any(is_gone));
             let mut changes = Vec::from_iter(back.map(|item| Change::Put(item, State::Due(0))));
             let gone = view.read_from(&chunks)?.into_iter();
             changes.extend(gone.map(|item| Change::Put(item, State::TakenDown)));
+            let paths = Vec::from_iter(closed.iter().map(|it| it.path.clone()));
+            for item in closed {
+                changes.extend([
+                    Change::Remove(item.path.clone()),
+                    Change::Put(item, State::TakenDown),
+                ]);
+            }
             if !changes.is_empty() {
                 index.commit(changes, &link)?;
             }
             index.look_again(edition)?;
-            index.erase(&chunks)
+            index.erase(&chunks, &paths)
         })
         .await?;
         self.erased = edition;
@@ -179,7 +192,7 @@ impl Feed {
         let deny = self.deny.clone();
         // It must not wait for the deny list's search of the collection. What it passes over is listed anew.
         let reader = self.unfiltered.clone().with_filter(move |chunk| deny.check(chunk));
-        let changes = match reader.diff_past_takedowns(old, new, MOST_DIFFERENCES, &found).await {
+        let changes = match reader.diff_as_stored(old, new, MOST_DIFFERENCES, &found).await {
             Ok(()) => changes.into_inner().expect("nothing panics under this lock"),
             Err(Error::TooDifferent(_) | Error::Flawed(..)) => return Ok(anew()),
             Err(cause) => return Err(cause.into()),
@@ -207,6 +220,22 @@ impl Feed {
         }
         renewed.extend(changes);
         Ok(renewed)
+    }
+
+    /// The outermost of those `folders` of `top` that are taken down. The index cannot tell, as it keeps a folder's
+    /// first link.
+    async fn closed_among(&self, folders: BTreeSet<String>, top: &Link) -> Vec<Item> {
+        // It keeps the pages that many paths share.
+        let tree = &Edit::new(&self.reader, Some(top));
+        let look = |path: String| async move {
+            let Ok(Some(Link::Folder(folder))) = tree.get(&path).await else { return None };
+            let (link, after) = (Link::Folder(folder), String::new());
+            let is_gone =
+                |top: &_| matches!(self.deny.check_every_path(*top), Err(Error::TakenDown(_)));
+            link.top().iter().any(is_gone).then_some(Item { path, link, after })
+        };
+        let looks = stream::iter(folders).map(look).buffer_unordered(READS_AT_ONCE);
+        looks.collect::<Vec<_>>().await.into_iter().flatten().collect()
     }
 
     /// Reads as many of the `due` items as make a batch.
@@ -249,7 +278,10 @@ impl Feed {
                     (has_gap, after) = (false, String::new());
                     break State::TakenDown;
                 }
-                Ok(None) => break State::Named,
+                Ok(None) => {
+                    after.clear();
+                    break State::Named;
+                }
                 Err(Error::TakenDown(_)) => has_gap = true,
                 Err(cause) => break after_failure(&cause),
             }

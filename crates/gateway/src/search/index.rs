@@ -20,8 +20,8 @@ use tantivy::query::{
 use tantivy::schema::{FAST, Field, INDEXED, IndexRecordOption, STORED, Schema, TEXT, Value};
 use tantivy::snippet::SnippetGenerator;
 use tantivy::{
-    DocAddress, DocId, IndexWriter, ReloadPolicy, Result, Score, Searcher, SegmentReader,
-    TantivyDocument, Term,
+    DocAddress, DocId, DocSet, IndexWriter, ReloadPolicy, Result, Score, Searcher, SegmentReader,
+    TERMINATED, TantivyDocument, Term,
 };
 use tracing::warn;
 
@@ -159,12 +159,13 @@ impl Index {
         self.look_again(self.view().obeyed)
     }
 
-    /// Writes anew the segments that still have deleted words from `chunks`.
-    pub fn erase(&self, chunks: &[Address]) -> Result<()> {
-        let (keys, view) = (Vec::from_iter(chunks.iter().map(|it| key("chunk", it))), self.view());
+    /// Writes anew the segments that still have deleted items from `chunks`, or from under `folders`.
+    pub fn erase(&self, chunks: &[Address], folders: &[String]) -> Result<()> {
+        let keys = chunks.iter().flat_map(|it| [key("chunk", it), key("top", it)]);
+        let keys = Vec::from_iter(keys.chain(folders.iter().map(|it| key("under", it))));
+        let view = self.view();
         for segment in view.searcher.segment_readers().iter().filter(|it| it.has_deletes()) {
-            let known = segment.inverted_index(KEY)?;
-            if keys.iter().any(|key| !matches!(known.doc_freq(key), Ok(0))) {
+            if has_deleted(segment, &keys)? {
                 let mut writer = self.writer()?;
                 writer.set_merge_policy(Box::new(NoMergePolicy));
                 writer.merge(&[segment.segment_id()]).wait()?;
@@ -182,6 +183,21 @@ impl Index {
         self.replace(&Self(View::of(index, folder, obeyed)?.into()));
         Ok(())
     }
+}
+
+/// Whether an item with one of `keys` is deleted, and still in `segment`.
+fn has_deleted(segment: &SegmentReader, keys: &[Term]) -> Result<bool> {
+    let known = segment.inverted_index(KEY)?;
+    for key in keys {
+        let Some(mut items) = known.read_postings(key, IndexRecordOption::Basic)? else { continue };
+        while items.doc() != TERMINATED {
+            if segment.is_deleted(items.doc()) {
+                return Ok(true);
+            }
+            items.advance();
+        }
+    }
+    Ok(false)
 }
 
 fn key(kind: &'static str, what: &(impl serde::Serialize + ?Sized)) -> Term {
@@ -205,6 +221,10 @@ fn document(Item { path, link, after }: &Item, state: State) -> TantivyDocument 
     }
     if matches!(state, State::Due(_) | State::TakenDown) {
         keys.push(key("is", &spelling::canonical(path)));
+    }
+    // A folder that is known to be taken down has nothing left to erase.
+    if !matches!((link, &state), (Link::Folder(_), State::TakenDown)) {
+        keys.extend(link.top().iter().map(|chunk| key("top", chunk)));
     }
     let unread = |document: &mut TantivyDocument, why: &str| {
         warn!("no search of a folder with {path:?} is complete, as {why}");
@@ -330,6 +350,18 @@ impl View {
     pub fn read_from(&self, chunks: &[Address]) -> Result<Vec<Item>> {
         let query = TermSetQuery::new(chunks.iter().map(|chunk| key("chunk", chunk)));
         self.items(self.searcher.search(&query, &DocSetCollector)?)
+    }
+
+    /// The folders whose links have one of `chunks`, and those above any such item.
+    pub fn folders_with(&self, chunks: &[Address]) -> Result<BTreeSet<String>> {
+        let query = TermSetQuery::new(chunks.iter().map(|chunk| key("top", chunk)));
+        let mut folders = BTreeSet::new();
+        for at in self.searcher.search(&query, &DocSetCollector)? {
+            let Item { path, link, .. } = self.item(at)?.0;
+            folders.extend(folders_above(&path).map(str::to_owned));
+            folders.extend(matches!(link, Link::Folder(_)).then_some(path));
+        }
+        Ok(folders)
     }
 
     /// Whether all in `folder` has been read, but for what is taken down in `edition`.

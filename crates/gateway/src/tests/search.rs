@@ -297,6 +297,56 @@ async fn what_is_taken_down_leaves_no_hit_and_no_words_on_the_disk_until_it_is_b
 }
 
 #[tokio::test]
+async fn the_names_in_a_withdrawn_folder_leave_the_disk() {
+    for way in ["stays", "has changed", "is removed first"] {
+        let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+        let site = Site::indexing_in(dir.path(), memory.clone()).await;
+        let files = [("card.txt", "Aldous"), ("box/in/Xqzvkjw.tif", "1"), ("box/Yqzvkjw.tif", "")];
+        let mut last = String::new();
+        let mut publish = async |count: usize| {
+            let link = site.folder(&files[..count]).await;
+            last = site.rolls(&link);
+            assert_eq!(site.paths(&last, "tif").await.len(), count - 1, "{way}");
+            link
+        };
+        if way == "has changed" {
+            publish(2).await;
+        }
+        let folder = memory.reader().resolve(&publish(3).await, "box").await.unwrap();
+        if way == "is removed first" {
+            publish(1).await;
+        }
+        let has = |file| fs::read(file).is_ok_and(|it| it.windows(6).any(|it| it == b"qzvkjw"));
+        let is_on_disk = || files_under(dir.path()).into_iter().any(has);
+        assert!(is_on_disk() || way == "is removed first");
+        let search = site.shared.search.clone();
+        let _tending =
+            AbortOnDropHandle::new(tokio::spawn(async move { search.keep_current(true).await }));
+        site.withdraw(memory.reader().chunks(&folder).await.unwrap());
+        let began = Instant::now();
+        while is_on_disk() {
+            assert!(began.elapsed().as_secs() < 120, "the names stay if the folder {way}");
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(site.paths(&last, "aldous").await, ["card.txt"]);
+        site.withdraw([]);
+        let back = if way == "is removed first" { 0 } else { 2 };
+        assert_eq!(site.paths(&last, "tif").await.len(), back, "{way}");
+    }
+}
+
+#[tokio::test]
+async fn a_file_is_found_once_and_by_its_own_path_when_its_accents_are_stored_otherwise() {
+    let site = Site::new(8, 64).await;
+    let (mac, linux) = ("Mu\u{308}ller/a.txt", "M\u{fc}ller/a.txt");
+    for (path, text) in [(mac, "quay"), (linux, "key"), (linux, "quay"), (mac, "quay")] {
+        let top = site.rolls(&site.folder(&[(path, text)]).await);
+        assert_eq!(site.paths(&top, text).await, [path]);
+        assert_eq!(site.paths(&top, "txt").await, [path]);
+    }
+}
+
+#[tokio::test]
 async fn hits_are_not_called_complete_while_a_text_is_on_no_node() {
     let site = Site::new(8, 64).await;
     let top =

@@ -3,15 +3,17 @@
 //! A manifest never changes, and each is checked against its address when it is read back. So the file
 //! cannot make a walk go wrong, and may be deleted whenever no command runs. See `journal/audit-rounds.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, Table, TableDefinition};
+use redb::{
+    Database, DatabaseError, ReadableDatabase, ReadableTable, Table, TableDefinition, TableError,
+};
 use sectionstore_protocol::names::Version;
 use sectionstore_protocol::notice::{Takedown, Takedowns};
 use sectionstore_protocol::{Address, codec};
@@ -29,7 +31,8 @@ const BATCH_BYTES: usize = 4 << 20;
 /// A source that asks another for each manifest only once.
 pub struct KeptManifests {
     source: Arc<dyn ChunkSource>,
-    database: Database,
+    path: PathBuf,
+    database: Mutex<Database>,
     /// Those that are not written yet, and their bytes.
     batch: Mutex<(BTreeMap<Address, Bytes>, usize)>,
 }
@@ -43,29 +46,66 @@ impl KeptManifests {
         takedowns: &Takedowns,
     ) -> Result<Arc<Self>, Error> {
         path.parent().map_or(Ok(()), fs::create_dir_all).map_err(Error::at(path))?;
-        let mut builder = Database::builder();
-        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let opened = builder.create(path).or_else(|cause| match cause {
+        let opened = create(path).or_else(|cause| match cause {
             DatabaseError::DatabaseAlreadyOpen => Err(cause),
-            _ if fs::remove_file(path).is_ok() => builder.create(path),
+            _ if fs::remove_file(path).is_ok() => create(path),
             _ => Err(cause),
         });
         let database = opened.map_err(io::Error::other).map_err(Error::at(path))?;
-        let kept = Self { source, database, batch: Mutex::default() };
+        let kept =
+            Self { source, path: path.into(), database: database.into(), batch: Mutex::default() };
         kept.forget(takedowns.all(Takedown::Withdrawn).chain(takedowns.all(Takedown::Purged)));
         Ok(Arc::new(kept))
     }
 
-    /// For what is taken down: a folder's manifest has the names in it.
-    pub fn forget(&self, mut chunks: impl Iterator<Item = Address>) {
-        self.write(|table| chunks.try_for_each(|chunk| table.remove(chunk.0).map(drop)));
+    /// For what is taken down: a folder's manifest has the names in it. A removed row would stay in a freed page, so
+    /// all others move to a new file.
+    pub fn forget(&self, chunks: impl Iterator<Item = Address>) {
+        let gone = HashSet::from_iter(chunks.map(|chunk| chunk.0));
+        lock(&self.batch).0.retain(|address, _| !gone.contains(&address.0));
+        let draft = self.path.with_added_extension("new");
+        // A kill may have left one.
+        fs::remove_file(&draft).ok();
+        if let Err(cause) = self.copy_without(&gone, &draft) {
+            fs::remove_file(&draft).ok();
+            warn!(
+                "delete {:?}, which may still have names that are taken down: {cause}",
+                self.path
+            );
+            self.write(|table| gone.iter().try_for_each(|chunk| table.remove(chunk).map(drop)));
+        }
+    }
+
+    fn copy_without(&self, gone: &HashSet<[u8; 32]>, draft: &Path) -> Result<(), redb::Error> {
+        let mut database = lock(&self.database);
+        let old = match database.begin_read()?.open_table(TABLE) {
+            Err(TableError::TableDoesNotExist(_)) => return Ok(()),
+            old => old?,
+        };
+        if gone.iter().all(|chunk| matches!(old.get(chunk), Ok(None))) {
+            return Ok(());
+        }
+        let new = create(draft)?;
+        let write = new.begin_write()?;
+        let mut table = write.open_table(TABLE)?;
+        for row in old.iter()? {
+            let (address, bytes) = row?;
+            if !gone.contains(&address.value()) {
+                table.insert(address.value(), bytes.value())?;
+            }
+        }
+        drop((table, old));
+        write.commit()?;
+        fs::rename(draft, &self.path)?;
+        *database = new;
+        Ok(())
     }
 
     /// Writes the batch, and then a `change`. If that fails, the walk only gets slower.
     fn write(&self, change: impl FnOnce(&mut Table<[u8; 32], &[u8]>) -> redb::Result) {
         let (batch, _) = std::mem::take(&mut *lock(&self.batch));
         let commit = || -> Result<(), redb::Error> {
-            let write = self.database.begin_write()?;
+            let write = lock(&self.database).begin_write()?;
             let mut table = write.open_table(TABLE)?;
             batch.iter().try_for_each(|(at, bytes)| table.insert(at.0, &bytes[..]).map(drop))?;
             change(&mut table)?;
@@ -78,7 +118,7 @@ impl KeptManifests {
     fn get(&self, address: Address) -> Option<Bytes> {
         let waiting = lock(&self.batch).0.get(&address).cloned();
         waiting.or_else(|| {
-            let table = self.database.begin_read().ok()?.open_table(TABLE).ok()?;
+            let table = lock(&self.database).begin_read().ok()?.open_table(TABLE).ok()?;
             let bytes = Bytes::copy_from_slice(table.get(address.0).ok()??.value());
             (Address::of_chunk(&bytes) == address).then_some(bytes)
         })
@@ -97,6 +137,10 @@ impl KeptManifests {
             self.write(|_| Ok(()));
         }
     }
+}
+
+fn create(path: &Path) -> Result<Database, DatabaseError> {
+    Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)
 }
 
 impl Drop for KeptManifests {
@@ -162,7 +206,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "a freed page has it")]
     async fn no_name_in_a_forgotten_folder_stays_in_the_file() {
         let (memory, dir) = (Memory::new(1024), tempfile::tempdir().unwrap());
         let path = dir.path().join("manifests");
