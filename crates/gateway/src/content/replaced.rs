@@ -19,7 +19,11 @@ const VERSIONS_AT_ONCE: usize = 16;
 const LONGEST_RUN: usize = 1024;
 
 /// How far the history has been read for each file. That of a busy name may take several requests.
-pub(super) struct Replacements(Cache<Hash, Arc<Mutex<Option<Unchanged>>>>);
+pub(super) struct Replacements {
+    read: Cache<Hash, Arc<Mutex<Option<Unchanged>>>>,
+    /// Each stands for a version's link, a path and the file there. That stays known if the version is withdrawn.
+    seen: Cache<Hash, ()>,
+}
 
 /// Versions in a row that have no other file at the path.
 struct Unchanged {
@@ -29,7 +33,12 @@ struct Unchanged {
 
 impl Replacements {
     pub fn new() -> Self {
-        Self(Cache::new(FILES))
+        Self { read: Cache::new(FILES), seen: Cache::new(FILES) }
+    }
+
+    /// Remembers that `version` has `link` at `path`.
+    pub fn note(&self, version: &CollectionVersion, file: (&str, &Link)) {
+        self.seen.insert(sighting(version, file), ());
     }
 
     /// Whether `path`, where `newest` has `link`, may lately have had another file.
@@ -40,14 +49,15 @@ impl Replacements {
         (path, link): (&str, &Link),
     ) -> Result<bool, Error> {
         let key = Hash::of("replaced", &(newest.name(), path, link));
-        let Ok(known) = self.0.get_or_insert_with(&key, || Ok::<_, Infallible>(Arc::default()));
+        let Ok(known) = self.read.get_or_insert_with(&key, || Ok::<_, Infallible>(Arc::default()));
         let mut known = known.lock().await;
         let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(LATELY);
         let is_late = |version: &CollectionVersion| version.time() >= since.as_secs();
         let look = move |version: CollectionVersion| async move {
             let is_other = match reader.resolve(version.link(), path).await {
                 Ok(found) => found != *link,
-                Err(cause) => !matches!(cause, Error::NoSuchPath(_)),
+                Err(Error::NoSuchPath(_)) => false,
+                Err(_) => self.seen.get(&sighting(&version, (path, link))).is_none(),
             };
             Ok((version, is_other))
         };
@@ -74,4 +84,8 @@ impl Replacements {
             run = LONGEST_RUN.min(2 * run);
         }
     }
+}
+
+fn sighting(version: &CollectionVersion, file: (&str, &Link)) -> Hash {
+    Hash::of("sighting", &(version.link(), file))
 }

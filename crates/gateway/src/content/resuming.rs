@@ -88,6 +88,7 @@ impl Resuming {
         (path, link): (&str, &Link),
     ) -> Result<(), Problem> {
         self.note_head(request, link);
+        self.replacements.note(newest, (path, link));
         let asked = text(&request.headers, header::RANGE).filter(|_| request.method == Method::GET);
         let Some(asked) = asked else { return Ok(()) };
         let offset = range::parse(asked, link.bytes()).map_or(0, |part| part.start);

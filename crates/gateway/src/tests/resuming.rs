@@ -144,3 +144,35 @@ async fn a_head_vouches_for_nothing_once_another_file_has_been_sent() {
     site.correct(&[("a", b"1884")]).await;
     assert_eq!(site.part(RCLONE, "a", "2-").await.status(), 412);
 }
+
+impl Site {
+    /// Whether wget may resume a file once the version before the newest is withdrawn.
+    async fn resumes_after_a_withdrawal(&self, name: &str) -> bool {
+        let first = self.folder(&[("a", b"1884"), ("same", b"1884")]).await;
+        self.correct(&[("a", b"1905"), ("same", b"1884")]).await;
+        self.withdraw([first.top()[0]]);
+        match self.part("Wget/1.21.3", name, "2-").await.status().as_u16() {
+            status @ (307 | 412) => status == 307,
+            status => panic!("{status}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wget_resumes_an_unchanged_file_although_the_version_that_it_began_in_is_withdrawn() {
+    for name in ["a", "same"] {
+        let site = Site::new(0, 64).await;
+        site.correct(&[("a", b"1884"), ("same", b"1884")]).await;
+        site.get(&format!("/c/rolls/{name}"), &[("user-agent", "Wget/1.21.3")]).await;
+        assert_eq!(site.resumes_after_a_withdrawal(name).await, name == "same");
+    }
+}
+
+/// Nobody can tell any more whether that version had another file there.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is refused")]
+async fn wget_resumes_an_unchanged_file_at_a_gateway_that_never_saw_it_in_a_withdrawn_version() {
+    let site = Site::new(0, 64).await;
+    site.correct(&[("a", b"1884"), ("same", b"1884")]).await;
+    assert!(site.resumes_after_a_withdrawal("same").await, "it is refused");
+}
