@@ -161,9 +161,10 @@ impl Withdrawals {
             read => serde_json::from_str(&read.with_context(cannot)?).with_context(cannot)?,
         };
         loaded.take_over_old_spares();
-        // Releases up to 0.4.0 have not noted this.
+        // Releases up to 0.4.0 have not noted this, nor what a purge was told to spare.
         for old in loaded.all.iter_mut().filter(|it| it.asked_after == 0) {
             old.asked_after = loaded.numbered;
+            loaded.may_lack_spares |= !old.purged.is_empty();
         }
         Ok(loaded)
     }

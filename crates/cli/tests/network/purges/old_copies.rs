@@ -113,6 +113,24 @@ fn a_folder_in_which_an_earlier_release_has_signed_may_be_a_backup() -> Result<(
     Ok(())
 }
 
+#[test]
+fn a_folder_in_which_an_earlier_release_has_purged_asks_for_that_purges_spares() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    archive.scan("box/deed", 3000)?;
+    archive.scan("box/letter", 3000)?;
+    archive.steward(&format!("withdraw {}", archive.shell.run("put box")?))?;
+    let deed = archive.save_unlisted("box/deed")?;
+    archive.steward(&format!("purge 1 --spare {deed}"))?;
+    // Such a release has noted neither of these.
+    archive.shell.script(
+        r#"sed -i 's/asked_after/unknown/; s/"spare"/"forgotten"/' steward/withdrawals.json"#,
+    )?;
+    archive.shell.refuses("steward purge 1 --yes", "with each --spare");
+    archive.steward(&format!("withdraw --again --spare {deed}"))?;
+    archive.purge(1, "")?;
+    archive.has(&deed, "box/deed")
+}
+
 /// Leaves the record of withdrawals as 0.4.0 has it.
 const UNCOUNT: &str = r#"sed -i 's/"revision":1,//' steward/withdrawals.json"#;
 
