@@ -4,8 +4,25 @@
 
 **Cause.** Nothing in a journal was verified.
 
-**Fix.** A journal's version must be signed under a grant for its name, and only authentic notices replace earlier lists. **What is left:** a forged journal can choose among signed versions, or add withdrawals. Nodes drop the entries that would prove more.
+**First fix.** A journal's version must be signed under a grant for its name, and only authentic notices replace earlier lists
+(`a_journal_lifts_no_withdrawal_and_names_no_version_that_the_network_has_not_signed`). Folders with forged journals then showed three gaps, each beside honest journals:
 
-**Test.** `a_journal_lifts_no_withdrawal_and_names_no_version_that_the_network_has_not_signed`.
+| the forged journal | what happened | now | test |
+|---|---|---|---|
+| names the loser of a race | The last folder given decided, without a word. | Most journals decide. The other version is named and written, and an even split fails. | `one_journal_does_not_outvote_two_on_which_version_has_won`, `journals_that_are_evenly_split_fail_the_rescue_until_another_is_given` |
+| has the true notices, and an empty memory of its last whole lists | Given first, it lifted every withdrawal. | The lists are worked out anew from what is signed. | `a_journal_with_true_notices_and_a_false_memory_lifts_no_withdrawal` |
+| has notices that nobody has signed | Their withdrawals counted. | They are dropped. | `a_journal_withdraws_nothing_that_the_steward_has_not` |
+
+A node that waits for the newest list has only its unsigned memory of the last. That still counts, unless another folder has a whole list that is as new.
 
 **Cost.** A version counts as missing if its stamp is rotten in every copy. Its folder still comes out under its link.
+Honest journals from both sides of a re-founding by 0.3.0 can be evenly split. The command then writes both versions, and fails until it is given one more folder.
+
+## What is left
+
+**A forged journal can choose a signed version that no honest one has reached,** as when it is its section's only one (`a_forged_journal_chooses_no_version_although_it_is_its_sections_only_one`).
+To check its state against the proof that it keeps would help only where that proof starts from the genesis or a true checkpoint. That is not built. It would never stop the choice of an earlier version, as an old backup is a true journal that says the same.
+A later version is named and written in both cases.
+
+**Without a journal no withdrawal is known** (`a_folder_without_its_journal_gives_no_withdrawn_file`). A withdrawal changes no chunk's file, so the folder is the same whether or not there was one.
+Whatever writes the file in one case writes it in the other.

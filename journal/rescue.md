@@ -58,3 +58,11 @@ For a signed version beyond a journal's word, the options were:
 `get` passed over a file that is whole, so it never learned that the file is withdrawn. It now shows the source each chunk that it has hashed, which costs no further read. `rescue` then deletes the file.
 It deletes only files whose bytes are exactly the withdrawn record's, and only if the folders have a sound copy of each chunk, so that `--include-withdrawn` writes them again.
 The first version lacked the second condition. A reviewer had it delete a record's last copy, which might as well have been the archive's original. Only naming the file would have left a leak under the defaults.
+
+## Why no fix can join an unlisted file's pieces
+
+A chunk's stamp covers its address alone. So the files `A B c` and `B A c`, and the three files `A`, `B` and `c`, can leave the very same chunks' files. No reader of those can write the right one each time.
+Files' times would be a guess, as chunks are sent side by side, and repair copies them in any order. To write every order is no way out: 1,000 loose chunks of 1 MiB have 10^12 rows of four.
+
+What is saved now has a register's page or a bookmark. So this costs only records of 0.3.0, of the library, and those that 0.4.0 never listed.
+`an_unlisted_file_of_three_chunks_is_rescued_whole_without_its_link` is expected to fail.

@@ -21,13 +21,20 @@ const NOTE: &str = "known";
 /// The network's id and genesis, the decided versions, and the notices with their lists.
 type Note = (Option<Hash>, Option<Genesis>, BTreeMap<Name, Head>, Vec<Notices>);
 
+/// A signed version that some journal has in the place of the one that counts.
+pub struct Rival {
+    pub version: Version,
+    /// Whether as many journals have it.
+    pub is_tied: bool,
+}
+
 #[derive(Default)]
 pub struct Known {
     pub network: Option<Network>,
     /// The network's id, and the first folder that has named it.
     id: Option<(Hash, PathBuf)>,
-    /// The latest that any journal has for each name.
-    decided: BTreeMap<Name, Head>,
+    /// For each name, the records that journals give for its latest number, each with how many journals give it.
+    claims: BTreeMap<Name, Vec<(Head, usize)>>,
     /// The lists that no other folder has a later and whole one for.
     takedowns: Vec<(Notices, Takedowns)>,
     /// The journals that could not be read.
@@ -53,11 +60,8 @@ impl Known {
         }
         let (id, genesis, names, all): Note = read_note(output, NOTE)?.unwrap_or_default();
         known.ensure_same_network(id, output)?;
-        known.add(Recollection {
-            network: genesis.map(Network::new).transpose()?,
-            names,
-            ..Default::default()
-        });
+        known.network = known.network.or(genesis.map(Network::new).transpose()?);
+        names.into_iter().for_each(|(name, head)| known.recall(name, head));
         all.into_iter()
             .for_each(|notices| known.add(Recollection { notices, ..Default::default() }));
         Ok(known)
@@ -68,7 +72,7 @@ impl Known {
         let note: Note = (
             self.id.as_ref().map(|(id, _)| *id),
             self.network.as_ref().map(|network| network.genesis().clone()),
-            self.decided.clone(),
+            self.decided(),
             self.takedowns.iter().map(|(notices, _)| notices.clone()).collect(),
         );
         Ok(write_note(output, NOTE, &note)?)
@@ -89,29 +93,59 @@ impl Known {
     fn add(&mut self, Recollection { network, names, notices }: Recollection) {
         self.network = self.network.take().or(network);
         for (name, head) in names {
-            let latest = self.decided.entry(name).or_insert(head);
-            *latest = std::cmp::max_by_key(*latest, head, |head| head.number);
+            let claims = self.claims.entry(name).or_default();
+            match claims.iter_mut().find(|(other, _)| *other == head) {
+                Some((_, journals)) => *journals += 1,
+                None => claims.push((head, 1)),
+            }
+            rank(claims);
         }
+        let notices = match &self.network {
+            Some(network) => signed_part(network, notices),
+            None => notices,
+        };
         let mut takedowns = Takedowns::default();
         takedowns.follow(&notices);
         // A withdrawal that was undone is in an old folder's list, and in no later one. Only the network's
         // own keys can undo one.
-        let is_authentic = |notices: &Notices| {
-            let mut networks = self.network.iter();
-            networks
-                .any(|network| Notices::newest(network, [notices]).versions() == notices.versions())
-        };
         let replaces = |later: &Notices, old: &Notices| {
             let (its, olds) = (later.versions(), old.versions());
             later.has_takedown_lists()
                 && its.root >= olds.root
                 && its.steward >= olds.steward
-                && is_authentic(later)
+                && self.network.is_some()
         };
         if !self.takedowns.iter().any(|(other, _)| replaces(other, &notices) || *other == notices) {
             self.takedowns.retain(|(other, _)| !replaces(&notices, other));
             self.takedowns.push((notices, takedowns));
         }
+    }
+
+    /// Adds an earlier run's choice. That wins a tie, but counts no journal a second time.
+    fn recall(&mut self, name: Name, head: Head) {
+        let claims = self.claims.entry(name).or_default();
+        let same = claims.extract_if(.., |(other, _)| *other == head).next();
+        claims.insert(0, same.unwrap_or((head, 1)));
+        rank(claims);
+    }
+
+    /// The latest version of each name, as most journals give it.
+    fn decided(&self) -> BTreeMap<Name, Head> {
+        self.claims.iter().map(|(name, claims)| (name.clone(), claims[0].0)).collect()
+    }
+
+    /// Where journals differ on one number, all but one are forged, or are from before a re-founding.
+    pub fn rivals(&self, heap: &Heap) -> Vec<Rival> {
+        let mut rivals = Vec::new();
+        for (name, claims) in &self.claims {
+            for (head, journals) in &claims[1..] {
+                let is_tied = *journals == claims[0].1;
+                rivals.extend(
+                    self.signed(heap, name, head).map(|version| Rival { version, is_tied }),
+                );
+            }
+        }
+        rivals
     }
 
     pub fn is_taken_down(&self, chunk: &Address) -> bool {
@@ -124,17 +158,15 @@ impl Known {
     /// A version beyond that word was never announced, or was undone, or else the journal is old.
     /// A register's later versions are all given, as each lists records of its own.
     pub fn heads(&self, heap: &Heap) -> (BTreeMap<Name, Head>, Vec<Version>) {
-        let mut heads = self.decided.clone();
-        // A journal can only choose among the versions that a publisher has signed.
-        heads.retain(|name, head| {
-            self.version(heap, head.record).is_some_and(|it| it.name == *name && it.head() == *head)
-        });
+        let decided = self.decided();
+        let mut heads = decided.clone();
+        heads.retain(|name, head| self.signed(heap, name, head).is_some());
         // By name, and by whether they lie beyond a journal's word.
         let mut highest = BTreeMap::<(Name, bool), Version>::new();
         let mut listings = Vec::new();
         for (address, _) in heap.chunks().filter(|(_, len)| *len as usize <= Version::MAX_BYTES) {
             let Some(version) = self.version(heap, address) else { continue };
-            let is_beyond = match self.decided.get(&version.name) {
+            let is_beyond = match decided.get(&version.name) {
                 Some(decided) if version.number > decided.number => true,
                 Some(decided) if version.number == decided.number => continue,
                 _ if heads.contains_key(&version.name) => continue,
@@ -164,12 +196,13 @@ impl Known {
 
     /// The names whose last decided version is in none of the folders, each with that version's number.
     pub fn lost(&self, heads: &BTreeMap<Name, Head>) -> Vec<(Name, u64)> {
-        let is_lost = |(name, head): &(&Name, &Head)| heads.get(name) != Some(head);
-        self.decided
-            .iter()
-            .filter(is_lost)
-            .map(|(name, head)| (name.clone(), head.number))
-            .collect()
+        let is_lost = |(name, head): &(Name, Head)| heads.get(name) != Some(head);
+        self.decided().into_iter().filter(is_lost).map(|(name, head)| (name, head.number)).collect()
+    }
+
+    /// A journal can only choose among the versions that a publisher has signed.
+    fn signed(&self, heap: &Heap, name: &Name, head: &Head) -> Option<Version> {
+        self.version(heap, head.record).filter(|it| it.name == *name && it.head() == *head)
     }
 
     /// Any publisher can save a file that looks like a version. Only the network's keys tell them apart.
@@ -180,6 +213,21 @@ impl Known {
         let is_signed = |stamp| StampedVersion { version: version.clone(), stamp }.verify(network);
         stamps.any(is_signed).then_some(version)
     }
+}
+
+/// Keeps the claims to the highest number, with that of the most journals first.
+fn rank(claims: &mut Vec<(Head, usize)>) {
+    claims.sort_by_key(|(head, journals)| Reverse((head.number, *journals)));
+    let latest = claims[0].0.number;
+    claims.retain(|(head, _)| head.number == latest);
+}
+
+/// What the network's keys have signed of a journal's `notices`. A node also remembers its last whole lists, which
+/// nobody has signed. Those count only while it waits for the newest.
+fn signed_part(network: &Network, notices: Notices) -> Notices {
+    let signed = Notices::newest(network, [&notices]);
+    let is_waiting = signed.brief() == notices.brief() && !signed.has_takedown_lists();
+    if is_waiting { notices } else { signed }
 }
 
 #[cfg(test)]
@@ -202,7 +250,8 @@ mod tests {
             let mut known = Known::default();
             known.add(Recollection { network, ..Default::default() });
             known.add(folder.recollect()?);
-            assert_eq!(known.takedowns.len() == 1, is_believed);
+            let [(notices, takedowns)] = &known.takedowns[..] else { panic!("two lists count") };
+            assert_eq!([*notices != Notices::default(), !takedowns.is_empty()], [is_believed; 2]);
             let (heads, _) = known.heads(&Heap::new(vec![folder.clone()], None));
             assert_eq!(heads.is_empty(), !is_believed);
         }

@@ -17,7 +17,7 @@ use sectionstore_store::{Remains, StoreError};
 use serde_json::json;
 
 use self::heap::Heap;
-use self::known::Known;
+use self::known::{Known, Rival};
 use crate::console::{self, Console, count, note, quoted};
 
 #[derive(clap::Args)]
@@ -45,6 +45,10 @@ struct Outcome {
     unconfirmed: Vec<Name>,
     /// The versions that are later than the journals know, and where each is written.
     later: BTreeMap<String, PathBuf>,
+    /// Where the versions are written that only some journals have, each with its name and number.
+    rivals: BTreeMap<PathBuf, String>,
+    /// Those of them that as many journals have as the name's own.
+    undecided: BTreeSet<String>,
     set_aside: BTreeSet<PathBuf>,
     may_be_pieces: BTreeSet<PathBuf>,
     /// The nodes' folders that could not be listed, each with the cause.
@@ -72,9 +76,19 @@ impl Args {
         }
         let chunk_bytes = known.network.as_ref().map(|network| network.params().chunk_bytes());
         let heap = Heap::new(folders, chunk_bytes);
-        let (heads, unconfirmed) = known.heads(&heap);
+        let (heads, mut unconfirmed) = known.heads(&heap);
 
         let mut outcome = Outcome::default();
+        for Rival { version, is_tied } in known.rivals(&heap) {
+            let numbered = format!("{}@{}", version.name, version.number);
+            if version.name.is_register() {
+                unconfirmed.push(version);
+            } else if let Some((link, _)) = sectionstore_client::unpack_links(&version.link) {
+                outcome.undecided.extend(is_tied.then(|| numbered.clone()));
+                outcome.rivals.insert(self.output.join(link.to_string()), numbered);
+                links.push(link);
+            }
+        }
         for version in unconfirmed {
             if version.name.is_register() {
                 let mut pages =
@@ -211,14 +225,9 @@ impl Outcome {
         let [set_aside, pieces] = [&self.set_aside, &self.may_be_pieces].map(|paths| {
             Vec::from_iter(paths.iter().filter(|it| it.exists()).map(|it| it.to_string_lossy()))
         });
-        for (version, path) in &self.later {
-            let why = "is later than these journals know, and may be the newest";
-            writeln!(text, "{version} {why}. Its place is {}.", quoted(path))?;
-        }
+        self.describe_doubts(&mut text)?;
+        let rivals = self.rivals.iter().map(|(path, version)| (path.to_string_lossy(), version));
         let later = self.later.iter().map(|(version, path)| (version, path.to_string_lossy()));
-        for name in &self.unconfirmed {
-            writeln!(text, "No journal confirms the version that is written for {name}.")?;
-        }
         write!(
             text,
             "Wrote {}, {}, {} without a name, and {} that nothing names.",
@@ -249,6 +258,7 @@ impl Outcome {
             "unconfirmed": self.unconfirmed, "later_versions": BTreeMap::from_iter(later),
             "withdrawn": withdrawn, "missing": missing, "still_there": still_there,
             "set_aside": set_aside, "may_be_pieces": pieces, "drafts": drafts,
+            "rival_versions": BTreeMap::from_iter(rivals),
         });
         console.report(&json, text)?;
         ensure!(
@@ -261,6 +271,30 @@ impl Outcome {
             "the output still has {}: move or delete what is named above, or give the earlier run's folders too",
             count(still_there.len(), "withdrawn file")
         );
+        ensure!(
+            self.undecided.is_empty(),
+            "the journals are evenly split on {}: run it again with more nodes' folders",
+            Vec::from_iter(self.undecided).join(", ")
+        );
         Ok(())
+    }
+
+    /// Says which versions may not be the newest.
+    fn describe_doubts(&self, text: &mut String) -> std::fmt::Result {
+        for (version, path) in &self.later {
+            let why = "is later than these journals know, and may be the newest";
+            writeln!(text, "{version} {why}. Its place is {}.", quoted(path))?;
+        }
+        for (path, version) in &self.rivals {
+            let why = "is forged, or is from before a re-founding";
+            writeln!(
+                text,
+                "A journal has another {version}, so one {why}. Its place is {}.",
+                quoted(path)
+            )?;
+        }
+        self.unconfirmed.iter().try_for_each(|name| {
+            writeln!(text, "No journal confirms the version that is written for {name}.")
+        })
     }
 }

@@ -1,5 +1,7 @@
 //! `rescue`, on the folders that each release has left in `testing/fixtures` and on those of a network of today.
 
+mod forged;
+
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 
@@ -259,4 +261,22 @@ fn a_register_is_read_beyond_an_old_journal_and_named_if_it_is_missing() -> Resu
     let report = incomplete(&shell, "old bare -o other")?;
     assert!(paths(&report["missing"])[0].starts_with("other/register."), "{report}");
     Ok(())
+}
+
+/// Open: journal/rescue.md.
+#[test]
+#[should_panic(expected = "it comes out in pieces")]
+fn an_unlisted_file_of_three_chunks_is_rescued_whole_without_its_link() {
+    let shell = unpack("bbedf5e5").unwrap();
+    shell.run("rescue node -o out").unwrap();
+    has_records(&shell, "short").expect("it comes out in pieces");
+}
+
+/// Open: journal/bug-rescue-believes-any-journal.md.
+#[test]
+#[should_panic(expected = "the withdrawn file is written")]
+fn a_folder_without_its_journal_gives_no_withdrawn_file() {
+    let shell = unpack("bbedf5e5").unwrap();
+    shell.script("rm node/journal.redb; sectionstore rescue node -o out").unwrap();
+    assert!(!shell.path("out/census/1911/private").exists(), "the withdrawn file is written");
 }

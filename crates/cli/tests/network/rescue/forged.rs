@@ -1,0 +1,173 @@
+//! `rescue`, on folders whose journals their volunteers have forged.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use sectionstore_client::Link;
+use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::disk::{Identity, Record};
+use sectionstore_protocol::history::Section;
+use sectionstore_protocol::names::StampedVersion;
+use sectionstore_protocol::notice::List;
+use sectionstore_protocol::testing::{Cast, key};
+use sectionstore_protocol::{Address, Notices, Params, codec};
+use sectionstore_store::Store;
+use serde_json::json;
+
+use crate::shell::Shell;
+
+/// A network in which two texts have raced to be the first version of `deed`.
+struct Race {
+    shell: Shell,
+    cast: Cast,
+}
+
+const WINNER: &str = "corrected";
+const LOSER: &str = "draft";
+
+fn address(text: &str) -> Address {
+    Address::of_chunk(text.as_bytes())
+}
+
+fn link(text: &str) -> Link {
+    codec::decode(&codec::encode(&(0u8, text.len(), vec![address(text)]))).unwrap()
+}
+
+impl Race {
+    fn new() -> Self {
+        Self { shell: Shell::new(), cast: Cast::new(Params::default()) }
+    }
+
+    fn version(&self, text: &str) -> StampedVersion {
+        let (grant, link) = (self.cast.grant_for("deed"), codec::encode(&link(text)));
+        grant.version(&self.cast.network, None, link.into(), 0).unwrap()
+    }
+
+    /// Makes a node's folder with all chunks, whose journal says that `newest` has won.
+    fn folder(&self, dir: &str, newest: &str, notices: &Notices) -> Result<()> {
+        let Cast { network, .. } = &self.cast;
+        let identity = Identity { key: key("node", 1), invite: self.cast.invite(1, None) };
+        let mut store = Store::create(&self.shell.path(dir), &identity)?;
+        for text in [WINNER, LOSER] {
+            let stamp = self.cast.grant().stamp(network, address(text));
+            let file = (address(text), Chunk { stamp, bytes: Bytes::from(text) });
+            for (address, chunk) in [file, self.version(text).chunk()] {
+                store.chunks.put(address, &chunk).unwrap();
+            }
+        }
+        let (mut section, version) = (Section::genesis(network), self.version(newest).version);
+        Arc::make_mut(&mut section.state).names.insert(version.name.clone(), version.head());
+        Ok(store.journal.append(&[Record::Head(section), Record::Notices(notices.clone())])?)
+    }
+
+    fn withdrawing(&self, text: &str) -> Notices {
+        let (mut notices, (list, pieces)) = (Notices::default(), List::new([address(text).0]));
+        let Self { cast, .. } = self;
+        notices
+            .amend_steward(&cast.network, &cast.steward().secret, |it| it.withdrawn = list)
+            .unwrap();
+        notices.add_pieces(&pieces);
+        notices
+    }
+
+    fn text(&self, path: &str) -> Option<String> {
+        std::fs::read_to_string(self.shell.path(path)).ok()
+    }
+}
+
+/// The node's memory of its last whole lists, which ends the encoding of its `notices`.
+fn memory(notices: &Notices) -> Vec<u8> {
+    let none = List::default();
+    codec::encode(&[notices.withdrawn(), &none, &none, &none])
+}
+
+#[test]
+fn one_journal_does_not_outvote_two_on_which_version_has_won() -> Result<()> {
+    let race = Race::new();
+    for (dir, newest) in [("one", WINNER), ("two", WINNER), ("forged", LOSER)] {
+        race.folder(dir, newest, &Notices::default())?;
+    }
+    for (out, dirs) in ["forged one two", "one two forged"].iter().enumerate() {
+        let report = race.shell.json(&format!("rescue {dirs} -o {out}"))?;
+        assert_eq!(race.text(&format!("{out}/deed")).unwrap(), WINNER);
+        let rival = format!("{out}/{}", link(LOSER));
+        assert_eq!(report["rival_versions"], json!({ &rival: "deed@1" }));
+        assert_eq!(race.text(&rival).unwrap(), LOSER);
+    }
+    Ok(())
+}
+
+#[test]
+fn journals_that_are_evenly_split_fail_the_rescue_until_another_is_given() -> Result<()> {
+    let race = Race::new();
+    for (dir, newest) in [("one", WINNER), ("two", WINNER), ("forged", LOSER)] {
+        race.folder(dir, newest, &Notices::default())?;
+    }
+    let is_split = |dirs: &str| {
+        let said = race.shell.script(&format!("! sectionstore rescue {dirs} -o out 2>&1"));
+        said.inspect(|said| assert!(said.contains("evenly split on deed@1"), "{said}"))
+    };
+    race.shell.run("rescue forged -o out")?;
+    for dirs in ["one", "one forged", "one forged"] {
+        is_split(dirs)?;
+    }
+    race.shell.run("rescue forged one two -o out")?;
+    assert_eq!(race.text("out/deed").unwrap(), WINNER);
+    is_split("forged")?;
+    assert_eq!(race.text("out/deed").unwrap(), WINNER);
+    Ok(())
+}
+
+#[test]
+fn a_journal_with_true_notices_and_a_false_memory_lifts_no_withdrawal() -> Result<()> {
+    let race = Race::new();
+    let notices = race.withdrawing(WINNER);
+    let bytes = codec::encode(&notices);
+    let signed = bytes.strip_suffix(&memory(&notices)[..]).unwrap();
+    let forged = codec::decode(&[signed, &memory(&Notices::default())].concat())?;
+    race.folder("honest", WINNER, &notices)?;
+    race.folder("forged", WINNER, &forged)?;
+    for (out, dirs) in ["forged honest", "honest forged", "forged"].iter().enumerate() {
+        race.shell.run(&format!("rescue {dirs} -o {out}"))?;
+        assert_eq!(race.text(&format!("{out}/deed")), None, "{dirs}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_journal_withdraws_nothing_that_the_steward_has_not() -> Result<()> {
+    let race = Race::new();
+    let mut bytes = codec::encode(&race.withdrawing(WINNER));
+    let (list, _) = List::new([address(WINNER).0]);
+    // The notice's own mention of the list comes first, so its signature is now another notice's.
+    let at = bytes.windows(32).position(|it| it == list.pieces()[0].0).unwrap();
+    bytes[at] ^= 1;
+    race.folder("honest", WINNER, &Notices::default())?;
+    race.folder("forged", WINNER, &codec::decode(&bytes)?)?;
+    race.shell.run("rescue honest forged -o out")?;
+    assert_eq!(race.text("out/deed").as_deref(), Some(WINNER));
+    Ok(())
+}
+
+#[test]
+fn a_node_that_waits_for_the_newest_list_still_has_the_last_one_left_out() -> Result<()> {
+    let race = Race::new();
+    let (mut notices, cast) = (race.withdrawing(WINNER), &race.cast);
+    let (next, _) = List::new([WINNER, LOSER].map(|text| address(text).0));
+    notices.amend_steward(&cast.network, &cast.steward().secret, |it| it.withdrawn = next)?;
+    race.folder("node", WINNER, &notices)?;
+    race.shell.run("rescue node -o out")?;
+    assert_eq!(race.text("out/deed"), None);
+    Ok(())
+}
+
+/// Open: journal/bug-rescue-believes-any-journal.md.
+#[test]
+#[should_panic(expected = "the loser is written as the newest")]
+fn a_forged_journal_chooses_no_version_although_it_is_its_sections_only_one() {
+    let race = Race::new();
+    race.folder("forged", LOSER, &Notices::default()).unwrap();
+    race.shell.run("rescue forged -o out").unwrap();
+    assert!(race.text("out/deed").unwrap() != LOSER, "the loser is written as the newest");
+}
