@@ -10,4 +10,5 @@
 
 **Cost.** One look at the clock for each handshake. The section removes a node that waits for long, as if it were switched off.
 
-**What is left.** By reading, the abort remains for a handshake that is under way as the clock jumps, or one with a relay before the node has left. To close that takes a changed copy of iroh or rustls.
+**What is left.** The abort remains for a handshake that is under way as the clock jumps (`a_date_that_jumps_to_before_1970_during_a_handshake_aborts_nothing`, where a reader dials).
+By reading, so it does for one with a relay before the node has left. Our copy of noq-proto could give peers' handshakes another clock, which is untried. Those with relays take a changed copy of iroh or rustls.

@@ -22,4 +22,6 @@ If a socket that used to answer fails three times in a row, and no stranger has 
 That is late in the second case (`a_port_that_was_closed_before_the_start_is_noticed_within_200_s` is expected to fail), and a false alarm in the first if nobody reads.
 A firewall that lets the machine's own packets pass, or lies beyond the router, goes unnoticed. The section does not remove such a holder.
 
-**A test of the fix** found that `node pause` and `node resume` make the node forget that its port was ever open. It is then healthy again, as if the port had been closed before its start. That is open.
+**A test of the fix** found that `node pause` and `node resume` make the node forget that its port was ever open. It was then healthy again, as if the port had been closed before its start.
+The checks now belong to the process, and outlast every rest. The test above pauses and resumes too, and `a_rest_changes_no_verdict_and_an_answer_still_does` has the rule. It costs nothing.
+They are not kept on disk: behind a new router that passes nothing back in, no restart would then end the false alarm.

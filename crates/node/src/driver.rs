@@ -184,7 +184,12 @@ impl<T: Tap> Driver<T> {
     }
 
     /// Keeps the node on the network for as long as it may be there. Also gives its last status.
-    pub async fn run(mut self, dir: PathBuf) -> Result<(Exit, Status), Error> {
+    pub async fn run(
+        mut self,
+        dir: PathBuf,
+        port_check: &mut PortCheck,
+    ) -> Result<(Exit, Status), Error> {
+        self.port_check = std::mem::take(port_check);
         let publisher = tokio::spawn(status::publish(dir, self.status.subscribe()));
         let outcome = self.drive().await;
         self.transport.read_meter();
@@ -193,6 +198,7 @@ impl<T: Tap> Driver<T> {
             matches!(outcome, Ok(Exit::ForGood)) && self.node.standing() == Standing::Left;
         self.report(|status| status.leaving |= has_left);
         let Self { transport, disk, status, .. } = self;
+        *port_check = self.port_check.resume();
         let last = status.borrow().clone();
         drop(status);
         let (published, ()) = tokio::join!(publisher, transport.close());

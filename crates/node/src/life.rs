@@ -22,6 +22,7 @@ use crate::controls::{self, Controls};
 use crate::disk::blocking;
 use crate::driver::{Driver, Exit};
 use crate::ledger::TrafficLedger;
+use crate::port_check::PortCheck;
 use crate::status::{self, Rest, Status, Traffic};
 use crate::tap::{Honest, Tap};
 use crate::{Config, memory};
@@ -175,6 +176,7 @@ impl Life<'_> {
         let dir = self.config.dir.clone();
         // If that has been lost, a node that had stepped aside joins and does so again.
         let mut last = blocking(move || Status::read(&dir)).await.unwrap_or_default();
+        let mut port_check = PortCheck::default();
         while let (Exit::ForNow, has_rested) = self.rest(&last, &mut store).await {
             let has_rested = has_rested || self.await_date(&mut store).await;
             // During a rest the folder may have been moved, or a backup written over it.
@@ -188,7 +190,7 @@ impl Life<'_> {
             let is_vouched = std::mem::take(&mut self.is_vouched);
             let run = async {
                 let driver = Driver::start(self.config, store, is_vouched, controls, meter, &tap);
-                driver.await?.run(self.config.dir.clone()).await
+                driver.await?.run(self.config.dir.clone(), &mut port_check).await
             };
             last = match run.await {
                 Ok((Exit::ForNow, status)) => status,

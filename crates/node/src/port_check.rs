@@ -21,7 +21,7 @@ const FAILURES: u32 = 3;
 /// The same if none has ever answered: an hour without a stranger's call.
 const FAILURES_IN_DOUBT: u32 = 180;
 
-/// The checks of one time on the network.
+/// The checks of one process. What they have shown outlasts a rest.
 #[derive(Debug, Default)]
 pub struct PortCheck {
     running: JoinSet<BTreeSet<SocketAddr>>,
@@ -34,6 +34,11 @@ pub struct PortCheck {
 }
 
 impl PortCheck {
+    /// Goes on with a new transport, whose count of strangers starts anew. The next check comes at once.
+    pub fn resume(self) -> Self {
+        Self { proved: self.proved, failures: self.failures, ..Self::default() }
+    }
+
     /// Keeps the checks of `sockets` going. So many `strangers` have connected in all.
     pub fn follow(&mut self, sockets: Vec<SocketAddr>, strangers: u64) {
         self.proved.retain(|socket| sockets.contains(socket));
@@ -110,6 +115,18 @@ mod tests {
         check.count(sockets(&[]));
         assert!(check.is_closed());
         check.follow(Vec::from_iter(sockets(&[9])), 1);
+        assert!(!check.is_closed());
+    }
+
+    #[tokio::test]
+    async fn a_rest_changes_no_verdict_and_an_answer_still_does() {
+        let mut check = PortCheck::default();
+        check.follow(Vec::from_iter(sockets(&[9])), 7);
+        [&[9][..], &[], &[], &[]].into_iter().for_each(|it| check.count(sockets(it)));
+        let mut check = check.resume();
+        check.follow(Vec::from_iter(sockets(&[9])), 0);
+        assert!(check.is_closed());
+        check.count(sockets(&[9]));
         assert!(!check.is_closed());
     }
 

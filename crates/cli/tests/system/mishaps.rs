@@ -38,14 +38,25 @@ fn a_node_whose_port_closes_to_new_callers_tells_its_owner() -> Result<()> {
         "nft 'add table ip port; add chain ip port in { type filter hook input priority 5; }
               add rule ip port in udp dport 7000 ct state new drop'",
     )?;
-    let closed = Instant::now();
-    while !complains(&machine, "forward UDP port 7000") {
-        assert!(closed.elapsed() < Duration::from_secs(200), "it calls itself healthy");
-        std::thread::sleep(Duration::from_secs(1));
-    }
+    let await_complaint = |failure: &str| {
+        let began = Instant::now();
+        while !complains(&machine, "forward UDP port 7000") {
+            assert!(began.elapsed() < Duration::from_secs(200), "{failure}");
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    };
+    await_complaint("it calls itself healthy");
+    machine
+        .run("sectionstore node pause --dir founder && sectionstore node resume --dir founder")?;
+    wait_until("its second start", || Ok(node.count("starting") == 2))?;
+    await_complaint("it has forgotten that in its pause");
     machine.run("nft delete table ip port")?;
     await_a_reader(&machine)
 }
+
+/// The environment for a clock that reads its offset from the file `clock`.
+const FAKED: &str = "LD_PRELOAD='/usr/$LIB/faketime/libfaketimeMT.so.1' FAKETIME_TIMESTAMP_FILE=$PWD/clock \
+                     FAKETIME_NO_CACHE=1 FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1";
 
 #[test]
 fn a_node_waits_while_its_date_is_before_1970() -> Result<()> {
@@ -53,12 +64,10 @@ fn a_node_waits_while_its_date_is_before_1970() -> Result<()> {
     let machine = internet.server()?;
     let set_clock = |offset: &str| machine.run(&format!("echo '{offset}' > new; mv new clock"));
     set_clock("+0")?;
-    let faked = "LD_PRELOAD='/usr/$LIB/faketime/libfaketimeMT.so.1' FAKETIME_TIMESTAMP_FILE=$PWD/clock \
-                 FAKETIME_NO_CACHE=1 FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1";
-    let node = found(&machine, faked)?;
+    let node = found(&machine, FAKED)?;
     set_clock(&format!("-{}", UNIX_EPOCH.elapsed()?.as_secs() + 86_400))?;
     let reader =
-        machine.spawn(&format!("exec env {faked} sectionstore status --ticket ticket"), "read");
+        machine.spawn(&format!("exec env {FAKED} sectionstore status --ticket ticket"), "read");
     machine.run("timeout 3 sectionstore status --ticket ticket || true")?;
     reader.says("no node of the network answers")?;
     wait_until("its complaint", || Ok(complains(&machine, "date is before 1970")))?;
@@ -66,4 +75,30 @@ fn a_node_waits_while_its_date_is_before_1970() -> Result<()> {
     await_a_reader(&machine)?;
     assert_eq!(node.count("panicked") + reader.count("panicked"), 0);
     Ok(())
+}
+
+/// Open: journal/bug-date-before-1970-aborts-a-node.md. The dialler's handshake cannot end while the node is
+/// frozen, so the date jumps in the middle of it.
+#[test]
+#[should_panic(expected = "it aborts")]
+fn a_date_that_jumps_to_before_1970_during_a_handshake_aborts_nothing() {
+    let internet = Internet::new().unwrap();
+    let machine = internet.server().unwrap();
+    let _node = found(&machine, "").unwrap();
+    let pid = machine.run("grep -oP '\"pid\": \\K[0-9]+' founder/status.json").unwrap();
+    let offset = UNIX_EPOCH.elapsed().unwrap().as_secs() + 86_400;
+    let jump = format!(
+        "echo +0 > clock; kill -STOP {pid}
+         nft 'add table ip dial; add chain ip dial in {{ type filter hook input priority 5; }}
+              add rule ip dial in udp dport 7000 ct state new @th,72,32 1 counter'
+         env {FAKED} sectionstore status --ticket ticket > said 2>&1 & reader=$!
+         while [[ $(nft list table ip dial) == *'packets 0 '* ]] && kill -0 $reader; do sleep 0.01; done
+         echo -{offset} > new; mv new clock; kill -CONT {pid}
+         wait $reader || true; nft delete table ip dial; cat said"
+    );
+    // On a starved machine a dial may be given up before the node has thawed.
+    for _ in 0..3 {
+        let said = machine.run(&jump).unwrap();
+        assert!(!said.contains("panicked"), "it aborts: {said}");
+    }
 }
