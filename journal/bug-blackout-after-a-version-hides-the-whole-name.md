@@ -15,3 +15,4 @@
 **Cost.** With a home region, a version takes up to one more round trip abroad, and four more uploads of those pages. It waits five seconds if all four keepers are silent.
 
 **What is left.** The write goes on if no keeper abroad takes a page by then, as copies there are spares. New files, and further pages of a large batch, still get there a little later.
+`no_version_is_published_whose_record_no_keeper_abroad_has_taken` is expected to fail.

@@ -24,3 +24,6 @@ All ran on 73618f67, on three cores that other fault runs shared.
 
 **Late answers (open).** In `upkeep`, 3 of 20,355 reads took 30 to 36 s, and 6 of 1,607 uploads 65 to 74 s. All succeeded. Its 66 nodes were starved, and the cause is not traced.
 The thief's `steward withdraw` was twice killed after 100 s, as [once before](restored-tests.md), and then took 39 s. With the steward's warm map it took 3 to 13 s. That is not traced either.
+
+One way to a late upload is built directly: the file and then its bookmark each have a write's minute. If each takes 35 s, the 201 comes after 70 s
+(`a_small_upload_is_answered_within_a_minute_although_each_write_takes_35_s`, which is expected to fail). We do not know that the storm's uploads took that way. The late reads have no test.

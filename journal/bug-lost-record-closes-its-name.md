@@ -13,3 +13,4 @@
 **Cost.** One more read for each edit. The record gets the stamp of the grant that mends it.
 
 **What is left.** Nodes keep 6,144 entries, which is a month, or under two hours beside a name with a version each second. Readers and S3 mend nothing.
+`a_name_whose_newest_record_is_lost_goes_on_although_its_entry_is_dropped` is expected to fail.

@@ -43,3 +43,8 @@ On c6f02ea, `slow-wild` 1002 was stopped 1,059 s after its last fault, when 13 o
 
 To see whether the latest fixes to leaving had caused it, 16 mass leaves were simulated with that code and with ff4875c's: 40 or 70 adults on uplinks of 30 KB/s, of which 6 to 16 stay, up to ten of those with 1.5 MB.
 All leavers went in all of them, after 72 to 649 s with the fixes and 72 to 659 s without. The largest difference was 347 s against 299. The fewer of those who stay had room, the longer it tended to take. None built the real run's wait, so that has no test.
+
+## Writes that outrun a newcomer
+
+**Open.** A newcomer that takes four chunks a second is promoted beside one write a second, and not within 200 s beside eight (`a_newcomer_is_promoted_although_writes_outrun_it`).
+A slow downlink stands there for the busy machine on which it was [seen](slow-links.md#seen-up-to-040-and-not-mended). To promote it anyway would make it the holder of chunks that it lacks.

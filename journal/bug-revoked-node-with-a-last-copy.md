@@ -110,7 +110,7 @@ Gathering was also too slow for [an old test](changed-tests.md#the-tests-that-we
 - Fourteen nodes with 2,000 chunks asked for no voucher in 1,300 idle seconds, and for none when all restarted. Revoking one of them cost 60 requests with 144 KB in all, and then they were quiet again.
 
 **What it leaves.** That revocation added a sixth to the vouchers, as a revoked signer's are kept until their chunks go. So only the steward can make them grow beyond two for each copy. A voucher for one chunk has 466 bytes.
-The capacity does not count them. By reading, they can use the room that chunks leave free for the journal, and then its reserve. No full disk was tried.
+The capacity does not count them (`a_nodes_capacity_counts_the_vouchers_of_a_copy_that_came_alone` is expected to fail). By reading, they can use the room that chunks leave free for the journal, and then its reserve. No full disk was tried.
 
 **Those mends** were attacked by reading alone, and nothing new was found.
 

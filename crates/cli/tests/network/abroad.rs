@@ -140,3 +140,16 @@ fn a_versions_record_and_top_page_are_abroad_once_it_is_published() -> Result<()
     }
     Ok(())
 }
+
+/// Open: journal/bug-blackout-after-a-version-hides-the-whole-name.md. Every path of the name needs that record.
+#[test]
+#[should_panic(expected = "a blackout would hide the whole name")]
+fn no_version_is_published_whose_record_no_keeper_abroad_has_taken() {
+    let network = start("--nodes 12 --abroad 1 --elders 4 --gateways 0");
+    let (shell, (abroad, _)) = (Shell::of(&network), regions(&network).unwrap());
+    network.kill(&abroad[0]).unwrap();
+    shell.write("note", "1884");
+    let put = shell.json("put note --into sample/note --no-wait").unwrap();
+    let record = abroad[0].dir.join("chunks").join(put["record"].as_str().unwrap());
+    assert!(record.exists(), "a blackout would hide the whole name");
+}

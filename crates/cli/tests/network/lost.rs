@@ -73,3 +73,19 @@ fn no_version_names_a_purged_chunk() {
     });
     published.unwrap().expect_err("it is published");
 }
+
+/// Open: journal/bug-lost-record-closes-its-name.md.
+#[test]
+#[should_panic(expected = "the name stays closed")]
+fn a_name_whose_newest_record_is_lost_goes_on_although_its_entry_is_dropped() {
+    let network = start(&format!("{SMALL} --keep-entries 16"));
+    let shell = Shell::of(&network);
+    shell.write("page", "1884");
+    let put = shell.json("put page --into sample/page --no-wait").unwrap();
+    let grant = steward(&network, &shell, "grant --name busy").unwrap();
+    for number in 0..48 {
+        shell.run(&format!("put page --into busy/{number} --grant {grant} --no-wait")).unwrap();
+    }
+    lose(&network, &shell, put["record"].as_str().unwrap()).unwrap();
+    shell.run("rm sample/page --no-wait").expect("the name stays closed");
+}

@@ -94,6 +94,37 @@ fn the_oldest_newcomer_is_served_first() {
     assert!(took < secs(60), "{took:?}");
 }
 
+/// A newcomer that takes four chunks a second, as on a busy machine, has 200 s beside so many `writes` a second.
+fn assert_promoted_beside(writes: usize) {
+    let mut setup = Setup::new(4).one_section(4);
+    setup.params.chunk_kib = 16;
+    let mut world = World::grown(setup, 6);
+    world.stock(100, LEN);
+    let (client, slow) = (world.add_client(), world.add_node());
+    world.set_bandwidth(slow, Bandwidth { down: 4 * LEN as u64, ..Bandwidth::HOME });
+    for _ in 0..200 {
+        for _ in 0..writes {
+            let chunk = world.new_chunk(LEN);
+            let _steady = world.begin_write(client, chunk);
+        }
+        world.run_for(secs(1));
+    }
+    assert!(world.is_member(slow), "it is not admitted");
+    assert!(world.is_adult(slow), "it is still a newcomer");
+}
+
+#[test]
+fn a_slow_newcomer_is_promoted_beside_writes_that_it_keeps_up_with() {
+    assert_promoted_beside(1);
+}
+
+/// Open: journal/bug-newcomers-hold-each-other-up.md.
+#[test]
+#[should_panic(expected = "it is still a newcomer")]
+fn a_newcomer_is_promoted_although_writes_outrun_it() {
+    assert_promoted_beside(8);
+}
+
 /// Each departure widens its share, and it is too slow to hear all its neighbours between two.
 #[test]
 fn churn_does_not_keep_a_slow_newcomer_waiting() {

@@ -92,6 +92,32 @@ fn a_revoked_grant_writes_nothing_more_and_what_it_saved_is_still_repaired() {
     assert!(world.write(reader, chunk).is_ok());
 }
 
+/// Open: journal/bug-cut-off-section-takes-a-revoked-grants-writes.md.
+#[test]
+#[should_panic(expected = "the revoked grant writes")]
+fn a_section_that_is_cut_off_whole_takes_no_write_of_a_grant_that_is_revoked_meanwhile() {
+    let mut world = sides(sectionstore_sim::Setup::new(2).sections(4, 8, 7), [9, 9]);
+    let (client, sections) = (world.add_client(), world.sections());
+    let mut own_chunk = || {
+        let mut chunks = std::iter::repeat_with(|| world.new_chunk(1024));
+        chunks.find(|(address, _)| sections[0].prefix().covers(address)).unwrap()
+    };
+    let (before, after) = (own_chunk(), own_chunk());
+    world.write(client, before).unwrap();
+    let side = [world.members(&sections[0]), vec![client]].concat();
+    world.partition(&side, sectionstore_sim::Direction::Both);
+
+    let (mut notices, cast) = (world.notices().clone(), world.cast());
+    let (list, pieces) = List::new([cast.grant().credential().item]);
+    notices.amend_steward(world.network(), &cast.steward().secret, |it| it.revoked = list).unwrap();
+    notices.add_pieces(&pieces);
+    world.members(&sections[1]).into_iter().for_each(|node| world.hand_notices(node, &notices));
+    let has_adopted = |world: &World| world.sections()[1].notices == notices.brief();
+    world.run_until("the other section has adopted it", secs(60), has_adopted);
+    world.run_for(secs(25));
+    assert!(world.write(client, after).is_err(), "the revoked grant writes");
+}
+
 /// Kills two of four elders, and then revokes the world's grant. Gives the elders, the dead first.
 fn revoke_without_a_quorum(world: &mut World) -> Vec<HostId> {
     let (elders, grant) = (elders(world), world.cast().grant());
@@ -969,6 +995,18 @@ impl Liar for Padder {
         }
         Some(reply)
     }
+}
+
+/// Open: journal/bug-revoked-node-with-a-last-copy.md.
+#[test]
+#[should_panic(expected = "its vouchers are not counted")]
+fn a_nodes_capacity_counts_the_vouchers_of_a_copy_that_came_alone() {
+    let (world, chunk, keeper) = saved_on_a_keeper(21, 60);
+    let attested = sectionstore_protocol::codec::encoded_len(&vouchers(&world, keeper, &chunk));
+    assert!(attested > 400, "nobody has attested it");
+    let (counted, copy) = (world.node(keeper).unwrap().custody().bytes, footprint(1024));
+    assert!(counted >= copy, "the copy is not counted");
+    assert!(counted >= copy + attested as u64, "its vouchers are not counted");
 }
 
 #[test]
