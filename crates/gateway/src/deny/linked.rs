@@ -3,6 +3,7 @@
 //! A folder that changes gets another link, which no line has. So this finds each path at which a version of the
 //! collection has had such a folder. Like that of a line with a version's number, the path then spares nothing.
 //! A collection that is given by a link has no versions to tell by. It is taken to have had the folder at the line's path.
+//! If a line has no path, and the versions are lacking or cannot all be read, the folder is found by its [likeness].
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
@@ -15,10 +16,10 @@ use sectionstore_client::spelling::canonical;
 use sectionstore_client::{CollectionVersion, Error, Link, MAX_NESTING, Reader};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
-use tracing::error;
+use tracing::{error, warn};
 
 use super::follow::place;
-use super::{Denied, DenyList, saved, unless_withdrawn};
+use super::{Denied, DenyList, likeness, saved, unless_withdrawn};
 use crate::names::Names;
 use crate::place::join;
 
@@ -26,7 +27,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const RETRY_AFTER: Duration = Duration::from_secs(30);
 const VERSIONS_AT_ONCE: usize = 16;
 /// Of one version's differences, and of the folders that wait to be listed.
-const MOST_ITEMS: usize = 250_000;
+pub(super) const MOST_ITEMS: usize = 250_000;
 /// Of one line. Each request looks at them all.
 const MOST_PATHS: usize = 64;
 
@@ -63,7 +64,7 @@ impl Denied {
     /// The URLs of such lines that give a folder by its own link. Any path may have had that.
     pub(super) fn unplaced_folders(&self) -> impl Iterator<Item = &String> {
         let due = self.linked.iter().filter(|(url, line)| {
-            self.version.is_some() && line.path.is_empty() && !self.sightings.contains_key(*url)
+            self.collection.is_some() && line.path.is_empty() && !self.sightings.contains_key(*url)
         });
         due.map(|(url, _)| url)
     }
@@ -100,8 +101,8 @@ impl DenyList {
             for (since, lines) in due {
                 let (began, urls) =
                     (Instant::now(), Vec::from_iter(lines.iter().map(|it| place(it).url())));
-                let look =
-                    Look { list: self, reader: unless_withdrawn(reader, self.takedowns()), lines };
+                let reader = unless_withdrawn(reader, self.takedowns());
+                let look = Look { list: self, reader, lines };
                 let mut up_to = Some(newest.clone());
                 if let Err(cause) = look.since(since.clone(), &newest.1, version.clone()).await {
                     error!("cannot tell yet where the collection has had a denied folder: {cause}");
@@ -142,8 +143,8 @@ impl Look<'_> {
         version: Option<CollectionVersion>,
     ) -> Result<(), Error> {
         let (first, known) = since.map_or((1, None), |(number, link)| (number + 1, Some(link)));
-        let mut result = self.at(newest, known.as_ref()).await;
-        for line in self.lines.iter().filter(|it| version.is_none() && !it.path.is_empty()) {
+        let (mut result, has_history) = (self.at(newest, known.as_ref()).await, version.is_some());
+        for line in self.lines.iter().filter(|it| !has_history && !it.path.is_empty()) {
             let there = unless_closed(self.reader.resolve(newest, &line.path).await);
             if line.target != Target::Unknown && matches!(there, Ok(Some(Link::Folder(_)))) {
                 self.note(line, line.path.clone()).await;
@@ -166,7 +167,32 @@ impl Look<'_> {
             self.at(&earlier, Some(&later)).await
         };
         let looks = pairs.boxed().map(look).buffer_unordered(VERSIONS_AT_ONCE).boxed();
-        looks.fold(result, |all, one| std::future::ready(all.and(one))).await
+        let result = looks.fold(result, |all, one| std::future::ready(all.and(one))).await;
+        if first == 1 && (result.is_err() || !has_history) {
+            return result.and(self.by_likeness(newest).await);
+        }
+        result
+    }
+
+    /// For the folders that are given by their own links, and have been seen nowhere.
+    async fn by_likeness(&self, newest: &Link) -> Result<(), Error> {
+        let is_seen = |line: &TakedownLine| {
+            let denied = self.list.denied();
+            denied.sightings.get(&place(line).url()).is_some_and(|it| !it.paths.is_empty())
+        };
+        let lines =
+            Vec::from_iter(self.lines.iter().filter(|it| it.path.is_empty() && !is_seen(it)));
+        let folders = Vec::from_iter(lines.iter().map(|it| it.root.clone()));
+        let (found, result) = likeness::later_states(&self.reader, &folders, newest).await;
+        for (nth, path) in found {
+            warn!(
+                "{path:?} looks like a later state of the denied folder {}, so the files that they share are denied \
+                 there too: if they are to be served, deny only that folder's other files",
+                folders[nth]
+            );
+            self.note(lines[nth], path).await;
+        }
+        result
     }
 
     /// Looks at the folders of `top`, but for those that `known` has at the same paths.
@@ -255,7 +281,7 @@ impl DenyList {
 }
 
 /// None for what no reader gets into either.
-fn unless_closed<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+pub(super) fn unless_closed<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     match result {
         Err(Error::TakenDown(_) | Error::Flawed(..) | Error::NoSuchPath(_)) => Ok(None),
         result => result.map(Some),

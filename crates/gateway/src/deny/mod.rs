@@ -10,6 +10,7 @@
 //! [`list`] has a line that may have been meant for any.
 
 mod follow;
+mod likeness;
 mod linked;
 mod list;
 mod moves;

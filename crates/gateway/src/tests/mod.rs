@@ -6,6 +6,7 @@ mod deny;
 mod disk;
 mod forms;
 mod kept;
+mod likeness;
 mod mirrors;
 mod names;
 mod pages;
