@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
+use std::iter::successors;
 use std::path::Path;
 
 use sectionstore_client::text::{self, NOT_UTF8, UNDECODED};
@@ -158,10 +159,19 @@ fn parts(line: &str, names: &[String]) -> Vec<Reference> {
             let part = part.trim_matches(|c| text::is_blank(c) || "\"'“”<>".contains(c));
             let is_link = |word: &&str| Name::is_link(word) && !word.contains('/');
             let part = part.split(' ').next().filter(is_link).unwrap_or(part);
-            parts.extend(parse(part).ok().filter(|part| !parts.contains(part)));
+            for part in [part].into_iter().chain(url_in(part)) {
+                parts.extend(parse(part).ok().filter(|part| !parts.contains(part)));
+            }
         }
     }
     parts
+}
+
+/// What may be the URL with which `text` begins. A copied one has no space, but a sentence's signs may follow it.
+fn url_in(text: &str) -> impl Iterator<Item = &str> {
+    let is_url = |word: &&str| word.starts_with("http://") || word.starts_with("https://");
+    let word = text.split(text::is_blank).next().filter(is_url);
+    successors(word, |word| word.strip_suffix(|c| ".:!)]>\"'”".contains(c))).take(MOST_CUTS)
 }
 
 /// The record with which `comment` ends, and whether a word or a sentence runs into it, which no writer of a

@@ -608,6 +608,10 @@ async fn a_faulty_line_denies_the_records_in_it_and_no_others() {
         format!("{line}https://a.example/c/box/x"),
         format!("https://a.example/c/box/x?viewhttps://a.example{url}"),
         format!("Complaint 17\n{line}"),
+        format!("https://a.example{url} reported by Smith"),
+        format!("https://a.example{url}."),
+        format!("See (https://a.example{url}). Thanks"),
+        format!("[the scan](https://a.example{url})"),
     ] {
         archive.deny(&[&faulty]).await;
         assert_eq!((archive.status(&url).await, archive.mistakes()), (451, 1), "{faulty}");

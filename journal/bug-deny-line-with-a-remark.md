@@ -1,0 +1,13 @@
+# A URL with a remark denies nothing
+
+**Fixed.** An independent test of the gateway found it. 0.4.0 has it too.
+
+**How it showed.** A line had a record's URL and then a space and a remark, a full stop or a bracket. It counted as a mistake, but the record was served.
+
+**Cause.** A faulty line was cut at a space only after a bare link, as paths may have spaces.
+
+**Fix.** A copied URL has none. So its first word is a further guess, with and without each sign that may end a sentence.
+
+**Test.** `a_faulty_line_denies_the_records_in_it_and_no_others`.
+
+**Cost.** A mistyped URL with a raw space also denies what its first word names, until the line is mended.
