@@ -14,8 +14,8 @@ use sectionstore_protocol::{Address, Hash};
 use tantivy::collector::{Count, DocSetCollector, TopDocs};
 use tantivy::merge_policy::NoMergePolicy;
 use tantivy::query::{
-    BooleanQuery, ConstScoreQuery, DisjunctionMaxQuery, Occur, PhraseQuery, Query, RangeQuery,
-    TermQuery, TermSetQuery,
+    AllQuery, BooleanQuery, ConstScoreQuery, DisjunctionMaxQuery, Occur, PhraseQuery, Query,
+    RangeQuery, TermQuery, TermSetQuery,
 };
 use tantivy::schema::{FAST, Field, INDEXED, IndexRecordOption, STORED, Schema, TEXT, Value};
 use tantivy::snippet::SnippetGenerator;
@@ -284,6 +284,18 @@ fn anywhere(words: &[String]) -> Box<dyn Query> {
     Box::new(BooleanQuery::union(vec![Box::new(text), phrase(PATH, words)]))
 }
 
+/// Without `phrases`, that is every item but the top.
+fn with_all(phrases: &[Vec<String>]) -> Box<dyn Query> {
+    if phrases.is_empty() {
+        let top = Box::new(TermQuery::new(key("at", ""), IndexRecordOption::Basic));
+        return Box::new(BooleanQuery::new(vec![
+            (Occur::Must, Box::new(AllQuery)),
+            (Occur::MustNot, top),
+        ]));
+    }
+    Box::new(BooleanQuery::intersection(phrases.iter().map(|it| anywhere(it)).collect()))
+}
+
 impl View {
     fn of(index: tantivy::Index, folder: Option<Checked>, obeyed: Option<u64>) -> Result<Self> {
         let open = || -> Result<Searcher> {
@@ -383,7 +395,7 @@ impl View {
         Phrases(phrases): &Phrases,
         most: usize,
     ) -> Result<(Vec<DocAddress>, SnippetGenerator)> {
-        let query = within(folder, phrases.iter().map(|it| anywhere(it)).collect());
+        let query = within(folder, vec![with_all(phrases)]);
         let order = TopDocs::with_limit(most).tweak_score(|segment: &SegmentReader| {
             let ties = segment.fast_fields().u64("tie").ok();
             move |doc: DocId, score: Score| (score, ties.as_ref().and_then(|it| it.first(doc)))
@@ -395,11 +407,10 @@ impl View {
     /// Whether a text in `folder` that does not match might do so in another encoding than was guessed.
     pub fn may_miss(&self, folder: &str, Phrases(phrases): &Phrases) -> Result<bool> {
         let missed = |mut queries: Vec<Box<dyn Query>>| {
-            let hits = BooleanQuery::intersection(phrases.iter().map(|it| anywhere(it)).collect());
             queries.push(Box::new(TermQuery::new(key("guessed", ""), IndexRecordOption::Basic)));
             BooleanQuery::new(vec![
                 (Occur::Must, Box::new(within(folder, queries))),
-                (Occur::MustNot, Box::new(hits)),
+                (Occur::MustNot, with_all(phrases)),
             ])
         };
         let (texts, mut bytes) = (self.best(&missed(Vec::new()), MOST_UNSURE.0)?, 0);

@@ -128,7 +128,7 @@ impl Search {
         &self,
         (place, name): (&Location, Option<&Name>),
         (folder, reader): (FolderLink, &Reader),
-        phrases: Phrases,
+        mut phrases: Phrases,
     ) -> Result<Candidates, Problem> {
         let link = Link::Folder(folder);
         let has_folder = async |root: Option<Link>| match root {
@@ -154,7 +154,11 @@ impl Search {
                 let view = tree.index.view();
                 (view.clone(), place.path.clone(), has_folder(view.link).await)
             }
-            _ if is_small => (self.passing(folder).await?, String::new(), true),
+            _ if is_small => {
+                // The paths in this index begin at the folder.
+                phrases.drop_those_in(&place.path);
+                (self.passing(folder).await?, String::new(), true)
+            }
             _ => {
                 return Err(Problem::Limit(format!(
                     "a folder of over {} items can be searched only under a name: search the folders in it",

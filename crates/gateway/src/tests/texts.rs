@@ -264,8 +264,43 @@ async fn a_word_is_found_beside_any_break() {
         ("footnote.txt", "Herr Müller¹ kam".into()),
         ("note.txt", "¹Müller".into()),
         ("underlined.html", "<html><u>M</u>üller<sup>a</sup>".into()),
+        ("xhtml.xml", "<html><u>M</u>üller<sup>a</sup></html>".into()),
         ("spoken.xml", "<TEI><u>Müller</u><u>ja</u></TEI>".into()),
         ("decomposed.txt", "Mu\u{308}-\nller".into()),
     ];
     finds_all(&files, "müller").await;
+}
+
+#[tokio::test]
+async fn a_word_is_found_after_odd_strings_and_beside_or_across_inline_elements() {
+    let runs = "<w:p><w:r><w:t>Herr</w:t></w:r></w:p><w:p><w:r><w:t>Mü</w:t></w:r><w:proofErr/>\
+        <w:r><w:rPr><w:lang/></w:rPr><w:t>ller</w:t><w:tab/><w:t>kam</w:t></w:r></w:p>";
+    let files = [
+        ("half.json", r#"["cut \ud83d", "M\u00fcller"]"#),
+        ("same.json", "[\"cut \\ud83d\nM\\u00fcller\"]"),
+        ("stray.json", r#"/* 5" \q */ ["\\", "M\u00fcller"]"#),
+        ("footnote.html", "<p>Anna Müller<font size=1>1</font> of the quay"),
+        ("bold.html", "<p><b>Anna</b><i><b>M</b>üller</i>"),
+        ("fields.xml", "<a><sub>Müller</sub><sub>Births</sub></a>"),
+        ("runs.xml", runs),
+        ("word.html", "<p>Mül<o:p></o:p>ler"),
+        ("joiner.html", "<p>Mül&zwnj;ler"),
+        ("parted.txt", "Müller\u{200c}haus"),
+    ];
+    finds_all(&files, "müller").await;
+    finds_all(&[("a.html", "<p><b>Mc</b>Donald, H<sub>2</sub>O")], "mcdonald h2o").await;
+}
+
+#[tokio::test]
+async fn a_folders_name_counts_among_its_files_words_also_once_a_later_version_has_changed_it() {
+    let site = Site::new(8, 64).await;
+    let files = [("Old Whitby/1881/7.txt", "Anna Smith"), ("Old Whitby/1881/8.txt", "Jones")];
+    let cited = site.rolls(&site.folder(&files[..1]).await) + "Old%20Whitby/1881/";
+    for _ in 0..2 {
+        for words in ["smith whitby", "\"old whitby\" 1881"] {
+            assert_eq!(site.paths(&cited, words).await, ["7.txt"], "{words}");
+        }
+        assert_eq!(site.paths(&cited, "smith \"whitby old\"").await, [""; 0]);
+        site.rolls(&site.folder(&files).await);
+    }
 }

@@ -10,7 +10,7 @@ use html5gum::{Emitter, ForwardingEmitter, Span, State, Tokenizer};
 
 use super::Words;
 
-/// Elements that end no word.
+/// Elements that end no word, unless a number or a capital follows.
 const WITHIN_WORDS: &str = "b i em strong sub font small wbr hi ex supplied unclear charparams";
 /// Elements of HTML, TEI and EAD that stand within a word in some files, and between words in others.
 const MAYBE_WITHIN: &str = "a abbr acronym add am bdi bdo big c choice cite code corr damage del dfn emph expan g \
@@ -18,6 +18,8 @@ const MAYBE_WITHIN: &str = "a abbr acronym add am bdi bdo big c choice cite code
     strike style subst sup surplus time tspan tt u var";
 /// Within TEI's `choice`, what stands beside the word as it is to be read.
 const AS_WRITTEN: &str = "abbr am orig sic";
+/// The elements of Microsoft Word that end a word.
+const WORDS_BREAKS: &str = "p tc tab ptab br cr sym nobreakhyphen del deltext instrtext";
 const ATTRIBUTES: &str = "break class content id subs_content subs_type";
 
 fn has(list: &str, name: &str) -> bool {
@@ -195,7 +197,8 @@ impl Reader<'_> {
     /// At the start or the end of an element.
     fn edge(&mut self, name: &str, is_word: bool) {
         // In TEI it is an utterance.
-        let is_underlining = self.is_html && name == "u";
+        let is_underlining =
+            name == "u" && (self.is_html || self.state.root.as_deref() == Some("html"));
         if is_word || !(self.state.word.is_in() || has(WITHIN_WORDS, name) || is_underlining) {
             self.words.shown.push(" ");
             if is_word || !has(MAYBE_WITHIN, name) {
@@ -203,11 +206,17 @@ impl Reader<'_> {
             } else {
                 self.words.joined.edge();
             }
+        } else if !self.state.word.is_in() && name != "charparams" {
+            self.words.shown.edge();
         }
     }
 }
 
-/// An element's name without its namespace.
+/// An element's name without its namespace. Word cuts words into runs anywhere, so most of its own count as `span`.
 fn local(name: &[u8]) -> String {
+    let is_run = |it| !has(WORDS_BREAKS, &String::from_utf8_lossy(it));
+    if name == b"o:p" || name.strip_prefix(b"w:").is_some_and(is_run) {
+        return "span".into();
+    }
     String::from_utf8_lossy(name.rsplit(|byte| *byte == b':').next().unwrap_or(name)).into_owned()
 }

@@ -6,6 +6,7 @@
 mod markup;
 pub(super) mod unsure;
 
+use bytes::Bytes;
 use unicode_normalization::char::is_combining_mark;
 
 use crate::content::media;
@@ -15,6 +16,8 @@ const MARKUP: [&str; 7] = ["alto", "ead", "hocr", "mets", "mods", "tei", "xmp"];
 const JSON: [&str; 3] = ["ipynb", "jsonl", "ndjson"];
 /// What printers, and programs that read their pages, end the first part of a broken word with.
 const HYPHENS: [char; 5] = ['-', '\u{2010}', '\u{ad}', '¬', '⸗'];
+/// They only say how the letters beside them are drawn or broken.
+const JOINERS: [char; 3] = ['\u{200c}', '\u{200d}', '\u{2060}'];
 
 #[derive(Clone, Copy)]
 pub(super) enum Format {
@@ -47,7 +50,8 @@ enum Gap {
     #[default]
     Nothing,
     Space,
-    /// Nothing, but between a word and a number, which is a footnote's.
+    /// Nothing, but between a word and a number, which is a footnote's. In the shown reading, also between a small
+    /// letter and a capital.
     Edge,
     /// Nothing, whatever white space comes first.
     Closed,
@@ -55,14 +59,18 @@ enum Gap {
 
 impl Reading {
     fn push(&mut self, text: &str) {
-        for c in text.chars() {
+        let joins = self.joins_lines;
+        for c in text.chars().filter(|c| !(joins && JOINERS.contains(c))) {
             if !(c.is_whitespace() || c.is_control()) {
                 let is_raised = |c: char| "⁰¹²³⁴⁵⁶⁷⁸⁹".contains(c);
                 if self.joins_lines && is_raised(c) != self.text.ends_with(is_raised) {
                     self.end_word();
                 }
                 let is_apart = match std::mem::take(&mut self.gap) {
-                    Gap::Edge => c.is_numeric() && self.text.ends_with(char::is_alphabetic),
+                    Gap::Edge if c.is_numeric() => self.text.ends_with(char::is_alphabetic),
+                    Gap::Edge => {
+                        !joins && c.is_uppercase() && self.text.ends_with(char::is_lowercase)
+                    }
                     gap => gap == Gap::Space && !self.text.is_empty(),
                 };
                 let start =
@@ -167,14 +175,22 @@ fn has_entity(text: &str) -> bool {
     names.any(|name| !name.is_empty() && !name.contains(' '))
 }
 
-/// Many programs write `ü` as `\u00fc`. What follows a malformed string stays as it is.
-fn unescape(mut json: &str) -> String {
+/// Many programs write `ü` as `\u00fc`. All that stands between two quotes is taken for a string, so that a stray
+/// quote or a malformed string spoils no other.
+fn unescape(json: &str) -> String {
+    let mut is_escaped = false;
+    let is_end = |c| {
+        let is_end = c == '"' && !is_escaped;
+        is_escaped = c == '\\' && !is_escaped;
+        is_end
+    };
     let mut text = String::new();
-    while let Some(at) = json.find('"') {
-        let mut strings = serde_json::Deserializer::from_str(&json[at..]).into_iter::<String>();
-        let Some(Ok(string)) = strings.next() else { break };
-        text.extend([&json[..=at], &string, "\""]);
-        json = &json[at + strings.byte_offset()..];
+    for string in json.split(is_end) {
+        // As bytes, it may have raw line ends, and halves of surrogate pairs.
+        let decode = || serde_json::from_str::<Bytes>(&format!("\"{string}\"")).ok();
+        let decoded = string.contains('\\').then(decode).flatten();
+        text.extend([&*decoded.as_deref().map_or(string.into(), String::from_utf8_lossy), "\""]);
     }
-    text + json
+    text.pop();
+    text
 }
