@@ -13,3 +13,10 @@
 **Cost.** hyper allocates room for the headers of each request.
 
 `s3s` 0.17.0 has the same two checks built in, by its source, so an upgrade does not help.
+
+`Content-Disposition` beyond ASCII fails in the same parser. Programs sign that header, so it cannot be changed before the check either. The script has that case too.
+
+## Regions
+
+An independent test of the gateway found that s3cmd's default region, `US`, could not list buckets: `s3s` takes only a-z, 0-9 and hyphens. The region is signed, so the gateway cannot change it.
+It now answers as Amazon does for a wrong region, and s3cmd and boto3 sign again for `us-east-1`. That costs a request. A presigned URL for such a region, and a program that does not follow, are still refused. `unknown` in `s3_calls.py` tests it.

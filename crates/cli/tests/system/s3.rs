@@ -96,6 +96,11 @@ fn takedowns_hold_through_s3_and_rescue_takes_attributes_for_no_record() -> Resu
 }
 
 #[test]
+fn a_listing_goes_on_past_the_denied_pages_of_a_large_folder() -> Result<()> {
+    boto3("denied_pages")
+}
+
+#[test]
 fn a_keys_time_goes_neither_back_nor_ahead_and_a_race_undoes_no_write() -> Result<()> {
     python("s3_faults.py", "two_gateways times touches empty_folder")
 }

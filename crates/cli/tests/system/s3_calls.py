@@ -223,6 +223,9 @@ def unknown() -> None:
     same(listed("u", s3=client(URLS[0], "s3"), call="list_objects"), ["u"])
     ONE.create_multipart_upload(**at("page.mht"), ContentType="multipart/related")
     ONE.put_object(**at("many"), Metadata={f"k{number}": "v" for number in range(400)})
+    for region in ["US", "RegionOne"]:
+        client(URLS[0], region_name=region).put_object(**at("region"), Body=region.encode())
+        same(client(URLS[0], region_name=region).head_object(**at("region"))["ETag"], etag(region.encode()))
 
 
 def presigned() -> None:
@@ -436,6 +439,22 @@ def takedowns() -> None:
         holds(client(url), "t/denied")
         same(by_link.result(), "451")
         same(listed("t/", s3=client(url)), ["t/kept"])
+
+
+def denied_pages() -> None:
+    shell("mkdir large; cd large; for number in $(seq -w 1500); do echo $number > page-$number.txt; done")
+    version = json.loads(shell("sectionstore put large --into sample/d/large --no-wait --json"))["version"]
+    kept = ["d/large/page-0001.txt", "d/public"]
+    for key in kept:
+        ONE.put_object(**at(key), Body=b"corrected")
+    Path("denied").write_text(f"sample@{version}/d/large\n")
+    with gateway("--s3", f"{os.environ['DEV']}/dev.json", "--deny-list", "denied", "--collection", "sample") as url:
+        s3 = client(url)
+        until(lambda: outcome(s3.get_object, **at("d/large/page-1500.txt")) == "451 AccessDenied")
+        until(lambda: outcome(s3.get_object, **at(kept[0])) == "ok")
+        same(decided(lambda: outcome(s3.list_objects_v2, Bucket="sample", StartAfter="d/large/page-1400.txt")), "ok")
+        same(decided(lambda: outcome(listed, prefix="d/", s3=s3)), "ok")
+        same(listed("d/", s3=s3), kept)
 
 
 def purges() -> None:

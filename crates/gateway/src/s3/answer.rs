@@ -25,6 +25,17 @@ impl IntoResponse for Refusal {
     }
 }
 
+/// Amazon's answer to a wrong region, after which programs sign again for the one that it gives.
+pub(super) fn wrong_region() -> Response {
+    const REGION: &str = "us-east-1";
+    let headers = [("content-type", "application/xml"), ("x-amz-bucket-region", REGION)];
+    let error = format!(
+        "<Error><Code>AuthorizationHeaderMalformed</Code><Message>a region has only a-z, 0-9 and hyphens: give \
+         {REGION}</Message><Region>{REGION}</Region></Error>"
+    );
+    (StatusCode::BAD_REQUEST, headers, [DECLARATION, error.as_bytes()].concat()).into_response()
+}
+
 pub(super) fn finish(answer: Option<HttpResponse>) -> Response {
     let Some(mut response) = answer else {
         return StatusCode::INTERNAL_SERVER_ERROR.into_response();

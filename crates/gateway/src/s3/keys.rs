@@ -5,9 +5,10 @@
 //! folder's listing has got beyond its key. What is denied or taken down is left out.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 
-use futures_util::TryStreamExt;
 use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::{Error, FolderEntry, Link};
 
 use super::refusal::Answer;
@@ -112,13 +113,15 @@ impl Level {
         // These names come no later than `start`, and their keys may.
         for end in 1..=start.len().min(255) {
             if start.as_bytes().get(end).is_none_or(|next| *next < b'/')
-                && let Some(entry) = admitted.reader.find(folder, &start[..end]).await?
+                && let Some(entry) = or_none(admitted.reader.find(folder, &start[..end]).await)?
                 && entry.name == start[..end]
             {
                 waiting.insert(key_of(&entry), entry);
             }
         }
+        // A folder that has changed may share only some of its pages with a denied one.
         let entries = admitted.reader.list_after(&folder, start);
+        let entries = entries.filter_map(|it| ready(or_none(it.map(Some)).transpose())).boxed();
         Ok(Some(Self { key, admitted, entries, reached: Some(start.to_owned()), waiting }))
     }
 
@@ -132,6 +135,11 @@ impl Level {
         }
         Ok(self.waiting.pop_first().map(|(key, entry)| (format!("{}{key}", self.key), entry)))
     }
+}
+
+/// None for what lies in a page that is taken down.
+fn or_none<T>(found: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+    if matches!(found, Err(Error::TakenDown(_))) { Ok(None) } else { found }
 }
 
 fn key_of(FolderEntry { name, link }: &FolderEntry) -> String {

@@ -221,6 +221,7 @@ async fn dispatch(
     let (mut request, body) = request.into_parts();
     let (expects, is_empty) = (request.headers.contains_key(header::EXPECT), body.is_end_stream());
     let mut response = match screen::screen(&mut request) {
+        Ok(()) if screen::has_odd_region(&request.headers) => answer::wrong_region(),
         Ok(()) => {
             let may_take_long = match request.method {
                 Method::PUT => request.headers.contains_key("x-amz-copy-source"),

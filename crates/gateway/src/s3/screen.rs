@@ -36,6 +36,14 @@ pub(super) fn is_sig_v2(request: &Parts) -> bool {
     authorization(&request.headers).starts_with("AWS ") || has(&request.uri, "AWSAccessKeyId=")
 }
 
+/// Whether its header is signed for a region that `s3s` refuses, such as s3cmd's `US`.
+pub(super) fn has_odd_region(headers: &HeaderMap) -> bool {
+    let scope =
+        authorization(headers).split_once("Credential=").and_then(|it| it.1.split(',').next());
+    let region = scope.and_then(|scope| scope.rsplit('/').nth(2));
+    region.is_some_and(|it| !it.is_empty() && s3s::region::Region::new(it.into()).is_err())
+}
+
 /// Whether a pair in the query has this `start`.
 pub(super) fn has(uri: &Uri, start: &str) -> bool {
     uri.query().is_some_and(|query| query.split('&').any(|pair| pair.starts_with(start)))
