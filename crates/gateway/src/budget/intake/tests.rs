@@ -117,3 +117,10 @@ async fn a_page_or_a_block_does_not_wait_behind_a_burst_of_chunks() {
     };
     assert_eq!(tokio::join!(gateway.refusals(burst()), small), (0, Ok(())));
 }
+
+/// All of it is 15 s of work, and a read may take 20 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they could have been served")]
+async fn nobody_is_refused_whom_the_processor_has_time_for() {
+    assert_eq!(Gateway::new().refusals(steady(500, 3)).await, 0, "they could have been served");
+}
