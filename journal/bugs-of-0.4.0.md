@@ -26,12 +26,15 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A citation hid a corrected text](bug-citation-hides-a-correction.md)
 - [`clear-alarm` delivered a killed purge](bug-clear-alarm-delivers-a-killed-purge.md)
 - [`clear-alarm` retired another network's founder](bug-clear-alarm-retires-another-networks-founder.md)
+- [`get` and `put` gave up too soon in outages](bug-commands-give-up-in-outages.md)
+- [A restored folder could go unnoticed on FAT under Windows](bug-copies-on-fat.md)
 - [`/copies` said that an announced path did not exist](bug-copies-page-denies-an-announced-path.md)
 - [`/copies` failed after a withdrawal](bug-copies-page-fails-after-a-withdrawal.md)
 - [A copy of lost bytes got 200](bug-copy-of-lost-bytes-gets-200.md)
 - [`cp` ignored `--patience`](bug-cp-ignores-its-patience.md)
+- [A section that is cut off takes a revoked grant's writes](bug-cut-off-section-takes-a-revoked-grants-writes.md)
 - [A cut ZIP opened as the ZIP within it](bug-cut-zip-opens-as-another.md)
-- [A date before 1970 aborts a node (open)](bug-date-before-1970-aborts-a-node.md)
+- [A date before 1970 aborted a node](bug-date-before-1970-aborts-a-node.md)
 - [A deletion dated another key's upload late](bug-delete-dates-another-upload-late.md)
 - [DeleteObjects dropped CDATA](bug-delete-drops-cdata.md)
 - [DeleteObjects passed over its checksum](bug-delete-ignores-its-checksum.md)
@@ -50,6 +53,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [An edit published a version too deep to read](bug-edit-publishes-an-unreadable-depth.md)
 - [An empty folder went with another key](bug-empty-folder-goes-with-another-key.md)
 - [`--exclude` with a whole path only warned, if the folder was spelt otherwise](bug-exclude-misses-a-whole-path.md)
+- [`put --exclude '**/work/**'` was refused under any folder called `work`](bug-exclude-refuses-by-a-folder-above.md)
 - [A failed `audit --sha256` destroyed the earlier list](bug-failed-audit-cuts-its-checksums.md)
 - [A slow entry failed every audit, and a failed first audit kept nothing](bug-failed-audit.md)
 - [Failed deletions were never tried again](bug-failed-deletions-are-never-tried-again.md)
@@ -58,6 +62,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A denied folder returns if the collection is given by a link](bug-folder-denied-by-link-still-returns.md)
 - [The steward's folder has both keys for checkpoints](bug-folder-has-both-checkpoint-keys.md)
 - [A power cut undid a fork alarm](bug-fork-alarm-is-undone-by-a-power-cut.md)
+- [A gathered purge forgot its `--spare`](bug-gathered-purge-forgets-its-spare.md)
 - [`get` gave up in an outage that left one node](bug-get-gives-up-if-one-node-is-left.md)
 - [`get` gave up while a file's keepers were off](bug-get-gives-up-while-keepers-are-off.md)
 - [A read-only half file blocked `get`](bug-get-is-blocked-by-a-read-only-half-file.md)
@@ -81,8 +86,11 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A resumed download joined two objects](bug-if-range-joins-two-objects.md)
 - [A manifest gave upright pages as lying](bug-iiif-gives-upright-pages-as-lying.md)
 - [A manifest silently lacked sound TIFFs](bug-iiif-leaves-out-sound-tiffs.md)
+- [A search index keeps names that it should have dropped](bug-index-keeps-old-names.md)
+- [`steward invite --ticket` undid a revocation](bug-invite-with-a-ticket-undoes-a-revocation.md)
 - [Invites raced a change of key](bug-invites-race-a-change-of-key.md)
 - [A crowd of newcomers waits for the adults' uplinks](bug-joiners.md)
+- [The outside judge excused late answers, and never read S3's versions](bug-judge-excused-late-answers.md)
 - [Killed get leaves a private file open](bug-killed-get-leaves-a-private-file-open.md)
 - [A killed purge closed gateways for good](bug-killed-purge-closes-gateways-for-good.md)
 - [A killed `withdraw` closed every gateway](bug-killed-withdraw-closes-gateways.md)
@@ -98,6 +106,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A lying proposer could seat successors that had just died](bug-liar-seats-a-dead-successor.md)
 - [`--lift` ended the folder's own revocation](bug-lift-ends-the-folders-own-revocation.md)
 - [Like branches of a fork did not notice each other](bug-like-branches-of-a-fork.md)
+- [`withdraw --list` blames another copy after a purge and an undo](bug-list-blames-another-copy-after-an-undo.md)
 - [A listing called a spared file denied](bug-listing-calls-a-spared-file-taken-down.md)
 - [A listing changed a carriage return](bug-listing-changes-a-carriage-return.md)
 - [S3's listings dropped keys beside a deny line](bug-listing-drops-keys.md)
@@ -105,16 +114,19 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`log` on a minority's side passed an old history off](bug-log-passes-off-an-old-history.md)
 - [A killed takedown with a long list closed the gateways](bug-long-lists.md)
 - [A member that was off for a night counted as unused](bug-long-serving-member-counts-as-unused.md)
+- [A joiner is removed before it hears that it is admitted](bug-lost-joiner.md)
 - [The dialogue stranded the chunks of a node without its journal](bug-lost-journal-strands-the-chunks.md)
 - [A lost part of the ledger went unseen](bug-lost-ledger-file-goes-unseen.md)
 - [A lost newest version could not be given up](bug-lost-newest-version-is-not-given-up.md)
+- [A lost record closed its name or register](bug-lost-record-closes-its-name.md)
 - [A lost record could not be given up](bug-lost-record-is-not-given-up.md)
+- [Many files dated every S3 object anew](bug-many-files-date-every-object-anew.md)
 - [`mc mirror -a` copied nothing](bug-mc-mirror-copies-nothing.md)
 - [A merge hid sleeping members](bug-merge-hides-sleeping-members.md)
 - [A merge with 43 elders never committed](bug-merge-with-43-elders-never-commits.md)
 - [A moved folder gave receipts for files that were not on its disk](bug-moved-folder-gives-receipts-for-unsynced-files.md)
 - [An edit over another's reader published pages that no node had](bug-nested-edit-publishes-unsaved-pages.md)
-- [Sections stay apart when all their nodes return at new addresses](bug-network-returns-at-new-addresses.md)
+- [Sections stayed apart when all their nodes returned at new addresses](bug-network-returns-at-new-addresses.md)
 - [A misled node did not ask a new stable contact for a day](bug-new-contact-is-not-asked.md)
 - [A new gateway served a denied folder at first](bug-new-gateway-serves-a-denied-folder-at-first.md)
 - [A night ended a release's trial](bug-night-ends-a-releases-trial.md)
@@ -123,6 +135,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`node key` trusted a failed sync](bug-node-key-trusts-a-failed-sync.md)
 - [A new node refused a disk that a desktop had only looked at](bug-node-refuses-a-desktops-empty-disk.md)
 - [A node without its journal called itself healthy](bug-node-without-its-journal-says-healthy.md)
+- [The node's page contradicted itself, and lost the keyboard's focus](bug-nodes-page-contradicts-itself.md)
 - [Any withdrawal made an old folder the newest](bug-old-copy-is-newest-after-any-withdrawal.md)
 - [A backup purged what a later purge had spared](bug-old-copy-purges-what-a-purge-spared.md)
 - [An old steward's folder brought back old settings](bug-old-folder-brings-back-settings.md)
@@ -141,6 +154,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [Another completion got 200](bug-other-completion-gets-200.md)
 - [A backup of the steward's folder passed for the newest](bug-overrule-by-another-command.md)
 - [`--overrule` lifted withdrawals](bug-overrule-lifts-withdrawals.md)
+- [`--overrule` in a backup withdrew an undone record again](bug-overrule-withdraws-an-undone-record-again.md)
 - [Paging back from `mets.xml` skipped every scan](bug-paging-back-skips-every-sheet.md)
 - [A part without its id replaced the object](bug-part-without-its-id-replaces-the-object.md)
 - [A paused leaver went on sending](bug-paused-leaver-goes-on-sending.md)
@@ -160,6 +174,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A repeated `put --add` no longer mended an earlier version](bug-put-add-no-longer-mends-an-earlier-version.md)
 - [A repeated `put --add` that publishes mends no earlier version](bug-put-add-that-changes-mends-nothing.md)
 - [A put shared its date with a deleted object](bug-put-after-a-delete-shares-a-date.md)
+- [`rm` and `put` bring an object's S3 metadata back](bug-put-brings-removed-metadata-back.md)
 - [A `put` that was interrupted at its end undid a correction](bug-put-interrupted-at-its-end-undoes-a-correction.md)
 - [`put --into` gave up at once if its name's section was silent](bug-put-into-gives-up-at-once.md)
 - [`put --into` gave up at three nodes that were behind](bug-put-into-gives-up-at-three-stale-nodes.md)
@@ -172,6 +187,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`put -` took an unreadable input for an empty one](bug-put-takes-a-read-error-for-the-end.md)
 - [`put` saved a torn file on a disk with coarse times](bug-put-tears-a-file-on-a-coarse-disk.md)
 - [`put` saved a torn file that was written through a mapping](bug-put-tears-a-mapped-file.md)
+- [A `put` that had failed at its start undid a correction](bug-put-that-failed-at-its-start-undoes-a-correction.md)
 - [`put` of a home folder failed on its own map](bug-put-trips-over-its-own-map.md)
 - [`put` undoes a version that was dated before its start, and decided after](bug-put-undoes-a-version-that-was-stamped-earlier.md)
 - [A `put` with a slow start overwrote a colleague's page](bug-put-with-a-slow-start-overwrites-a-rival.md)
@@ -180,6 +196,8 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [rclone could not seek in a corrected file](bug-rclone-cannot-seek-in-a-corrected-file.md)
 - [`rclone check` passes a cut file in an outage](bug-rclone-check-passes-a-cut-file-in-an-outage.md)
 - [rclone fails behind several gateways](bug-rclone-fails-behind-several-gateways.md)
+- [rclone joined two versions if a change was undone during its run](bug-rclone-joins-two-versions-after-a-restore.md)
+- [rclone joined two versions through a redirect](bug-rclone-joins-two-versions-through-a-redirect.md)
 - [rclone joined two versions of a file](bug-rclone-joins-two-versions.md)
 - [A mirror by rclone lacked folders with a colon](bug-rclone-mirror-drops-folders-with-a-colon.md)
 - [A mirror by rclone skipped files in an outage](bug-rclone-mirror-skips-files-in-an-outage.md)
@@ -196,6 +214,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A release that froze was not undone](bug-release-that-freezes-is-not-undone.md)
 - [A removed folder's key came back](bug-removed-folder-key-comes-back.md)
 - [A removed node served what was withdrawn](bug-removed-node-serves-what-is-withdrawn.md)
+- [A replaced steward's key could still write](bug-replaced-key-still-writes.md)
 - [Acknowledged writes were in no version](bug-replaced-object-is-in-no-version.md)
 - [`rescue` believed another network's journal](bug-rescue-believes-another-networks-journal.md)
 - [`rescue` believed any journal](bug-rescue-believes-any-journal.md)
@@ -218,6 +237,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`rescue` wrote a bucket once for each lost race](bug-rescue-writes-a-bucket-once-for-each-lost-race.md)
 - [`rescue` wrote nothing of a collection that is larger than the disk](bug-rescue-writes-nothing-of-a-large-collection.md)
 - [A restarted desk replaced an invite that was in use](bug-restarted-desk-replaces-a-live-invite.md)
+- [Restarted nodes forgot who hung in a bad release](bug-restarted-nodes-forget-who-hangs.md)
 - [A resting node left without proofs](bug-resting-node-leaves-without-proofs.md)
 - [Restoring a spared version closed its bucket](bug-restore-closes-the-bucket.md)
 - [`restore` undid a change of metadata](bug-restore-drops-a-change-of-metadata.md)
@@ -225,6 +245,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A restore of the same bytes turned the time back](bug-restore-of-same-bytes-turns-time-back.md)
 - [A restore starved beside S3's writers](bug-restore-starves-beside-s3-writers.md)
 - [A restored desk gave a key twice](bug-restored-desk-gives-a-key-twice.md)
+- [A copy of a desk gave an issued key twice](bug-restored-desk-gives-an-issued-key-twice.md)
 - [A restored object lost its metadata](bug-restored-object-loses-its-metadata.md)
 - [A restored part kept later metadata](bug-restored-part-keeps-later-metadata.md)
 - [After a leave and `node resume`, commands said that no node had run](bug-resume-forgets-the-node.md)
@@ -234,9 +255,11 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [Revoked keys changed uploads](bug-revoked-keys-change-uploads.md)
 - [A revoked volunteer returned by the desk](bug-revoked-volunteer-returns-by-the-desk.md)
 - [Revoking a node's key removed nobody](bug-revoking-a-nodes-key-removes-nobody.md)
+- [The root key's note held up a halt](bug-roots-note-blocks-a-halt.md)
 - [A part's rotten note was published](bug-rotten-note-of-a-part-is-published.md)
 - [A rotten part was published](bug-rotten-part-is-published.md)
 - [An object's time went back with the clock](bug-s3-date-goes-back-with-the-clock.md)
+- [A small PutObject took 86 s to fail](bug-s3-put-waits-over-a-minute.md)
 - [A read through S3 waited for over 20 s](bug-s3-read-waits-over-20-seconds.md)
 - [S3 said 404 once its keys were ended](bug-s3-says-404-once-its-keys-are-ended.md)
 - [The saved map delivered a failed purge](bug-saved-map-delivers-a-failed-purge.md)
@@ -246,8 +269,11 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A complete search missed words in CDATA](bug-search-garbles-cdata.md)
 - [A complete search ignored declared encodings](bug-search-ignores-declared-encodings.md)
 - [A complete search lost the text after a script](bug-search-loses-html-after-a-script.md)
+- [A search missed, for good, a text that was corrected while it was indexed](bug-search-misses-a-correction-made-while-indexing.md)
 - [A complete search missed hOCR with a box for each letter](bug-search-misses-ocr-with-letter-boxes.md)
+- [A complete search missed words at four kinds of break](bug-search-misses-words-at-breaks.md)
 - [A complete search missed words in Khmer and Burmese](bug-search-misses-words-in-khmer-and-burmese.md)
+- [The pages of one search skipped hits](bug-search-pages-skip-hits.md)
 - [A complete search skipped plain texts](bug-search-skips-plain-texts.md)
 - [A complete search still missed four kinds of word](bug-search-still-trusts-a-guess.md)
 - [A complete search missed words in a wrongly guessed encoding](bug-search-trusts-a-guessed-encoding.md)
@@ -262,8 +288,10 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [The signer took an old notice for the newest](bug-signer-follows-an-old-notice.md)
 - [A slow start without a map trusted a rival's clock](bug-slow-start-trusts-a-rivals-clock.md)
 - [220 slow readers of ZIPs shut all other ZIPs out](bug-slow-zip-readers-shut-others-out.md)
+- [A newcomer with a small disk is promoted without a holder's copy](bug-small-newcomers.md)
 - [A record was reported as spared, and stayed down](bug-spared-record-stays-down.md)
 - [The judge took an old map for the truth](bug-stale-census.md)
+- [`node status` gave old news of updates](bug-stale-news-of-updates.md)
 - [`--stolen-since` took an older record](bug-stolen-since-takes-an-older-record.md)
 - [A stored page ran its script](bug-stored-page-runs-its-script.md)
 - [A deny line for a stranger's link closes a path for good](bug-strangers-line-closes-a-path-for-good.md)
@@ -277,8 +305,10 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A withdrawn version moves files' times forward](bug-time-goes-forward.md)
 - [The same `rm`, run twice, removed both twins](bug-twins.md)
 - [Two gateways dated a key in the future](bug-two-gateways-date-a-key-in-the-future.md)
+- [After an upgrade, `--undo` left a bag broken](bug-undo-after-upgrade-leaves-a-bag-broken.md)
 - [`--undo` delivered an interrupted purge](bug-undo-delivers-an-interrupted-purge.md)
 - [`--undo` ended another withdrawal](bug-undo-ends-another-withdrawal.md)
+- [Undoing `--written-by` left a record broken](bug-undo-of-written-by-leaves-a-record-broken.md)
 - [Calls that S3 did not know destroyed the object](bug-unknown-calls-destroy-the-object.md)
 - [A record was taken for an edit's leftover](bug-unlisted-folder-taken-for-a-leftover.md)
 - [A holder that no new caller reaches said that it was healthy](bug-unreachable-holder-says-healthy.md)
@@ -286,12 +316,16 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [An update ended a node whose settings had been moved](bug-update-ends-a-node-whose-settings-have-moved.md)
 - [An update forgot a leave](bug-update-forgets-a-leave.md)
 - [An updated node ended when its disk was unplugged](bug-updated-node-ends-when-unplugged.md)
+- [A node on trial that had lost its journal waited for its disk](bug-updated-node-without-a-journal-hangs.md)
+- [An upgrade dates a busy key far ahead](bug-upgrade-dates-a-busy-key-far-ahead.md)
 - [An upgrade forgot a later `--spare`](bug-upgrade-forgets-a-later-spare.md)
+- [The upgrade steps, followed to the letter, lost a record and stopped a gateway](bug-upgrade-steps.md)
 - [An upload after a deletion turned the time back](bug-upload-after-a-delete-turns-time-back.md)
 - [An upload ignored a wrong xxHash](bug-upload-ignores-an-xxhash.md)
 - [An upload turned the time back after a restore](bug-upload-turns-time-back-after-all.md)
 - [Valid calls were refused](bug-valid-calls-are-refused.md)
 - [A disk image brought the owner's word back](bug-vouched-images.md)
+- [`wget -c` is refused an unchanged file after a withdrawal](bug-wget-is-refused-after-a-withdrawal.md)
 - [wget joined two different ZIPs](bug-wget-joins-two-zips.md)
 - [A mirror by wget was empty without a quorum](bug-wget-mirror-is-empty-without-a-quorum.md)
 - [A mirror by wget took a cut listing for whole](bug-wget-mirror-takes-a-cut-listing-for-whole.md)
@@ -307,3 +341,4 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A write misread a list of ETags](bug-write-misreads-a-list-of-etags.md)
 - [An XML file that ends in zeros took 1,400 MiB to index](bug-zero-filled-xml-takes-gigabytes.md)
 - [A ZIP's names could lead out of its folder on Windows](bug-zip-names-leave-the-folder.md)
+- [A ZIP sent a small file long after it was taken down](bug-zip-sends-a-letter-after-its-takedown.md)
