@@ -6,8 +6,10 @@ Found by a reading of the journal and the manual, at 71c9db53.
 
 **Cause.** The root vouches for both at once, and they are written where the command runs.
 
-**Fix.** None, so it is **open**. Keys that are made on their servers need a new step with the root key. To write one beside the folder would break every script that reads `steward/second-key`, and gain little, as the folder's thief can lose writes with the steward's key too. Neither was built. No command reads them there, so the guide now says to move them out.
+**Fix.** `steward init` and `replace-key service` write the second key beside the folder, as the root key is. The folder has a symbolic link to it, so scripts that read `steward/second-key` go on working, and `tar`, `cp -a` and `rsync -a` copy only the link. Replacing the keys also takes an earlier release's second key out of the folder. A folder that has the root key, as that of `dev`, keeps both.
 
-**Test.** `a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints` is expected to fail.
+**Test.** `a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints`
 
-**Cost.** None.
+**Cost.** A restored backup lacks the second key, so `replace-key service` must follow if its server is lost too. The link dangles once the key is moved. Windows gets no link.
+
+**What is left.** The steward's machine has both keys until staff move one. So has a backup that follows links, or that is made between `--gather` and `--deliver` of new keys. Keys that are made on their servers need a new step with the root key, which was not built.

@@ -8,10 +8,10 @@ Found by a reading of the journal and the manual, at 71c9db53.
 
 **Fix.** A note beside the key, `KEY.newest`, has the newest notice that is known to have been used: one that a folder has stored at once, or that a later file has followed. Nothing is signed that follows an older one.
 
-**Still open.** The signer cannot tell whether its *last* file was delivered, and to gather again after a dropped one is honest work. So a file that skips only that one gets a warning. A key on a locked stick, or without its note, remembers nothing.
+**Still open.** The signer cannot tell whether its *last* file was delivered, and to gather again after a dropped one is honest work. So a file that skips only that one gets no more than a warning if it raises its rank, as a purge, a change of key or a second gathering does, and so does a command with the key at hand. A key on a locked stick, or without its note, remembers nothing.
 A thief of the gathering machine can still put its own new key, or other chunks, into a file. To make the key at the signer would not help, as it is then carried to that machine. To list the chunks would not either, as only the network says whose they are. Neither was built.
 
-**Test.** `the_signer_refuses_a_file_that_follows_an_old_notice`. `the_signer_refuses_a_file_that_skips_the_last_one_which_was_delivered` and `a_thief_of_the_gathering_machine_cannot_have_its_own_key_signed` are expected to fail.
+**Test.** `the_signer_refuses_a_file_that_follows_an_old_notice`. `a_thief_of_the_gathering_machine_cannot_have_its_own_key_signed` is expected to fail.
 
 **Cost.** If a notice was stored and then lost before any node had it, the note must be deleted, as the error says.
 
@@ -19,3 +19,5 @@ A thief of the gathering machine can still put its own new key, or other chunks,
 
 **An attempt that was undone.** The folder that has dropped a file outranks it with the next, so we had `sign` refuse a file that skips the last one and does not outrank it. That refused the bad file, and also honest work in two tests.
 In one, a copy's offline change of key, which `announce` had refused, held up the newest folder's. That is worse than the warning.
+
+**The same rule, with a way out.** `sign` now refuses such a file, and `--overrule` signs it, for a steward who knows that the last one was never delivered. A change of key is exempt, as it was the case that had been held up. The test is `the_signer_refuses_a_file_that_skips_the_last_one_which_was_delivered`. It costs that option after another copy's notice was dropped. Gathering again in the same folder needs none.

@@ -60,7 +60,7 @@ pub struct RootKey {
 impl RootKey {
     /// Where the root key of a new network goes, which is in none of its `folders`. The first is the steward's.
     pub fn new_file(&self, folders: [&Path; 2]) -> Result<PathBuf> {
-        let path = self.root_key.clone().map_or_else(|| beside(folders[0]), Ok)?;
+        let path = self.root_key.clone().map_or_else(|| beside(folders[0], ROOT_KEY_FILE), Ok)?;
         for folder in folders {
             ensure!(
                 !absolute(&path)?.starts_with(absolute(folder)?),
@@ -74,7 +74,7 @@ impl RootKey {
     /// Its file, if the steward's folder is `dir`.
     pub fn path(&self, dir: &Path) -> Result<PathBuf> {
         let path = self.root_key.clone().or(Some(dir.join(ROOT_KEY_FILE)).filter(|it| it.exists()));
-        path.map_or_else(|| beside(dir), Ok)
+        path.map_or_else(|| beside(dir, ROOT_KEY_FILE), Ok)
     }
 
     /// Reads the root key of `network`, whose steward's folder is `dir`.
@@ -99,9 +99,10 @@ impl RootKey {
     }
 }
 
-fn beside(dir: &Path) -> Result<PathBuf> {
+/// The file that is named like the folder `dir`, with this `extension`.
+pub fn beside(dir: &Path, extension: &str) -> Result<PathBuf> {
     let mut path = PathBuf::from_iter(absolute(dir)?.components()).into_os_string();
-    path.push(format!(".{ROOT_KEY_FILE}"));
+    path.push(format!(".{extension}"));
     Ok(path.into())
 }
 
@@ -162,6 +163,8 @@ impl Steward {
         ensure!(dir != founder.dir, "the steward and the founder each need their own folder");
         let name = root_key.display();
         ensure!(!root_key.exists(), "{name} exists already: name a new file with --root-key");
+        let second = super::second_key::path(dir)?;
+        ensure!(!second.exists(), "{} exists already: name a new folder", second.display());
         let (key, node_key, invite_key) = (fresh_key()?, fresh_key()?, fresh_key()?);
         let (root, service) = (fresh_key()?, fresh_key()?);
         let genesis = Genesis {
@@ -196,7 +199,7 @@ impl Steward {
         Store::create(founder.dir, &identity)?.remember_port(founder.socket.port())?;
         secret::create(&dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &key))?;
         secret::create(&dir.join(SERVICE_KEY_FILE), &codec::to_word(SERVICE_KEY_WORD, &service))?;
-        secret::create(&dir.join(SECOND_KEY_FILE), &codec::to_word(SECOND_KEY_WORD, &second))?;
+        super::second_key::store(dir, &second)?;
         secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
         secret::create(&dir.join(NOTICE_FILE), &notice_text(&notices))?;
         Withdrawals::default().save(dir)?;

@@ -22,6 +22,7 @@ mod resize;
 mod revoke;
 mod rivals;
 mod root;
+mod second_key;
 mod session;
 mod sign;
 mod signer;
@@ -246,7 +247,7 @@ impl Init {
         console.report(&json!({ "network": network, "ticket": ticket }), &ticket)?;
 
         let (dir, founder_dir) = (quoted(&self.folder.dir), quoted(&self.founder_dir));
-        let root_key = quoted(&root_key);
+        let (root_key, second) = (quoted(&root_key), quoted(&second_key::path(&self.folder.dir)?));
         let listen = match socket {
             _ if socket.ip().is_loopback() => socket.to_string(),
             SocketAddr::V4(_) => format!("0.0.0.0:{}", socket.port()),
@@ -258,7 +259,8 @@ impl Init {
             "Founded network {network:.8} ({params}).\n\
              Its ticket, for all readers, is also in {dir}/{TICKET_FILE}.\n\
              Keep {dir} secret, and back it up. Move {root_key} to a safe: it can replace \
-             a stolen key, and nothing can replace it.\n\n\
+             a stolen key, and nothing can replace it.\n\
+             Move {second} to the second machine that signs checkpoints.\n\n\
              Move the folder {founder_dir} to the machine at {socket} (keep no copy), and run there:\n  \
              {program} node vouch --dir {founder_dir}    # says that it is no backup; again after a restart, until there are four nodes\n  \
              {program} node --dir {founder_dir} --listen {listen} --advertise {socket}{contact}\n\

@@ -14,16 +14,16 @@ use sectionstore_protocol::{Notices, SecretKey, codec};
 use super::announce::Announcement;
 use super::census::{self, Census};
 use super::folder::{
-    KEY_FILE, KEY_WORD, NEXT_KEY_FILE, SECOND_KEY_FILE, SECOND_KEY_WORD, SERVICE_KEY_FILE,
-    SERVICE_KEY_WORD, Steward, lock, stop_issuing,
+    KEY_FILE, KEY_WORD, NEXT_KEY_FILE, SERVICE_KEY_FILE, SERVICE_KEY_WORD, Steward, lock,
+    stop_issuing,
 };
 use super::kept::Kept;
 use super::ledger::{self, Issued};
-use super::rebuild;
 use super::revoke::sign_revocations;
 use super::steps::{self, Draft, Gathered, Root, RootSteps};
 use super::takedown::Withdrawals;
 use super::undone::Undone;
+use super::{rebuild, second_key};
 use crate::access::Access;
 use crate::console::{Console, count, note, quoted};
 use crate::secret::{self, fresh_key};
@@ -262,12 +262,7 @@ impl ReplaceKey {
     ) -> Result<()> {
         steward.take_roots(theirs);
         let Steward { dir, notices, network, .. } = steward;
-        let (path, second_path) = (dir.join(SERVICE_KEY_FILE), dir.join(SECOND_KEY_FILE));
-        note(format_args!(
-            "The old keys' checkpoints become void, and the new keys are in {} and {}.",
-            quoted(&path),
-            quoted(&second_path)
-        ));
+        note("The old keys' checkpoints become void.");
         if !self.trust_map {
             note(
                 "New readers and nodes may not get in until both have signed one. If this user has a map from \
@@ -300,8 +295,10 @@ impl ReplaceKey {
                  folder: if that key is stolen too, run `steward replace-key steward`",
             );
         }
-        secret::replace(&second_path, &codec::to_word(SECOND_KEY_WORD, &second))?;
-        secret::replace(&path, &codec::to_word(SERVICE_KEY_WORD, &key))
+        let (path, second_path) = (dir.join(SERVICE_KEY_FILE), second_key::store(dir, &second)?);
+        secret::replace(&path, &codec::to_word(SERVICE_KEY_WORD, &key))?;
+        note(format_args!("The new keys are in {} and {}.", quoted(&path), quoted(&second_path)));
+        Ok(())
     }
 }
 

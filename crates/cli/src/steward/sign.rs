@@ -35,6 +35,9 @@ pub struct Sign {
     /// For a new release: the folder with its programs
     #[arg(long, value_name = "FOLDER")]
     programs: Option<PathBuf>,
+    /// Sign although the file's folder does not know of the last one that this key has signed, as that was never delivered
+    #[arg(long)]
+    overrule: bool,
     /// Do not ask before it signs
     #[arg(long)]
     pub yes: bool,
@@ -49,6 +52,9 @@ impl Sign {
         let network = Network::new(draft.genesis.clone())?;
         let signer = Signer::open(&self.root, &self.folder.dir, &network)?;
         signer.ensure_newest(&draft)?;
+        if !self.overrule {
+            signer.ensure_knows_last_file(&draft)?;
+        }
         // Only a halt needs no programs. Old ones under a new number are a new release.
         let (old, new) = (&draft.last.root().release, &draft.next.release);
         let halted = old.clone().map(|it| Published { is_halted: true, ..it });

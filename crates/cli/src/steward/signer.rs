@@ -26,6 +26,8 @@ pub struct Signer {
     used: Notices,
     /// The last that was signed, and may have been dropped.
     signed: Notices,
+    /// Whether `used` is what the network has now.
+    has_looked: bool,
 }
 
 impl Signer {
@@ -42,7 +44,7 @@ impl Signer {
             file.as_ref().filter(|it| it.exists()).map(read).transpose()?;
         // An earlier network's note counts as none.
         let [used, signed] = noted.unwrap_or_default().map(|it| Notices::newest(network, [&it]));
-        Ok(Self { network: network.clone(), key, file, used, signed })
+        Ok(Self { network: network.clone(), key, file, used, signed, has_looked: false })
     }
 
     /// Fails if `draft` follows an older notice than one that was used.
@@ -60,6 +62,28 @@ impl Signer {
         Ok(())
     }
 
+    /// Fails if `draft` skips the last file that was signed, and keeps its own rank. The folder that has dropped a file
+    /// takes a higher one with the next, so this comes from another copy. A change of key is never held up.
+    pub fn ensure_knows_last_file(&self, draft: &Draft) -> Result<()> {
+        let [last, signed] = [&draft.last, &self.signed].map(|it| it.versions().root);
+        let next = draft.sign(&self.network, &self.key)?.notices.versions().root;
+        ensure!(
+            last >= signed || next.epoch > last.epoch || next == signed,
+            "this comes from a copy of the steward's folder that does not know of the root's notice {}, the last \
+             that this key has signed: gather again in the newest copy. If that notice was never delivered, \
+             destroy it and add --overrule",
+            signed.number
+        );
+        Ok(())
+    }
+
+    /// The count of purges of the last file that was signed, if the network is known to lack that, and so do `own`.
+    pub fn undelivered(&self, own: &Notices) -> Option<u32> {
+        let is_ahead = |of: &Notices| self.signed.versions().root > of.versions().root;
+        (self.has_looked && is_ahead(&self.used) && is_ahead(own))
+            .then(|| self.signed.root().purges)
+    }
+
     /// Warns if `draft` would undo the last file that was signed, had that been delivered.
     pub fn warn_of_last_file(&self, draft: &Draft) {
         if draft.last.versions().root < self.signed.versions().root {
@@ -72,7 +96,7 @@ impl Signer {
     /// Goes by the network's notices, if there are any. The note may be of one that an old folder has stored.
     pub fn trust(&mut self, theirs: &Notices) {
         if *theirs != Notices::default() {
-            self.used = theirs.brief();
+            (self.used, self.has_looked) = (theirs.brief(), true);
         }
     }
 

@@ -31,11 +31,16 @@ impl Staff {
 
     /// Gathers `action` into the file `draft`, and gives what the signer is shown.
     fn sign(&self, action: &str) -> Result<String> {
+        self.sign_with(action, "")
+    }
+
+    /// The same with these `flags` for the signer.
+    fn sign_with(&self, action: &str, flags: &str) -> Result<String> {
         let Self { office, safe, .. } = self;
         let gathered = office.run(&format!("steward {action} --gather draft"))?;
         self.fails(&format!("steward {action} --deliver draft"), "is not ready for this");
         fs::rename(office.path("draft"), safe.path("draft"))?;
-        let sign = "steward sign draft --root-key root-key";
+        let sign = &format!("steward sign draft --root-key root-key {flags}");
         let shown = safe.run(sign).unwrap_err().to_string();
         assert!(shown.contains(gathered.rsplit(' ').next().unwrap()), "{gathered}: {shown}");
         safe.run(&format!("{sign} --yes"))?;
@@ -299,7 +304,8 @@ fn no_command_hands_over_a_signed_file_that_a_later_notice_has_overtaken() -> Re
     staff.office.script("cp -a steward other")?;
     staff.sign("replace-key service")?;
     staff.office.script("mv steward old; mv other steward; mv draft late")?;
-    staff.in_three_steps("require-protocol 4", "requires protocol 4")?;
+    assert!(staff.sign_with("require-protocol 4", "--overrule")?.contains("requires protocol 4"));
+    staff.office.run("steward require-protocol 4 --deliver draft")?;
     let before = staff.notices()?;
 
     let deliver = "steward replace-key service --deliver late --dir old";
@@ -348,19 +354,34 @@ fn the_signer_refuses_a_file_that_follows_an_old_notice() -> Result<()> {
     Ok(())
 }
 
-/// It only warns, as that file may have been dropped.
 #[test]
-#[should_panic(expected = "the signer takes the old notice for the newest")]
-fn the_signer_refuses_a_file_that_skips_the_last_one_which_was_delivered() {
-    let shell = founded().unwrap();
-    let script = "cp -a steward old; sectionstore steward require-protocol 4 --gather draft
-                  sectionstore steward sign draft --yes
-                  sectionstore steward require-protocol 4 --deliver draft
-                  sectionstore steward contacts --none --dir old --gather draft";
-    shell.script(script).unwrap();
-    assert_shown(&shell, "If that was delivered, this UNDOES it");
-    let signed = shell.run("steward sign draft --yes");
-    assert!(signed.is_err(), "the signer takes the old notice for the newest");
+fn the_signer_refuses_a_file_that_skips_the_last_one_which_was_delivered() -> Result<()> {
+    let shell = founded()?;
+    shell.script(
+        "cp -a steward old; sectionstore steward require-protocol 4 --gather draft
+         sectionstore steward sign draft --yes
+         sectionstore steward require-protocol 4 --deliver draft
+         sectionstore steward contacts --none --dir old --gather draft",
+    )?;
+    shell.refuses("steward sign draft --yes", "does not know of the root's notice 1000");
+    let shown = shell.script("sectionstore steward sign draft --yes --overrule 2>&1")?;
+    assert!(shown.contains("If that was delivered, this UNDOES it"), "{shown}");
+    Ok(())
+}
+
+#[test]
+fn a_signed_file_is_void_once_another_copy_has_signed_with_the_key_and_a_ticket() -> Result<()> {
+    let staff = Staff::new()?;
+    staff.office.script("cp -a steward dropped")?;
+    staff.sign("replace-key service --dir dropped")?;
+    let key = staff.safe.path("root-key");
+    staff.office.run(&format!("steward contacts --none --root-key {}", key.display()))?;
+    staff.office.script(
+        "env -u SECTIONSTORE_TICKET sectionstore steward replace-key service --dir dropped --deliver draft",
+    )?;
+    let [later, dropped] = [rank(&staff.office, "steward")?, rank(&staff.office, "dropped")?];
+    assert!(later > dropped, "the undelivered file outranks the later notice");
+    Ok(())
 }
 
 #[test]
@@ -374,10 +395,21 @@ fn a_thief_of_the_gathering_machine_cannot_have_its_own_key_signed() {
 }
 
 #[test]
-#[should_panic(expected = "one theft gives both keys")]
-fn a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints() {
-    let keys = founded().unwrap().script("grep -rlE '^(service|second)key1' steward").unwrap();
-    assert!(keys.lines().count() < 2, "one theft gives both keys");
+fn a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints() -> Result<()> {
+    let shell = founded()?;
+    let check = || {
+        let keys = shell.script("tar c steward | grep -aoE '(service|second)key1'")?;
+        assert_eq!(keys, "servicekey1", "one theft gives both keys");
+        shell.script("cmp steward.second-key steward/second-key; cat steward.second-key")
+    };
+    let first = check()?;
+    // As earlier releases have left the folder.
+    shell.script("rm steward/second-key; mv steward.second-key steward/second-key")?;
+    shell.run("steward replace-key service --yes")?;
+    let second = check()?;
+    shell.run("steward replace-key service --yes")?;
+    assert!(first != second && second != check()?);
+    Ok(())
 }
 
 /// What nodes go by that have the notices of `steward`, and are shown the ticket of `old`.
