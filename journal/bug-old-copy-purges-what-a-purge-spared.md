@@ -20,4 +20,14 @@
 
 Each costs an honest folder one `withdraw --again`.
 
-**What is left.** The folder learns nothing if `announce --lift` runs on another machine, or if a backup of 0.4.0 has signed only with 0.4.0. `a_backup_whose_notice_is_lifted_into_place_on_another_machine_purges_nothing` is expected to fail.
+## A lift that the folder does not hear of
+
+The folder learned nothing if `announce --lift` ran on another machine. An independent test then showed the same for a run as root in another user's folder.
+
+**Fix.** The doubt is noted where the notice is signed. A folder with takedowns that signs a steward's notice offline purges nothing until it has seen that announced without `--lift`, or until `withdraw --again`.
+
+**Test.** `a_backup_whose_notice_is_lifted_into_place_on_another_machine_purges_nothing`, and `a_folder_that_has_announced_its_own_offline_notice_purges_at_once` for the honest case.
+
+**Cost.** One `withdraw --again` before the next purge, if such a notice is announced from elsewhere or delivered by a later command.
+
+**What is left.** A backup of 0.4.0 that has signed only with 0.4.0 has no revision to compare. A backup also passes if it had no takedown when it signed, or if its lifted notice is announced once more from the folder.

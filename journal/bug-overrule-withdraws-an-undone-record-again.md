@@ -9,3 +9,15 @@
 **Test.** `a_backup_that_overrules_withdraws_nothing_again_unless_it_names_that`
 
 **Cost.** `revoke --overrule` no longer reverses a thief's undo. It names that, and `withdraw --again` does it.
+
+## `withdraw` itself
+
+Any withdrawal or undo in the backup still signed the undone one again.
+
+**Fix.** It now sets aside each withdrawal of which the network serves a chunk, and names it. Only `--again` takes those back. What the network still withdraws of one stays so, under the number for other copies' chunks.
+
+**Test.** `only_again_takes_a_record_down_in_a_backup_whose_withdrawal_was_undone_since`
+
+**Cost.** A thief's undo holds until `withdraw --again` or a new key.
+
+**What is left.** Those two commands are the cure for a thief's undo, which has the same signature as another copy's. So they take the record down again, after naming it. `a_new_key_in_a_backup_leaves_an_undone_withdrawal_undone` is expected to fail.

@@ -8,6 +8,16 @@
 
 **Test.** `a_purge_stops_while_a_chunk_of_any_known_file_is_on_no_member`
 
-**What is left.** In a nearly empty network, the absent nodes may have had no known chunk to themselves. What remains then looks the same as if the record had never been saved. Refusing after any four recent departures was rejected: under ordinary churn no purge would ever run. `a_purge_spares_an_unlisted_record_whose_top_page_alone_is_away` is expected to fail.
-
 **Cost.** A file that is lost for good stops purges until it is withdrawn, or named with `--give-up`.
+
+## In a nearly empty network
+
+There the absent nodes may have had no known chunk to themselves, and the chunks that remain look the same as if the record had never been saved.
+
+**Fix.** The history does show it. A purge refuses if a section has removed four nodes as unreachable in its last 1,024 entries, and they are neither back nor revoked. To do so everywhere had been rejected, as no purge would run under ordinary churn. So this holds only while versions and listed records have under 256 chunks for each member. Above that, a sixteenth of one member's share lacks a known chunk with a chance of e^-16, and the first rule notices. A file of one chunk that is purged by its own link is exempt, as no record could spare it.
+
+**Test.** `a_purge_spares_an_unlisted_record_whose_top_page_alone_is_away` now runs on real nodes. Its earlier form had only chunks in memory, and so no outage that anything could see.
+
+**Cost.** A small archive that has lost four nodes of a section for good needs `--without-absent-nodes`, also if all their chunks were repaired. Its purges read each section's latest entries.
+
+**What is left.** An outage that is older than those entries, or than the ones that members still give, goes unseen there. So does a top page that has rotted on every disk.

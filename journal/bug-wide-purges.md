@@ -25,4 +25,15 @@ The guide's answer to a theft, `withdraw --written-by` and a purge, deleted ever
 **Cost.** A file that was renamed within the folder stays withdrawn until its old path is withdrawn too. So do those pages of a long listing that an earlier state shares.
 
 **What is left.** Citations of the purged files break in every version, as that is what deleting them means. Without the option, a purge still deletes little of a folder that has filled over many versions, and says so. We did not make it the default: an honest folder to which a thief has added has the same history, under the same grant.
-`a_purge_with_earlier_states_spares_the_honest_files_of_a_folder_to_which_a_thief_has_added` is expected to fail.
+
+## An honest folder to which a thief has added
+
+**Cause.** Nothing in the history tells such a folder from one that has filled over time.
+
+**Fix.** The steward's folder does tell, as the first step after a theft is to revoke the grant. If the grant of any version up to the withdrawn one is revoked, or is not in the ledger, `--with-earlier-states` refuses without `--stolen-since`. With a date, it reaches back only until it meets a version from before then. A thief who backdates a version only keeps files withdrawn and undeleted.
+
+**Test.** `a_purge_with_earlier_states_spares_the_honest_files_of_a_folder_to_which_a_thief_has_added` now runs the commands, and revokes the grant first, as the guide says. Its earlier form had no sign of a theft.
+
+**Cost.** After a grant was revoked for any other reason, the option needs `--stolen-since always`. The name's versions are read once more for each withdrawal.
+
+**What is left.** If the steward has not revoked the grant and gives no date, the option takes the honest files too, as it was asked to.

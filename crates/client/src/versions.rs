@@ -335,13 +335,15 @@ impl Client {
     /// Makes `edit` the version after `previous` of the grant's name. It saves the edit's manifests and
     /// the version's own chunk with `publisher`, and only then announces it.
     ///
-    /// [`Error::Overtaken`] says that another publisher's version has got that number.
+    /// [`Error::Overtaken`] says that another publisher's version has got that number, and [`Error::TakenDown`] that
+    /// the edit brings in a purged chunk.
     pub async fn publish(
         &self,
         writer: (&Grant, &Publisher),
         previous: Option<&CollectionVersion>,
         edit: &Edit,
     ) -> Result<CollectionVersion, Error> {
+        self.ensure_adds_nothing_purged(writer.1, previous, edit).await?;
         self.decide(self.save_version(writer, previous, edit).await?).await
     }
 

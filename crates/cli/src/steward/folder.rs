@@ -477,6 +477,10 @@ pub fn note_delivery(file: &Path, delivered: &Notices, has_lifted: bool) -> Resu
         let mut withdrawals = Withdrawals::load(dir)?;
         withdrawals.may_lack_spares = true;
         withdrawals.save(dir)?;
+    } else if let Ok(mut withdrawals) = Withdrawals::load(dir)
+        && std::mem::take(&mut withdrawals.may_be_lifted)
+    {
+        withdrawals.save(dir)?;
     }
     Steward::open(dir)?.save(delivered)
 }

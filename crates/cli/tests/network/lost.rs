@@ -1,10 +1,9 @@
 //! Publishing under a name that has lost a chunk.
 
 use anyhow::{Context, Result};
-use sectionstore_client::{Edit, Grant, Link};
+use sectionstore_client::Link;
 use sectionstore_lab::Network;
 
-use crate::registers::with_client;
 use crate::shell::Shell;
 use crate::start;
 
@@ -54,24 +53,6 @@ fn adding_all_batches_again_mends_a_page_that_lists_two_of_them() {
     lose(&network, &shell, &page.to_string()).unwrap();
     (1..=3).map(add).for_each(drop);
     shell.run("ls sample@3/box").expect("the page stays lost");
-}
-
-/// Nodes never look into a version's link. The commands do, but a publisher's own program need not.
-#[test]
-#[should_panic(expected = "it is published")]
-fn no_version_names_a_purged_chunk() {
-    let network = start(SMALL);
-    let shell = Shell::of(&network);
-    let link = shell.script("echo libel | sectionstore put -").unwrap();
-    steward(&network, &shell, &format!("withdraw {link} --yes")).unwrap();
-    steward(&network, &shell, "purge 1 --yes").unwrap();
-    let grant: Grant = steward(&network, &shell, "grant --name own").unwrap().parse().unwrap();
-    let published = with_client(&network, async |client| {
-        let mut edit = Edit::new(&client.reader(), None);
-        edit.set("libel", Some(link.parse()?)).await?;
-        Ok(client.publish((&grant, &client.publisher(grant.clone())?), None, &edit).await)
-    });
-    published.unwrap().expect_err("it is published");
 }
 
 /// Open: journal/bug-lost-record-closes-its-name.md.

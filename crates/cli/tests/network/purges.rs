@@ -5,6 +5,8 @@ mod histories;
 mod lasting;
 mod nameless;
 mod old_copies;
+mod outages;
+mod published;
 mod refused;
 mod repeated;
 mod stolen;

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_protocol::names::Head;
-use sectionstore_protocol::notice::Takedowns;
+use sectionstore_protocol::notice::{Takedown, Takedowns};
 use sectionstore_protocol::{Address, Name, PublicKey};
 use tokio::time::timeout;
 
@@ -199,6 +199,11 @@ impl Nameless {
     /// Whether no member has `chunk`, and nobody has given it up.
     pub fn is_away(&self, chunk: &Address) -> bool {
         self.is_stock_whole && !self.stock.has(chunk) && self.takedowns.of(chunk).is_none()
+    }
+
+    /// At least so many stored chunks would be missed if they [were away](Self::is_away).
+    pub fn witnesses(&self) -> usize {
+        self.stock.known().saturating_sub(self.takedowns.all(Takedown::Withdrawn).count())
     }
 
     /// Whether nothing names `chunk`, and it is not taken down.

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
@@ -95,12 +95,13 @@ pub(crate) struct Stock {
     /// In order: 62 bits of each chunk's hash, and then its marks.
     table: Vec<AtomicU64>,
     rows: File,
+    known: AtomicUsize,
 }
 
 impl Stock {
     pub fn new() -> Result<Self, Error> {
         let rows = tempfile::tempfile().map_err(temporary)?;
-        Ok(Self { hasher: RandomState::new(), table: Vec::new(), rows })
+        Ok(Self { hasher: RandomState::new(), table: Vec::new(), rows, known: 0.into() })
     }
 
     /// Asks all members of all sections. With it comes the reason why it may lack a saved chunk, if any.
@@ -154,6 +155,17 @@ impl Stock {
 
     pub(crate) fn is(&self, chunk: &Address, mark: Mark) -> bool {
         self.slot(chunk).is_some_and(|slot| slot.load(Relaxed) & mark as u64 != 0)
+    }
+
+    /// Notes that the chunks which have a mark by now are the [known](Self::known) ones.
+    pub(crate) fn count_known(&self) {
+        let marked = self.table.iter().filter(|slot| slot.load(Relaxed) % (1 << MARK_BITS) != 0);
+        self.known.store(marked.count(), Relaxed);
+    }
+
+    /// How many chunks a search has reached from versions and listed records.
+    pub(crate) fn known(&self) -> usize {
+        self.known.load(Relaxed)
     }
 
     fn slot(&self, chunk: &Address) -> Option<&AtomicU64> {

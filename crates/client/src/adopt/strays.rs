@@ -88,6 +88,7 @@ impl Search<'_> {
             versions.insert(name, links);
         }
         missed.extend(self.mark_links(known).await?);
+        self.stock.count_known();
         let Swept { mut manifests, bookmarks, drafts, mut unread, .. } = self.sweep().await?;
         // A part of what is known does not become a record by having been away for a moment.
         let missed = HashSet::<Address>::from_iter(missed);

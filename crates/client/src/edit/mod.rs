@@ -6,7 +6,7 @@
 mod mend;
 mod pages;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
@@ -30,6 +30,8 @@ const DECODED_PAGES: usize = 64;
 /// A folder with changes that have not been saved. [`Client::publish`](crate::Client::publish) saves them.
 pub struct Edit {
     root: Link,
+    /// The folder that it has started from, and the paths at which it has put a link since.
+    given: (Option<Link>, BTreeSet<String>),
     /// The tree of [attributes](crate::Attributes), unless that stays the previous version's.
     pub(crate) attributes: Option<Option<Link>>,
     pub(crate) dating: Dating,
@@ -68,6 +70,7 @@ impl Edit {
             Link::Folder(FolderLink { size: Size::default(), page: Address([0; 32]) });
         let mut edit = Self {
             root: placeholder,
+            given: (root.cloned(), BTreeSet::new()),
             attributes: None,
             dating: Dating::Undated,
             source,
@@ -161,6 +164,7 @@ impl Edit {
             .chain(link.as_ref().map(Link::size));
         Size::total(sizes.chain([on_the_way])).ok_or(bad("would hold more than can be counted"))?;
 
+        self.given.1.extend(link.is_some().then(|| path.to_owned()));
         let mut link = link;
         for (folder, name) in folders.into_iter().rev() {
             link = Some(Link::Folder(self.set_entries(folder, [(name, link)].into()).await?));
@@ -188,6 +192,7 @@ impl Edit {
             let total = Size::total([size, link.size(), Size { bytes: 0, entries: 1 }]);
             size = total.ok_or_else(|| bad("would hold more than can be counted"))?;
             add(&mut folders, &self.as_stored(&path).await?, link);
+            self.given.1.insert(path);
         }
         while let Some((path, changes)) = folders.pop_last() {
             let Some(Link::Folder(folder)) = self.get(&path).await? else {
@@ -230,6 +235,18 @@ impl Edit {
         walk(Vec::from_iter(Some(top).filter(doubtful)), &visit).await
     }
 
+    /// What it has now wherever it was given a link, or all of it if it has not started from `previous`.
+    pub(crate) async fn added_to(&self, previous: Option<&Link>) -> Result<Vec<Link>, Error> {
+        let ((start, paths), mut links) = (&self.given, Vec::new());
+        if start.is_some() && start.as_ref() != previous {
+            return Ok(vec![self.root.clone()]);
+        }
+        for path in paths {
+            links.extend(self.get(path).await?);
+        }
+        Ok(links)
+    }
+
     /// The saved pages that it has read. What else they list is in the pages that it has made.
     pub fn opened(&self) -> Vec<Address> {
         let pages = lock(&self.pages);
@@ -249,9 +266,9 @@ impl Edit {
     /// An edit of another folder, whose pages are kept with this one's.
     #[must_use]
     pub fn beside(&self, root: Option<&Link>) -> Self {
-        let root = root.cloned().unwrap_or_else(|| Link::Folder(self.empty_folder()));
         Self {
-            root,
+            root: root.cloned().unwrap_or_else(|| Link::Folder(self.empty_folder())),
+            given: (root.cloned(), BTreeSet::new()),
             attributes: None,
             dating: Dating::Undated,
             source: self.source.clone(),

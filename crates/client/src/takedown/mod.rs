@@ -29,7 +29,7 @@ pub use self::stamps::Stamped;
 use crate::adopt::{Nameless, Seeking, Stock};
 use crate::history::History;
 use crate::manifest::Manifest;
-use crate::{Client, Error, Flaw, Link, Publisher, Reader, Root};
+use crate::{Client, CollectionVersion, Edit, Error, Flaw, Link, Publisher, Reader, Root};
 
 /// Each reads a kilobyte.
 const SIFTED_AT_ONCE: usize = 128;
@@ -86,6 +86,8 @@ pub struct NetworkCover {
     /// The stored chunks that are known only as files by themselves, or not at all. Each may be a piece of
     /// a small file, whose other chunks only its link names.
     pub pieces: usize,
+    /// The stored chunks that versions and listed records have. An outage shows by those that it takes away.
+    pub witnesses: usize,
     /// The folders that spare, although they look like what an edit or a lost race has left behind.
     pub guessed: Vec<Link>,
     /// Where the names stood.
@@ -144,7 +146,13 @@ impl Client {
         publisher: &Publisher,
         now: &Takedowns,
     ) -> Result<(), Error> {
-        self.ensure_none_under(link, publisher.unaware_of(now).collect(), now.clone()).await
+        ensure_none_under(
+            self.reader(),
+            from_ref(link),
+            publisher.unaware_of(now).collect(),
+            now.clone(),
+        )
+        .await
     }
 
     /// Fails if a chunk under `link` is withdrawn, and not yet purged. This comes just before a version gives
@@ -153,30 +161,28 @@ impl Client {
         let withdrawn = now.all(Takedown::Withdrawn).filter(|chunk| !now.is_purged(chunk));
         let question = (link.clone(), BTreeSet::from_iter(withdrawn));
         if crate::sync::lock(&self.cleared).as_ref() != Some(&question) {
-            self.ensure_none_under(link, question.1.clone(), now.clone()).await?;
+            ensure_none_under(self.reader(), from_ref(link), question.1.clone(), now.clone())
+                .await?;
             *crate::sync::lock(&self.cleared) = Some(question);
         }
         Ok(())
     }
 
-    async fn ensure_none_under(
+    /// Fails if a chunk is purged under a link that `edit` has been given. What it keeps of `previous` may have such
+    /// chunks, or no collection could change after a purge.
+    pub(crate) async fn ensure_adds_nothing_purged(
         &self,
-        link: &Link,
-        chunks: BTreeSet<Address>,
-        now: Takedowns,
+        publisher: &Publisher,
+        previous: Option<&CollectionVersion>,
+        edit: &Edit,
     ) -> Result<(), Error> {
-        if chunks.is_empty() {
+        let now = self.await_takedowns(publisher).await?;
+        let purged = BTreeSet::from_iter(now.all(Takedown::Purged));
+        if purged.is_empty() {
             return Ok(());
         }
-        let reader = self.reader().with_filter(move |chunk| match now.of(&chunk) {
-            Some(_) => Err(Error::TakenDown(chunk)),
-            None => Ok(()),
-        });
-        let line = TakedownLine::of_chunks(chunks.iter().copied().collect());
-        let found = cover::compute(&reader, &[line], from_ref(link), &|_, _| {}).await?;
-        let unreached = BTreeSet::from_iter(found.lines[0].covered.iter().copied());
-        let reached = chunks.difference(&unreached).next().copied();
-        reached.map(Error::TakenDown).or(found.unread).map_or(Ok(()), Err)
+        let added = edit.added_to(previous.map(CollectionVersion::link)).await?;
+        ensure_none_under(edit.reader(), &added, purged, now).await
     }
 
     /// The chunks under the `lines` that are known or can be found, whoever else has them.
@@ -226,6 +232,26 @@ impl Client {
     }
 }
 
+async fn ensure_none_under(
+    reader: Reader,
+    links: &[Link],
+    chunks: BTreeSet<Address>,
+    now: Takedowns,
+) -> Result<(), Error> {
+    if chunks.is_empty() {
+        return Ok(());
+    }
+    let reader = reader.with_filter(move |chunk| match now.of(&chunk) {
+        Some(_) => Err(Error::TakenDown(chunk)),
+        None => Ok(()),
+    });
+    let line = TakedownLine::of_chunks(chunks.iter().copied().collect());
+    let found = cover::compute(&reader, &[line], links, &|_, _| {}).await?;
+    let unreached = BTreeSet::from_iter(found.lines[0].covered.iter().copied());
+    let reached = chunks.difference(&unreached).next().copied();
+    reached.map(Error::TakenDown).or(found.unread).map_or(Ok(()), Err)
+}
+
 /// What one look at a network has shown.
 pub(crate) struct View {
     pub reader: Reader,
@@ -273,12 +299,14 @@ async fn cover_once(
     let (mut cover, needed) =
         cover_names(&reader, lines, sparing, (&heads, nameless.as_ref())).await?;
     cover.unread = cover.unread.or(unheard);
+    let witnesses = nameless.as_ref().map_or(0, Nameless::witnesses);
     let (doubt, pieces, strays) =
         nameless.map(|it| (it.doubt, it.pieces, it.strays)).unwrap_or_default();
     let spares = |link| cover.lines.iter().any(|line| line.spared_in_records.contains_key(link));
     let guessed = strays.iter().filter(|stray| stray.is_guessed() && spares(&stray.link));
     let guessed = guessed.map(|stray| stray.link.clone()).collect();
-    let found = NetworkCover { cover, needed, doubt, pieces, guessed, heads, is_refounded };
+    let found =
+        NetworkCover { cover, needed, doubt, pieces, witnesses, guessed, heads, is_refounded };
     Ok((found, strays.into_iter().map(|stray| stray.link).collect()))
 }
 

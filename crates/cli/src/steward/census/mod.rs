@@ -36,6 +36,15 @@ pub struct Census {
     pub unsure: BTreeSet<Item>,
 }
 
+/// The nodes that `section` has lately removed as unreachable, and that are neither back nor revoked.
+pub async fn absent(client: &Client, section: &Section) -> BTreeSet<Address> {
+    let mut pages = Pages::new(client, std::slice::from_ref(section));
+    let past = Past::read(client.network(), section, async |last| pages.until(last).await).await;
+    let mut absent = &past.silent - &past.expelled;
+    absent.retain(|it| section.prefix().covers(it) && !section.members.contains_key(it));
+    absent
+}
+
 /// Every section, and notices that are as late as any that those have adopted. It fails if a quorum does not
 /// confirm each, unless the result `may_be_partial`.
 async fn confirmed(client: &Client, may_be_partial: bool) -> Result<(Vec<Section>, Notices)> {

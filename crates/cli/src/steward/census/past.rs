@@ -29,6 +29,8 @@ pub struct Past {
     pub invites: BTreeMap<Address, Invitation>,
     /// Those who have gone, and are in neither of the above. A removal shows only the address.
     pub gone: BTreeSet<Address>,
+    /// Those who were removed as unreachable, and so have handed nothing over. They may have come back.
+    pub silent: BTreeSet<Address>,
     /// Those who were removed as revoked.
     pub expelled: BTreeSet<Address>,
     pub publishers: BTreeMap<(PublicKey, Name), Stamp>,
@@ -109,6 +111,10 @@ impl Past {
         let is_new =
             |it: &Address| !self.members.contains_key(it) && !self.invites.contains_key(it);
         self.gone.extend(leavers.map(|it| it.address).chain(silent).filter(is_new));
+        self.silent.extend(batch.observations.iter().filter_map(|it| match it {
+            Observation::Unreachable(address) => Some(*address),
+            _ => None,
+        }));
         self.expelled.extend(batch.revoked());
         for it in &batch.versions {
             self.publishers

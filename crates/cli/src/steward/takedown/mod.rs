@@ -1,5 +1,8 @@
 //! The steward's commands that take records down, and the folder's record of what they have done.
 
+mod earlier;
+mod list;
+mod outage;
 mod purge;
 mod refusal;
 mod remains;

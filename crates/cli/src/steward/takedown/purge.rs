@@ -17,10 +17,10 @@ use sectionstore_protocol::notice::{List, Takedowns};
 use sectionstore_protocol::{Address, Name, Notices};
 use serde_json::json;
 
-use super::remains;
 use super::savers::{leave_what_others_saved, note_savers};
 use super::withdraw::kept_by_records;
 use super::withdrawals::{UNRECORDED, Withdrawal, Withdrawals};
+use super::{earlier, outage, remains};
 use crate::console::{self, Console, count, note};
 use crate::steward::adopt;
 use crate::steward::announce::store_and_deliver;
@@ -56,13 +56,16 @@ pub struct Purge {
     /// Go on although a section has been re-founded. Check first that `log` shows every name's versions
     #[arg(long)]
     after_refounding: bool,
+    /// Go on although four nodes of a section have gone silent and are not back. An unlisted record that only they show loses what it shares with these
+    #[arg(long)]
+    without_absent_nodes: bool,
     /// Delete even the chunks that another grant had saved first. A record without a name may lose them
     #[arg(long)]
     whoever_saved: bool,
-    /// With a withdrawal by --written-by, delete the records that the grant has listed since this date or time (UTC). With `always`, delete all of its records, honest ones too
+    /// With a withdrawal by --written-by, delete the records that the grant has listed since this date or time (UTC). With --with-earlier-states, leave the versions before then whole. With `always`, delete honest work too
     #[arg(long, value_name = "WHEN", value_parser = seconds_since_1970)]
     stolen_since: Option<u64>,
-    /// Delete even the files that earlier versions of the name have at the same paths, as in a folder that has filled over time. Not for a folder to which a thief has added
+    /// Delete even the files that earlier versions of the name have at the same paths, as in a folder that has filled over time. If a thief has added to it, give --stolen-since
     #[arg(long)]
     with_earlier_states: bool,
     #[command(flatten)]
@@ -114,8 +117,7 @@ impl Purge {
         withdrawals.keep_sparing(&self.spare);
         withdrawals.end_old_spares(&chosen);
         remains::note_parts(client, &mut withdrawals, &chosen).await?;
-        let mut lines = Vec::from_iter(chosen.iter().map(|at| withdrawals.all[*at].line(true)));
-        lines.iter_mut().for_each(|line| line.holds_in_versions = line.outlasts_edits(&takedowns));
+        let lines = self.lines(client, &steward, (&withdrawals, &chosen), &takedowns).await?;
         let mut sparing = self.sparing(&steward, &withdrawals, &chosen);
         let found = self.cover(client, &lines, &sparing).await?;
         let notices = &mut steward.notices;
@@ -139,6 +141,11 @@ impl Purge {
             warnings.extend(
                 leave_what_others_saved(client, &mut withdrawals, chosen, &mut goes).await?,
             );
+        }
+        // A file of one chunk goes wherever it lies, so no record could spare it.
+        let may_be_spared = chosen.iter().any(|at| !withdrawals.all[*at].is_one_chunk());
+        if may_be_spared && !goes.is_empty() && !self.without_absent_nodes {
+            outage::ensure_none(client, found.witnesses).await?;
         }
         note_savers(client, &mut withdrawals, &goes).await?;
         goes.extend(gone);
@@ -216,10 +223,27 @@ impl Purge {
         );
         ensure!(
             self.stolen_since.is_none()
+                || self.with_earlier_states
                 || chosen.iter().any(|at| withdrawals.all[*at].written_by.is_some()),
-            "--stolen-since limits only a withdrawal by --written-by: check the number with `steward withdraw --list`"
+            "--stolen-since limits only a withdrawal by --written-by, or --with-earlier-states: check the number with `steward withdraw --list`"
         );
         Ok(chosen)
+    }
+
+    /// The paths that the `chosen` withdrawals cover.
+    async fn lines(
+        &self,
+        client: &Client,
+        steward: &Steward,
+        (withdrawals, chosen): (&Withdrawals, &BTreeSet<usize>),
+        takedowns: &Takedowns,
+    ) -> Result<Vec<TakedownLine>> {
+        let mut lines = Vec::from_iter(chosen.iter().map(|at| withdrawals.all[*at].line(true)));
+        lines.iter_mut().for_each(|line| line.holds_in_versions = line.outlasts_edits(takedowns));
+        if self.with_earlier_states {
+            earlier::limit(client, steward, &mut lines, self.stolen_since).await?;
+        }
+        Ok(lines)
     }
 
     /// Only the `chosen` withdrawals cover paths. Any other may be undone, and so spares what it has.
@@ -360,6 +384,11 @@ fn ensure_in_step(steward: &Steward, withdrawals: &Withdrawals, theirs: &Notices
              newest copy. If that is lost, run `steward withdraw --again` with each --spare that it may lack"
     );
     ensure!(
+        !withdrawals.may_be_lifted,
+        "nothing is purged, as this folder has signed offline, and cannot tell whether a newer copy's notice was \
+         lifted for that: run `steward withdraw --again`, with each --spare that another copy may have been given"
+    );
+    ensure!(
         theirs.versions().steward == steward.notices.versions().steward,
         "nothing is purged, as this folder has signed a notice that the network lacks: run `steward withdraw --again` first"
     );
@@ -468,8 +497,8 @@ fn kept_by_earlier_states(
     (outcome.spared > 0 && (outcome.has_namesake || line.path.is_empty())).then(|| {
         format!(
             "withdrawal {number} ({what}) purges nothing that an earlier version of {name} has in another state of \
-             that path. If all of its files should go, from those versions too, and no thief has added to an honest \
-             folder, run this again with --with-earlier-states."
+             that path. If all of its files should go, from those versions too, run this again with \
+             --with-earlier-states. If a thief has added to an honest folder, give --stolen-since DATE as well."
         )
     })
 }

@@ -18,8 +18,9 @@ use sectionstore_protocol::notice::{List, Takedown, Takedowns};
 use sectionstore_protocol::{Address, Name, Notices, PublicKey};
 use serde_json::json;
 
+use super::list::list;
 use super::refusal::ensure_refused;
-use super::withdrawals::{LOST, UNRECORDED, Withdrawal, Withdrawals};
+use super::withdrawals::{LOST, Withdrawal, Withdrawals};
 use crate::console::{self, Console, count, note, program};
 use crate::steward::announce::store_and_deliver;
 use crate::steward::folder::Steward;
@@ -74,8 +75,8 @@ struct Action {
 
 impl Withdraw {
     pub async fn run(self, console: Console) -> Result<()> {
-        let work = async |client: &Client, steward, withdrawals| match self.action.list {
-            true => list(client, &withdrawals, console).await,
+        let work = async |client: &Client, steward: Steward, withdrawals| match self.action.list {
+            true => list(client, &steward.dir, &withdrawals, console).await,
             false => self.change(client, steward, withdrawals, console).await,
         };
         self.common.run(work).await
@@ -97,12 +98,13 @@ impl Withdraw {
             && (withdrawals.may_lack_spares
                 || withdrawals.may_be_behind(&theirs)
                 || withdrawals.is_behind(&steward.notices));
+        withdrawals.may_be_lifted &= !self.action.again;
+        let mut of_others = Vec::from_iter(self.meet_undos(&mut withdrawals, &theirs));
         let recorded = withdrawals.withdrawn();
         let kept = self.kept_manifests(client, &takedowns);
         let client = &kept.clone().map_or_else(|| client.clone(), |it| client.reading_from(it));
         let undone = self.action.undo.map(|number| withdrawals.index(number)).transpose()?;
         let undone = undone.map(|index| withdrawals.all.remove(index));
-        let mut of_others = Vec::from_iter(withdrawals.taken_down_again(&theirs));
         let new = self.asked_for(client).await?;
         let new = Vec::from_iter(new.into_iter().map(|new| withdrawals.add(new)));
         withdrawals.ask_for(&new);
@@ -140,7 +142,7 @@ impl Withdraw {
         if let Some(undone) = &undone {
             let under =
                 BTreeSet::from_iter(client.chunks_under(&lines_of(client, undone).await?).await?);
-            of_others = withdrawals.release(undone, &under, &cover);
+            of_others.extend(withdrawals.release(undone, &under, &cover));
         }
 
         // A folder that has come from an old backup must not bring records back. The later copy may also have
@@ -192,6 +194,17 @@ impl Withdraw {
             say_what_is_next();
         }
         Ok(())
+    }
+
+    /// Only `--again` signs what has been undone in the network, whose notices are `theirs`. Gives the warning.
+    fn meet_undos(&self, withdrawals: &mut Withdrawals, theirs: &Notices) -> Option<String> {
+        let followed = withdrawals.follow_undos(theirs);
+        if self.action.again {
+            return withdrawals.take_back(None);
+        } else if self.action.undo.is_some() {
+            withdrawals.take_back(self.action.undo);
+        }
+        followed
     }
 
     /// However this ends, the folder has a record of all that may be withdrawn, and the same command finishes it.
@@ -416,50 +429,6 @@ async fn warn_of_what_stays(client: &Client, grant: &ledger::Issued) -> Result<(
             ));
         }
     }
-    Ok(())
-}
-
-async fn list(client: &Client, withdrawals: &Withdrawals, console: Console) -> Result<()> {
-    let row = |Withdrawal { number, what, withdrawn, purged, .. }: &Withdrawal| {
-        format!(
-            "{number:>4}  {what}: {} withdrawn, {} purged",
-            count(withdrawn.len(), "chunk"),
-            purged.len()
-        )
-    };
-    let mut rows = Vec::from_iter(withdrawals.all.iter().map(row));
-    let all = Vec::from_iter(withdrawals.all.iter().map(|it| it.describe(None::<u64>)));
-    // This folder may be a backup, and the network's notice is what readers meet.
-    let takedowns = client.takedowns().await?;
-    let recorded = &withdrawals.withdrawn() | &withdrawals.purged();
-    let [withdrawn, purged] = [Takedown::Withdrawn, Takedown::Purged].map(|which| {
-        let listed = takedowns.all(which).filter(|c| takedowns.of(c) == Some(which));
-        BTreeSet::from_iter(listed.filter(|chunk| !recorded.contains(chunk)))
-    });
-    let unrecorded = Withdrawal { what: UNRECORDED.into(), withdrawn, purged, ..<_>::default() };
-    if !unrecorded.withdrawn.is_empty() || !unrecorded.purged.is_empty() {
-        rows.push(row(&unrecorded).replacen('0', "-", 1));
-        note(format_args!(
-            "The network has taken down more than this folder knows of. To see which records, use the \
-             newest copy of the folder. If that is lost, `{} steward withdraw --again --overrule` gives what is \
-             withdrawn a number here.",
-            program()
-        ));
-    }
-    if !client.notices().await?.has_takedown_lists() {
-        rows.push("The network's newest list has not come, and may have more.".into());
-    }
-    let text = if rows.is_empty() { "Nothing is withdrawn.".to_owned() } else { rows.join("\n") };
-    let unrecorded = unrecorded.describe(None::<u64>);
-    let unrecorded =
-        json!({ "withdrawn": unrecorded["withdrawn"], "purged": unrecorded["purged"] });
-    console.report(&json!({ "withdrawals": all, "unrecorded": unrecorded }), text)?;
-    let served = withdrawals.withdrawn().iter().filter(|c| takedowns.of(c).is_none()).count();
-    ensure!(
-        served == 0,
-        "nodes still serve {} of these: run this with --again",
-        count(served, "chunk")
-    );
     Ok(())
 }
 

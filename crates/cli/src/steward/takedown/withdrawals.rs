@@ -27,6 +27,7 @@ const START: &[u8; 11] = br#"{"numbered""#;
 pub const UNRECORDED: &str = "chunks that were withdrawn with another copy of this folder";
 /// How a withdrawal of lost chunks begins to describe itself. No name has a space.
 pub const LOST: &str = "chunks by address";
+const DOWN_AGAIN: &str = "This takes that down again, until `steward withdraw --undo`.";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Withdrawals {
@@ -42,6 +43,10 @@ pub struct Withdrawals {
     /// Whether it has been behind, and the steward has not yet said by `withdraw --again` that `spare` is whole.
     #[serde(default)]
     pub may_lack_spares: bool,
+    /// Whether the folder has signed a steward's notice offline, and has not seen that delivered without `--lift`.
+    /// Another machine may have lifted it over a newer copy's.
+    #[serde(default)]
+    pub may_be_lifted: bool,
     /// Every link that a command has been asked to spare, and that has not been withdrawn by itself since.
     #[serde(default)]
     pub spare: Vec<Link>,
@@ -49,6 +54,9 @@ pub struct Withdrawals {
     #[serde(default)]
     pub has_unsigned_spares: bool,
     pub all: Vec<Withdrawal>,
+    /// Those that another copy of the folder has undone, or a thief. Only `withdraw --again` signs them.
+    #[serde(default)]
+    pub set_aside: Vec<Withdrawal>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -107,6 +115,14 @@ impl Withdrawal {
     /// Whether its chunks were given up as lost.
     pub fn is_lost(&self) -> bool {
         self.what.starts_with(LOST)
+    }
+
+    /// Whether nodes serve any of its chunks, if their notices are `theirs`.
+    fn is_ended_by(&self, theirs: &Notices) -> bool {
+        let lists = [theirs.withdrawn(), &theirs.root().purged];
+        let is_served =
+            |chunk: &Address| lists.iter().all(|it| theirs.contains(it, &chunk.0) == Some(false));
+        self.withdrawn.iter().any(is_served)
     }
 
     /// The chunks without which no reader gets what was asked for.
@@ -204,9 +220,14 @@ impl Withdrawals {
             let is_overruled = theirs.versions().steward > own.versions().steward;
             Self::revision_over(own, theirs) > revision || is_overruled && later != revision
         };
+        let may_be_lifted = *theirs == Notices::default() && has_takedowns(own);
         // A record that cannot be read purges nothing.
-        match is_in_doubt.then(|| Self::load(dir)) {
-            Some(Ok(stored)) => Self { may_lack_spares: true, ..stored }.save(dir),
+        match (is_in_doubt || may_be_lifted).then(|| Self::load(dir)) {
+            Some(Ok(mut stored)) => {
+                stored.may_lack_spares |= is_in_doubt;
+                stored.may_be_lifted |= may_be_lifted;
+                stored.save(dir)
+            }
             _ => Ok(()),
         }
     }
@@ -261,6 +282,7 @@ impl Withdrawals {
     /// Gives its index. One that is there already is the same withdrawal, asked for again.
     pub fn add(&mut self, new: Withdrawal) -> usize {
         let is_same = |old: &Withdrawal| old.place == new.place && old.what == new.what;
+        self.set_aside.retain(|old| !is_same(old));
         let Some(index) = self.all.iter().position(is_same) else {
             self.numbered += 1;
             self.all.push(Withdrawal { number: self.numbered, ..new });
@@ -328,21 +350,31 @@ impl Withdrawals {
 
     /// Names the withdrawals of which nodes serve any chunk, if there are some, and their notices are `theirs`.
     pub fn ended_by(&self, theirs: &Notices) -> Option<String> {
-        let lists = [theirs.withdrawn(), &theirs.root().purged];
-        let is_served =
-            |chunk: &Address| lists.iter().all(|it| theirs.contains(it, &chunk.0) == Some(false));
-        let ended = self.all.iter().filter(|it| it.withdrawn.iter().any(is_served));
-        let ended =
-            Vec::from_iter(ended.map(|it| format!("withdrawal {} ({})", it.number, it.what)));
-        (self.is_behind(theirs) && !ended.is_empty()).then(|| {
-            format!("another copy of this folder, or a thief, has undone {}", ended.join(", "))
-        })
+        let ended = self.all.iter().filter(|it| it.is_ended_by(theirs));
+        undone_elsewhere(ended).filter(|_| self.is_behind(theirs))
+    }
+
+    /// Sets those aside, so that they are not signed again unasked. Gives the warning.
+    pub fn follow_undos(&mut self, theirs: &Notices) -> Option<String> {
+        let ended = self.ended_by(theirs)?;
+        self.set_aside.extend(self.all.extract_if(.., |it| it.is_ended_by(theirs)));
+        Some(format!("{ended}. That stays so, until `steward withdraw --again` takes it down."))
+    }
+
+    /// Takes back the withdrawal with this `number` if it is set aside, or else all that are. Gives the warning.
+    pub fn take_back(&mut self, number: Option<u64>) -> Option<String> {
+        let back = self.set_aside.extract_if(.., |it| number.is_none_or(|one| one == it.number));
+        let back = Vec::from_iter(back);
+        let ended = undone_elsewhere(back.iter())?;
+        self.all.extend(back);
+        self.all.sort_by_key(|it| it.number);
+        Some(format!("{ended}. {DOWN_AGAIN}"))
     }
 
     /// The warning for a command that withdraws all of this record, although `theirs` have ended a part.
     pub fn taken_down_again(&self, theirs: &Notices) -> Option<String> {
         let ended = self.ended_by(theirs)?;
-        Some(format!("{ended}. This takes that down again, until `steward withdraw --undo`."))
+        Some(format!("{ended}. {DOWN_AGAIN}"))
     }
 
     pub fn lost(&self) -> BTreeSet<Address> {
@@ -401,6 +433,12 @@ impl Withdrawals {
         }
         said
     }
+}
+
+fn undone_elsewhere<'a>(all: impl Iterator<Item = &'a Withdrawal>) -> Option<String> {
+    let all = Vec::from_iter(all.map(|it| format!("withdrawal {} ({})", it.number, it.what)));
+    (!all.is_empty())
+        .then(|| format!("another copy of this folder, or a thief, has undone {}", all.join(", ")))
 }
 
 fn has_takedowns(notices: &Notices) -> bool {

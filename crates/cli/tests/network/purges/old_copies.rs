@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use sectionstore_protocol::notice::StewardKey;
-use sectionstore_protocol::{Network, Notices, Ticket, codec};
+use sectionstore_protocol::{Address, Network, Notices, Ticket, codec};
 
 use super::Archive;
 
@@ -147,7 +147,6 @@ fn so_may_a_folder_of_an_earlier_release_that_signs_offline() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the backup passes for the newest")]
 fn a_backup_whose_notice_is_lifted_into_place_on_another_machine_purges_nothing() {
     let archive = Archive::new(&["one", "two"]).unwrap();
     let script = "sectionstore steward withdraw $(echo junk | sectionstore put -) --yes
@@ -159,6 +158,20 @@ fn a_backup_whose_notice_is_lifted_into_place_on_another_machine_purges_nothing(
         cp backup/notice .; sectionstore steward announce notice --lift";
     archive.shell.script(script).unwrap();
     assert!(archive.steward("purge 1 --dir backup").is_err(), "the backup passes for the newest");
+    archive.steward("withdraw --again --dir backup").unwrap();
+    archive.steward("purge 1 --dir backup").unwrap();
+}
+
+#[test]
+fn a_folder_that_has_announced_its_own_offline_notice_purges_at_once() -> Result<()> {
+    let archive = Archive::new(&["one"])?;
+    archive.shell.script(
+        "sectionstore steward withdraw $(echo junk | sectionstore put -) --yes
+         env -u SECTIONSTORE_TICKET sectionstore steward revoke one.grant --yes
+         sectionstore steward announce steward/notice",
+    )?;
+    assert_eq!(archive.purge(1, "")?.len(), 1);
+    Ok(())
 }
 
 #[test]
@@ -177,5 +190,72 @@ fn a_backup_that_overrules_withdraws_nothing_again_unless_it_names_that() -> Res
         let asked = archive.shell.script(&format!("! sectionstore steward {line} 2>&1"))?;
         assert!(asked.contains("/box). This takes that down again"), "{asked}");
     }
+    Ok(())
+}
+
+/// A backup that has withdrawn `letters/box` and `letters/other`, and knows nothing of the first one's undo.
+fn with_an_undo_since_the_backup() -> Result<Archive> {
+    let archive = Archive::new(&["letters"])?;
+    for folder in ["box", "other", "junk"] {
+        archive.scan(&format!("{folder}/scan"), 3000)?;
+        archive.shell.write(&format!("{folder}/bagit.txt"), "BagIt-Version: 1.0");
+        archive.add("letters", folder)?;
+    }
+    archive.steward("withdraw letters/box letters/other")?;
+    archive.shell.script("cp -aL steward backup")?;
+    archive.steward("withdraw --undo 1").map(|_| archive)
+}
+
+fn withdraws(archive: &Archive, file: &str) -> Result<bool> {
+    let notices: Notices = codec::from_word("notice", &archive.shell.script("cat backup/notice")?)?;
+    let chunk: Address = archive.address(file)?.parse()?;
+    Ok(notices.items(notices.withdrawn()).any(|item| *item == chunk.0))
+}
+
+#[test]
+fn only_again_takes_a_record_down_in_a_backup_whose_withdrawal_was_undone_since() -> Result<()> {
+    let archive = with_an_undo_since_the_backup()?;
+    let down = || {
+        let files = ["box/scan", "box/bagit.txt", "other/scan", "junk/scan"];
+        files.map(|file| withdraws(&archive, file).unwrap())
+    };
+    let said = archive.steward("withdraw letters/junk --overrule --dir backup")?;
+    assert_eq!(down(), [false, false, true, true], "{said}");
+    assert!(said.contains("/box). That stays so"), "{said}");
+    archive.steward("withdraw --undo 3 --dir backup")?;
+    assert_eq!(down(), [false, false, true, false]);
+    assert!(
+        archive.steward("withdraw --list --dir backup")?.contains("/box: undone from elsewhere")
+    );
+    let said = archive.steward("withdraw --again --dir backup")?;
+    assert!(said.contains("/box). This takes that down again"), "{said}");
+    assert_eq!(down(), [true, false, true, false]);
+    Ok(())
+}
+
+/// A thief's undo looks the same, and this command is the cure for that.
+#[test]
+#[should_panic(expected = "it is taken down again")]
+fn a_new_key_in_a_backup_leaves_an_undone_withdrawal_undone() {
+    let archive = with_an_undo_since_the_backup().unwrap();
+    archive.steward("replace-key steward --overrule --dir backup").unwrap();
+    assert!(!withdraws(&archive, "box/scan").unwrap(), "it is taken down again");
+}
+
+#[test]
+fn only_a_backup_is_told_of_another_copy_after_a_purge_and_an_undo() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    let shell = &archive.shell;
+    archive.steward(&format!("withdraw {}", shell.script("echo junk | sectionstore put -")?))?;
+    shell.script("cp -aL steward backup")?;
+    archive.steward(&format!("withdraw {}", shell.script("echo more | sectionstore put -")?))?;
+    assert_eq!(archive.purge(2, "")?.len(), 1);
+    let blames = |dir| {
+        let said = shell.script(&format!("sectionstore steward withdraw --list --dir {dir} 2>&1"));
+        said.unwrap().contains("another copy")
+    };
+    assert_eq!(["steward", "backup"].map(blames), [false, true]);
+    archive.steward("withdraw --again --overrule")?;
+    assert!(!blames("steward"));
     Ok(())
 }

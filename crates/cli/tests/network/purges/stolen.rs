@@ -43,3 +43,31 @@ fn a_stolen_grants_records_are_purged_only_from_the_time_that_the_steward_gives(
     }
     Ok(())
 }
+
+#[test]
+fn a_purge_with_earlier_states_spares_the_honest_files_of_a_folder_to_which_a_thief_has_added()
+-> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    let files = ["box/deed", "box/junk", "box/more"];
+    let add =
+        |file| archive.scan(file, 3000).and_then(|()| archive.edit("put box --into letters/box"));
+    add(files[0])?;
+    // A version's time counts in whole seconds.
+    sleep(Duration::from_secs(1));
+    let theft = jiff::Timestamp::now();
+    files[1..].iter().try_for_each(|file| add(file).map(drop))?;
+    archive.steward("revoke letters.grant")?;
+    archive.steward("withdraw letters/box")?;
+    let purged = || {
+        let purged = archive.chunks(1, "purged").unwrap();
+        files.map(|it| purged.contains(&archive.address(it).unwrap()))
+    };
+    let undated = archive.steward("purge 1 --with-earlier-states");
+    assert_eq!(purged(), [false; 3], "the honest version loses its file");
+    assert!(undated.unwrap_err().to_string().contains("letters@3 is revoked"));
+    archive.steward(&format!("purge 1 --with-earlier-states --stolen-since {theft}"))?;
+    assert_eq!(purged(), [false, true, true]);
+    archive.steward("purge 1 --with-earlier-states --stolen-since always")?;
+    assert_eq!(purged(), [true; 3]);
+    Ok(())
+}

@@ -74,6 +74,8 @@ pub struct TakedownLine {
     pub known_spared: Vec<Address>,
     /// The files and folders under it, by their paths from its root. Only a purge of earlier states needs them.
     pub parts: Vec<(String, Link)>,
+    /// The first version that such a purge takes them from.
+    pub earliest: u64,
     /// Whether no chunks but the known are looked for.
     pub is_closed: bool,
     /// Whether it covers paths in the versions of names, and not only in collections without one.
@@ -103,6 +105,7 @@ impl TakedownLine {
             known: Vec::new(),
             known_spared: Vec::new(),
             parts: Vec::new(),
+            earliest: 0,
             is_closed: false,
             holds_in_versions: true,
         }

@@ -1,6 +1,7 @@
 //! Which paths the lines of a takedown cover.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use serde::Serialize;
 
@@ -21,8 +22,8 @@ pub struct Paths {
     roots: HashMap<Link, usize>,
     /// Where the lines begin that hold only in the versions of one name, in one of them, or in one record.
     named: HashMap<Root, usize>,
-    /// Where those begin that hold in all versions of a name below a number.
-    earlier: HashMap<(Name, u64), usize>,
+    /// Where those begin that hold in a run of a name's versions.
+    earlier: HashMap<(Name, Range<u64>), usize>,
     nodes: Vec<TrieNode>,
 }
 
@@ -98,12 +99,13 @@ impl Paths {
         paths
     }
 
-    /// Also covers each of the parts of a steward's `line` in the versions before its own, if its path leads to the
-    /// same link there. Whatever else those have in that folder spares.
+    /// Also covers each of the parts of a steward's `line` in the versions from its earliest up to its own, if its path
+    /// leads to the same link there. Whatever else those have in that folder spares.
     pub(crate) fn cover_earlier_states(&mut self, (index, line): (usize, &TakedownLine)) {
         let Some(Root::Name(name, Some(number))) = &line.named else { return };
         for (path, link) in &line.parts {
-            let start = *self.earlier.entry((name.clone(), *number)).or_insert(self.nodes.len());
+            let versions = (name.clone(), line.earliest..*number);
+            let start = *self.earlier.entry(versions).or_insert(self.nodes.len());
             self.below(start, path).namesakes.push((index, link.clone()));
         }
     }
@@ -114,8 +116,8 @@ impl Paths {
             return self.arrive(Vec::from_iter(self.named.get(version).copied()), root);
         };
         let starts = [version, &Root::Name(name.clone(), None)].map(|it| self.named.get(it));
-        let earlier = self.earlier.iter().filter_map(|((of, below), start)| {
-            (of == name && number.is_some_and(|it| it < *below)).then_some(start)
+        let earlier = self.earlier.iter().filter_map(|((of, versions), start)| {
+            (of == name && number.is_some_and(|it| versions.contains(&it))).then_some(start)
         });
         self.arrive(starts.into_iter().flatten().chain(earlier).copied().collect(), root)
     }
