@@ -32,6 +32,11 @@ We rejected any shared entry as the sign, as every bag has the same `bagit.txt`,
 - If the version with the folder is withdrawn, its page goes too. We built the search for that case as well, and the letter was still served for 13 of 15 s: a new gateway cannot learn what the folder had. Only closing the whole collection would hold:
   `a_denied_folder_that_has_changed_stays_denied_once_its_earlier_state_is_withdrawn`.
 
+## Renamed while the gateway was off
+
+**Fixed.** The same test found that a restarted gateway served such a folder under its new name until it had read the new versions, for 0.4 s on loopback. Any saved path had counted as "looked for".
+Now only a look in this run ends the wait: `nor_is_one_that_was_renamed_while_the_gateway_was_off`. The cost: after each start, what such a line shares with the collection waits for that look.
+
 ## A test that failed by chance
 
 `while_the_collection_is_searched_other_records_are_served_too` failed in 5 of 60 runs. Finding a line's folder in the collection made the gateway gather the line's chunks afresh, and all other records wait for those. Now only the search begins again.

@@ -42,6 +42,9 @@ pub(super) struct Sighting {
     up_to: Option<(u64, Link)>,
     /// Whether the line had been resolved by then.
     was_resolved: bool,
+    /// Whether a look has ended since the gateway started. The folder may have moved while that was off.
+    #[serde(skip)]
+    is_tried: bool,
 }
 
 impl Sighting {
@@ -61,10 +64,14 @@ impl Denied {
         due.map(|(_, line)| line.path.clone()).collect()
     }
 
+    fn is_tried(&self, url: &str) -> bool {
+        self.sightings.get(url).is_some_and(|it| it.is_tried)
+    }
+
     /// The URLs of such lines that give a folder by its own link. Any path may have had that.
     pub(super) fn unplaced_folders(&self) -> impl Iterator<Item = &String> {
         let due = self.linked.iter().filter(|(url, line)| {
-            self.collection.is_some() && line.path.is_empty() && !self.sightings.contains_key(*url)
+            self.collection.is_some() && line.path.is_empty() && !self.is_tried(url)
         });
         due.map(|(url, _)| url)
     }
@@ -93,7 +100,7 @@ impl DenyList {
                 let denied = self.denied();
                 for (url, line) in denied.linked.iter().filter(|it| !retries.contains_key(it.0)) {
                     let since = denied.sightings.get(url).and_then(|it| it.up_to(line));
-                    if since.as_ref() != Some(&newest) {
+                    if since.as_ref() != Some(&newest) || !denied.is_tried(url) {
                         due.entry(since).or_default().push(line.clone());
                     }
                 }
@@ -114,6 +121,7 @@ impl DenyList {
                     let mut denied = self.denied_mut();
                     if denied.linked.get(&url).is_some_and(|it| it.target == line.target) {
                         let sighting = denied.sightings.entry(url).or_default();
+                        sighting.is_tried = true;
                         (sighting.up_to, sighting.was_resolved) =
                             (up_to.clone(), line.target != Target::Unknown);
                     }
@@ -142,6 +150,11 @@ impl Look<'_> {
         newest: &Link,
         version: Option<CollectionVersion>,
     ) -> Result<(), Error> {
+        if since.as_ref().is_some_and(|(number, link)| {
+            link == newest && *number == version.as_ref().map_or(0, CollectionVersion::number)
+        }) {
+            return Ok(());
+        }
         let (first, known) = since.map_or((1, None), |(number, link)| (number + 1, Some(link)));
         let (mut result, has_history) = (self.at(newest, known.as_ref()).await, version.is_some());
         for line in self.lines.iter().filter(|it| !has_history && !it.path.is_empty()) {

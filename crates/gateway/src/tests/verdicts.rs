@@ -298,6 +298,33 @@ async fn a_changed_folder_that_is_denied_by_its_own_link_is_not_served_while_the
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_is_one_that_was_renamed_while_the_gateway_was_off() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let own = Site::new(0, 64).await.folder(&[("letter", "secret")]).await.to_string();
+    for is_restarted in [false, true] {
+        let site = site_of_box(&memory, dir.path(), &own).await;
+        site.publish("box", &site.folder(&[("a/letter", "secret")]).await);
+        if !is_restarted {
+            let _following = site.follow_deny_list();
+            until(&site, "/c/box@1/a/letter", 451).await;
+            sleep(Duration::from_secs(10)).await;
+            continue;
+        }
+        site.publish("box", &site.folder(&[("b/letter", "secret")]).await);
+        for note in (3..=99).map(|number| number.to_string()) {
+            site.publish("box", &site.folder(&[("b/letter", "secret"), ("b/note", &note)]).await);
+        }
+        memory.state().delay = Duration::from_millis(200);
+        let _following = site.follow_deny_list();
+        for _ in 0..30 {
+            assert_ne!(site.get("/c/box@99/b/letter", &[]).await.status(), 200);
+            assert_eq!(site.get("/c/box@99/b/note", &[]).await.status(), 200);
+        }
+        assert_eq!(site.get("/c/box@99/b/letter", &[]).await.status(), 451);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "never gave 200")]
 async fn one_unreadable_version_under_a_named_line_closes_no_other_record() {
     let dir = tempfile::tempdir().unwrap();
