@@ -48,3 +48,18 @@ async fn a_citation_tells_of_a_corrected_text_wherever_that_lies() {
         assert!(page.contains("has been replaced."), "{path}");
     }
 }
+
+#[tokio::test]
+async fn so_it_does_in_a_large_volume_and_for_each_folder_of_scans() {
+    let large = Vec::from_iter((0..4200).map(|it| format!("{it:04}.tif")));
+    for (scans, path) in
+        [(large, "OCR/0000.txt"), (vec!["tif/2.tif".into(), "jpg/2.jpg".into()], "ocr/2.txt")]
+    {
+        let site = Site::new(8, 64).await;
+        let with = |text| Vec::from_iter(scans.iter().map(|it| (&**it, "")).chain([(path, text)]));
+        let cited = site.rolls(&site.folder(&with("qnay")).await);
+        site.rolls(&site.folder(&with("quay")).await);
+        let page = text(site.get(&format!("{cited}{}?view", scans[0]), &[]).await).await;
+        assert!(page.contains("has been replaced."), "{path}");
+    }
+}

@@ -68,13 +68,20 @@ pub(super) async fn texts_of(top: &Inside, path: &str) -> Result<Vec<(String, Li
     for other in near.iter().filter(|it| *it != folder && is_among(TEXT_FOLDERS, parent(it).1)) {
         for text in forms_in(top, other, name).await? {
             let scan = scan_of(top, &text.0).await?;
-            if scan.is_some_and(|it| parent(&it).0 == folder) && top.admit(&text.0).await?.is_some()
+            if scan.is_some_and(|it| has_the_same_pages(parent(&it).0, folder))
+                && top.admit(&text.0).await?.is_some()
             {
                 texts.push(text);
             }
         }
     }
     Ok(texts)
+}
+
+/// Folders such as `tif` and `jpg` beside each other have.
+fn has_the_same_pages(one: &str, other: &str) -> bool {
+    let [(above, a), (beside, b)] = [one, other].map(parent);
+    one == other || above == beside && is_among(SCAN_FOLDERS, a) && is_among(SCAN_FOLDERS, b)
 }
 
 /// The files in `folder` that have the stem of `name`. Denied ones count, or another image would stand in for one.
@@ -105,9 +112,17 @@ async fn folders_in(top: &Inside, folder: &str, names: &str) -> Result<Vec<Strin
     let Some(Admitted { link: Link::Folder(link), reader, .. }) = top.admit(folder).await? else {
         return Ok(Vec::new());
     };
-    let is_folder = |it: &FolderEntry| ready(matches!(it.link, Link::Folder(_)));
-    let folders = reader.list(&link).take(NEAR.0).try_filter(is_folder);
-    let mut folders: Vec<_> = folders.try_collect().await?;
+    let mut folders: Vec<_> = reader.list(&link).take(NEAR.0).try_collect().await?;
+    // Among the entries that were not looked at, those names are looked up as people write them.
+    if let Some(FolderEntry { name: last, .. }) = folders.get(NEAR.0 - 1).cloned() {
+        let names = names.split(' ');
+        let names = names
+            .flat_map(|it| [it.to_owned(), it.to_uppercase(), it[..1].to_uppercase() + &it[1..]]);
+        for name in names.filter(|name| *name > last) {
+            folders.extend(reader.find(link, &name).await?);
+        }
+    }
+    folders.retain(|it| matches!(it.link, Link::Folder(_)));
     folders.sort_by_key(|it| !is_among(names, &it.name));
     Ok(folders.iter().take(NEAR.1).map(|it| join(folder, &it.name)).collect())
 }
