@@ -56,6 +56,10 @@ async fn measure(
         let size = match mime {
             "image/svg+xml" => drawing(first),
             "image/jp2" => jpeg_2000(first),
+            // The library takes the oldest header's two short numbers for one.
+            "image/bmp" if let Some(&[12, 0, 0, 0, a, b, c, d]) = first.get(14..22) => {
+                Some((u16::from_le_bytes([a, b]).into(), u16::from_le_bytes([c, d]).into()))
+            }
             _ if mime.starts_with("image/") => {
                 imagesize::reader_size(&mut blocks).ok().map(|it| as_shown(mime, &mut blocks, it))
             }
@@ -99,7 +103,16 @@ fn orientation(mime: &str, file: &mut Blocks) -> Option<u32> {
             _ => return None,
         };
     };
-    let mut data = Vec::new();
+    // The fields may lie anywhere in the data. The library gets them right after their header.
+    let mut header = [0; 8];
+    file.read_exact(&mut header).ok()?;
+    let (mut data, offset) = (header[..4].to_vec(), *header.last_chunk()?);
+    let (offset, next) = match header[0] {
+        b'I' => (u32::from_le_bytes(offset), 8_u32.to_le_bytes()),
+        _ => (u32::from_be_bytes(offset), 8_u32.to_be_bytes()),
+    };
+    data.extend(next);
+    file.at += u64::from(offset.checked_sub(8)?);
     file.take(EXIF_BYTES).read_to_end(&mut data).ok()?;
     let read = exif::Reader::new().continue_on_error(true).read_raw(data);
     let read = read.or_else(|cause| cause.distill_partial_result(drop)).ok()?;

@@ -304,3 +304,14 @@ async fn a_folders_name_counts_among_its_files_words_also_once_a_later_version_h
         site.rolls(&site.folder(&files).await);
     }
 }
+
+/// The header goes out before the rest of the file has been read.
+#[tokio::test]
+#[should_panic(expected = "it is called UTF-8")]
+async fn a_text_whose_first_accent_comes_late_is_not_labelled_with_a_wrong_encoding() {
+    let site = Site::new(8, 64).await;
+    let rows = ["Smith,Whitby\n".repeat(6000).as_bytes(), b"M\xfcller,K\xf6ln\n"].concat();
+    let url = format!("/a/{}/a.csv", site.folder(&[("a.csv", rows)]).await);
+    let answer = site.get(&url, &[]).await;
+    assert!(!header(&answer, "content-type").contains("utf-8"), "it is called UTF-8");
+}

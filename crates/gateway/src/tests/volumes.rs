@@ -196,6 +196,38 @@ async fn a_canvas_has_the_size_at_which_browsers_show_its_image() {
     assert_eq!(Value::from_iter(sizes), json!([[30, 20], [20, 30], [1, 2], [1, 2], [3, 4]]));
 }
 
+/// 30 wide and 20 high.
+const FRAME: &[u8] = b"\xff\xc0\0\x11\x08\0\x14\0\x1e";
+
+/// The size of the canvas for such a file, or nulls.
+async fn canvas(name: &str, bytes: Vec<u8>) -> Value {
+    let site = Site::new(8, 64).await;
+    let link = site.folder(&[(name, bytes), ("z.png", png(1, 1))]).await;
+    let answer = site.get(&format!("/a/{link}/?iiif"), &[]).await;
+    let manifest: Value = serde_json::from_slice(&body(answer).await).unwrap();
+    let items = manifest["items"].as_array().unwrap();
+    let own = items.first().filter(|_| items.len() == 2).unwrap_or(&Value::Null);
+    json!([own["width"], own["height"]])
+}
+
+#[tokio::test]
+async fn so_it_has_with_late_exif_fields_and_with_the_oldest_bmp_header() {
+    let mut photo = b"\xff\xd8\xff\xe1\x80\x00Exif\0\0II*\0\0\x50\0\0".to_vec();
+    photo.resize(12 + 0x5000, 0);
+    photo.extend(b"\x01\0\x12\x01\x03\0\x01\0\0\0\x06");
+    photo.resize(0x8004, 0);
+    assert_eq!(canvas("a.jpg", [&photo, FRAME].concat()).await, json!([20, 30]));
+    let old = [&b"BM"[..], &[0; 12], &[12, 0, 0, 0, 30, 0, 20, 0, 1, 0, 24, 0]].concat();
+    assert_eq!(canvas("a.bmp", old).await, json!([30, 20]));
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is left out")]
+async fn a_jpeg_with_fill_bytes_has_a_canvas() {
+    let photo = [b"\xff\xd8\xff\xff", FRAME].concat();
+    assert_eq!(canvas("a.jpg", photo).await, json!([30, 20]), "it is left out");
+}
+
 #[tokio::test]
 async fn under_a_proxys_folder_every_link_stays_in_it_and_a_wrong_page_offers_the_nearest_folder() {
     let site = Site::new(8, 64).await;
