@@ -21,6 +21,7 @@ With a name, a line for a stranger's link makes what he has copied give 503 whil
 Such a line has no path to go by. So without a history it spared the changed folder's files. An independent test of the fixes found the same with one lost version, and with a withdrawn one.
 
 **Fix.** Without a whole history, the gateway looks for a folder that has all the denied folder's names, and over half of its bytes in unchanged entries. That path spares nothing, and the log says so.
+Our first version missed a bag whose `data` had got a file, as a test of it found. So an entry with most of the bytes is now compared in the same way.
 We rejected any shared entry as the sign, as every bag has the same `bagit.txt`, and a stranger's folder is made to share entries.
 
 **Tests.** `a_denied_folder_that_has_got_a_file_stays_denied_although_no_version_shows_it`, `a_strangers_folder_with_a_file_of_his_own_is_no_earlier_state`.
@@ -28,7 +29,7 @@ We rejected any shared entry as the sign, as every bag has the same `bagit.txt`,
 **Cost.** One more walk of the collection's folders that are large enough. What the line shares with a collection that is a link gives 503 meanwhile. A stranger's folder that only selects or replaces a few of one folder's files gets the rest of them denied there, even after a passing outage, until its line is lifted.
 
 **What stays open.**
-- A folder that has since lost a name, or changed in most of its bytes, is not found. The first is exactly what a stranger's folder with a file of his own looks like: `a_denied_folder_that_has_lost_a_file_stays_denied_although_no_version_shows_it`.
+- A folder that has since lost a name, or changed in most of its bytes or in several subfolders that have them, is not found. The first is exactly what a stranger's folder with a file of his own looks like: `a_denied_folder_that_has_lost_a_file_stays_denied_although_no_version_shows_it`.
 - If the version with the folder is withdrawn, its page goes too. We built the search for that case as well, and the letter was still served for 13 of 15 s: a new gateway cannot learn what the folder had. Only closing the whole collection would hold:
   `a_denied_folder_that_has_changed_stays_denied_once_its_earlier_state_is_withdrawn`.
 

@@ -61,6 +61,33 @@ async fn a_strangers_folder_with_a_file_of_his_own_is_no_earlier_state() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_denied_bag_whose_data_has_got_a_file_stays_denied_and_no_other_bag_is() {
+    let files = [
+        ("a/bagit.txt", BAG.1),
+        ("a/data/in/letter", LETTER.1),
+        ("a/data/in/note", "note"),
+        ("b/bagit.txt", BAG.1),
+        ("b/data/in/letter", "Dear Sir, I remain"),
+    ];
+    let bag = [BAG, ("data/in/letter", LETTER.1)];
+    for (strangers, status) in [(None, 451), (Some("libel"), 200), (Some("data/libel"), 200)] {
+        let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+        let maker = Site::with(Config::default(), memory.clone()).await;
+        let line = Vec::from_iter(bag.into_iter().chain(strangers.map(|it| (it, "x"))));
+        let (line, top) = (maker.folder(&line).await, maker.folder(&files).await);
+        fs::write(dir.path().join("denied"), line.to_string()).unwrap();
+        let deny = DenyList::open(dir.path().join("denied"), Some(top.clone())).unwrap().into();
+        let site = Site::with(Config { deny, ..Config::default() }, memory).await;
+        let _following = site.follow_deny_list();
+        sleep(Duration::from_secs(10)).await;
+        for ((path, _), status) in files.iter().zip([status, status, 200, 200, 200]).skip(1) {
+            let found = site.get(&format!("/a/{top}/{path}"), &[]).await.status();
+            assert_eq!(found, status, "{path}, {strangers:?}");
+        }
+    }
+}
+
 /// The gateway sees the same as for the stranger's folder.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it is served")]

@@ -367,3 +367,15 @@ async fn a_file_that_is_removed_and_put_again_has_no_metadata() {
         assert_eq!((path, row.is_some(), bucket.time(path).await), wanted);
     }
 }
+
+/// Were each clock to move the key on by itself, two that take turns would date it ever further ahead.
+#[tokio::test]
+#[should_panic(expected = "they share a second")]
+async fn puts_that_are_seconds_apart_have_their_own_seconds_after_two_fast_clocks() {
+    let (mut bucket, mut seconds) = (Bucket::new(), Vec::new());
+    for time in [605_000, 306_000, 8_000, 10_000] {
+        bucket.put("a", &time.to_string(), time).await;
+        seconds.push(bucket.time("a").await / 1000);
+    }
+    assert!(seconds.is_sorted_by(|a, b| a < b), "they share a second");
+}

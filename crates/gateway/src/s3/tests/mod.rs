@@ -136,3 +136,32 @@ fn no_flipped_bit_in_a_parts_note_goes_unseen_and_one_of_0_4_0_is_still_read() {
     let earlier = [&value[..], &(value.len() as u32).to_le_bytes()].concat();
     assert_eq!([read(&sound), read(&earlier)], [Some(true); 2]);
 }
+
+/// Its key would spare that chunk, so whoever may write could bring most of a denied file back.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the correction is refused")]
+async fn a_correction_is_taken_although_it_shares_a_chunk_with_the_denied_file() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(1024));
+    let save = async |last| {
+        memory.publisher().put_stream(&[[1; 1024], [last; 1024]].concat()[..]).await.unwrap()
+    };
+    let (scan, corrected, reader) = (save(2).await, save(3).await, memory.reader());
+    std::fs::write(dir.path().join("list"), "box@1/scan").unwrap();
+    let deny = DenyList::open(dir.path().join("list"), None).unwrap().into();
+    let config = Config { deny, collection: Some("box".parse().unwrap()), ..Config::default() };
+    let client = Client::connect(&Cast::new(Params::default()).ticket(), None).await.unwrap();
+    let shared = Shared::new(memory.clone(), client, &config);
+    let root = memory.save_folder([FolderEntry { name: "scan".into(), link: scan }]);
+    let version = memory.save_version("box", None, &root);
+    shared.names.note(version.clone(), 1, Instant::now());
+    let follow = shared.deny.keep_current(reader.clone(), &shared.names, &shared.metrics);
+    tokio::time::timeout(Duration::from_secs(3), follow).await.unwrap_err();
+    let change = put("scan", &corrected, record());
+    let answer = change.admit(&shared, &reader, (version.name(), Some(&version))).await;
+    let status = answer.err().and_then(|refusal| refusal.status);
+    assert_ne!(
+        status,
+        Some(StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS),
+        "the correction is refused"
+    );
+}
