@@ -12,4 +12,4 @@ Found by a reading of the journal and the manual, at 71c9db53.
 
 **Cost.** A restored backup lacks the second key, so `replace-key service` must follow if its server is lost too. The link dangles once the key is moved. Windows gets no link.
 
-**What is left.** The steward's machine has both keys until staff move one. So has a backup that follows links, or that is made between `--gather` and `--deliver` of new keys. Keys that are made on their servers need a new step with the root key, which was not built.
+**What is left.** The steward's machine has both keys until staff move one. So has a backup that follows links, or that is made between `--gather` and `--deliver` of new keys. Keys that are made on their servers need a new step with the root key, which was not built. `so_has_a_backup_that_follows_symbolic_links` is expected to fail.

@@ -30,4 +30,4 @@ The folder learned nothing if `announce --lift` ran on another machine. An indep
 
 **Cost.** One `withdraw --again` before the next purge, if such a notice is announced from elsewhere or delivered by a later command.
 
-**What is left.** A backup of 0.4.0 that has signed only with 0.4.0 has no revision to compare. A backup also passes if it had no takedown when it signed, or if its lifted notice is announced once more from the folder.
+**What is left.** A backup of 0.4.0 that has signed only with 0.4.0 has no revision to compare. A backup also passes if it had no takedown when it signed, or if its lifted notice is announced once more from the folder. `nor_does_one_that_had_no_takedown_when_it_signed_that_notice` is expected to fail.

@@ -20,4 +20,4 @@ There the absent nodes may have had no known chunk to themselves, and the chunks
 
 **Cost.** A small archive that has lost four nodes of a section for good needs `--without-absent-nodes`, also if all their chunks were repaired. Its purges read each section's latest entries.
 
-**What is left.** An outage that is older than those entries, or than the ones that members still give, goes unseen there. So does a top page that has rotted on every disk.
+**What is left.** An outage that is older than those entries, or than the ones that members still give, goes unseen there. So does a top page that has rotted on every disk. `a_purge_spares_an_unlisted_record_whose_top_page_is_away_without_a_trace` is expected to fail.

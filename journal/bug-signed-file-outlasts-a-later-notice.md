@@ -12,10 +12,12 @@ To raise the count for *every* notice had been rejected, as any old folder could
 **Another copy of the folder** knows nothing of the file, but the note beside the root key does. With the key at hand, a command that has seen the network lack the last signed file now outranks that (`a_signed_file_is_void_once_another_copy_has_signed_with_the_key_and_a_ticket`). It costs a file that was still to be delivered, as in one folder. Without that look, it might outrank a purge that was delivered.
 
 **Still open.** A copy that signs in three steps, or without a ticket, does not outrank the file. `sign` refuses its file without `--overrule`, and says to destroy the other.
-A signed re-founding stays good for ever. Two fixes were weighed, and not built. Nodes could refuse one once their section has gone on, or has a later notice of the root. But deposed elders also go on and adopt notices, so whoever hears of a *delivered* re-founding late would stay with them for good. A list of void re-foundings has the same fault where one was delivered in part.
+A signed re-founding stays good for ever. Two fixes were weighed. Nodes could refuse one once their section has gone on, or has a later notice of the root. But deposed elders also go on and adopt notices, so whoever hears of a *delivered* re-founding late would stay with them for good. A list of void re-foundings has the same fault where one was delivered in part.
 
 **Test.** `a_signed_file_that_was_never_delivered_is_void_once_the_root_signs_anything_else`. `a_signed_refounding_that_was_never_delivered…` is expected to fail.
 
 **Cost.** The count of purges that `sign` shows also counts dropped files. A notice that outranks one, and is signed offline, is in no ticket until it is announced.
 
 **The attack.** An independent test of this fix found that *any* backup gets a purge's rank by dropping a file, and that `--overrule` then undid the founder's retirement, which only that rank had guarded. Every command now refuses that (`a_backup_that_has_dropped_a_file_does_not_undo_the_founders_retirement`).
+
+**An attempt at re-foundings.** [A patch](patches/refoundings-yield-to-purges.patch) has a section refuse a re-founding once it has adopted a notice with more purges than that has. The 107 other tests of histories pass. But its own test shows the fault that was feared: one node obeys a delivered re-founding, and another that has followed the deposed elders through one such notice refuses it for good. Both cases give a node the very same entries, so no rule over those can tell them apart. Nodes of 0.4.0 would obey in any case. It was not kept.

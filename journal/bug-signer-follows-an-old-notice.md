@@ -21,3 +21,5 @@ A thief of the gathering machine can still put its own new key, or other chunks,
 In one, a copy's offline change of key, which `announce` had refused, held up the newest folder's. That is worse than the warning.
 
 **The same rule, with a way out.** `sign` now refuses such a file, and `--overrule` signs it, for a steward who knows that the last one was never delivered. A change of key is exempt, as it was the case that had been held up. The test is `the_signer_refuses_a_file_that_skips_the_last_one_which_was_delivered`. It costs that option after another copy's notice was dropped. Gathering again in the same folder needs none.
+
+**Why no check at the signer stops that thief.** We tried it with an honest file: the folder was copied after `replace-key steward --gather`, the file was signed unchanged, and both copies ran `--deliver`. Both then had the same new key, and the thief's copy issued a grant with it. So the thief need not change the file at all. Only a new key that never reaches that machine helps, which means gathering on a clean one.

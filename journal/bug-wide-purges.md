@@ -36,4 +36,4 @@ The guide's answer to a theft, `withdraw --written-by` and a purge, deleted ever
 
 **Cost.** After a grant was revoked for any other reason, the option needs `--stolen-since always`. The name's versions are read once more for each withdrawal.
 
-**What is left.** If the steward has not revoked the grant and gives no date, the option takes the honest files too, as it was asked to.
+**What is left.** If the steward has not revoked the grant and gives no date, the option takes the honest files too, as it was asked to. `a_purge_with_earlier_states_spares_honest_files_although_nothing_shows_the_theft` is expected to fail.

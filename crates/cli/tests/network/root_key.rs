@@ -412,6 +412,13 @@ fn a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints()
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "one theft gives both keys")]
+fn so_has_a_backup_that_follows_symbolic_links() {
+    let keys = founded().unwrap().script("tar ch steward | grep -aoE '(service|second)key1'");
+    assert!(keys.unwrap().lines().count() < 2, "one theft gives both keys");
+}
+
 /// What nodes go by that have the notices of `steward`, and are shown the ticket of `old`.
 fn after_old_ticket(script: &str) -> Result<Notices> {
     let shell = founded()?;

@@ -163,6 +163,21 @@ fn a_backup_whose_notice_is_lifted_into_place_on_another_machine_purges_nothing(
 }
 
 #[test]
+#[should_panic(expected = "the backup passes for the newest")]
+fn nor_does_one_that_had_no_takedown_when_it_signed_that_notice() {
+    let archive = Archive::new(&["one", "two"]).unwrap();
+    let script = "cp -aL steward backup
+        sectionstore steward withdraw --again --spare $(echo deed | sectionstore put -) --yes
+        for it in one two; do
+            env -u SECTIONSTORE_TICKET sectionstore steward revoke $it.grant --yes --dir backup
+        done
+        cp backup/notice .; sectionstore steward announce notice --lift
+        sectionstore steward withdraw $(echo junk | sectionstore put -) --yes --dir backup";
+    archive.shell.script(script).unwrap();
+    assert!(archive.steward("purge 1 --dir backup").is_err(), "the backup passes for the newest");
+}
+
+#[test]
 fn a_folder_that_has_announced_its_own_offline_notice_purges_at_once() -> Result<()> {
     let archive = Archive::new(&["one"])?;
     archive.shell.script(

@@ -81,3 +81,31 @@ async fn only_the_chunks_of_versions_and_listed_records_would_show_an_outage() {
     // The version's record, its page and its file.
     assert_eq!(store.find(&[], &purging(false)).await.witnesses(), 3);
 }
+
+/// As after an outage that is older than the entries which a purge reads.
+#[tokio::test]
+#[should_panic(expected = "the absent record loses a file")]
+async fn a_purge_spares_an_unlisted_record_whose_top_page_is_away_without_a_trace() {
+    let mut store = Store::new();
+    let shared = store.file(10).await;
+    let [doomed, absent] = ["a", "b"].map(|name| store.folder(&[(name, &shared)]));
+    store.memory.state().chunks.remove(&absent.top()[0]);
+    let purged = store.covered(whole(&doomed), &purging(false)).await;
+    assert!(!purged.contains(&shared.top()[0]), "the absent record loses a file");
+}
+
+/// No grant is revoked, and no date is given.
+#[tokio::test]
+#[should_panic(expected = "the honest version loses its file")]
+async fn a_purge_with_earlier_states_spares_honest_files_although_nothing_shows_the_theft() {
+    let mut store = Store::new();
+    let (deed, junk) = (store.file(10).await, store.file(11).await);
+    let mut newest = None;
+    for files in [&[("deed", &deed)][..], &[("deed", &deed), ("junk", &junk)]] {
+        let top = store.folder(&[("box", &store.folder(files))]);
+        newest = Some(store.decide(store.memory.save_version("maps", newest.as_ref(), &top)));
+    }
+    let line = named(&store, newest.as_ref().unwrap(), "box").await;
+    let purged = store.covered(line, &purging(true)).await;
+    assert!(!purged.contains(&deed.top()[0]), "the honest version loses its file");
+}
