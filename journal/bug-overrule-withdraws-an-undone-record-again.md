@@ -18,6 +18,8 @@ Any withdrawal or undo in the backup still signed the undone one again.
 
 **Test.** `only_again_takes_a_record_down_in_a_backup_whose_withdrawal_was_undone_since`
 
+**The attack.** An independent test found that a withdrawal was set aside whole although another's undo had freed only a shared file. Undoing the number for other copies' chunks then ended it. Only the freed chunks are now set aside, unless its top is served too. `replace-key steward` also said that it took down again what an earlier `--overrule` had left undone, and now says that this stays so (`a_backup_keeps_a_withdrawal_of_which_an_undo_has_freed_only_a_shared_file`).
+
 **Cost.** A thief's undo holds until `withdraw --again` or a new key.
 
 **What is left.** Those two commands are the cure for a thief's undo, which has the same signature as another copy's. So they take the record down again, after naming it. `a_new_key_in_a_backup_leaves_an_undone_withdrawal_undone` is expected to fail.

@@ -13,3 +13,5 @@ That keeps a thief's records withdrawn and undeleted if he has listed several at
 
 **What is left.** Such a record still goes if it is listed late and alone, which looks the same as saving it then. To demand a bookmark would leave `--stolen-since` nothing to delete, as a `put` that is listed at once leaves none.
 `an_old_record_without_a_bookmark_is_kept_although_it_is_listed_late_and_alone` is expected to fail.
+
+**An attempt.** [A patch](patches/every-put-leaves-a-bookmark.patch) has every `put` leave a bookmark, and `--stolen-since` demand one. The 53 tests of registers, audits and the nearest purges that we ran pass with it. But it stores one more chunk for each record for good, and a date would delete nothing that a thief has saved with an earlier release, the library or a gateway that lists at once. The rest of the tests were not run with it, so it was not kept.

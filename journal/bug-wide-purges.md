@@ -34,6 +34,8 @@ The guide's answer to a theft, `withdraw --written-by` and a purge, deleted ever
 
 **Test.** `a_purge_with_earlier_states_spares_the_honest_files_of_a_folder_to_which_a_thief_has_added` now runs the commands, and revokes the grant first, as the guide says. Its earlier form had no sign of a theft.
 
+**The attack.** An independent test found that the date limited only the files *in* a changed folder. A withdrawn file or folder that the thief had not touched still went from the versions before it. The date now limits each path that was given by a name (`a_dated_purge_leaves_an_earlier_version_what_the_thief_has_not_changed`).
+
 **Cost.** After a grant was revoked for any other reason, the option needs `--stolen-since always`. The name's versions are read once more for each withdrawal.
 
 **What is left.** If the steward has not revoked the grant and gives no date, the option takes the honest files too, as it was asked to. `a_purge_with_earlier_states_spares_honest_files_although_nothing_shows_the_theft` is expected to fail.

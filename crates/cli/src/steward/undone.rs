@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail, ensure};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::notice::{Credential, Item, List, RoleKey};
-use sectionstore_protocol::{Network, Notices};
+use sectionstore_protocol::{Hash, Network, Notices};
 
 use crate::console::count;
 
@@ -43,7 +43,11 @@ impl Undone {
         let is_served = |chunk| !is_on(after.withdrawn(), &chunk) && !is_on(purged, &chunk);
         let left_out = |old: &List, new: &List, is_left_out: &dyn Fn(Item) -> bool| {
             let items = theirs.items(old).copied().filter(|item| old != new && is_left_out(*item));
-            let is_partial = old != new && theirs.missing().any(|it| old.pieces().contains(&it));
+            // No client fetches the list that stands in until a new steward's key has signed.
+            let is_unknown = |it: &Hash| theirs.piece(it).or(own.piece(it)).is_none();
+            let is_partial = old != new
+                && (theirs.missing().any(|it| old.pieces().contains(&it))
+                    || old.pieces().iter().any(is_unknown));
             (BTreeSet::from_iter(items), is_partial)
         };
         let first = Section::genesis(network).authority.id();

@@ -25,25 +25,26 @@ pub async fn limit(
     let grants = ledger::grants(dir)?.into_iter().filter(|grant| grant.revoked.is_none());
     let mut good = BTreeSet::from_iter(grants.map(|grant| grant.item()));
     notices.items(&notices.steward().revoked).for_each(|item| _ = good.remove(item));
-    for line in lines.iter_mut().filter(|it| !it.parts.is_empty() && stolen_since != Some(0)) {
-        let Some(Root::Name(name, Some(own @ 2..))) = line.named.clone() else { continue };
+    for line in lines.iter_mut().filter(|_| stolen_since != Some(0)) {
+        let Some(Root::Name(name, Some(own))) = line.named.clone() else { continue };
+        if stolen_since.is_none() && (line.parts.is_empty() || own == 1) {
+            continue;
+        }
         let newest =
             client.newest(&name).await?.with_context(|| format!("{name} has no version"))?;
-        let reader = client.reader();
+        let (reader, mut earliest) = (client.reader(), newest.number() + 1);
         let mut log = pin!(reader.log(newest, usize::MAX));
-        line.earliest = own;
         while let Some(version) = log.next().await {
             let doubt = match (version, stolen_since) {
-                (Ok(it), _) if it.number() > own => continue,
                 (Ok(it), Some(since)) if it.time() < since => break,
-                (Ok(it), None) if !good.contains(&it.publisher().0) => {
+                (Ok(it), None) if it.number() <= own && !good.contains(&it.publisher().0) => {
                     format!(
                         "the grant that published {} is revoked, or not in the ledger",
                         it.root()
                     )
                 }
                 (Ok(it), _) => {
-                    line.earliest = it.number();
+                    earliest = it.number();
                     continue;
                 }
                 (Err(_), Some(_)) => break,
@@ -56,6 +57,7 @@ pub async fn limit(
                  DATE to leave the versions before the theft whole, or --stolen-since always if their files should go too"
             );
         }
+        line.earliest = stolen_since.map_or(0, |_| earliest);
     }
     Ok(())
 }

@@ -28,7 +28,9 @@ pub async fn list(
     };
     let mut rows = Vec::from_iter(withdrawals.all.iter().map(row));
     rows.extend(withdrawals.set_aside.iter().map(|Withdrawal { number, what, .. }| {
-        format!("{number:>4}  {what}: undone from elsewhere, until --again takes it down")
+        let is_part = withdrawals.all.iter().any(|rest| rest.number == *number);
+        let part = if is_part { "partly " } else { "" };
+        format!("{number:>4}  {what}: {part}undone from elsewhere, until --again takes it down")
     }));
     let all = Vec::from_iter(withdrawals.all.iter().map(|it| it.describe(None::<u64>)));
     // This folder may be a backup, and the network's notice is what readers meet.

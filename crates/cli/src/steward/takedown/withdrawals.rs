@@ -27,6 +27,7 @@ const START: &[u8; 11] = br#"{"numbered""#;
 pub const UNRECORDED: &str = "chunks that were withdrawn with another copy of this folder";
 /// How a withdrawal of lost chunks begins to describe itself. No name has a space.
 pub const LOST: &str = "chunks by address";
+const STAYS_UNDONE: &str = "That stays so, until `steward withdraw --again` takes it down.";
 const DOWN_AGAIN: &str = "This takes that down again, until `steward withdraw --undo`.";
 
 #[derive(Default, Serialize, Deserialize)]
@@ -54,7 +55,7 @@ pub struct Withdrawals {
     #[serde(default)]
     pub has_unsigned_spares: bool,
     pub all: Vec<Withdrawal>,
-    /// Those that another copy of the folder has undone, or a thief. Only `withdraw --again` signs them.
+    /// Those that another copy of the folder has undone, or a thief, and the undone parts of others. Only `withdraw --again` signs them.
     #[serde(default)]
     pub set_aside: Vec<Withdrawal>,
 }
@@ -119,10 +120,14 @@ impl Withdrawal {
 
     /// Whether nodes serve any of its chunks, if their notices are `theirs`.
     fn is_ended_by(&self, theirs: &Notices) -> bool {
-        let lists = [theirs.withdrawn(), &theirs.root().purged];
-        let is_served =
-            |chunk: &Address| lists.iter().all(|it| theirs.contains(it, &chunk.0) == Some(false));
-        self.withdrawn.iter().any(is_served)
+        self.withdrawn.iter().any(|chunk| is_served(theirs, chunk))
+    }
+
+    /// Whether more is ended than the chunks that another's undo has freed.
+    fn is_wholly_ended_by(&self, theirs: &Notices) -> bool {
+        let tops = self.top().iter().filter(|top| self.withdrawn.contains(top));
+        tops.chain(&self.register).any(|chunk| is_served(theirs, chunk))
+            || self.withdrawn.iter().all(|chunk| is_served(theirs, chunk))
     }
 
     /// The chunks without which no reader gets what was asked for.
@@ -357,8 +362,13 @@ impl Withdrawals {
     /// Sets those aside, so that they are not signed again unasked. Gives the warning.
     pub fn follow_undos(&mut self, theirs: &Notices) -> Option<String> {
         let ended = self.ended_by(theirs)?;
-        self.set_aside.extend(self.all.extract_if(.., |it| it.is_ended_by(theirs)));
-        Some(format!("{ended}. That stays so, until `steward withdraw --again` takes it down."))
+        let is_over = |it: &mut Withdrawal| it.is_ended_by(theirs) && it.is_wholly_ended_by(theirs);
+        self.set_aside.extend(self.all.extract_if(.., is_over));
+        for it in self.all.iter_mut().filter(|it| it.is_ended_by(theirs)) {
+            let withdrawn = it.withdrawn.extract_if(.., |chunk| is_served(theirs, chunk)).collect();
+            self.set_aside.push(Withdrawal { withdrawn, ..it.clone() });
+        }
+        Some(format!("{ended}. {STAYS_UNDONE}"))
     }
 
     /// Takes back the withdrawal with this `number` if it is set aside, or else all that are. Gives the warning.
@@ -366,13 +376,24 @@ impl Withdrawals {
         let back = self.set_aside.extract_if(.., |it| number.is_none_or(|one| one == it.number));
         let back = Vec::from_iter(back);
         let ended = undone_elsewhere(back.iter())?;
-        self.all.extend(back);
+        // The latest first, as a part may have been set aside before the rest.
+        for it in back.into_iter().rev() {
+            match self.all.iter_mut().find(|rest| rest.number == it.number) {
+                Some(rest) => rest.withdrawn.extend(it.withdrawn),
+                None => self.all.push(it),
+            }
+        }
         self.all.sort_by_key(|it| it.number);
         Some(format!("{ended}. {DOWN_AGAIN}"))
     }
 
-    /// The warning for a command that withdraws all of this record, although `theirs` have ended a part.
-    pub fn taken_down_again(&self, theirs: &Notices) -> Option<String> {
+    /// The warning for a command that signs the folder's `own` list again, although `theirs` have ended a part.
+    pub fn taken_down_again(&self, own: &Notices, theirs: &Notices) -> Option<String> {
+        // An earlier command has taken that over.
+        if let Some(ended) = self.ended_by(own).or_else(|| undone_elsewhere(self.set_aside.iter()))
+        {
+            return Some(format!("{ended}. {STAYS_UNDONE}"));
+        }
         let ended = self.ended_by(theirs)?;
         Some(format!("{ended}. {DOWN_AGAIN}"))
     }
@@ -435,10 +456,19 @@ impl Withdrawals {
     }
 }
 
+fn is_served(theirs: &Notices, chunk: &Address) -> bool {
+    let lists = [theirs.withdrawn(), &theirs.root().purged];
+    lists.iter().all(|it| theirs.contains(it, &chunk.0) == Some(false))
+}
+
 fn undone_elsewhere<'a>(all: impl Iterator<Item = &'a Withdrawal>) -> Option<String> {
     let all = Vec::from_iter(all.map(|it| format!("withdrawal {} ({})", it.number, it.what)));
-    (!all.is_empty())
-        .then(|| format!("another copy of this folder, or a thief, has undone {}", all.join(", ")))
+    (!all.is_empty()).then(|| {
+        format!(
+            "another copy of this folder, or a thief, has undone all or part of {}",
+            all.join(", ")
+        )
+    })
 }
 
 fn has_takedowns(notices: &Notices) -> bool {

@@ -274,3 +274,42 @@ fn only_a_backup_is_told_of_another_copy_after_a_purge_and_an_undo() -> Result<(
     assert!(!blames("steward"));
     Ok(())
 }
+
+#[test]
+fn a_backup_keeps_a_withdrawal_of_which_an_undo_has_freed_only_a_shared_file() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    ["all/a/scan", "all/b/scan", "all/c/scan"].iter().try_for_each(|it| archive.scan(it, 3000))?;
+    archive.shell.script("echo 1.0 | tee all/{a,b}/bagit.txt")?;
+    archive.edit("put all --into letters")?;
+    archive.steward("withdraw letters/a letters/b")?;
+    archive.shell.script("cp -aL steward backup")?;
+    archive.steward("withdraw --undo 1")?;
+    archive.steward("withdraw letters/c --overrule --dir backup")?;
+    // That has all that the network had withdrawn.
+    archive.steward("withdraw --undo 4 --dir backup")?;
+    let down = || {
+        ["all/a/scan", "all/a/bagit.txt", "all/b/scan"].map(|it| withdraws(&archive, it).unwrap())
+    };
+    assert_eq!(down(), [false, false, true]);
+    let said =
+        archive.shell.script("! sectionstore steward replace-key steward --dir backup 2>&1")?;
+    assert!(said.contains("That stays so"), "{said}");
+    archive.steward("withdraw --again --dir backup")?;
+    assert_eq!(down(), [true; 3]);
+    Ok(())
+}
+
+#[test]
+fn a_backup_lifts_nothing_while_the_network_has_only_the_roots_half_of_a_change_of_key()
+-> Result<()> {
+    let archive = Archive::new(&[])?;
+    archive.shell.script(
+        "cp -aL steward backup
+         sectionstore steward withdraw $(echo junk | sectionstore put -) --yes
+         env -u SECTIONSTORE_TICKET sectionstore steward replace-key steward --yes
+         sectionstore steward replace-key service --yes",
+    )?;
+    let error = archive.steward("replace-key steward --overrule --dir backup").unwrap_err();
+    assert!(error.to_string().contains("a list that no node has given"), "{error}");
+    archive.steward("withdraw --again").map(drop)
+}

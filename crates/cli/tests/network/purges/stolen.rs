@@ -71,3 +71,22 @@ fn a_purge_with_earlier_states_spares_the_honest_files_of_a_folder_to_which_a_th
     assert_eq!(purged(), [true; 3]);
     Ok(())
 }
+
+#[test]
+fn a_dated_purge_leaves_an_earlier_version_what_the_thief_has_not_changed() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    let files = ["all/box/deed", "all/other/deed", "all/file", "all/box/junk"];
+    files[..3].iter().try_for_each(|file| archive.scan(file, 3000))?;
+    archive.edit("put all --into letters")?;
+    // A version's time counts in whole seconds.
+    sleep(Duration::from_secs(1));
+    let theft = jiff::Timestamp::now();
+    archive.scan(files[3], 3000)?;
+    archive.edit("put all --into letters")?;
+    archive.steward("withdraw letters/box letters/other letters/file")?;
+    archive.steward(&format!("purge 1 2 3 --with-earlier-states --stolen-since {theft}"))?;
+    let purged = Vec::from_iter((1..=3).flat_map(|it| archive.chunks(it, "purged").unwrap()));
+    let is_purged = files.map(|it| purged.contains(&archive.address(it).unwrap()));
+    assert_eq!(is_purged, [false, false, false, true]);
+    Ok(())
+}

@@ -74,7 +74,7 @@ pub struct TakedownLine {
     pub known_spared: Vec<Address>,
     /// The files and folders under it, by their paths from its root. Only a purge of earlier states needs them.
     pub parts: Vec<(String, Link)>,
-    /// The first version that such a purge takes them from.
+    /// The first version of its name in which it covers any path.
     pub earliest: u64,
     /// Whether no chunks but the known are looked for.
     pub is_closed: bool,

@@ -73,8 +73,14 @@ impl Paths {
             match (&line.named, &line.target) {
                 (Some(Root::Name(name, number)), Target::Found(link)) => {
                     let is_whole = names(&line.path).next().is_none();
-                    let holds_in = Root::Name(name.clone(), number.filter(|_| is_whole));
-                    let start = *paths.named.entry(holds_in).or_insert(paths.nodes.len());
+                    let (only, fresh) = (number.filter(|_| is_whole), paths.nodes.len());
+                    let start = *match (only, line.earliest) {
+                        (Some(only), earliest) if only < earliest => continue,
+                        (None, earliest @ 2..) => {
+                            paths.earlier.entry((name.clone(), earliest..u64::MAX)).or_insert(fresh)
+                        }
+                        _ => paths.named.entry(Root::Name(name.clone(), only)).or_insert(fresh),
+                    };
                     let node = paths.below(start, &line.path);
                     node.namesakes.push((index, link.clone()));
                     node.is_covered |= number.is_none();
