@@ -7,7 +7,8 @@
 **Cause.** A faulty line was cut at a space only after a bare link, as paths may have spaces.
 
 **Fix.** A copied URL has none. So its first word is a further guess, with and without each sign that may end a sentence.
+A test of that fix found the same for a plain path, and for other quotes. So a path is cut at each space too, and any sign counts. Such a guess never ends in a slash, or one stray space would deny a whole collection.
 
 **Test.** `a_faulty_line_denies_the_records_in_it_and_no_others`.
 
-**Cost.** A mistyped URL with a raw space also denies what its first word names, until the line is mended.
+**Cost.** A mistyped `NAME/Box 17` also denies any `NAME/Box`, until the line is mended.

@@ -16,6 +16,8 @@ use crate::place::Location;
 
 /// The most places in one line at which a record's name is taken to begin, and to end.
 const MOST_CUTS: usize = 8;
+/// So many may follow a record's name, as in `").`.
+const MOST_SIGNS: usize = 4;
 /// A longer word may be a link that has lost its start.
 const LONGEST_WORD: usize = 40;
 
@@ -159,7 +161,7 @@ fn parts(line: &str, names: &[String]) -> Vec<Reference> {
             let part = part.trim_matches(|c| text::is_blank(c) || "\"'“”<>".contains(c));
             let is_link = |word: &&str| Name::is_link(word) && !word.contains('/');
             let part = part.split(' ').next().filter(is_link).unwrap_or(part);
-            for part in [part].into_iter().chain(url_in(part)) {
+            for part in [part].into_iter().chain(beginnings(part)) {
                 parts.extend(parse(part).ok().filter(|part| !parts.contains(part)));
             }
         }
@@ -167,11 +169,17 @@ fn parts(line: &str, names: &[String]) -> Vec<Reference> {
     parts
 }
 
-/// What may be the URL with which `text` begins. A copied one has no space, but a sentence's signs may follow it.
-fn url_in(text: &str) -> impl Iterator<Item = &str> {
-    let is_url = |word: &&str| word.starts_with("http://") || word.starts_with("https://");
-    let word = text.split(text::is_blank).next().filter(is_url);
-    successors(word, |word| word.strip_suffix(|c| ".:!)]>\"'”".contains(c))).take(MOST_CUTS)
+/// What may be the path or URL with which `text` begins, if a remark or a sentence's signs follow that.
+fn beginnings(text: &str) -> impl Iterator<Item = &str> {
+    // A copied URL has no space. In a path, a space or a sign after a slash is more likely a slip than a folder's end.
+    let is_url = text.starts_with("http://") || text.starts_with("https://");
+    let spaces = text.match_indices(text::is_blank).map(|(at, _)| at);
+    let ends = spaces.take(MOST_CUTS).chain([text.len()]).take(if is_url { 1 } else { usize::MAX });
+    let is_sign = |c: char| c != '/' && c != UNDECODED && !c.is_alphanumeric();
+    let shorter = move |end| {
+        successors(Some(&text[..end]), move |it| it.strip_suffix(is_sign)).take(MOST_SIGNS + 1)
+    };
+    ends.flat_map(shorter).filter(move |it| it.contains('/') && (is_url || !it.ends_with('/')))
 }
 
 /// The record with which `comment` ends, and whether a word or a sentence runs into it, which no writer of a

@@ -610,6 +610,10 @@ async fn a_faulty_line_denies_the_records_in_it_and_no_others() {
         format!("Complaint 17\n{line}"),
         format!("https://a.example{url} reported by Smith"),
         format!("https://a.example{url}."),
+        format!("«https://a.example{url}»"),
+        format!("{line} reported by Smith"),
+        format!("`{line}`."),
+        format!("{url} reported"),
         format!("See (https://a.example{url}). Thanks"),
         format!("[the scan](https://a.example{url})"),
     ] {
