@@ -15,4 +15,4 @@
 
 **Cost.** A snippet shows `H<sub>2</sub>O` as "H 2O", and more texts are indexed in both readings.
 
-**What stays.** `<b>berg</b><i>quay</i>` is one word. In an earlier version, a quoted phrase that runs from the folder's own name into a file's path is missed.
+**What stays.** `<b>berg</b><i>quay</i>` is one word. There are only two readings, so "list MS2042" is now missed in `<a>box</a><a>list</a> MS<b>2042</b>`, which needs a part of each. In an earlier version, a quoted phrase that runs from the folder's own name into a file's path is missed.

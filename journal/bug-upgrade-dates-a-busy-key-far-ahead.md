@@ -12,5 +12,7 @@
 An older test demanded a new second for each of two `put`s with the very same time, which is the bug. Its `put`s are now a second apart.
 
 **Cost.** Two `put`s within a second share their date also while the key is ahead. A condition with that date counts the file as changed.
-A test of the fix found a wider case. After two clocks that are fast by different amounts, `put`s by a true clock add only a millisecond each, until the lesser lead has passed.
-We kept that: a second for each clock would let two that take turns run ahead again, which makes a sync skip corrections. Expected to fail: `puts_that_are_seconds_apart_have_their_own_seconds_after_two_fast_clocks`.
+
+**A fault of the fix.** An independent test of it found that once a fast clock had taken its second, slower ones got none, although their `put`s were seconds apart. A slower clock now takes its seconds out of the faster one's.
+Tests: `puts_that_are_seconds_apart_have_their_own_seconds_after_two_fast_clocks`, `a_slow_clock_that_writes_now_and_then_in_a_fast_ones_burst_adds_no_growing_lead`.
+If two differently fast clocks have both written a key that a third had put further ahead, a true clock's `put`s still share a second.

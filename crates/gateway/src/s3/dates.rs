@@ -133,12 +133,12 @@ impl Dates {
             let mark = self.marks.entry(&path);
             let time = if own > seen || new.is_none() {
                 own.max(seen)
-            } else if own >= mark.may_skip_from {
-                mark.may_skip_from = next_second(own);
+            } else if mark.skips.take(own) {
                 next_second(seen)
             } else {
                 seen.saturating_add(1)
             };
+            mark.skips.note(own);
             for at in way_to(&path) {
                 let mark = self.marks.entry(at);
                 mark.latest = mark.latest.max(time);

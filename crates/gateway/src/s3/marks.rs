@@ -12,6 +12,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
+use super::dates::next_second;
+
 /// So many take about 60 MB of memory. In a file they take 30 MB, and 3 MB of memory.
 pub(super) const MOST_MARKS: usize = if cfg!(test) { 500 } else { 250_000 };
 const MOST_FILES: usize = 64;
@@ -25,8 +27,39 @@ pub(super) struct Mark {
     pub latest: u64,
     /// The latest time of anything that has been removed here.
     pub gone: u64,
-    /// A version from before this time has already moved the path on to another second.
-    pub may_skip_from: u64,
+    pub skips: Skips,
+}
+
+/// Lets versions that are behind a path's time move it on to the next second, but only as often as seconds pass.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Skips {
+    /// The next may be at this time, by the fastest clock that has taken one.
+    next: u64,
+    /// The same for a slower clock, which takes its skips out of the faster one's.
+    next_slower: u64,
+    /// The own times of the last versions.
+    last: [u64; 2],
+}
+
+impl Skips {
+    /// Says whether a version with this `time` may have one.
+    pub fn take(&mut self, time: u64) -> bool {
+        let is_slower = time.saturating_add(1000) < self.next;
+        let is_in_a_burst = self.last.iter().any(|it| it.abs_diff(time) < 1000);
+        if time >= self.next {
+            self.next = next_second(time);
+        } else if is_slower && time >= self.next_slower && !is_in_a_burst {
+            (self.next, self.next_slower) = (self.next.saturating_add(1000), next_second(time));
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// For each version, after any [`Self::take`].
+    pub fn note(&mut self, time: u64) {
+        self.last = [time, self.last[0]];
+    }
 }
 
 /// By path, with composed accents.
@@ -65,7 +98,7 @@ impl Marks {
                     change: Some((u64::MAX, latest, None)),
                     latest,
                     gone: latest,
-                    may_skip_from: 0,
+                    skips: Skips::default(),
                 }
             }))
         })

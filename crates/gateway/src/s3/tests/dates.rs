@@ -368,9 +368,20 @@ async fn a_file_that_is_removed_and_put_again_has_no_metadata() {
     }
 }
 
-/// Were each clock to move the key on by itself, two that take turns would date it ever further ahead.
 #[tokio::test]
-#[should_panic(expected = "they share a second")]
+async fn a_slow_clock_that_writes_now_and_then_in_a_fast_ones_burst_adds_no_growing_lead() {
+    for every in [3, 10, 30] {
+        let mut bucket = Bucket::new();
+        for number in 0..300 {
+            let lead = if number % every == 1 { 0 } else { 600_000 };
+            bucket.put("a", &number.to_string(), 5_000 + 100 * number + lead).await;
+        }
+        let time = bucket.time("a").await;
+        assert!(time <= 35_000 + 603_000, "{time}, with every {every}th");
+    }
+}
+
+#[tokio::test]
 async fn puts_that_are_seconds_apart_have_their_own_seconds_after_two_fast_clocks() {
     let (mut bucket, mut seconds) = (Bucket::new(), Vec::new());
     for time in [605_000, 306_000, 8_000, 10_000] {
