@@ -9,9 +9,9 @@ Found by a reading of the journal and the manual, at 71c9db53.
 **Fix.** The folder notes the number and the count of purges of each draft. While its notice is behind those, the next one takes a higher count. So to sign anything else voids a file, for nodes too, and those need no new rule.
 To raise the count for *every* notice had been rejected, as any old folder could then outrank a real purge. Now only a backup that has gathered a file, and has not delivered it, can, by signing offline. No command hands that over, no ticket carries it, and [the signer](bug-signer-follows-an-old-notice.md) refuses it or warns.
 
-**Another copy of the folder** knows nothing of the file, but the note beside the root key does. With the key at hand, a command that has seen the network lack the last signed file now outranks that (`a_signed_file_is_void_once_another_copy_has_signed_with_the_key_and_a_ticket`). It costs a file that was still to be delivered, as in one folder. Without that look, it might outrank a purge that was delivered.
+**An attempt that was undone.** Another copy of the folder knows nothing of the file, but the note beside the root key does. So a command with the key at hand outranked the last signed file if the network seemed to lack that. An independent test then delivered a purge while one node was off, and let only that node answer a backup. The backup's `contacts` outranked the purge everywhere, which is worse than the old bug.
 
-**Still open.** A copy that signs in three steps, or without a ticket, does not outrank the file. `sign` refuses its file without `--overrule`, and says to destroy the other.
+**Still open.** A copy of the folder that has not gathered the file does not outrank it. `sign` refuses that copy's file without `--overrule`, and says to destroy the other. `a_signed_file_is_void_once_another_copy_has_signed_with_the_key_and_a_ticket` is expected to fail.
 A signed re-founding stays good for ever. Two fixes were weighed. Nodes could refuse one once their section has gone on, or has a later notice of the root. But deposed elders also go on and adopt notices, so whoever hears of a *delivered* re-founding late would stay with them for good. A list of void re-foundings has the same fault where one was delivered in part.
 
 **Test.** `a_signed_file_that_was_never_delivered_is_void_once_the_root_signs_anything_else`. `a_signed_refounding_that_was_never_delivered…` is expected to fail.

@@ -26,8 +26,6 @@ pub struct Signer {
     used: Notices,
     /// The last that was signed, and may have been dropped.
     signed: Notices,
-    /// Whether `used` is what the network has now.
-    has_looked: bool,
 }
 
 impl Signer {
@@ -44,7 +42,7 @@ impl Signer {
             file.as_ref().filter(|it| it.exists()).map(read).transpose()?;
         // An earlier network's note counts as none.
         let [used, signed] = noted.unwrap_or_default().map(|it| Notices::newest(network, [&it]));
-        Ok(Self { network: network.clone(), key, file, used, signed, has_looked: false })
+        Ok(Self { network: network.clone(), key, file, used, signed })
     }
 
     /// Fails if `draft` follows an older notice than one that was used.
@@ -77,13 +75,6 @@ impl Signer {
         Ok(())
     }
 
-    /// The count of purges of the last file that was signed, if the network is known to lack that, and so do `own`.
-    pub fn undelivered(&self, own: &Notices) -> Option<u32> {
-        let is_ahead = |of: &Notices| self.signed.versions().root > of.versions().root;
-        (self.has_looked && is_ahead(&self.used) && is_ahead(own))
-            .then(|| self.signed.root().purges)
-    }
-
     /// Warns if `draft` would undo the last file that was signed, had that been delivered.
     pub fn warn_of_last_file(&self, draft: &Draft) {
         if draft.last.versions().root < self.signed.versions().root {
@@ -96,7 +87,7 @@ impl Signer {
     /// Goes by the network's notices, if there are any. The note may be of one that an old folder has stored.
     pub fn trust(&mut self, theirs: &Notices) {
         if *theirs != Notices::default() {
-            (self.used, self.has_looked) = (theirs.brief(), true);
+            self.used = theirs.brief();
         }
     }
 

@@ -145,11 +145,6 @@ impl Root {
         let number: u64 = read_number(&self.dir.join(NUMBER_FILE))?;
         if let Some(gathered) = self.gathered() {
             next.purges = gathered.next.purges.min(purges.max(next.purges));
-        } else if let Step::All(signer) = &self.step
-            && let Some(signed) = signer.undelivered(&last)
-        {
-            // Another copy of the folder may have gathered it.
-            next.purges = next.purges.max(purges).max(signed).saturating_add(1);
         } else if purges > next.purges || number > last.versions().root.number {
             next.purges = next.purges.max(purges).saturating_add(1);
         }
