@@ -118,7 +118,8 @@ impl KeptBase {
 
 /// As far as `path` exists. A run may fail because its disk is not plugged in.
 pub fn canonical(path: &Path) -> Option<PathBuf> {
-    let path = std::path::absolute(path).ok()?;
+    // With a final slash, a link could not be read.
+    let path = PathBuf::from_iter(std::path::absolute(path).ok()?.components());
     path.ancestors().find_map(|start| {
         let mut found = match start.canonicalize() {
             // A link that leads nowhere. One that leads in a circle gives another error.

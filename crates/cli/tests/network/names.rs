@@ -370,6 +370,19 @@ fn a_withdrawn_version_hides_no_twin_of_a_file_that_came_later() -> Result<()> {
 }
 
 #[test]
+#[should_panic(expected = "may have had both spellings")]
+fn nor_of_one_that_came_with_the_very_next_version() {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
+    shell.script("mkdir box; echo 1 > box/a; echo 2 > u\u{308}").unwrap();
+    shell.run("put box --into sample/box --no-wait").unwrap();
+    shell.run("put u\u{308} --into sample/box --no-wait").unwrap();
+    shell.run(&format!("steward withdraw sample@2 --yes --dir {}", steward.display())).unwrap();
+    wait_until("the withdrawal", || Ok(shell.run("ls sample@2").is_err())).unwrap();
+    shell.run("rm sample/box/\u{fc} --no-wait").unwrap();
+}
+
+#[test]
 fn an_input_that_cannot_be_read_is_not_saved_as_empty() -> Result<()> {
     let network = start("--nodes 5 --elders 1 --gateways 0");
     let said = Shell::of(&network).script("! sectionstore put - 2>&1 0>input")?;
@@ -416,8 +429,9 @@ fn a_put_that_has_reached_no_node_counts_from_that_run() -> Result<()> {
     shell.refuses(put, "has changed the same part");
     shell.run(put)?;
 
-    // Also if a symbolic link leads to that disk.
-    shell.script(&format!("mv box away; ln -s usb box; ! sectionstore {put}; mv away usb"))?;
+    // Also if a symbolic link leads to that disk, with the slashes that a shell adds.
+    let put = "put box/ --into sample/box --no-wait";
+    shell.script(&format!("mv box away; ln -s usb/ box; ! sectionstore {put}; mv away usb"))?;
     shell.run("put page --into sample/box/page --no-wait")?;
     shell.refuses(put, "has changed the same part");
     Ok(())

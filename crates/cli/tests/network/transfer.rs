@@ -342,3 +342,33 @@ fn put_waits_for_nodes_that_are_behind_its_map() -> Result<()> {
     assert!(said.contains("are behind") && began.elapsed().as_secs() >= 40, "{said}");
     Ok(())
 }
+
+#[test]
+fn put_waits_at_a_node_that_is_back_before_the_others() -> Result<()> {
+    let network = start("--nodes 6 --elders 4 --gateways 0");
+    let (shell, nodes) = (Shell::of(&network), network.nodes()?);
+    shell.run("status")?;
+    nodes.iter().try_for_each(|node| network.kill(node))?;
+    wait_until("their end", || Ok(network.dev()?.nodes.iter().all(|it| it.state == "killed")))?;
+    network.restart(&nodes[..1])?;
+    shell.write("file", "a record");
+    let put = shell.start(shell.bash("sectionstore put file || echo failed"), "log");
+    put.says("aiting")?;
+    network.restart(&nodes[1..])?;
+    put.says("link1").map(drop)
+}
+
+#[test]
+#[should_panic(expected = "put has not waited")]
+fn put_waits_for_the_fifth_adult_of_a_section_that_has_had_it() {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, nodes) = (Shell::of(&network), network.nodes().unwrap());
+    shell.write("file", "a record");
+    let elders = network.settle().unwrap().elders();
+    network.kill(nodes.iter().find(|node| !elders.contains(&node.address)).unwrap()).unwrap();
+    wait_until("its removal", || Ok(network.map()?.adults().len() == 4)).unwrap();
+    let began = std::time::Instant::now();
+    let said = shell.run("put file --patience 40").unwrap_err().to_string();
+    assert!(said.contains("fewer than 5 adults"), "{said}");
+    assert!(began.elapsed().as_secs() >= 40, "put has not waited");
+}

@@ -124,7 +124,7 @@ impl Client {
         let (mut waiting, hasty) = (self.begin_wait(), self.without_patience());
         loop {
             match hasty.search_for_takedowns().await {
-                Err(cause @ Error::Lookup(LookupError::Behind)) => {
+                Err(cause @ Error::Lookup(why)) if why != LookupError::NoAnswer => {
                     if !waiting.outlasts(Address([0; 32]), &cause).await {
                         return Err(cause);
                     }
