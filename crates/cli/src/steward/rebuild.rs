@@ -49,6 +49,12 @@ pub async fn folder(
         "Invites that have not been used lately cannot be found, nor grants that have published to no name or \
          register. Those become void, and must be issued again.",
     );
+    if !notices.root().kept.pieces().is_empty() {
+        note(
+            "But all that an earlier replacement of the key has kept stays good, used or not. The ledger gets no \
+             labels for those: `steward revoke` takes the invite or grant itself.",
+        );
+    }
     if *lift {
         note(
             "--lift also drops the relays, the zones, the home region and the gateway for `put`: name those again.",

@@ -177,6 +177,23 @@ fn the_root_key_and_a_ticket_make_a_lost_folder_again() -> Result<()> {
 }
 
 #[test]
+fn a_rebuild_says_that_what_an_earlier_replacement_has_kept_stays_good() -> Result<()> {
+    let Staff { office, safe, network: _network } = Staff::new()?;
+    let replace = |flags: &str| {
+        let (line, key) = ("sectionstore steward replace-key steward --yes", safe.path("root-key"));
+        office.script(&format!("{line} --root-key {} {flags} 2>&1", key.display()))
+    };
+    office.write("unused", office.run("steward grant")?);
+    replace("")?;
+    office.script("mv steward lost")?;
+    let said = replace("--overrule")?;
+    assert!(said.contains("an earlier replacement of the key has kept stays good"), "{said}");
+    office.write("page", "a page");
+    office.run("put page --grant unused")?;
+    office.run("steward revoke unused --yes").map(drop)
+}
+
+#[test]
 fn a_ledger_too_long_for_the_roots_list_costs_no_member_or_sleeper_its_place() -> Result<()> {
     let staff = Staff::new()?;
     let office = &staff.office;

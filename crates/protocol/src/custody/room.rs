@@ -46,6 +46,8 @@ pub struct Load {
     pub needed: u64,
     /// The copies that it has, without the extra ones.
     pub wanted: u64,
+    /// The largest of those copies, when they were last measured.
+    pub largest: u64,
     /// Whether the needed copies take too much, and no smaller radius is to be had.
     pub cannot_shrink: bool,
 }
@@ -122,7 +124,7 @@ mod tests {
     fn room(needed: u64, used: u64, cannot_shrink: bool) -> DiskBudget {
         DiskBudget {
             capacity: Some(1000),
-            load: Load { needed, wanted: needed, cannot_shrink },
+            load: Load { needed, wanted: needed, largest: 0, cannot_shrink },
             used,
         }
     }

@@ -231,6 +231,23 @@ fn a_newcomer_with_a_small_disk_is_promoted_with_a_radius_that_fits() {
     assert!((limit / 2..=limit).contains(&world.disk(newcomer).used_bytes()));
 }
 
+/// Two chunks take 70% of it, and a third does not fit.
+#[test]
+fn an_adult_with_room_for_only_two_chunks_shrinks_its_radius() {
+    for seed in 0..8 {
+        let mut world = one_section(seed, 7, 13);
+        let (client, small) = (world.add_client(), adults(&world)[0]);
+        world.set_capacity(small, footprint(LEN as u32) * 285 / 100);
+        for _ in 0..40 {
+            let chunk = world.new_chunk(LEN);
+            world.write(client, chunk).unwrap();
+        }
+        world.run_for(World::REPAIR_TIME);
+        assert!(radius(&world, small) < Radius::UNLIMITED, "it has not shrunk");
+        assert_eq!(world.missing_copy(), None);
+    }
+}
+
 /// It has filled its disk before it has cut its radius down.
 #[test]
 fn a_newcomer_with_a_small_disk_makes_room_before_it_is_promoted() {

@@ -81,9 +81,11 @@ impl Resizer {
             aim = aim.max(Radius::least(section.prefix()));
         }
         // Four liars can invent any number of chunks. So an adult shrinks, and refuses publishers,
-        // only once the copies that it really has come near to filling its disk.
+        // only once the copies that it really has come near to filling its disk. A disk for a few
+        // chunks gets no nearer than one of them.
         let ample = storage.room().at(Watermark::ShrinkTo);
-        let has_room = neighbours.is_adult() && load.wanted <= ample;
+        let takes_another = load.wanted + load.largest <= storage.room().at(Watermark::All);
+        let has_room = neighbours.is_adult() && load.wanted <= ample && takes_another;
         if has_room {
             load.needed = load.needed.min(ample);
         }
@@ -171,7 +173,8 @@ impl Resizer {
             let is_needed = assigned_share.rank(chunk).is_some_and(|rank| rank < count);
             let is_wanted = known.held && (is_needed || keeps(chunk, known));
             load.needed += u64::from(is_needed) * footprint(known.len);
-            load.wanted += u64::from(is_wanted) * footprint(known.len);
+            let wanted = u64::from(is_wanted) * footprint(known.len);
+            (load.wanted, load.largest) = (load.wanted + wanted, load.largest.max(wanted));
         }
         self.measured = Some((inputs, load));
         load
