@@ -1,16 +1,17 @@
 # A section that is cut off takes a revoked grant's writes
 
-**Open, and no fix keeps the promises.** An independent test of the core found it, twice in two runs. A whole section and a gateway were cut off together, and the gateway's grant was revoked.
+**Open, and no fix was built.** An independent test of the core found it, twice in two runs. A whole section and a gateway were cut off together, and the gateway's grant was revoked.
 When the cut healed 25 s later, five uploads got 201 in the first tenth of a second, and all later ones 403. A frozen or killed section refuses them all.
 
 **Cause.** The nodes hear each other throughout, so none doubts its notices. It is [W10](bug-nodes-serve-what-is-taken-down.md) for revocations. In the simulator the section takes writes during the cut too.
 
 **Test.** `a_section_that_is_cut_off_whole_takes_no_write_of_a_grant_that_is_revoked_meanwhile` is expected to fail.
 
-## Why no fix is possible
+## Why every fix costs availability
 
 Take two runs. In one, the section and the publisher are cut off, and the grant is revoked outside. In the other, all other sections are switched off, and nothing is revoked.
-The section and the publisher get the same messages in both, so they act alike. In the second, the section has its quorum and must take the write. So it takes it in the first.
+The section and the publisher get the same messages in both, so they act alike. So a section that refuses the write in the first also stops writing whenever it is alone.
+That does not cover the writes just after the cut has healed, which could be narrowed.
 
 | way out | what it breaks |
 |---|---|

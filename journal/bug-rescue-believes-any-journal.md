@@ -13,6 +13,8 @@
 | has the true notices, and an empty memory of its last whole lists | Given first, it lifted every withdrawal. | The lists are worked out anew from what is signed. | `a_journal_with_true_notices_and_a_false_memory_lifts_no_withdrawal` |
 | has notices that nobody has signed | Their withdrawals counted. | They are dropped. | `a_journal_withdraws_nothing_that_the_steward_has_not` |
 
+An independent test of that fix lifted withdrawals with a first journal that names no valid network. Its notices are now checked once a network is known, which the first test covers.
+
 A node that waits for the newest list has only its unsigned memory of the last. That still counts, unless another folder has a whole list that is as new.
 
 **Cost.** A version counts as missing if its stamp is rotten in every copy. Its folder still comes out under its link.

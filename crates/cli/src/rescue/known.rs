@@ -60,7 +60,8 @@ impl Known {
         }
         let (id, genesis, names, all): Note = read_note(output, NOTE)?.unwrap_or_default();
         known.ensure_same_network(id, output)?;
-        known.network = known.network.or(genesis.map(Network::new).transpose()?);
+        let network = genesis.map(Network::new).transpose()?;
+        known.add(Recollection { network, ..Default::default() });
         names.into_iter().for_each(|(name, head)| known.recall(name, head));
         all.into_iter()
             .for_each(|notices| known.add(Recollection { notices, ..Default::default() }));
@@ -91,7 +92,13 @@ impl Known {
     }
 
     fn add(&mut self, Recollection { network, names, notices }: Recollection) {
-        self.network = self.network.take().or(network);
+        if self.network.is_none() && network.is_some() {
+            self.network = network;
+            // A forged journal may name no network, and so its notices have not been checked yet.
+            for (notices, _) in std::mem::take(&mut self.takedowns) {
+                self.add(Recollection { notices, ..Default::default() });
+            }
+        }
         for (name, head) in names {
             let claims = self.claims.entry(name).or_default();
             match claims.iter_mut().find(|(other, _)| *other == head) {
@@ -248,6 +255,7 @@ mod tests {
         let (own, other) = (folder.recollect()?.network, Cast::new(Params::default()).network);
         for (network, is_believed) in [(own, true), (Some(other), false)] {
             let mut known = Known::default();
+            known.add(Recollection { network: None, ..folder.recollect()? });
             known.add(Recollection { network, ..Default::default() });
             known.add(folder.recollect()?);
             let [(notices, takedowns)] = &known.takedowns[..] else { panic!("two lists count") };
