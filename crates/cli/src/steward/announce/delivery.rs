@@ -92,6 +92,14 @@ impl Delivery {
         if self.built_on.is_none() || own.root().purged != theirs.root().purged {
             descent::ensure_follows(&self.file, own, theirs, *lift)?;
         }
+        // That would void the network's steward's notice, and bring none in its place.
+        ensure!(
+            !is_roots_alone(own)
+                || own.versions().root <= root
+                || own.steward_key(network) == theirs.steward_key(network),
+            "nothing is delivered, as this folder has another key for the steward than the network: if you have \
+             replaced it here, run `steward announce` on this folder's notice first"
+        );
         Ok(())
     }
 

@@ -306,9 +306,20 @@ fn a_backup_lifts_nothing_while_the_network_has_only_the_roots_half_of_a_change_
     archive.shell.script(
         "cp -aL steward backup
          sectionstore steward withdraw $(echo junk | sectionstore put -) --yes
-         env -u SECTIONSTORE_TICKET sectionstore steward replace-key steward --yes
-         sectionstore steward replace-key service --yes",
+         env -u SECTIONSTORE_TICKET sectionstore steward replace-key steward --yes",
     )?;
+    for line in ["replace-key service --yes", "clear-alarm --yes"] {
+        let said = archive.shell.script(&format!("! sectionstore steward {line} 2>&1"))?;
+        assert!(said.contains("run `steward announce`"), "{said}");
+    }
+    // No command delivers that half alone, but any program could.
+    let notices: Notices =
+        codec::from_word("notice", &archive.shell.script("cat steward/notice")?)?;
+    let ticket: Ticket = archive.network.dev()?.ticket.parse()?;
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let client = sectionstore_client::Client::connect(&ticket, None).await?;
+        anyhow::Ok(client.announce(notices.root_and_service()).await?)
+    })?;
     let error = archive.steward("replace-key steward --overrule --dir backup").unwrap_err();
     assert!(error.to_string().contains("a list that no node has given"), "{error}");
     archive.steward("withdraw --again").map(drop)
