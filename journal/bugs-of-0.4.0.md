@@ -8,6 +8,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`put --add` published a scan under the name of its folder](bug-add-turns-a-folder-into-a-file.md)
 - [`put --add` undid a colleague's removal](bug-add-undoes-a-removal.md)
 - [A file from `put --add` could not be withdrawn](bug-added-file-cannot-be-withdrawn.md)
+- [`steward adopt` lists the parts of an open multipart upload](bug-adopt-lists-an-unfinished-upload.md)
 - [A purge destroyed an adopted scan](bug-adopted-scan-is-purged.md)
 - [An allowance never renewed after a wrong first date](bug-allowance-never-renews-after-a-wrong-first-date.md)
 - [An allowance began anew with a wrong clock](bug-allowance-starts-anew-with-the-clock.md)
@@ -24,6 +25,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A change of metadata undid a write](bug-change-of-metadata-undoes-a-write.md)
 - [`audit --sha256` failed on a slow link](bug-checksums-fail-on-a-slow-link.md)
 - [A citation hid a corrected text](bug-citation-hides-a-correction.md)
+- [A cited scan is called the same after its text is corrected](bug-citation-misses-a-corrected-text.md)
 - [`clear-alarm` delivered a killed purge](bug-clear-alarm-delivers-a-killed-purge.md)
 - [`clear-alarm` retired another network's founder](bug-clear-alarm-retires-another-networks-founder.md)
 - [`get` and `put` gave up too soon in outages](bug-commands-give-up-in-outages.md)
@@ -43,7 +45,9 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A download under way ignored a new deny line](bug-denied-download-goes-on.md)
 - [Adding a file to a denied folder brought the others back](bug-denied-folder-returns-with-a-new-file.md)
 - [One covered page hid the rest of a large folder](bug-denied-page-hides-the-rest-of-a-folder.md)
+- [A large denied folder closes listings once it has changed](bug-denied-pages-close-listings.md)
 - [A new version's page showed a denied README](bug-denied-readme-shown-in-a-new-version.md)
+- [A URL with a remark denies nothing](bug-deny-line-with-a-remark.md)
 - [A desk's invite outlasted its week](bug-desk-invite-outlasts-its-week.md)
 - [A desk's volunteer could not mend a lost journal](bug-desk-volunteer-cannot-mend-a-lost-journal.md)
 - [`diff` called a new file replaced](bug-diff-calls-a-new-file-replaced.md)
@@ -74,6 +78,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`get` renamed another command's half file](bug-get-verifies-anothers-half-file.md)
 - [`get` called another folder's bytes verified](bug-get-verifies-wrong-files-on-ntfs.md)
 - [`get` went on for hours after its ten minutes](bug-get-waits-for-hours.md)
+- [Half a change of key stopped all writes](bug-half-a-key-change-stops-the-network.md)
 - [A halted release was still taken](bug-halted-release-is-still-taken.md)
 - [A release that hung emptied a section](bug-hanging-release-empties-a-section.md)
 - [A hanging release took more nodes each time that it was signed](bug-hanging-release-signed-again-takes-more.md)
@@ -104,6 +109,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A node whose `chunks` was moved away left at once](bug-leaver-forgets-moved-chunks.md)
 - [A node that had left rejoined at the next boot](bug-left-node-rejoins-under-its-unit.md)
 - [A lying proposer could seat successors that had just died](bug-liar-seats-a-dead-successor.md)
+- [The library published a version with a purged chunk](bug-library-publishes-a-purged-chunk.md)
 - [`--lift` ended the folder's own revocation](bug-lift-ends-the-folders-own-revocation.md)
 - [Like branches of a fork did not notice each other](bug-like-branches-of-a-fork.md)
 - [`withdraw --list` blames another copy after a purge and an undo](bug-list-blames-another-copy-after-an-undo.md)
@@ -136,6 +142,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A new node refused a disk that a desktop had only looked at](bug-node-refuses-a-desktops-empty-disk.md)
 - [A node without its journal called itself healthy](bug-node-without-its-journal-says-healthy.md)
 - [The node's page contradicted itself, and lost the keyboard's focus](bug-nodes-page-contradicts-itself.md)
+- [Odd images have wrong canvases, and a late accent a wrong label](bug-odd-images-and-late-accents.md)
 - [Any withdrawal made an old folder the newest](bug-old-copy-is-newest-after-any-withdrawal.md)
 - [A backup purged what a later purge had spared](bug-old-copy-purges-what-a-purge-spared.md)
 - [An old steward's folder brought back old settings](bug-old-folder-brings-back-settings.md)
@@ -153,6 +160,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [One write through S3 hid a collection from 0.3.0](bug-one-s3-write-hides-a-collection-from-0.3.0.md)
 - [Another completion got 200](bug-other-completion-gets-200.md)
 - [A backup of the steward's folder passed for the newest](bug-overrule-by-another-command.md)
+- [`--overrule` lifted withdrawals after half a change of key](bug-overrule-lifts-after-half-a-key-change.md)
 - [`--overrule` lifted withdrawals](bug-overrule-lifts-withdrawals.md)
 - [`--overrule` in a backup withdrew an undone record again](bug-overrule-withdraws-an-undone-record-again.md)
 - [Paging back from `mets.xml` skipped every scan](bug-paging-back-skips-every-sheet.md)
@@ -175,6 +183,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A repeated `put --add` that publishes mends no earlier version](bug-put-add-that-changes-mends-nothing.md)
 - [A put shared its date with a deleted object](bug-put-after-a-delete-shares-a-date.md)
 - [`rm` and `put` bring an object's S3 metadata back](bug-put-brings-removed-metadata-back.md)
+- [`put` gave up although it had patience left](bug-put-gives-up-in-small-outages.md)
 - [A `put` that was interrupted at its end undid a correction](bug-put-interrupted-at-its-end-undoes-a-correction.md)
 - [`put --into` gave up at once if its name's section was silent](bug-put-into-gives-up-at-once.md)
 - [`put --into` gave up at three nodes that were behind](bug-put-into-gives-up-at-three-stale-nodes.md)
@@ -206,6 +215,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [rclone still joined two versions after a restore](bug-rclone-still-joins-two-versions.md)
 - [A reader delivered a notice without its list](bug-reader-delivers-a-notice-without-its-list.md)
 - [Reader stops writes after a few megabytes](bug-reader-stops-writes-after-a-few-megabytes.md)
+- [A rebuild called grants void that it kept](bug-rebuild-says-void-but-keeps.md)
 - [A rebuild takes a grant's name](bug-rebuild-takes-a-grants-name.md)
 - [After a re-founding, a gateway of 0.3.0 refuses earlier versions](bug-refounding-breaks-citations-at-0.3.0.md)
 - [A re-founding lifted takedowns](bug-refounding-lifts-takedowns.md)
@@ -270,6 +280,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A complete search ignored declared encodings](bug-search-ignores-declared-encodings.md)
 - [A complete search lost the text after a script](bug-search-loses-html-after-a-script.md)
 - [A search missed, for good, a text that was corrected while it was indexed](bug-search-misses-a-correction-made-while-indexing.md)
+- [A complete search misses more words](bug-search-misses-more-words.md)
 - [A complete search missed hOCR with a box for each letter](bug-search-misses-ocr-with-letter-boxes.md)
 - [A complete search missed words at four kinds of break](bug-search-misses-words-at-breaks.md)
 - [A complete search missed words in Khmer and Burmese](bug-search-misses-words-in-khmer-and-burmese.md)
@@ -288,6 +299,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [The signer took an old notice for the newest](bug-signer-follows-an-old-notice.md)
 - [A slow start without a map trusted a rival's clock](bug-slow-start-trusts-a-rivals-clock.md)
 - [220 slow readers of ZIPs shut all other ZIPs out](bug-slow-zip-readers-shut-others-out.md)
+- [A disk for a few chunks never shrank its radius](bug-small-disk-never-shrinks.md)
 - [A newcomer with a small disk is promoted without a holder's copy](bug-small-newcomers.md)
 - [A record was reported as spared, and stayed down](bug-spared-record-stays-down.md)
 - [The judge took an old map for the truth](bug-stale-census.md)
